@@ -11,4 +11,4 @@ indexes those itself, and no task replaces a current text by an older one.
 
 **Test.** `generation.TestDocumentThatChangesDuringEveryRoundIsVisible`. In the reproduction, the longest gap was then 0.2 s.
 
-**Cost.** Such a query also builds one small segment, of up to 63 documents. Further documents are left to [later queries](stale_queries_index_same_tickets.md).
+**Cost.** Such a query also builds segments, [for a limited time](stale_queries_index_same_tickets.md).

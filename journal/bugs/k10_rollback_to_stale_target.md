@@ -13,7 +13,7 @@ It used to fail every remaining line for the partition.
 **Test.** `e2e.TestLagOfAStandbyGenerationRefusesOnlyTheLinesOfItsOrganization`, `generation.TestQueueDelayIsTheWaitOfTheNextJob`. In the
 reproduction, the oldest missing write was then 2.4 s old.
 
-**Cost.** The slowest ready generation limits the write rate. Only the leader's lag counts; routers [avoid](stale_after_zone_returns.md) a follower
+**Cost.** The slowest ready generation limits the write rate. The lag of the leader or [of a majority](followers_lag_without_limit.md) counts; routers [avoid](stale_after_zone_returns.md) a follower
 that is behind.
 
 **Failed attempts.** The names first did not reach the router, because multiplexed calls had their own copy of the error encoding.

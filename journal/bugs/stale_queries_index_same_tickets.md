@@ -6,8 +6,13 @@
 
 **Cause.** `planHotTask` took hot documents by ascending ordinal, up to 128 KiB. The first ones had changed again by the next query.
 
-**Fix.** Each task continues after the last ordinal of the previous one.
+**Fix.** A query makes one pass over the hot documents, in tasks of 2 MiB, and starts no further task after 250 ms. The next query continues there.
 
-**Test.** `TestSuccessiveQueriesIndexEveryHotDocument`.
+**Test.** `TestSuccessiveQueriesIndexEveryHotDocument` and `TestOneQueryIndexesHotDocumentsOfSeveralTasks`.
 
-**Cost.** None. One query still indexes at most about 128 KiB, so the delay grows with the size of the hot documents and falls with the query rate.
+**Cost.** A stale query takes that much longer.
+
+**Failed attempts.** With 128 KiB for each query, 50 of 60 such tickets were missing for over 5 s, at most 9.3 s.
+
+**Still open** as `many_hot_tickets`. A document that changes again during the pass is missing from that answer. With the full pass, 16 of the 60 were missing
+for over 5 s, at most 7.2 s. Both are single runs on a machine with seven times as much load as cores.

@@ -155,6 +155,112 @@ func (x *ErasureList) GetErasures() []*Erasure {
 	return nil
 }
 
+// The lag of a replica's ready generations. It omits small values.
+type IndexingLagReport struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	NodeId      uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// How long the text of any organization waits.
+	QueueNanoseconds int64            `protobuf:"varint,3,opt,name=queue_nanoseconds,json=queueNanoseconds,proto3" json:"queue_nanoseconds,omitempty"`
+	OrgNanoseconds   map[string]int64 `protobuf:"bytes,4,rep,name=org_nanoseconds,json=orgNanoseconds,proto3" json:"org_nanoseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *IndexingLagReport) Reset() {
+	*x = IndexingLagReport{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexingLagReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexingLagReport) ProtoMessage() {}
+
+func (x *IndexingLagReport) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexingLagReport.ProtoReflect.Descriptor instead.
+func (*IndexingLagReport) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IndexingLagReport) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *IndexingLagReport) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *IndexingLagReport) GetQueueNanoseconds() int64 {
+	if x != nil {
+		return x.QueueNanoseconds
+	}
+	return 0
+}
+
+func (x *IndexingLagReport) GetOrgNanoseconds() map[string]int64 {
+	if x != nil {
+		return x.OrgNanoseconds
+	}
+	return nil
+}
+
+type IndexingLagReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexingLagReceipt) Reset() {
+	*x = IndexingLagReceipt{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexingLagReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexingLagReceipt) ProtoMessage() {}
+
+func (x *IndexingLagReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexingLagReceipt.ProtoReflect.Descriptor instead.
+func (*IndexingLagReceipt) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -166,10 +272,20 @@ const file_peer_proto_rawDesc = "" +
 	"\x16ReadStoredTextResponse\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\"@\n" +
 	"\vErasureList\x121\n" +
-	"\berasures\x18\x01 \x03(\v2\x15.genswitch.v1.ErasureR\berasures2\xab\x01\n" +
+	"\berasures\x18\x01 \x03(\v2\x15.genswitch.v1.ErasureR\berasures\"\x9d\x02\n" +
+	"\x11IndexingLagReport\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12+\n" +
+	"\x11queue_nanoseconds\x18\x03 \x01(\x03R\x10queueNanoseconds\x12\\\n" +
+	"\x0forg_nanoseconds\x18\x04 \x03(\v23.genswitch.v1.IndexingLagReport.OrgNanosecondsEntryR\x0eorgNanoseconds\x1aA\n" +
+	"\x13OrgNanosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x14\n" +
+	"\x12IndexingLagReceipt2\x83\x02\n" +
 	"\tPeerStore\x12[\n" +
 	"\x0eReadStoredText\x12#.genswitch.v1.ReadStoredTextRequest\x1a$.genswitch.v1.ReadStoredTextResponse\x12A\n" +
-	"\fListErasures\x12\x16.genswitch.v1.KeyRange\x1a\x19.genswitch.v1.ErasureListB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\fListErasures\x12\x16.genswitch.v1.KeyRange\x1a\x19.genswitch.v1.ErasureList\x12V\n" +
+	"\x11ReportIndexingLag\x12\x1f.genswitch.v1.IndexingLagReport\x1a .genswitch.v1.IndexingLagReceiptB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -183,25 +299,31 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_peer_proto_goTypes = []any{
 	(*ReadStoredTextRequest)(nil),  // 0: genswitch.v1.ReadStoredTextRequest
 	(*ReadStoredTextResponse)(nil), // 1: genswitch.v1.ReadStoredTextResponse
 	(*ErasureList)(nil),            // 2: genswitch.v1.ErasureList
-	(*Erasure)(nil),                // 3: genswitch.v1.Erasure
-	(*KeyRange)(nil),               // 4: genswitch.v1.KeyRange
+	(*IndexingLagReport)(nil),      // 3: genswitch.v1.IndexingLagReport
+	(*IndexingLagReceipt)(nil),     // 4: genswitch.v1.IndexingLagReceipt
+	nil,                            // 5: genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
+	(*Erasure)(nil),                // 6: genswitch.v1.Erasure
+	(*KeyRange)(nil),               // 7: genswitch.v1.KeyRange
 }
 var file_peer_proto_depIdxs = []int32{
-	3, // 0: genswitch.v1.ErasureList.erasures:type_name -> genswitch.v1.Erasure
-	0, // 1: genswitch.v1.PeerStore.ReadStoredText:input_type -> genswitch.v1.ReadStoredTextRequest
-	4, // 2: genswitch.v1.PeerStore.ListErasures:input_type -> genswitch.v1.KeyRange
-	1, // 3: genswitch.v1.PeerStore.ReadStoredText:output_type -> genswitch.v1.ReadStoredTextResponse
-	2, // 4: genswitch.v1.PeerStore.ListErasures:output_type -> genswitch.v1.ErasureList
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 0: genswitch.v1.ErasureList.erasures:type_name -> genswitch.v1.Erasure
+	5, // 1: genswitch.v1.IndexingLagReport.org_nanoseconds:type_name -> genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
+	0, // 2: genswitch.v1.PeerStore.ReadStoredText:input_type -> genswitch.v1.ReadStoredTextRequest
+	7, // 3: genswitch.v1.PeerStore.ListErasures:input_type -> genswitch.v1.KeyRange
+	3, // 4: genswitch.v1.PeerStore.ReportIndexingLag:input_type -> genswitch.v1.IndexingLagReport
+	1, // 5: genswitch.v1.PeerStore.ReadStoredText:output_type -> genswitch.v1.ReadStoredTextResponse
+	2, // 6: genswitch.v1.PeerStore.ListErasures:output_type -> genswitch.v1.ErasureList
+	4, // 7: genswitch.v1.PeerStore.ReportIndexingLag:output_type -> genswitch.v1.IndexingLagReceipt
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -217,7 +339,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

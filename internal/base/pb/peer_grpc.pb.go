@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	PeerStore_ReadStoredText_FullMethodName = "/genswitch.v1.PeerStore/ReadStoredText"
-	PeerStore_ListErasures_FullMethodName   = "/genswitch.v1.PeerStore/ListErasures"
+	PeerStore_ReadStoredText_FullMethodName    = "/genswitch.v1.PeerStore/ReadStoredText"
+	PeerStore_ListErasures_FullMethodName      = "/genswitch.v1.PeerStore/ListErasures"
+	PeerStore_ReportIndexingLag_FullMethodName = "/genswitch.v1.PeerStore/ReportIndexingLag"
 )
 
 // PeerStoreClient is the client API for PeerStore service.
@@ -28,9 +29,11 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Gives a node what its own disk cannot: a text that is damaged, and the erasures that it has no space to receive.
+// It also tells a leader how far the indexes of its followers are behind.
 type PeerStoreClient interface {
 	ReadStoredText(ctx context.Context, in *ReadStoredTextRequest, opts ...grpc.CallOption) (*ReadStoredTextResponse, error)
 	ListErasures(ctx context.Context, in *KeyRange, opts ...grpc.CallOption) (*ErasureList, error)
+	ReportIndexingLag(ctx context.Context, in *IndexingLagReport, opts ...grpc.CallOption) (*IndexingLagReceipt, error)
 }
 
 type peerStoreClient struct {
@@ -61,14 +64,26 @@ func (c *peerStoreClient) ListErasures(ctx context.Context, in *KeyRange, opts .
 	return out, nil
 }
 
+func (c *peerStoreClient) ReportIndexingLag(ctx context.Context, in *IndexingLagReport, opts ...grpc.CallOption) (*IndexingLagReceipt, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IndexingLagReceipt)
+	err := c.cc.Invoke(ctx, PeerStore_ReportIndexingLag_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerStoreServer is the server API for PeerStore service.
 // All implementations must embed UnimplementedPeerStoreServer
 // for forward compatibility.
 //
 // Gives a node what its own disk cannot: a text that is damaged, and the erasures that it has no space to receive.
+// It also tells a leader how far the indexes of its followers are behind.
 type PeerStoreServer interface {
 	ReadStoredText(context.Context, *ReadStoredTextRequest) (*ReadStoredTextResponse, error)
 	ListErasures(context.Context, *KeyRange) (*ErasureList, error)
+	ReportIndexingLag(context.Context, *IndexingLagReport) (*IndexingLagReceipt, error)
 	mustEmbedUnimplementedPeerStoreServer()
 }
 
@@ -84,6 +99,9 @@ func (UnimplementedPeerStoreServer) ReadStoredText(context.Context, *ReadStoredT
 }
 func (UnimplementedPeerStoreServer) ListErasures(context.Context, *KeyRange) (*ErasureList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListErasures not implemented")
+}
+func (UnimplementedPeerStoreServer) ReportIndexingLag(context.Context, *IndexingLagReport) (*IndexingLagReceipt, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportIndexingLag not implemented")
 }
 func (UnimplementedPeerStoreServer) mustEmbedUnimplementedPeerStoreServer() {}
 func (UnimplementedPeerStoreServer) testEmbeddedByValue()                   {}
@@ -142,6 +160,24 @@ func _PeerStore_ListErasures_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _PeerStore_ReportIndexingLag_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IndexingLagReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerStoreServer).ReportIndexingLag(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PeerStore_ReportIndexingLag_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerStoreServer).ReportIndexingLag(ctx, req.(*IndexingLagReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // PeerStore_ServiceDesc is the grpc.ServiceDesc for PeerStore service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -156,6 +192,10 @@ var PeerStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListErasures",
 			Handler:    _PeerStore_ListErasures_Handler,
+		},
+		{
+			MethodName: "ReportIndexingLag",
+			Handler:    _PeerStore_ReportIndexingLag_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

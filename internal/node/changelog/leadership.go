@@ -12,6 +12,8 @@ const (
 	// doubles with each return to the preferred leader, and is reset after twice the maximum without one.
 	minTransferDelayTicks = electionTicks
 	maxTransferDelayTicks = 64 * minTransferDelayTicks
+	// A leader whose indexing lags by more than lateIndexingLag is about to refuse edits.
+	lateIndexingLag = 3 * time.Second
 )
 
 // fitness says how well a replica could lead. Every Raft message carries its sender's.
@@ -25,6 +27,33 @@ type fitness struct {
 	hearsCandidate bool
 	// hasOnlyPenalty means that the replica would not be late if it had not resigned.
 	hasOnlyPenalty bool
+	// indexingLag is in no message. Only getFitness sets it.
+	indexingLag time.Duration
+}
+
+// SetIndexingLags records how far the indexes of this replica and of the others are behind their logs. It retains lags.
+func (g *Group) SetIndexingLags(lags map[NodeID]time.Duration) {
+	g.mutex.Lock()
+	g.transfers.indexingLags = lags
+	needsWake := g.isLeader() && lags[g.host.config.NodeID] > lateIndexingLag
+	if g.mutex.Unlock(); needsWake {
+		g.WakeReplicas()
+	}
+}
+
+// getFitness completes the fitness of a member, which may be this one.
+func (g *Group) getFitness(member memberID) (result fitness) {
+	if member == g.memberID {
+		result = g.measureFitness()
+	} else {
+		result = g.getPeer(member).fitness
+	}
+	result.indexingLag = g.transfers.indexingLags[member.getNodeID()]
+	return result
+}
+
+func isIndexingMuchLater(lag, otherLag time.Duration) bool {
+	return lag > lateIndexingLag && lag > slownessRatio*otherLag
 }
 
 // isLate also holds for a node that is starved.
@@ -51,6 +80,8 @@ func (f fitness) isBetterThan(leader fitness, isDelayPersistent bool) bool {
 		return f.space < leader.space
 	case isMuchSlower(leader.delay, f.delay) || isMuchSlower(2*f.delay, leader.delay):
 		return isDelayPersistent && f.delay < leader.delay
+	case isIndexingMuchLater(leader.indexingLag, f.indexingLag):
+		return f.unreachableCount <= leader.unreachableCount
 	}
 	return f.hearsCandidate && f.unreachableCount < leader.unreachableCount
 }
@@ -59,7 +90,7 @@ func (f fitness) isBetterThan(leader fitness, isDelayPersistent bool) bool {
 // near the limit from losing and regaining its groups in turn.
 func (f fitness) isAsGoodAs(leader fitness) bool {
 	return f.space <= max(leader.space, spaceForEdits) && !isMuchSlower(2*f.delay, leader.delay) &&
-		f.unreachableCount <= leader.unreachableCount
+		f.unreachableCount <= leader.unreachableCount && !isIndexingMuchLater(2*f.indexingLag, leader.indexingLag)
 }
 
 // voteRequestSeries is a run of requests for votes, each within maxVoteRequestGapTicks of the last.
@@ -85,6 +116,8 @@ type transferPacer struct {
 	// lastReturnTime, unlike a tick, also ages while the group is quiescent.
 	lastReturnTime   time.Time
 	returnDelayTicks int64
+	// indexingLags is the last argument of SetIndexingLags.
+	indexingLags map[NodeID]time.Duration
 }
 
 func (g *Group) measureFitness() fitness {
@@ -104,12 +137,12 @@ func (g *Group) measureFitness() fitness {
 
 // yieldToFitterVoter reports whether this leader has a voter to yield to.
 func (g *Group) yieldToFitterVoter() bool {
-	own := g.measureFitness()
+	own := g.getFitness(g.memberID)
 	for _, voter := range g.state.Membership.Voters {
 		peer := g.getPeer(memberID(voter))
 		// A leader whose disk is stalled cannot apply, so it answers no proposal.
 		isBetter := g.isDiskStalled() || !slices.Contains(g.state.Membership.RemovedVoters, voter) && g.placement.mayContainNode(memberID(voter).getNodeID()) &&
-			(g.isApplyOverdue() && !peer.isLate() || peer.isBetterThan(own, g.host.delay.isPersistent()))
+			(g.isApplyOverdue() && !peer.isLate() || g.getFitness(memberID(voter)).isBetterThan(own, g.host.delay.isPersistent()))
 		if isBetter && g.tryTransfer(memberID(voter), retryTicks) {
 			return true
 		}
@@ -121,7 +154,7 @@ func (g *Group) yieldToFitterVoter() bool {
 // placed itself yields to any of them.
 func (g *Group) yieldToPlacedVoter(placedVoters []uint64) {
 	if g.isMemberPlaced(uint64(g.memberID)) {
-		if placedVoters = placedVoters[:1]; !g.getPeer(memberID(placedVoters[0])).isAsGoodAs(g.measureFitness()) {
+		if placedVoters = placedVoters[:1]; !g.getFitness(memberID(placedVoters[0])).isAsGoodAs(g.getFitness(g.memberID)) {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
@@ -43,7 +44,7 @@ func isPut(operation *pb.Operation) bool {
 }
 
 // checkIndexingLag returns Overloaded if a text of operations would wait behind more than maxLag of indexing.
-func (s *Service) checkIndexingLag(current *state, operations []*pb.Operation, maxLag time.Duration) error {
+func (s *Service) checkIndexingLag(r *replica, current *state, operations []*pb.Operation, maxLag time.Duration) error {
 	if !slices.ContainsFunc(operations, isPut) {
 		return nil
 	}
@@ -59,8 +60,12 @@ func (s *Service) checkIndexingLag(current *state, operations []*pb.Operation, m
 		if !isPut(operation) || operation.Org == checkedOrg {
 			continue
 		}
+		org := current.catalog.GetOrg(operation.Org)
+		if org != nil && current.cancelsIndexing(org, operation) {
+			continue
+		}
 		checkedOrg = operation.Org
-		if org := current.catalog.GetOrg(checkedOrg); org != nil && !slices.Contains(laggingOrgs, checkedOrg) && current.getIndexingLag(org) > maxLag {
+		if !slices.Contains(laggingOrgs, checkedOrg) && (r.lags.getMajorityLag(checkedOrg) > maxLag || org != nil && current.getIndexingLag(org) > maxLag) {
 			laggingOrgs = append(laggingOrgs, checkedOrg)
 		}
 	}
@@ -82,22 +87,42 @@ func (s *state) getIndexingLag(org *catalog.Org) (lag time.Duration) {
 	return lag
 }
 
+// cancelsIndexing reports whether put replaces a large text that org is waiting for.
+func (s *state) cancelsIndexing(org *catalog.Org, put *pb.Operation) bool {
+	for _, g := range s.generations {
+		if g.CancelsIndexing(org, keyspace.GetOperationKey(put).DocumentHash, put.Content.GetTextBytes()) {
+			return true
+		}
+	}
+	return false
+}
+
 // paceWriter delays the acknowledgment of operations, whose cost is from estimateCost.
-func (result *applyResult) paceWriter(ctx context.Context, operations []*pb.Operation, cost int64) {
-	if cost > largeRecordBytes {
-		result.waitForIndexing(ctx, min(time.Duration(max(cost/slowIndexingBytes, 1))*time.Second, maxLagForEdits))
-	} else if slices.ContainsFunc(result.changedTexts, func(org *catalog.Org) bool { return result.state.getIndexingLag(org) > maxUnpacedLag }) {
-		var timeout time.Duration
+func (result *applyResult) paceWriter(ctx context.Context, lags *lagReports, operations []*pb.Operation, cost int64) {
+	isMajorityLagging := func(org *catalog.Org) bool { return lags.getMajorityLag(org.Name) > maxUnpacedLag }
+	isLagging := func(org *catalog.Org) bool {
+		return result.state.getIndexingLag(org) > maxUnpacedLag || isMajorityLagging(org)
+	}
+	var timeout time.Duration
+	switch {
+	case cost > largeRecordBytes:
+		timeout = min(time.Duration(max(cost/slowIndexingBytes, 1))*time.Second, maxLagForEdits)
+	case slices.ContainsFunc(result.changedTexts, isLagging):
 		for _, operation := range operations {
 			timeout += time.Duration(operation.Content.GetTextBytes()) * time.Second / pacedTextBytes
 		}
-		result.waitForIndexing(ctx, timeout)
+	default:
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	result.waitForIndexing(ctx)
+	for ctx.Err() == nil && slices.ContainsFunc(result.changedTexts, isMajorityLagging) {
+		ctxtime.TrySleep(ctx, lagReportInterval/4)
 	}
 }
 
-func (result *applyResult) waitForIndexing(ctx context.Context, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+func (result *applyResult) waitForIndexing(ctx context.Context) {
 	for _, g := range result.state.generations {
 		if g.GetSettings().Ready {
 			for _, org := range result.changedTexts {

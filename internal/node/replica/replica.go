@@ -34,6 +34,7 @@ type replica struct {
 	splitState
 	feedState
 	isDiverged atomic.Bool
+	lags       lagReports
 }
 
 // state is replaced after each record, once the catalog and the generations have been told of it.

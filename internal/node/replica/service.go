@@ -105,6 +105,7 @@ func Open(config Config) (*Service, error) {
 		readLimiter: query.NewLimiter(max(2, pressure.GetCoreCount()), config.Pressure.IsPaging),
 	}
 	s.storeUsers.Go(s.runSweeper)
+	s.storeUsers.Go(s.runLagReports)
 	s.storeUsers.Go(s.runFeedSnapshotExpiry)
 	s.storeUsers.Go(func() { config.Pressure.Run(s.stop, s.limiter.applyState) })
 	return s, nil

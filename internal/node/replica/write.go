@@ -50,7 +50,7 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 				class, maxLag = changelog.ClassBulk, maxLagForBulk
 			}
 			if current := r.state.Load(); current != nil && group.GetStatus().IsLeader {
-				if err := s.checkIndexingLag(current, request.Operations, maxLag); err != nil {
+				if err := s.checkIndexingLag(r, current, request.Operations, maxLag); err != nil {
 					return nil, err
 				}
 			}
@@ -86,7 +86,7 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 			return nil, apierror.New(apierror.Overloaded, "partition %d refuses a write that it has applied", r.id)
 		}
 		if class != changelog.ClassUrgent {
-			result.paceWriter(ctx, request.Operations, cost)
+			result.paceWriter(ctx, &r.lags, request.Operations, cost)
 		}
 		return &pb.WriteResponse{Results: result.writes}, nil
 	})

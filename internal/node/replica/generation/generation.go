@@ -218,10 +218,21 @@ func (g *Generation) getScheduledBacklog() (backlog catalog.Backlog) {
 
 // GetReplayLag returns the age of an organization's backlog, or 0 while it is being scanned.
 func (g *Generation) GetReplayLag(org *catalog.Org) time.Duration {
-	if backlog := g.getOrgIndex(org).getScheduledBacklog(); backlog.IsAfter(scanTimestamp) {
+	return g.getOrgIndex(org).getReplayLag()
+}
+
+func (o *orgIndex) getReplayLag() time.Duration {
+	if backlog := o.getScheduledBacklog(); backlog.IsAfter(scanTimestamp) {
 		return backlog.GetAge()
 	}
 	return 0
+}
+
+// VisitReplayLags passes GetReplayLag of each organization with a backlog to visit.
+func (g *Generation) VisitReplayLags(visit func(org string, lag time.Duration)) {
+	for _, o := range g.getBusyOrgIndexes() {
+		visit(o.org.Name, o.getReplayLag())
+	}
 }
 
 // GetStatus reports progress and lag.

@@ -15,8 +15,10 @@ import (
 const (
 	// Below this lag, a round may still end in time for other queries, and a change of the index would make it inexact.
 	minLagForHotDocuments = 250 * time.Millisecond
-	// maxHotDocumentCount bounds the documents that a query examines. It indexes about maxBatchBytes of them.
-	maxHotDocumentCount = 4096
+	// A query starts no further task after maxHotIndexingDuration.
+	maxHotIndexingDuration = 250 * time.Millisecond
+	// maxHotDocumentCount bounds the documents that a query examines.
+	maxHotDocumentCount = 1 << 16
 )
 
 func (o *orgIndex) refreshHotDocuments() {
@@ -25,12 +27,27 @@ func (o *orgIndex) refreshHotDocuments() {
 		return
 	}
 	// The round of these documents reports any error that persists.
-	_, _, _ = o.hotIndexing.Do("", func() (any, error) { return nil, o.indexHotDocuments() })
+	_, _, _ = o.hotIndexing.Do("", func() (any, error) { return nil, o.indexHotDocuments(maxHotIndexingDuration) })
 }
 
-func (o *orgIndex) indexHotDocuments() error {
-	r := &round{orgIndex: o, view: o.org.GetView()}
-	output, err := r.buildSegment(o.planHotTask(r.view), r.view)
+// indexHotDocuments makes at most one pass. The next call continues where maxDuration has ended it.
+func (o *orgIndex) indexHotDocuments(maxDuration time.Duration) error {
+	ordinals := o.subscription.ListHotOrdinals(maxHotDocumentCount)
+	startIndex, _ := slices.BinarySearch(ordinals, o.nextHotOrdinal)
+	ordinals = slices.Concat(ordinals[startIndex:], ordinals[:startIndex])
+	for start := time.Now(); ; {
+		r := &round{orgIndex: o, view: o.org.GetView()}
+		var planned task
+		planned, ordinals = o.planHotTask(r.view, ordinals)
+		if err := r.runHotTask(planned); err != nil || len(ordinals) == 0 || time.Since(start) >= maxDuration {
+			return err
+		}
+	}
+}
+
+func (r *round) runHotTask(planned task) error {
+	o := r.orgIndex
+	output, err := r.buildSegment(planned, r.view)
 	if err != nil || output.segment == nil {
 		return err
 	}
@@ -51,22 +68,23 @@ func (o *orgIndex) indexHotDocuments() error {
 	return nil
 }
 
-// planHotTask returns a small task. Successive tasks take the hot documents in round-robin order.
-func (o *orgIndex) planHotTask(view *catalog.View) (planned task) {
-	ordinals := slices.DeleteFunc(o.subscription.ListHotOrdinals(maxHotDocumentCount), func(ordinal catalog.Ordinal) bool { return ordinal >= view.GetOrdinalCount() })
-	startIndex, _ := slices.BinarySearch(ordinals, o.nextHotOrdinal)
-	for _, ordinal := range slices.Concat(ordinals[startIndex:], ordinals[:startIndex]) {
+// planHotTask returns a task for the first of ordinals, and the others.
+func (o *orgIndex) planHotTask(view *catalog.View, ordinals []catalog.Ordinal) (planned task, remainder []catalog.Ordinal) {
+	planned.isHot = true
+	for i, ordinal := range ordinals {
+		if ordinal >= view.GetOrdinalCount() {
+			continue
+		}
 		entry := view.GetDocument(ordinal).Entry
 		if entry.TextTimestamp == 0 || getCost(entry) > maxInlineRoundBytes || !o.isMissing(ordinal, entry) {
 			continue
 		}
-		extended := task{ordinals: append(planned.ordinals, ordinal), textCount: planned.textCount + 1, bytes: planned.bytes + int(getCost(entry))}
-		if planned.bytes >= maxBatchBytes || !extended.isSmall() {
-			break
+		if planned.bytes+int(getCost(entry)) > maxInlineRoundBytes {
+			return planned, ordinals[i:]
 		}
-		planned, o.nextHotOrdinal = extended, ordinal+1
+		planned.ordinals, planned.bytes, o.nextHotOrdinal = append(planned.ordinals, ordinal), planned.bytes+int(getCost(entry)), ordinal+1
 	}
-	return planned
+	return planned, nil
 }
 
 // omitCurrentDocumentsLocked keeps output from replacing or removing a document whose newest text is already indexed.

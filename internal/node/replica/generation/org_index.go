@@ -28,6 +28,9 @@ type orgIndex struct {
 	// nextHotOrdinal is where the next such call starts. Only these calls use it.
 	nextHotOrdinal catalog.Ordinal
 
+	// largeDocuments maps the hash of each document that watchLargeDocuments watches to its *catalog.Entry.
+	largeDocuments sync.Map
+
 	// scheduleMutex guards the next four fields. Apply takes it, so it is never held during indexing.
 	scheduleMutex sync.Mutex
 	// hasRound means that a round is queued, running or held. There is at most one.

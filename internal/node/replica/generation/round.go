@@ -52,11 +52,13 @@ type task struct {
 	failureCount int
 	// timeoutCount is the number of those failures that were timeouts.
 	timeoutCount int
+	// isHot means that a query waits for the task, so it cannot queue for a worker.
+	isHot bool
 }
 
 // isSmall means that the task may run in this process.
 func (t task) isSmall() bool {
-	return t.bytes <= maxInlineRoundBytes && !t.isBulk() && t.failureCount == 0
+	return t.bytes <= maxInlineRoundBytes && (t.isHot || !t.isBulk()) && t.failureCount == 0
 }
 
 func (o *orgIndex) startRound() {
@@ -239,6 +241,7 @@ func (r *round) buildInWorker(planned task, source *catalog.View) (output taskOu
 	timeout := g.indexer.initialTaskTimeout << planned.timeoutCount
 	ctx, cancel := context.WithTimeout(g.context, timeout)
 	defer cancel()
+	o.watchLargeDocuments(ctx, cancel, planned, source)
 	var readErr, sendErr error
 	var lastID string
 	err = g.runWorker(builder.LowPriority, func(worker *builder.Worker) error {

@@ -1,0 +1,13 @@
+# A partition of one organization's memberships never splits
+
+**Found by** the model that [designed splits](../splits.md). **Open.**
+
+**Symptom.** A partition stays above its size limit if three quarters of it are one organization's memberships. No write is lost and no answer is wrong.
+
+**Cause.** All memberships of an organization have its home key, and a split cuts between keys.
+
+**Why it is open.** A search resolves nested groups behind one read barrier of one log, which is what makes a revoked membership take effect at once. Spreading
+them over logs needs new keys and a new read protocol, whose mistakes would be leaks. That was not attempted. Neither was a split without a pause, which
+would have to apply revocations to a catalog while it is being copied. A revocation during the pause is acknowledged late, but never before it holds.
+
+**Test.** `checks/known_bugs/cases/k21_memberships_never_split.py`, which is expected to fail.
