@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
@@ -76,39 +77,50 @@ func (s *server) readDocumentByMap(ctx context.Context, current *clustermap.Map,
 		return reply.GetDocument(), err
 	}
 	// The memberships and the document are in different logs. The answer is that of one instant if
-	// either did not change while the other was read.
-	principals, err := s.resolveUser(ctx, home, org, user)
+	// either did not change while the other was read, as far as the answer depends on it.
+	resolved, err := s.resolveUser(ctx, &pb.ResolveUserRequest{PartitionId: uint32(home), Org: org, User: user})
 	if err != nil {
 		return nil, err
 	}
-	for previousTimestamp := uint64(0); ; {
-		reply, err := read("", principals)
+	for previous := new(pb.GetDocumentResponse); ; {
+		reply, err := read("", resolved.Principals)
 		if err != nil || reply.WriteTimestamp == 0 {
 			return nil, err
 		}
-		if reply.WriteTimestamp == previousTimestamp {
+		if reply.WriteTimestamp == previous.WriteTimestamp || reply.Document == nil && reply.AclTimestamp != 0 && reply.AclTimestamp == previous.AclTimestamp {
 			return reply.Document, nil
 		}
-		confirmed, err := s.resolveUser(ctx, home, org, user)
-		if err != nil {
+		timestamp := resolved.Principals.MembershipTimestamp
+		if resolved, err = s.resolveUser(ctx, &pb.ResolveUserRequest{PartitionId: uint32(home), Org: org, User: user, ChangedAfterTimestamp: &timestamp}); err != nil {
 			return nil, err
 		}
-		if confirmed.MembershipTimestamp == principals.MembershipTimestamp {
+		if resolved.Principals.MembershipTimestamp == timestamp || staysReadable(reply.Document.GetAcl(), resolved.ChangedGroups) {
 			return reply.Document, nil
 		}
-		principals, previousTimestamp = confirmed, reply.WriteTimestamp
+		previous = reply
 	}
 }
 
-// resolveUser returns the principals of user behind a new read barrier.
-func (s *server) resolveUser(ctx context.Context, home keyspace.PartitionID, org, user string) (*pb.Principals, error) {
-	request := &pb.ResolveUserRequest{PartitionId: uint32(home), Org: org, User: user}
-	reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, home, func(ctx context.Context, client pb.DataClient) (*pb.ResolveUserResponse, error) {
+// staysReadable reports whether both are known, and changed cannot have ended a user's access under acl.
+func staysReadable(acl *pb.ACL, changed *pb.ChangedGroups) bool {
+	return acl != nil && changed != nil && !containsAny(acl.Allow, changed.Lost) && !containsAny(acl.Deny, changed.Gained)
+}
+
+func containsAny(sortedSet, elements []string) bool {
+	return slices.ContainsFunc(elements, func(element string) bool {
+		_, found := slices.BinarySearch(sortedSet, element)
+		return found
+	})
+}
+
+// resolveUser returns the principals of a user behind a new read barrier.
+func (s *server) resolveUser(ctx context.Context, request *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
+	reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, keyspace.PartitionID(request.PartitionId), func(ctx context.Context, client pb.DataClient) (*pb.ResolveUserResponse, error) {
 		return client.ResolveUser(ctx, request)
 	})
 	if err == nil && reply.Principals == nil {
 		// A read without principals would skip the permission check.
-		err = apierror.New(apierror.Unavailable, "partition %d resolved no principals", home)
+		err = apierror.New(apierror.Unavailable, "partition %d resolved no principals", request.PartitionId)
 	}
-	return reply.GetPrincipals(), err
+	return reply, err
 }

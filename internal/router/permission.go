@@ -65,7 +65,8 @@ func (s *server) handleListGroups(ctx context.Context, x *exchange) (response, e
 		return response{}, err
 	}
 	principals, err := followSplits(ctx, s, keyspace.GetOrgRange(org), func(current *clustermap.Map) (*pb.Principals, error) {
-		return s.resolveUser(ctx, current.FindPartition(keyspace.GetHomeKey(org)).ID, org, user)
+		reply, err := s.resolveUser(ctx, &pb.ResolveUserRequest{PartitionId: uint32(current.FindPartition(keyspace.GetHomeKey(org)).ID), Org: org, User: user})
+		return reply.GetPrincipals(), err
 	})
 	list := &api.GroupList{Groups: []string{}}
 	for _, name := range principals.GetNames() {

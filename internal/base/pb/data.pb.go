@@ -704,8 +704,10 @@ type GetDocumentResponse struct {
 	Document *Operation `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
 	// The timestamp of the last write to its content or ACL, also if it is unreadable. 0 if it is absent or deleted.
 	WriteTimestamp uint64 `protobuf:"fixed64,2,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of its ACL alone, or 0.
+	AclTimestamp  uint64 `protobuf:"fixed64,3,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetDocumentResponse) Reset() {
@@ -748,6 +750,13 @@ func (x *GetDocumentResponse) GetDocument() *Operation {
 func (x *GetDocumentResponse) GetWriteTimestamp() uint64 {
 	if x != nil {
 		return x.WriteTimestamp
+	}
+	return 0
+}
+
+func (x *GetDocumentResponse) GetAclTimestamp() uint64 {
+	if x != nil {
+		return x.AclTimestamp
 	}
 	return 0
 }
@@ -851,12 +860,14 @@ func (x *FindRevokingPutsResponse) GetIndexes() []uint32 {
 }
 
 type ResolveUserRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	Org           string                 `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
-	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Org         string                 `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
+	User        string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	// If a membership of the user is later, the response has changed_groups.
+	ChangedAfterTimestamp *uint64 `protobuf:"fixed64,4,opt,name=changed_after_timestamp,json=changedAfterTimestamp,proto3,oneof" json:"changed_after_timestamp,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ResolveUserRequest) Reset() {
@@ -910,9 +921,18 @@ func (x *ResolveUserRequest) GetUser() string {
 	return ""
 }
 
+func (x *ResolveUserRequest) GetChangedAfterTimestamp() uint64 {
+	if x != nil && x.ChangedAfterTimestamp != nil {
+		return *x.ChangedAfterTimestamp
+	}
+	return 0
+}
+
 type ResolveUserResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Principals    *Principals            `protobuf:"bytes,1,opt,name=principals,proto3" json:"principals,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Principals *Principals            `protobuf:"bytes,1,opt,name=principals,proto3" json:"principals,omitempty"`
+	// Unset if the replica does not know them.
+	ChangedGroups *ChangedGroups `protobuf:"bytes,2,opt,name=changed_groups,json=changedGroups,proto3" json:"changed_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,6 +974,66 @@ func (x *ResolveUserResponse) GetPrincipals() *Principals {
 	return nil
 }
 
+func (x *ResolveUserResponse) GetChangedGroups() *ChangedGroups {
+	if x != nil {
+		return x.ChangedGroups
+	}
+	return nil
+}
+
+// ChangedGroups covers the principals that a user has gained or lost in an interval, even briefly.
+type ChangedGroups struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gained        []string               `protobuf:"bytes,1,rep,name=gained,proto3" json:"gained,omitempty"`
+	Lost          []string               `protobuf:"bytes,2,rep,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangedGroups) Reset() {
+	*x = ChangedGroups{}
+	mi := &file_data_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangedGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangedGroups) ProtoMessage() {}
+
+func (x *ChangedGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangedGroups.ProtoReflect.Descriptor instead.
+func (*ChangedGroups) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ChangedGroups) GetGained() []string {
+	if x != nil {
+		return x.Gained
+	}
+	return nil
+}
+
+func (x *ChangedGroups) GetLost() []string {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 type ReadChangesRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -978,7 +1058,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_data_proto_msgTypes[12]
+	mi := &file_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1070,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[12]
+	mi := &file_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1083,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{12}
+	return file_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadChangesRequest) GetPartitionId() uint32 {
@@ -1088,7 +1168,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1180,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1193,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{13}
+	return file_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Change) GetTimestamp() uint64 {
@@ -1156,7 +1236,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1248,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1261,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadChangesResponse) GetRange() *KeyRange {
@@ -1238,7 +1318,7 @@ type ReadRevocationsRequest struct {
 
 func (x *ReadRevocationsRequest) Reset() {
 	*x = ReadRevocationsRequest{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1330,7 @@ func (x *ReadRevocationsRequest) String() string {
 func (*ReadRevocationsRequest) ProtoMessage() {}
 
 func (x *ReadRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1343,7 @@ func (x *ReadRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRevocationsRequest) GetPartitionId() uint32 {
@@ -1301,7 +1381,7 @@ type ReadRevocationsResponse struct {
 
 func (x *ReadRevocationsResponse) Reset() {
 	*x = ReadRevocationsResponse{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1393,7 @@ func (x *ReadRevocationsResponse) String() string {
 func (*ReadRevocationsResponse) ProtoMessage() {}
 
 func (x *ReadRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1406,7 @@ func (x *ReadRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadRevocationsResponse) GetRange() *KeyRange {
@@ -1375,7 +1455,7 @@ type SplitPartitionRequest struct {
 
 func (x *SplitPartitionRequest) Reset() {
 	*x = SplitPartitionRequest{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1467,7 @@ func (x *SplitPartitionRequest) String() string {
 func (*SplitPartitionRequest) ProtoMessage() {}
 
 func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1480,7 @@ func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
 func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitPartitionRequest) GetPartitionId() uint32 {
@@ -1461,7 +1541,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1553,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1566,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSplitsRequest) GetPartitionId() uint32 {
@@ -1506,7 +1586,7 @@ type SplitList struct {
 
 func (x *SplitList) Reset() {
 	*x = SplitList{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1598,7 @@ func (x *SplitList) String() string {
 func (*SplitList) ProtoMessage() {}
 
 func (x *SplitList) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1611,7 @@ func (x *SplitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitList.ProtoReflect.Descriptor instead.
 func (*SplitList) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitList) GetSplits() []*Split {
@@ -1558,7 +1638,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1650,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1663,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyRequest) GetPartitionId() uint32 {
@@ -1646,7 +1726,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1738,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1751,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VerifyResponse) GetRange() *KeyRange {
@@ -1731,7 +1811,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1823,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1836,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 type GenerationStatus struct {
@@ -1779,7 +1859,7 @@ type GenerationStatus struct {
 
 func (x *GenerationStatus) Reset() {
 	*x = GenerationStatus{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1871,7 @@ func (x *GenerationStatus) String() string {
 func (*GenerationStatus) ProtoMessage() {}
 
 func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1884,7 @@ func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStatus.ProtoReflect.Descriptor instead.
 func (*GenerationStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GenerationStatus) GetGenerationId() uint64 {
@@ -1891,7 +1971,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1983,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1996,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaStatus) GetPartitionId() uint32 {
@@ -2000,7 +2080,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2092,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2105,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
@@ -2052,7 +2132,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2144,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2157,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetErasureRequest) GetPartitionId() uint32 {
@@ -2103,7 +2183,7 @@ type GetErasureResponse struct {
 
 func (x *GetErasureResponse) Reset() {
 	*x = GetErasureResponse{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2195,7 @@ func (x *GetErasureResponse) String() string {
 func (*GetErasureResponse) ProtoMessage() {}
 
 func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2208,7 @@ func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureResponse.ProtoReflect.Descriptor instead.
 func (*GetErasureResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetErasureResponse) GetIsErased() bool {
@@ -2186,23 +2266,30 @@ const file_data_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x128\n" +
 	"\n" +
 	"principals\x18\x05 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"s\n" +
+	"principals\"\x98\x01\n" +
 	"\x13GetDocumentResponse\x123\n" +
 	"\bdocument\x18\x01 \x01(\v2\x17.genswitch.v1.OperationR\bdocument\x12'\n" +
-	"\x0fwrite_timestamp\x18\x02 \x01(\x06R\x0ewriteTimestamp\"i\n" +
+	"\x0fwrite_timestamp\x18\x02 \x01(\x06R\x0ewriteTimestamp\x12#\n" +
+	"\racl_timestamp\x18\x03 \x01(\x06R\faclTimestamp\"i\n" +
 	"\x17FindRevokingPutsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12+\n" +
 	"\x04puts\x18\x02 \x03(\v2\x17.genswitch.v1.OperationR\x04puts\"4\n" +
 	"\x18FindRevokingPutsResponse\x12\x18\n" +
-	"\aindexes\x18\x01 \x03(\rR\aindexes\"]\n" +
+	"\aindexes\x18\x01 \x03(\rR\aindexes\"\xb6\x01\n" +
 	"\x12ResolveUserRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\"O\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12;\n" +
+	"\x17changed_after_timestamp\x18\x04 \x01(\x06H\x00R\x15changedAfterTimestamp\x88\x01\x01B\x1a\n" +
+	"\x18_changed_after_timestamp\"\x93\x01\n" +
 	"\x13ResolveUserResponse\x128\n" +
 	"\n" +
 	"principals\x18\x01 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"\x9c\x03\n" +
+	"principals\x12B\n" +
+	"\x0echanged_groups\x18\x02 \x01(\v2\x1b.genswitch.v1.ChangedGroupsR\rchangedGroups\";\n" +
+	"\rChangedGroups\x12\x16\n" +
+	"\x06gained\x18\x01 \x03(\tR\x06gained\x12\x12\n" +
+	"\x04lost\x18\x02 \x03(\tR\x04lost\"\x9c\x03\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
@@ -2356,7 +2443,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_data_proto_goTypes = []any{
 	(WriteClass)(0),                  // 0: genswitch.v1.WriteClass
 	(Outcome)(0),                     // 1: genswitch.v1.Outcome
@@ -2373,96 +2460,98 @@ var file_data_proto_goTypes = []any{
 	(*FindRevokingPutsResponse)(nil), // 12: genswitch.v1.FindRevokingPutsResponse
 	(*ResolveUserRequest)(nil),       // 13: genswitch.v1.ResolveUserRequest
 	(*ResolveUserResponse)(nil),      // 14: genswitch.v1.ResolveUserResponse
-	(*ReadChangesRequest)(nil),       // 15: genswitch.v1.ReadChangesRequest
-	(*Change)(nil),                   // 16: genswitch.v1.Change
-	(*ReadChangesResponse)(nil),      // 17: genswitch.v1.ReadChangesResponse
-	(*ReadRevocationsRequest)(nil),   // 18: genswitch.v1.ReadRevocationsRequest
-	(*ReadRevocationsResponse)(nil),  // 19: genswitch.v1.ReadRevocationsResponse
-	(*SplitPartitionRequest)(nil),    // 20: genswitch.v1.SplitPartitionRequest
-	(*ListSplitsRequest)(nil),        // 21: genswitch.v1.ListSplitsRequest
-	(*SplitList)(nil),                // 22: genswitch.v1.SplitList
-	(*VerifyRequest)(nil),            // 23: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 24: genswitch.v1.VerifyResponse
-	(*GetStatusRequest)(nil),         // 25: genswitch.v1.GetStatusRequest
-	(*GenerationStatus)(nil),         // 26: genswitch.v1.GenerationStatus
-	(*ReplicaStatus)(nil),            // 27: genswitch.v1.ReplicaStatus
-	(*GetStatusResponse)(nil),        // 28: genswitch.v1.GetStatusResponse
-	(*GetErasureRequest)(nil),        // 29: genswitch.v1.GetErasureRequest
-	(*GetErasureResponse)(nil),       // 30: genswitch.v1.GetErasureResponse
-	(*Operation)(nil),                // 31: genswitch.v1.Operation
-	(*Configuration)(nil),            // 32: genswitch.v1.Configuration
-	(*KeyRange)(nil),                 // 33: genswitch.v1.KeyRange
-	(*Key)(nil),                      // 34: genswitch.v1.Key
-	(*Split)(nil),                    // 35: genswitch.v1.Split
-	(*GetRevisionRequest)(nil),       // 36: genswitch.v1.GetRevisionRequest
-	(*GetACLRequest)(nil),            // 37: genswitch.v1.GetACLRequest
-	(*ListMembersRequest)(nil),       // 38: genswitch.v1.ListMembersRequest
-	(*GetRevisionResponse)(nil),      // 39: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),           // 40: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),      // 41: genswitch.v1.ListMembersResponse
+	(*ChangedGroups)(nil),            // 15: genswitch.v1.ChangedGroups
+	(*ReadChangesRequest)(nil),       // 16: genswitch.v1.ReadChangesRequest
+	(*Change)(nil),                   // 17: genswitch.v1.Change
+	(*ReadChangesResponse)(nil),      // 18: genswitch.v1.ReadChangesResponse
+	(*ReadRevocationsRequest)(nil),   // 19: genswitch.v1.ReadRevocationsRequest
+	(*ReadRevocationsResponse)(nil),  // 20: genswitch.v1.ReadRevocationsResponse
+	(*SplitPartitionRequest)(nil),    // 21: genswitch.v1.SplitPartitionRequest
+	(*ListSplitsRequest)(nil),        // 22: genswitch.v1.ListSplitsRequest
+	(*SplitList)(nil),                // 23: genswitch.v1.SplitList
+	(*VerifyRequest)(nil),            // 24: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 25: genswitch.v1.VerifyResponse
+	(*GetStatusRequest)(nil),         // 26: genswitch.v1.GetStatusRequest
+	(*GenerationStatus)(nil),         // 27: genswitch.v1.GenerationStatus
+	(*ReplicaStatus)(nil),            // 28: genswitch.v1.ReplicaStatus
+	(*GetStatusResponse)(nil),        // 29: genswitch.v1.GetStatusResponse
+	(*GetErasureRequest)(nil),        // 30: genswitch.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),       // 31: genswitch.v1.GetErasureResponse
+	(*Operation)(nil),                // 32: genswitch.v1.Operation
+	(*Configuration)(nil),            // 33: genswitch.v1.Configuration
+	(*KeyRange)(nil),                 // 34: genswitch.v1.KeyRange
+	(*Key)(nil),                      // 35: genswitch.v1.Key
+	(*Split)(nil),                    // 36: genswitch.v1.Split
+	(*GetRevisionRequest)(nil),       // 37: genswitch.v1.GetRevisionRequest
+	(*GetACLRequest)(nil),            // 38: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),       // 39: genswitch.v1.ListMembersRequest
+	(*GetRevisionResponse)(nil),      // 40: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),           // 41: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),      // 42: genswitch.v1.ListMembersResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	31, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	32, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
 	4,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	32, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	33, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	33, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	33, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	34, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	34, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
 	8,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	31, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
-	31, // 10: genswitch.v1.FindRevokingPutsRequest.puts:type_name -> genswitch.v1.Operation
+	32, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	32, // 10: genswitch.v1.FindRevokingPutsRequest.puts:type_name -> genswitch.v1.Operation
 	8,  // 11: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
-	2,  // 12: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
-	16, // 13: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
-	31, // 14: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	33, // 15: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	16, // 16: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	33, // 17: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
-	16, // 18: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
-	33, // 19: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	34, // 20: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	35, // 21: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	33, // 22: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	33, // 23: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	26, // 24: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	27, // 25: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	3,  // 26: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	6,  // 27: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	9,  // 28: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	11, // 29: genswitch.v1.Data.FindRevokingPuts:input_type -> genswitch.v1.FindRevokingPutsRequest
-	13, // 30: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	15, // 31: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	18, // 32: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
-	20, // 33: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	21, // 34: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	36, // 35: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	29, // 36: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	37, // 37: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
-	38, // 38: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	23, // 39: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	25, // 40: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	5,  // 41: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	7,  // 42: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	10, // 43: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	12, // 44: genswitch.v1.Data.FindRevokingPuts:output_type -> genswitch.v1.FindRevokingPutsResponse
-	14, // 45: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	17, // 46: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	19, // 47: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
-	22, // 48: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	22, // 49: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	39, // 50: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	30, // 51: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	40, // 52: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	41, // 53: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	24, // 54: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	28, // 55: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	41, // [41:56] is the sub-list for method output_type
-	26, // [26:41] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 12: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
+	2,  // 13: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
+	17, // 14: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
+	32, // 15: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	34, // 16: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	17, // 17: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	34, // 18: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
+	17, // 19: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
+	34, // 20: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	35, // 21: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	36, // 22: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	34, // 23: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	34, // 24: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	27, // 25: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	28, // 26: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	3,  // 27: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	6,  // 28: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	9,  // 29: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	11, // 30: genswitch.v1.Data.FindRevokingPuts:input_type -> genswitch.v1.FindRevokingPutsRequest
+	13, // 31: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	16, // 32: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	19, // 33: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
+	21, // 34: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	22, // 35: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	37, // 36: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	30, // 37: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	38, // 38: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	39, // 39: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	24, // 40: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	26, // 41: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	5,  // 42: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	7,  // 43: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	10, // 44: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	12, // 45: genswitch.v1.Data.FindRevokingPuts:output_type -> genswitch.v1.FindRevokingPutsResponse
+	14, // 46: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	18, // 47: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	20, // 48: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
+	23, // 49: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	23, // 50: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	40, // 51: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	31, // 52: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	41, // 53: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	42, // 54: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	25, // 55: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	29, // 56: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	42, // [42:57] is the sub-list for method output_type
+	27, // [27:42] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2473,13 +2562,14 @@ func file_data_proto_init() {
 	file_permission_proto_init()
 	file_record_proto_init()
 	file_token_proto_init()
+	file_data_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

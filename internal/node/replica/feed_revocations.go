@@ -92,19 +92,48 @@ func (s *Service) ReadRevocations(ctx context.Context, request *pb.ReadRevocatio
 	})
 }
 
-func (r *replica) readRevocations(current *state, request *pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error) {
-	view := catalog.GetEmptyView()
+// listRecentMemberships returns the entries after afterTimestamp, and their organization's view at the last one.
+func (r *replica) listRecentMemberships(current *state, afterTimestamp uint64) (entries []membershipEntry, view *catalog.View, isComplete bool) {
 	r.applyMutex.RLock()
-	entries, isComplete := r.recentMemberships.listEntries(request.AfterTimestamp)
-	if len(entries) > 0 {
-		view = current.catalog.GetView(entries[0].change.Operation.Org)
+	defer r.applyMutex.RUnlock()
+	if entries, isComplete = r.recentMemberships.listEntries(afterTimestamp); len(entries) > 0 {
+		org := entries[0].change.Operation.Org
+		view = current.catalog.GetView(org)
+		// Two organizations can have one hash.
+		isComplete = isComplete && !slices.ContainsFunc(entries, func(entry membershipEntry) bool { return entry.change.Operation.Org != org })
 	}
-	err := r.checkCatalog(current)
-	r.applyMutex.RUnlock()
+	return entries, view, isComplete && afterTimestamp >= uint64(current.loadTimestamp) && r.checkCatalog(current) == nil
+}
 
-	response := &pb.ReadRevocationsResponse{Range: current.keys.Encode(), HasChanged: true}
-	if err != nil || !isComplete || request.AfterTimestamp < uint64(current.loadTimestamp) {
-		return response, err
+// findChangedGroups returns nil if the log lacks a write of the interval, of which there must be one. A write for any group may concern the user.
+func (r *replica) findChangedGroups(current *state, request *pb.ResolveUserRequest) *pb.ChangedGroups {
+	entries, view, isComplete := r.listRecentMemberships(current, request.GetChangedAfterTimestamp())
+	if !isComplete || len(entries) == 0 || entries[0].change.Operation.Org != request.Org {
+		return nil
+	}
+	var gained, lost []string
+	for _, entry := range entries {
+		operation := entry.change.Operation
+		user, isUser := strings.CutPrefix(operation.Principal, "user:")
+		switch {
+		case isUser && user != request.User:
+		case operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER && !entry.isReset:
+			gained = append(gained, operation.Id)
+		case isUser && !entry.isReset:
+			lost = append(lost, operation.Id)
+		default:
+			// An addition may have reached the group through the removed nesting, which view lacks.
+			gained, lost = append(gained, operation.Id), append(lost, operation.Id)
+		}
+	}
+	return &pb.ChangedGroups{Gained: view.ResolveGroups(gained...), Lost: view.ResolveGroups(lost...)}
+}
+
+func (r *replica) readRevocations(current *state, request *pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error) {
+	entries, view, isComplete := r.listRecentMemberships(current, request.AfterTimestamp)
+	response := &pb.ReadRevocationsResponse{Range: current.keys.Encode(), HasChanged: !isComplete || len(entries) > 0}
+	if !isComplete {
+		return response, nil
 	}
 	groupFilter := current.catalog.GetGroupFilter(current.keys.Last.OrgHash)
 	for _, encoded := range request.GroupFilters {
@@ -114,7 +143,6 @@ func (r *replica) readRevocations(current *state, request *pb.ReadRevocationsReq
 		}
 		groupFilter.Or(&decoded)
 	}
-	response.HasChanged = len(entries) > 0
 	response.Revocations, response.IsSufficient = selectRevocations(entries, view, groupFilter)
 	return response, nil
 }
@@ -135,8 +163,7 @@ func selectRevocations(entries []membershipEntry, view *catalog.View, groupFilte
 			usages[operation.Id] = usage
 		}
 		hasNestedGroup, hasDeniedGroup = hasNestedGroup || strings.HasPrefix(operation.Principal, "group:"), hasDeniedGroup || usage.IsDenied
-		// Two organizations can have one hash.
-		if entry.isReset || usage.IsAllowed && usage.IsDenied || hasNestedGroup && hasDeniedGroup || operation.Org != entries[0].change.Operation.Org {
+		if entry.isReset || usage.IsAllowed && usage.IsDenied || hasNestedGroup && hasDeniedGroup {
 			return nil, false
 		}
 		if usage.IsDenied == (operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER) {

@@ -56,6 +56,12 @@ func TestRevocationsAreSufficientOnlyIfTheyCannotGrantAccess(t *testing.T) {
 	home.recentMemberships.discardExpired(time.Now().Add(2 * membershipLogRetention))
 	require.False(t, readRevocations(beforeRemoval).IsSufficient)
 
+	beforeJoin := applyOperations(home, newMembership(add, "nested", "user:bob"), newMembership(remove, "nested", "user:bob"), newMembership(add, "agents", "user:ann"))
+	request := &pb.ResolveUserRequest{Org: splitOrg, User: "bob", ChangedAfterTimestamp: &beforeJoin}
+	require.ElementsMatch(t, []string{"group:nested", "group:before_split"}, home.findChangedGroups(home.state.Load(), request).GetLost())
+	request.ChangedAfterTimestamp = &beforeRemoval
+	require.Nil(t, home.findChangedGroups(home.state.Load(), request))
+
 	repair := &pb.Operation{Kind: remove, Org: splitOrg, Id: "agents", Principal: "user:ann", Version: 1, StuckVersion: version, MinStuckVersion: 2}
 	for _, operations := range [][]*pb.Operation{
 		{repair},

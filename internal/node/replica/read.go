@@ -22,7 +22,7 @@ func (s *Service) answerDocumentRead(ctx context.Context, r *replica, request *p
 	if err != nil || !found.IsLive() {
 		return &pb.GetDocumentResponse{}, err
 	}
-	response := &pb.GetDocumentResponse{WriteTimestamp: uint64(found.GetLastTimestamp())}
+	response := &pb.GetDocumentResponse{WriteTimestamp: uint64(found.GetLastTimestamp()), AclTimestamp: found.AclTimestamp}
 	// A refusal for its size would reveal a document that the user cannot read.
 	if isVisible, err := s.isVisible(ctx, request, &found); err != nil || !isVisible {
 		return response, err
@@ -92,12 +92,15 @@ func (s *Service) isVisible(ctx context.Context, request *pb.GetDocumentRequest,
 
 // ResolveUser implements pb.DataServer.
 func (s *Service) ResolveUser(ctx context.Context, request *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
-	return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.ResolveUserResponse, error) {
+	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.ResolveUserResponse, error) {
 		if err := current.checkKey(keyspace.GetHomeKey(request.Org)); err != nil {
 			return nil, err
 		}
 		response, view := &pb.ResolveUserResponse{}, current.catalog.GetView(request.Org)
 		err := s.readLimiter.RunResolution(ctx, view, request.Org, request.User, func() { response.Principals = view.GetPrincipals(request.User) })
+		if request.ChangedAfterTimestamp != nil && response.Principals.GetMembershipTimestamp() > *request.ChangedAfterTimestamp {
+			response.ChangedGroups = r.findChangedGroups(current, request)
+		}
 		return response, cmp.Or(err, s.reserveReply(ctx, request.Org, response.SizeVT()))
 	})
 }

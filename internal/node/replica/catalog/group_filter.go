@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -42,11 +43,24 @@ func (c *Catalog) GetGroupFilter(orgHash uint64) *roaring.Bitmap {
 // GroupUsage tells which lists of ACLs may apply to the members of a group.
 type GroupUsage struct{ IsAllowed, IsDenied bool }
 
-// GetGroupUsage looks up group, and the groups that contain it at any depth, in groupFilter.
-func (v *View) GetGroupUsage(group string, groupFilter *roaring.Bitmap) (usage GroupUsage) {
-	ids, _ := v.followMemberships(math.MaxInt, groupPrefix+group)
+// ResolveGroups returns the principals of groups, and of the groups that contain one at any depth. A membership must mention each of groups.
+func (v *View) ResolveGroups(groups ...string) (principals []string) {
+	for _, group := range groups {
+		principals = append(principals, groupPrefix+group)
+	}
+	slices.Sort(principals)
+	ids, _ := v.followMemberships(math.MaxInt, slices.Compact(principals)...)
+	principals = principals[:0]
 	for _, id := range ids {
-		hash := hashGroup(string(v.principals.getName(id)))
+		principals = append(principals, string(v.principals.getName(id)))
+	}
+	return principals
+}
+
+// GetGroupUsage looks up the principals of a member of group in groupFilter.
+func (v *View) GetGroupUsage(group string, groupFilter *roaring.Bitmap) (usage GroupUsage) {
+	for _, principal := range v.ResolveGroups(group) {
+		hash := hashGroup(principal)
 		usage = GroupUsage{usage.IsAllowed || groupFilter.Contains(hash), usage.IsDenied || groupFilter.Contains(denyOffset+hash)}
 	}
 	return usage
