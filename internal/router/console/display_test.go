@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -98,6 +99,9 @@ func TestConsoleShowsTrueState(t *testing.T) {
 		check func()
 	}{
 		{"typed large number", f.checkTypedLargeNumber},
+		{"typed decimal", f.checkTypedDecimal},
+		{"restored cluster", f.checkRestoredCluster},
+		{"command headers", f.checkCommandHeaders},
 		{"sampled query", f.checkSampledQuery},
 		{"late answer", f.checkLateAnswer},
 		{"explanation after edit", f.checkExplanationAfterEdit},
@@ -122,6 +126,27 @@ func TestConsoleShowsTrueState(t *testing.T) {
 func (f *proxyFixture) checkTypedLargeNumber() {
 	f.submitSearch("printers", fmt.Sprintf(`{"number": %s}`, largeNumber))
 	f.waitForText("#results", fmt.Sprintf(`1 hit · filter {"number":%s}`, largeNumber))
+}
+
+func (f *proxyFixture) checkTypedDecimal() {
+	f.submitSearch("printers", `{"number": 1767225600.123456789}`)
+	f.waitForText("#results", `filter {"number":1767225600.123456789}`)
+}
+
+func (f *proxyFixture) checkRestoredCluster() {
+	f.overrideResponse("route", http.StatusOK, `{"active": "g2", "epoch": 9, "pending_partitions": []}`)
+	f.waitForText("#route-summary", "epoch 9")
+	f.overrides.Clear()
+	f.waitForText("#route-summary", "epoch 1")
+}
+
+func (f *proxyFixture) checkCommandHeaders() {
+	f.overrides.Store("pause", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.WriteHeader(http.StatusBadRequest)
+		_, _ = fmt.Fprintf(writer, `{"detail": "has both headers: %t"}`, request.Header.Get(api.SequenceHeader) != "" && request.Header.Get(api.RequestIDHeader) != "")
+	}))
+	f.clickElement(newCard + ".pause")
+	f.waitForText("#generations", "has both headers: true")
 }
 
 func (f *proxyFixture) checkSampledQuery() {

@@ -37,7 +37,8 @@ export class ApiError extends Error {
  * @returns {any} A number that a double would round, as in a filter, keeps its digits for JSON.stringify.
  */
 export function parseJson(text) {
-  return JSON.parse(text, (_, value, context) => typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER ? JSON.rawJSON(context.source) : value);
+  return JSON.parse(text, (_, value, {source = String(value)} = {}) =>
+    typeof value === "number" && source !== String(value) && source !== "-0" ? JSON.rawJSON(source) : value);
 }
 
 /** @returns {?string} */
@@ -91,7 +92,7 @@ export async function callApi(method, segments, body, {parameters, signal, onSta
     }
     const response = route && !route.ok ? route : await fetch(`../v1/${segments.map(encodeURIComponent).join("/")}${parameters ? `?${new URLSearchParams(parameters)}` : ""}`, {
       method,
-      headers: {Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json"},
+      headers,
       body: JSON.stringify(body),
       signal: AbortSignal.any(signals),
     });

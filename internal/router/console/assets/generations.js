@@ -16,7 +16,7 @@ const MAX_SAMPLE_COUNT = 600;
 const RATE_SAMPLE_COUNT = 10;
 const GATE_LAG_SECONDS = 5;
 
-/** @type {Map<number, Card>} By ID, since a name can be used again. */
+/** @type {Map<string, Card>} By ID and snapshot position, since a name can be used again, and after a restore an ID. */
 const cards = new Map();
 
 /** @param {Route} route */
@@ -51,7 +51,7 @@ export function renderRoute(route) {
 export function renderGenerations(generations) {
   const absentKeys = new Set(cards.keys());
   for (const generation of generations) {
-    const key = generation.id;
+    const key = `${generation.id} ${generation.snapshot_position}`;
     absentKeys.delete(key);
     const card = cards.get(key) ?? createCard(generation);
     cards.set(key, card);

@@ -14,7 +14,7 @@ const STALE_AFTER_MILLISECONDS = 3000;
 
 /** @type {Poll[]} The route has its own, so that a rollback is possible even if the nodes are slow to report progress. */
 const polls = [
-  {name: "route", refresh: async () => adoptRoute(await callApi("GET", ["route"])), intervalMilliseconds: 1000},
+  {name: "route", refresh: refreshRoute, intervalMilliseconds: 1000},
   {name: "generations", refresh: refreshGenerations, intervalMilliseconds: 1000},
   {name: "cluster", refresh: refreshCluster, intervalMilliseconds: 2000},
 ];
@@ -38,6 +38,15 @@ function adoptRoute(received) {
   route = received;
   renderRoute(route);
   updateGenerationChoices(generations, route);
+}
+
+/** @returns {Promise<void>} */
+async function refreshRoute() {
+  const earlierRoute = route;
+  const received = await callApi("GET", ["route"]);
+  // Unless a switch has overtaken this poll, a lower epoch is that of a restored cluster.
+  if (route === earlierRoute) route = undefined;
+  adoptRoute(received);
 }
 
 /** @returns {Promise<void>} */

@@ -34,7 +34,7 @@ function getSelectedGenerations() {
  */
 export function updateGenerationChoices(generations, route) {
   const offered = generations.toSorted((left, right) => left.id - right.id).filter(({state}) => state === "ready" || state === "active");
-  const [names, ids] = [offered.map(({name}) => name), offered.map(({id}) => id).join()];
+  const [names, ids] = [offered.map(({name}) => name), offered.map(({id, snapshot_position: position}) => [id, position]).join()];
   if (ids === offeredIds) return;
   offeredIds = ids;
   const [baseline, candidate] = [findElement("#baseline"), findElement("#candidate")];
