@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -63,8 +65,42 @@ func (s *server) authenticateRequest(x *exchange) error {
 			convertUnixTime(x.claims.ExpiryTime).Format(time.RFC3339))
 	case !s.lease.WaitUntilValid(context.WithoutCancel(x.request.Context()), leaseTimeout):
 		return s.addRefusal(errUnconfirmedRegistry)
-	case s.lease.IsRecentlyRevoked(x.claims) || access.IsRevoked(x.claims, s.watcher.GetMap().Encoded):
-		return apierror.New(apierror.Unauthenticated, "token %s is revoked, or belongs to another cluster", x.claims.Id)
+	}
+	for {
+		isRevoked, current := s.lease.IsRecentlyRevoked(x.claims), s.watcher.GetMap()
+		if isRevoked || access.IsRevoked(x.claims, current.Encoded) {
+			return apierror.New(apierror.Unauthenticated, "token %s is revoked, or belongs to another cluster", x.claims.Id)
+		}
+		if !access.IsNewerThanMap(x.claims, current.Encoded) {
+			return nil
+		}
+		if err := s.waitForMapOfToken(context.WithoutCancel(x.request.Context()), x.claims); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForMapOfToken fails at once if the control group lacks that map too, as after a restore of its disks.
+func (s *server) waitForMapOfToken(ctx context.Context, claims *pb.TokenClaims) error {
+	ctx, cancel := context.WithTimeout(ctx, leaseTimeout)
+	defer cancel()
+	var isLost atomic.Bool
+	var call sync.WaitGroup
+	call.Go(func() {
+		if reply, err := callControl(ctx, s, pb.ControlClient.GetSequence, &pb.GetSequenceRequest{}); err == nil && reply.MapVersion < claims.MapVersion {
+			isLost.Store(true)
+			cancel()
+		}
+	})
+	var err error
+	for current := s.watcher.GetMap(); err == nil && current.Version < claims.MapVersion; {
+		current, err = s.watcher.FetchNewerMap(ctx, current)
+	}
+	cancel()
+	if call.Wait(); isLost.Load() {
+		return apierror.New(apierror.Unauthenticated, "token %s was created after the copy from which the cluster's disks were restored", claims.Id)
+	} else if err != nil {
+		return apierror.New(apierror.Unavailable, "the router has not received the cluster map with token %s yet", claims.Id)
 	}
 	return nil
 }

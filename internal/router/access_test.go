@@ -57,10 +57,15 @@ func getExpectedCallers(method, pattern string) string {
 	return "admin"
 }
 
-// useClaims makes the fixture send a token that is newer than its map.
+// useClaims makes the fixture send a token, which it registers in version 2 of its map.
 func (f *fixture) useClaims(claims *pb.TokenClaims) {
 	claims = claims.CloneVT()
 	claims.Id, claims.MapVersion = "t1", 2
+	next := f.server.watcher.GetMap().Encoded.CloneVT()
+	if claims.ClusterId == next.ClusterId {
+		next.Version, next.Tokens = claims.MapVersion, []*pb.TokenRecord{{Claims: claims}}
+		require.NoError(f.t, f.server.watcher.OfferMap(next))
+	}
 	var err error
 	f.token, err = f.server.signer.SignClaims(claims)
 	require.NoError(f.t, err)

@@ -41,6 +41,8 @@ type cursorOrigin struct {
 	ClusterID uint64
 	// IsGenerationNamed means that a request named the generation, which the route may never have chosen.
 	IsGenerationNamed bool
+	// SnapshotTimestamp distinguishes the generation from one that got its ID after a restore of the disks.
+	SnapshotTimestamp uint64
 }
 
 // cursorCodec authenticates and encrypts cursors, whose statistics count documents that the user
@@ -121,6 +123,19 @@ func (s *server) applyCursor(ctx context.Context, query *pb.SearchRequest, text 
 	if position.ClusterID != current.Encoded.ClusterId {
 		return false, apierror.New(apierror.GenerationGone, "cursor is from another cluster, as before a restore: start again at the first page")
 	}
+	if actual := s.getSnapshotTimestamp(position.generationID); actual != position.SnapshotTimestamp && min(actual, position.SnapshotTimestamp) != 0 {
+		return false, apierror.New(apierror.GenerationGone, "cursor is from a generation that the restored disks lack: start again at the first page")
+	}
 	query.GenerationId, query.Statistics, query.After = position.generationID, position.statistics, position.after
 	return isGenerationNamed || position.IsGenerationNamed, nil
+}
+
+// getSnapshotTimestamp returns 0 for the first generation, and for one that the router's map lacks.
+func (s *server) getSnapshotTimestamp(generationID uint64) uint64 {
+	for _, generation := range s.watcher.GetMap().Configuration.GetGenerations() {
+		if generation.Id == generationID {
+			return generation.SnapshotTimestamp
+		}
+	}
+	return 0
 }

@@ -80,7 +80,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if reply.HasMore && len(reply.Hits) > 0 {
 		last := reply.Hits[len(reply.Hits)-1]
 		after := &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey}
-		origin := cursorOrigin{s.pool.GetClusterID(), isGenerationNamed}
+		origin := cursorOrigin{s.pool.GetClusterID(), isGenerationNamed, s.getSnapshotTimestamp(reply.GenerationId)}
 		next := cursor{origin, reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after}
 		result.NextCursor, err = s.cursors.encodeCursor(query.Org, formatCursorScope(query), next)
 	}

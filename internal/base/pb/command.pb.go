@@ -466,8 +466,10 @@ type GetSequenceResponse struct {
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The age of each record up to sequence when the response was sent, newest first.
 	AgeNanoseconds []int64 `protobuf:"varint,2,rep,packed,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of the committed map.
+	MapVersion    uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSequenceResponse) Reset() {
@@ -514,6 +516,13 @@ func (x *GetSequenceResponse) GetAgeNanoseconds() []int64 {
 	return nil
 }
 
+func (x *GetSequenceResponse) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
@@ -557,10 +566,12 @@ const file_command_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\arecords\x18\x02 \x03(\v2\x1b.genswitch.v1.CommandRecordR\arecords\"=\n" +
 	"\x12GetSequenceRequest\x12'\n" +
-	"\x0fage_nanoseconds\x18\x01 \x01(\x03R\x0eageNanoseconds\"Z\n" +
+	"\x0fage_nanoseconds\x18\x01 \x01(\x03R\x0eageNanoseconds\"{\n" +
 	"\x13GetSequenceResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fage_nanoseconds\x18\x02 \x03(\x03R\x0eageNanosecondsB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\x0fage_nanoseconds\x18\x02 \x03(\x03R\x0eageNanoseconds\x12\x1f\n" +
+	"\vmap_version\x18\x03 \x01(\x04R\n" +
+	"mapVersionB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once

@@ -176,6 +176,7 @@ func (m *GetSequenceResponse) CloneVT() *GetSequenceResponse {
 	}
 	r := new(GetSequenceResponse)
 	r.Sequence = m.Sequence
+	r.MapVersion = m.MapVersion
 	if rhs := m.AgeNanoseconds; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -417,6 +418,9 @@ func (this *GetSequenceResponse) EqualVT(that *GetSequenceResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MapVersion != that.MapVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -875,6 +879,11 @@ func (m *GetSequenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.AgeNanoseconds) > 0 {
 		var pksize2 int
 		for _, num := range m.AgeNanoseconds {
@@ -1076,6 +1085,9 @@ func (m *GetSequenceResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MapVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2198,6 +2210,25 @@ func (m *GetSequenceResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AgeNanoseconds", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

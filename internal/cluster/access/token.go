@@ -91,13 +91,18 @@ func FindRecord(records []*pb.TokenRecord, id string) (index int, isFound bool) 
 	return slices.BinarySearchFunc(records, id, func(record *pb.TokenRecord, id string) int { return strings.Compare(record.Claims.GetId(), id) })
 }
 
-// IsRevoked judges claims by the registry in clusterMap. A token of that cluster that is newer than the map is not
-// revoked, so it works on every router at once. Any other needs a record: a lost record denies.
+// IsRevoked judges claims by the registry in clusterMap. It is false if IsNewerThanMap, which the caller must rule out.
+// Any other token needs a record: a lost record denies.
 func IsRevoked(claims *pb.TokenClaims, clusterMap *pb.ClusterMap) bool {
 	if index, isFound := FindRecord(clusterMap.Tokens, claims.Id); isFound {
 		// A late attempt to create the token can register its ID again, after the revoked record was pruned.
 		record := clusterMap.Tokens[index]
 		return record.RevocationRevision != 0 || claims.MapVersion != 0 && claims.MapVersion < record.Claims.MapVersion
 	}
-	return claims.ClusterId != clusterMap.ClusterId || claims.MapVersion <= clusterMap.Version
+	return !IsNewerThanMap(claims, clusterMap)
+}
+
+// IsNewerThanMap reports whether the token is from a later map of the same cluster. Restored disks may have lost that map.
+func IsNewerThanMap(claims *pb.TokenClaims, clusterMap *pb.ClusterMap) bool {
+	return claims.ClusterId == clusterMap.ClusterId && claims.MapVersion > clusterMap.Version
 }

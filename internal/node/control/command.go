@@ -64,7 +64,7 @@ func (s *Service) GetSequence(ctx context.Context, request *pb.GetSequenceReques
 		if err != nil {
 			return nil, err
 		}
-		response := &pb.GetSequenceResponse{Sequence: current.Commands.GetSequence()}
+		response := &pb.GetSequenceResponse{Sequence: current.Commands.GetSequence(), MapVersion: current.Version}
 		for i, record := range slices.Backward(current.Commands.GetRecords()) {
 			// A timestamp in the future is from another clock. A lower sequence is always safe, but refuses more.
 			if record.Timestamp <= now-request.AgeNanoseconds || record.Timestamp > fault.GetWallTime().UnixNano() {

@@ -1,0 +1,37 @@
+package router
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func TestTokenFromLostMapIsRefused(t *testing.T) {
+	f := startAccessFixture(t)
+	var err error
+	f.token, err = f.server.signer.SignClaims(&pb.TokenClaims{Id: "lost", Role: pb.Role_ROLE_ADMIN, MapVersion: 2})
+	require.NoError(t, err)
+	// A loaded machine can make the control group answer too late.
+	status := http.StatusServiceUnavailable
+	for deadline := time.Now().Add(time.Minute); status == http.StatusServiceUnavailable && time.Now().Before(deadline); {
+		reply, _ := f.sendRequest("GET /v1/openapi.json", nil)
+		status = reply.StatusCode
+	}
+	require.Equal(t, http.StatusUnauthorized, status)
+}
+
+func TestCursorDoesNotContinueInGenerationWithReusedID(t *testing.T) {
+	s := startFixture(t, &fakeNode{}, &pb.Generation{Id: 2, SnapshotTimestamp: 200}).server
+	for timestamp, isGone := range map[uint64]bool{100: true, 200: false, 0: false} {
+		query := &pb.SearchRequest{Org: "o", Query: "q"}
+		text, err := s.cursors.encodeCursor("o", formatCursorScope(query), cursor{cursorOrigin: cursorOrigin{SnapshotTimestamp: timestamp}, generationID: 2})
+		require.NoError(t, err)
+		_, err = s.applyCursor(t.Context(), query, text)
+		require.Equal(t, isGone, apierror.HasCode(err, apierror.GenerationGone), "timestamp %d: %v", timestamp, err)
+	}
+}
