@@ -23,8 +23,8 @@ def send_raw_request(cluster, method, path, body, shuts_down):
 def run_scenario(is_control):
     with start_cluster("--partitions", "3") as cluster:
         assert cluster.wait_until_healthy()
-        status, _ = send_raw_request(cluster, "PUT", "/v1/orgs/acme/documents/t1/acl", '{"version": 1, "allow": []}', not is_control)
-    print(f"expected: the write returns 200; actual: {status}")
+        status, _ = send_raw_request(cluster, "POST", "/v1/orgs/acme/search", '{"query": "ticket", "user": "ann"}', not is_control)
+    print(f"expected: the search returns 200; actual: {status}")
     return status == 200
 
 
