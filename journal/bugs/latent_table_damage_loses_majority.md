@@ -11,4 +11,4 @@ and rejoins under a new identity. Until then it logs an error in each pass and k
 
 **Test** `TestVerifierFindsDamagedTableBlockBehindTheCache` and `TestRunningMemberIsNeededUnlessTheOthersAreAMajority`.
 
-**Cost** Up to 8 MiB of reads per second, with 20 s between passes. Damage that a snapshot meets before the verifier does still costs the identity.
+**Cost** Up to 8 MiB of reads per second, with 20 s between passes. A snapshot [checks its blocks itself](snapshot_meets_table_damage.md).

@@ -65,6 +65,8 @@ type Config struct {
 	// ListStoredGroups, if set, returns the groups whose state machines hold data. Open returns ErrCorrupt if the
 	// log lacks one: nothing would keep a later replica from overwriting that data, or from being overwritten by it.
 	ListStoredGroups func() ([]GroupID, error)
+	// IsStateDamaged, if set, reports whether an error of a Snapshot means that another voter must send it.
+	IsStateDamaged func(error) bool
 	// OnFatalError is called at most once, after the host has stopped all groups.
 	OnFatalError func(error)
 	// BatchClock batches messages and syncs. It may be nil.

@@ -25,6 +25,8 @@ type testMachine struct {
 	// digestOffset is added to the last value to form the digest.
 	digestOffset atomic.Uint64
 	isDiverged   atomic.Bool
+	// isDamaged makes CreateSnapshot fail.
+	isDamaged atomic.Bool
 
 	mutex        sync.Mutex
 	appliedIndex uint64
@@ -124,7 +126,12 @@ func (m *testMachine) Sync() error {
 	return errors.Join(err, file.Sync(), file.Close(), m.filesystem.Rename(m.path+".tmp", m.path), statefile.SyncDirectory(m.filesystem, "/"))
 }
 
-func (m *testMachine) CreateSnapshot() (Snapshot, error) { return testSnapshot(m.getValues()), nil }
+func (m *testMachine) CreateSnapshot() (Snapshot, error) {
+	if m.isDamaged.Load() {
+		return nil, ErrCorrupt
+	}
+	return testSnapshot(m.getValues()), nil
+}
 
 func (m *testMachine) replaceState(index uint64, values []uint64) error {
 	m.mutex.Lock()

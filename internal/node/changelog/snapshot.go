@@ -59,6 +59,9 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 		} else if err := g.sendSnapshot(recipient, &peer.snapshotProgress); err != nil {
 			g.logger.Debug("cannot send snapshot", "node", recipient.getNodeID(), "error", err)
 			status = raft.SnapshotFailure
+			if isDamaged := g.host.config.IsStateDamaged; isDamaged != nil && isDamaged(err) {
+				g.update(g.yieldToAnyVoter)
+			}
 		}
 		// The delay paces retries, and lets the recipient's acknowledgement arrive first.
 		g.host.waitForTicks(retryTicks)
@@ -67,6 +70,14 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 			g.node.ReportSnapshot(uint64(recipient), status)
 		})
 	})
+}
+
+func (g *Group) yieldToAnyVoter() {
+	for _, voter := range listIncomingVoters(g.state.Membership) {
+		if !g.isLeader() || g.tryTransfer(memberID(voter), retryTicks) {
+			return
+		}
+	}
 }
 
 // captureSnapshot completes header and returns the matching state. It must be called without mutex.

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -130,5 +131,11 @@ func TestVerifierFindsDamagedTableBlockBehindTheCache(t *testing.T) {
 	_, err = file.WriteAt([]byte("damage"), 10)
 	require.NoError(t, errors.Join(err, file.Close()))
 	err = opened.VerifyTables(t.Context())
+	require.True(t, store.IsCorruption(err), err)
+
+	// A snapshot finds the damage too, without a fatal error.
+	snapshot := opened.NewSnapshot(1)
+	_, err = snapshot.WriteTo(io.Discard)
+	require.NoError(t, snapshot.Close())
 	require.True(t, store.IsCorruption(err), err)
 }

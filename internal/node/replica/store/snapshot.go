@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/genswitch/genswitch/internal/base/frame"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -77,7 +80,11 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 		return errors.Join(writeFrame(key), writeFrame(value))
 	}
 	if state.Range != nil {
-		for _, span := range getDataSpans(keyspace.DecodeRange(state.Range)) {
+		spans := getDataSpans(keyspace.DecodeRange(state.Range))
+		if err := s.store.findTableDamage(context.Background(), append(s.listPositionSpans(state), spans...)); err != nil {
+			return written, err
+		}
+		for _, span := range spans {
 			if err := s.scanSpan(span, writePair); err != nil {
 				return written, err
 			}
@@ -90,6 +97,14 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 		s.store.transfers.interruptedPartitions.Delete(s.partition)
 	}
 	return written, err
+}
+
+func (s *Snapshot) listPositionSpans(state *pb.StoredPartition) (spans []pebble.KeyRange) {
+	for _, writer := range append([]*pb.Ancestor{{PartitionId: uint32(s.partition)}}, state.Ancestors...) {
+		id := keyspace.PartitionID(writer.PartitionId)
+		spans = append(spans, pebble.KeyRange{Start: encodePositionKey(id, 0), End: encodePositionKey(id, math.MaxUint64)})
+	}
+	return spans
 }
 
 func readFrame(input io.Reader, buffer []byte) ([]byte, error) {

@@ -18,6 +18,8 @@ type transferState struct {
 	lastNumber, lastAwaitedNumber, lastInterruptedNumber atomic.Uint64
 	// interruptedPartitions is the set of each keyspace.PartitionID with no complete transfer since an interrupted one.
 	interruptedPartitions sync.Map
+	// tableDamage is set once findTableDamage has failed.
+	tableDamage atomic.Pointer[error]
 }
 
 // watchSnapshots returns a function that reports whether the snapshots from before the call are closed. After timeout, it interrupts them.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -14,13 +15,45 @@ import (
 
 // VerifyTables checks the checksum of every block, without the block cache.
 func (s *Store) VerifyTables(ctx context.Context) error {
-	levels, err := s.db.SSTables()
+	return s.readTables(ctx, rate.NewLimiter(verifiedBytesPerSecond, verifiedBatchBytes), func(reader *sstable.Reader) error {
+		if damage := s.transfers.tableDamage.Load(); damage != nil {
+			return *damage
+		}
+		return reader.ValidateBlockChecksums()
+	})
+}
+
+// findTableDamage reads the blocks in spans. Unlike a read through Pebble, it does not call Config.OnFatalError, since the
+// recipient of a snapshot may be missing from a majority. VerifyTables reports the damage instead.
+func (s *Store) findTableDamage(ctx context.Context, spans []pebble.KeyRange) error {
+	for _, span := range spans {
+		err := s.readTables(ctx, rate.NewLimiter(rate.Inf, 0), func(reader *sstable.Reader) error {
+			iterator, err := reader.NewPointIter(ctx, sstable.IterOptions{
+				Upper: span.End, ReaderProvider: sstable.MakeTrivialReaderProvider(reader), BlobContext: sstable.DebugHandlesBlobContext,
+			})
+			if err != nil {
+				return err
+			}
+			for pair := iterator.SeekGE(span.Start, 0); pair != nil; {
+				pair = iterator.Next()
+			}
+			return iterator.Close()
+		}, pebble.WithKeyRangeFilter(span.Start, span.End))
+		if IsCorruption(err) {
+			s.transfers.tableDamage.Store(&err)
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) readTables(ctx context.Context, limiter *rate.Limiter, read func(*sstable.Reader) error, filters ...pebble.SSTablesOption) error {
+	levels, err := s.db.SSTables(filters...)
 	if err != nil {
 		return err
 	}
 	options := buildOptions(s.config, s.texts, s.failure)
 	options.EnsureDefaults()
-	limiter := rate.NewLimiter(verifiedBytesPerSecond, verifiedBatchBytes)
 	for _, table := range slices.Concat(levels...) {
 		path := options.FS.PathJoin(s.config.Directory, fmt.Sprintf("%s.sst", table.BackingSSTNum))
 		file, err := options.FS.Open(path)
@@ -28,9 +61,9 @@ func (s *Store) VerifyTables(ctx context.Context) error {
 			continue // A compaction has replaced the table.
 		}
 		if err == nil {
-			err = verifyTable(ctx, rateLimitedFile{file, func(byteCount int) error {
+			err = readTable(ctx, rateLimitedFile{file, func(byteCount int) error {
 				return limiter.WaitN(ctx, min(byteCount, verifiedBatchBytes))
-			}}, options.MakeReaderOptions())
+			}}, options.MakeReaderOptions(), read)
 		}
 		if err != nil {
 			return fmt.Errorf("verify table %s: %w", path, err)
@@ -39,8 +72,8 @@ func (s *Store) VerifyTables(ctx context.Context) error {
 	return nil
 }
 
-// verifyTable closes file.
-func verifyTable(ctx context.Context, file vfs.File, options sstable.ReaderOptions) error {
+// readTable closes file.
+func readTable(ctx context.Context, file vfs.File, options sstable.ReaderOptions, read func(*sstable.Reader) error) error {
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())
@@ -49,7 +82,7 @@ func verifyTable(ctx context.Context, file vfs.File, options sstable.ReaderOptio
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(read(reader), reader.Close())
 }
 
 type rateLimitedFile struct {
