@@ -290,9 +290,11 @@ type RaftProbeResponse struct {
 	// Set alone if the probe was for a former identity of the node, whose data was corrupt.
 	SalvagedLog *RaftSalvagedLog `protobuf:"bytes,3,opt,name=salvaged_log,json=salvagedLog,proto3" json:"salvaged_log,omitempty"`
 	// Some replica is unproven. It is reported only to another copy of the node.
-	IsUnproven    bool `protobuf:"varint,4,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnproven bool `protobuf:"varint,4,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
+	// The recipient's last probe of the sender has failed.
+	IsSenderUnreachable bool `protobuf:"varint,5,opt,name=is_sender_unreachable,json=isSenderUnreachable,proto3" json:"is_sender_unreachable,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RaftProbeResponse) Reset() {
@@ -349,6 +351,13 @@ func (x *RaftProbeResponse) GetSalvagedLog() *RaftSalvagedLog {
 func (x *RaftProbeResponse) GetIsUnproven() bool {
 	if x != nil {
 		return x.IsUnproven
+	}
+	return false
+}
+
+func (x *RaftProbeResponse) GetIsSenderUnreachable() bool {
+	if x != nil {
+		return x.IsSenderUnreachable
 	}
 	return false
 }
@@ -2245,14 +2254,15 @@ const file_changelog_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"^\n" +
 	"\x15RaftIncarnationRecord\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x06R\x03own\x123\n" +
-	"\x05known\x18\x02 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\x05known\"\xb9\x01\n" +
+	"\x05known\x18\x02 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\x05known\"\xed\x01\n" +
 	"\x11RaftProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vis_stopping\x18\x02 \x01(\bR\n" +
 	"isStopping\x12@\n" +
 	"\fsalvaged_log\x18\x03 \x01(\v2\x1d.genswitch.v1.RaftSalvagedLogR\vsalvagedLog\x12\x1f\n" +
 	"\vis_unproven\x18\x04 \x01(\bR\n" +
-	"isUnproven\"\x85\x01\n" +
+	"isUnproven\x122\n" +
+	"\x15is_sender_unreachable\x18\x05 \x01(\bR\x13isSenderUnreachable\"\x85\x01\n" +
 	"\x0fRaftSalvagedLog\x123\n" +
 	"\x05owner\x18\x01 \x01(\v2\x1d.genswitch.v1.RaftIncarnationR\x05owner\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.genswitch.v1.RaftSalvagedReplicaR\breplicas\"\x81\x01\n" +

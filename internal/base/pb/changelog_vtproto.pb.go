@@ -107,6 +107,7 @@ func (m *RaftProbeResponse) CloneVT() *RaftProbeResponse {
 	r.IsStopping = m.IsStopping
 	r.SalvagedLog = m.SalvagedLog.CloneVT()
 	r.IsUnproven = m.IsUnproven
+	r.IsSenderUnreachable = m.IsSenderUnreachable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -805,6 +806,9 @@ func (this *RaftProbeResponse) EqualVT(that *RaftProbeResponse) bool {
 		return false
 	}
 	if this.IsUnproven != that.IsUnproven {
+		return false
+	}
+	if this.IsSenderUnreachable != that.IsSenderUnreachable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1987,6 +1991,16 @@ func (m *RaftProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSenderUnreachable {
+		i--
+		if m.IsSenderUnreachable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsUnproven {
 		i--
@@ -3867,6 +3881,9 @@ func (m *RaftProbeResponse) SizeVT() (n int) {
 	if m.IsUnproven {
 		n += 2
 	}
+	if m.IsSenderUnreachable {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5054,6 +5071,26 @@ func (m *RaftProbeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnproven = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSenderUnreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSenderUnreachable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -211,6 +211,7 @@ func (g *Group) advanceTick() {
 		g.convergePlacement()
 	}
 	g.node.Tick()
+	g.reportUnreachableLeader()
 	g.campaignEarly()
 }
 

@@ -96,6 +96,9 @@ func (h *Host) runTicks() {
 		h.messenger.flushMessages()
 		if len(suspectedNodes) > 0 {
 			h.wakeGroups(func(g *Group) bool {
+				if suspectedNodes[g.leader.getNodeID()] {
+					h.startProbing(g.leader.getNodeID())
+				}
 				return suspectedNodes[g.leader.getNodeID()] || g.isLeader() &&
 					slices.ContainsFunc(listMembers(g.state.Membership), func(member uint64) bool { return suspectedNodes[memberID(member).getNodeID()] })
 			})

@@ -125,7 +125,10 @@ func (s raftService) Probe(_ context.Context, envelope *pb.RaftEnvelope) (*pb.Ra
 	}
 	isUnproven := envelope.Sender.GetNodeId() == envelope.RecipientNodeId &&
 		slices.ContainsFunc(s.host.GetGroups(), func(group *Group) bool { return group.GetStatus().Unproven })
-	return &pb.RaftProbeResponse{Incarnation: uint64(s.host.incarnations.own), IsStopping: s.host.isStopping.Load(), IsUnproven: isUnproven}, nil
+	return &pb.RaftProbeResponse{
+		Incarnation: uint64(s.host.incarnations.own), IsStopping: s.host.isStopping.Load(), IsUnproven: isUnproven,
+		IsSenderUnreachable: s.host.reachability.hasFailedProbe(NodeID(envelope.Sender.GetNodeId())),
+	}, nil
 }
 
 func (s raftService) DepositToken(_ context.Context, request *pb.RaftDepositTokenRequest) (*pb.RaftEmpty, error) {
