@@ -7,7 +7,7 @@ revocations by up to 7.5 s.
 
 **Cause** `MeasureACLWork` read only the stored document, which had no ACL yet.
 
-**Fix** It follows each document's liveness and largest ACL through the record. An ACL in an earlier record that is not applied yet is still not counted.
+**Fix** It follows each document's liveness and largest ACL through the record. [Earlier, unapplied records](acl_of_unapplied_record_is_not_charged.md) count too.
 
 **Test** `TestACLWorkIncludesACLsOfEarlierOperations`.
 

@@ -55,6 +55,7 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 				}
 			}
 		}
+		aclRevision := s.store.PendingACLs.GetRevision()
 		operationCount, aclBytes, err := s.store.MeasureACLWork(request.Operations, maxRecordACLBytes)
 		if err != nil {
 			return nil, err
@@ -78,6 +79,13 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 				return nil, apierror.New(apierror.Overloaded, "the node's indexing queue is too long for a record of %d bytes", cost)
 			}
 		}
+		// A wide ACL may have passed the record while that waited.
+		if s.store.PendingACLs.GetRevision() != aclRevision {
+			if operationCount, _, err = s.store.MeasureACLWork(request.Operations, maxRecordACLBytes); err != nil {
+				return nil, err
+			}
+			request.Operations = request.Operations[:operationCount]
+		}
 		result, err := s.proposeWrite(ctx, group, request, class, cost)
 		if err != nil {
 			return nil, err
@@ -94,6 +102,7 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 
 // proposeWrite reports the latency of a small record to the pressure controller.
 func (s *Service) proposeWrite(ctx context.Context, group *changelog.Group, request *pb.WriteRequest, class changelog.Class, cost int64) (*applyResult, error) {
+	defer s.store.PendingACLs.AddRecord(request.Operations)()
 	if cost <= largeRecordBytes {
 		defer s.config.Pressure.StartWait().End()
 	}

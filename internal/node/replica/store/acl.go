@@ -157,6 +157,8 @@ const (
 // MeasureACLWork estimates, in bytes of text, the work on detached lists that the first operationCount of operations
 // cause by reviving or deleting documents. It ends with the operation that reaches maxBytes.
 func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (operationCount int, byteCount int64, err error) {
+	// A record that has left these is in the iterator.
+	pendingRecords := s.PendingACLs.listRecords()
 	iterator, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return 0, 0, err
@@ -180,6 +182,9 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 			document := Document{keyspace.GetOperationKey(operation), operation.Org, operation.Id, &pb.StoredDocument{}}
 			err = seekMessage(iterator, document.encodeKey(), inPlaceDocument{document.StoredDocument})
 			estimate = documentEstimate{document.IsLive(), int64(document.Acl.GetListsBytes())}
+			for _, sizes := range pendingRecords {
+				estimate.listsBytes = max(estimate.listsBytes, sizes[key])
+			}
 		}
 		if setsLiveness && estimate.isLive != isPut {
 			estimate.isLive = isPut

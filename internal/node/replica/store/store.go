@@ -67,6 +67,8 @@ type Config struct {
 // Store is safe for concurrent use. Each partition has at most one writer at a time.
 type Store struct {
 	Reader
+	PendingACLs PendingACLs
+
 	db        *pebble.DB
 	config    Config
 	texts     *textfile.Set
