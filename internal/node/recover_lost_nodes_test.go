@@ -46,3 +46,22 @@ func TestRecoveryKeepsSurvivorAtAddressOfLostMember(t *testing.T) {
 	c.recoverWithout(firstLost, secondLost)
 	c.checkReplicas()
 }
+
+func TestWatcherGivesItsMapToSurvivorThatIsNoSeed(t *testing.T) {
+	c := startCluster(t, 3)
+	survivor := c.nodes[0]
+	survivor.stopNode()
+	c.stopWatcher()
+	c.addresses = c.addresses[1:]
+	c.startWatcher()
+	_, err := c.watcher.WaitForMap(c.newContext(), 0)
+	require.NoError(t, err)
+	c.requestSplit()
+	c.waitUntilPartitionCount(3)
+	stopNodes(c.nodes[1:]...)
+	survivor.startNode()
+	require.Eventually(t, func() bool {
+		current, err := fetchClusterMap(t.Context(), c.pool, []string{survivor.Listen})
+		return err == nil && len(current.Partitions) == 3
+	}, testTimeout, commandRetryDelay)
+}

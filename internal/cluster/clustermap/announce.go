@@ -3,7 +3,9 @@ package clustermap
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -21,32 +23,52 @@ const (
 
 // updateSeeds gives the map to seeds that have an older one, until ctx ends. A node polls only the nodes that it knows.
 // If those are gone, it would not learn that the cluster went on without it, and a recovery would start from its map.
+//
+// A recovery takes the newest map of any member, so one must get it even if no seed is left.
 func (w *Watcher) updateSeeds(ctx context.Context) {
+	var furtherAddresses []string
 	for next := rand.IntN(1 << 20); ; {
 		// A seed that follows the control group has this map by the end of the interval.
 		known, err := w.WaitForMap(ctx, 0)
 		if err != nil || !ctxtime.TrySleep(ctx, announcementInterval) {
 			return
 		}
-		var calls sync.WaitGroup
-		seeds := w.GetSeeds()
+		addresses, seeds := furtherAddresses, w.GetSeeds()
 		for range min(len(seeds), maxAnnouncementCount) {
-			address := seeds[next%len(seeds)]
+			addresses = append(addresses, seeds[next%len(seeds)])
 			next++
-			calls.Go(func() { w.updateSeed(ctx, address, known.Encoded) })
+		}
+		var calls sync.WaitGroup
+		var memberAddress atomic.Pointer[string]
+		for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+			calls.Go(func() {
+				if w.updateSeed(ctx, address, known) {
+					memberAddress.CompareAndSwap(nil, &address)
+				}
+			})
 		}
 		calls.Wait()
+		if address := memberAddress.Load(); address != nil {
+			furtherAddresses = []string{*address}
+			continue
+		}
+		furtherAddresses = nil
+		for _, node := range known.Nodes {
+			furtherAddresses = append(furtherAddresses, node.Address)
+		}
 	}
 }
 
-// updateSeed ignores errors, since it is repeated. It does not make a node without a map join the cluster.
-func (w *Watcher) updateSeed(ctx context.Context, address string, known *pb.ClusterMap) {
-	_, _ = transport.Call(ctx, w.pool, transport.Target{Address: address}, announcementInterval, pb.NewNodeClient,
-		func(ctx context.Context, client pb.NodeClient) (*pb.BootstrapResponse, error) {
+// updateSeed reports whether a member at address has known or a newer map. It does not make a node without a map join the cluster.
+func (w *Watcher) updateSeed(ctx context.Context, address string, known *Map) bool {
+	described, err := transport.Call(ctx, w.pool, transport.Target{Address: address}, announcementInterval, pb.NewNodeClient,
+		func(ctx context.Context, client pb.NodeClient) (*pb.DescribeNodeResponse, error) {
 			described, err := client.DescribeNode(ctx, &pb.DescribeNodeRequest{})
-			if version := described.GetMapVersion(); version == 0 || version >= known.Version {
-				return nil, err
+			if version := described.GetMapVersion(); version != 0 && version < known.Version {
+				_, err = client.Bootstrap(ctx, &pb.BootstrapRequest{Map: known.Encoded})
 			}
-			return client.Bootstrap(ctx, &pb.BootstrapRequest{Map: known})
+			return described, err
 		})
+	_, isMember := known.FindNode(NodeID(described.GetNode().GetId()))
+	return err == nil && isMember && described.MapVersion != 0
 }
