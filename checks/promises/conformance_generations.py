@@ -87,8 +87,7 @@ def check_staged_rollout(session: Session) -> None:
     expect("DELETE", "/v1/generations/g2", None, 409, code="generation_in_use")
     expect("POST", "/v1/rollback", {"from": "g2"}, active="g1", rollout=None)
     expect("POST", "/v1/orgs/route/search", {"query": "vpn", "user": "u"}, generation="g1")
-    expect("POST", "/v1/generations/g2/cutover", {"percent": 50}, 409, code="epoch_conflict")
-    cut_over(session, "g2", {"percent": 50, "if_epoch": expect("GET", "/v1/route")["epoch"]}, active="g1")
+    cut_over(session, "g2", {"percent": 50}, active="g1")
     session.expect_equal("generations at 50%", {session.search_documents(f"org{index}", "vpn").get("generation")
                                                 for index in range(40)}, {"g1", "g2"})
     expect("POST", "/v1/generations/g2/cutover", {"percent": 101}, 400)
@@ -99,7 +98,7 @@ def check_rollback_after_undone_rollout(session: Session) -> None:
     """Undoing the rollout of g3 must leave g1 as the rollback target of the active g2."""
     session.expect_response("POST", "/v1/generations", {"name": "g3", "scheme": SECOND_SCHEME}, 201)
     wait_until_ready(session, "g3")
-    cut_over(session, "g2", {"if_epoch": session.expect_response("GET", "/v1/route")["epoch"]}, active="g2", previous="g1")
+    cut_over(session, "g2", active="g2", previous="g1")
     cut_over(session, "g3", {"percent": 10}, active="g2")
     session.expect_response("POST", "/v1/rollback", {"from": "g3"}, active="g2")
     session.expect_response("POST", "/v1/rollback", {"from": "g2"}, active="g1")

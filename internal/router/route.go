@@ -95,7 +95,6 @@ func (s *server) handleCutover(ctx context.Context, x *exchange) (response, erro
 		x.auditFields = []any{"percent", stage.Percent, "org_count", len(stage.Orgs)}
 	}
 	request := &pb.CutoverRequest{Name: x.name, IfEpoch: body.IfEpoch, IfId: body.IfID, Stage: stage}
-	request.HasInferredSequence = x.request.Header.Get(api.SequenceHeader) == ""
 	reply, err := callCommand(ctx, s, x, pb.ControlClient.Cutover, request, &request.Identity)
 	if reply.GetFailedGate() == nil {
 		return formatSwitch(reply.GetRoute()), err

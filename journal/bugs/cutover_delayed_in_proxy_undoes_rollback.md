@@ -6,12 +6,11 @@
 
 **Cause** Its bytes and its arrival equal those of a deliberate second cutover.
 
-**Fix** Both are refused with `epoch_conflict`, which names the `if_epoch` to add. The map lists a generation as rejected from its rollback until it is active again. The console
-now sends both headers with every change.
+**Fix** The console now sends both headers with every change. For a request without them the bug is open: the server gets identical inputs in both histories, so it
+accepts both or refuses both.
 
-**Test** `control.TestCutoverToRejectedGenerationNeedsPrecondition`, `e2e.TestLateCommandsUndoNothing`, and the seeded `control.TestRandomlyDelayedSwitchesUndoNothing`.
-With the refusal removed, the last one fails at step 11 of seed 0.
+**Test** The expected failure `cutover_delayed_in_proxy_undoes_rollback`. The seeded `control.TestRandomlyDelayedSwitchesUndoNothing` covers requests with a sequence.
 
-**Cost** A program that calls the HTTP API directly must add `if_epoch` to return to a generation that it has rolled back. The Go client, the commands and the console always send it.
-
-**Options not taken** Refusing only for some minutes after the rollback needs a bound on delays, which does not exist.
+**Failed attempts** Commit e63e3ef refused both with `epoch_conflict`, and the script passed. It also broke every program that cuts over, rolls back and cuts over again
+as 6ac343d documents, two of the project's own checks among them. That needs no fault and is the main job, so it was worse than the bug, and was undone.
+Refusing only for some minutes after the rollback breaks the same programs, and needs a bound on delays, which does not exist.

@@ -375,10 +375,10 @@ type RouteChange struct {
 	Revision   uint64  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	IsRollback bool    `protobuf:"varint,2,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
 	IfEpoch    *uint64 `protobuf:"varint,3,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
-	// The generations that earlier rollbacks left or withheld from a cutover, and that have not been active since.
-	RejectedGenerationIds []uint64 `protobuf:"varint,5,rep,packed,name=rejected_generation_ids,json=rejectedGenerationIds,proto3" json:"rejected_generation_ids,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The rollback target is unchanged, and was left by an earlier rollback.
+	KeepsRejectedTarget bool `protobuf:"varint,4,opt,name=keeps_rejected_target,json=keepsRejectedTarget,proto3" json:"keeps_rejected_target,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RouteChange) Reset() {
@@ -432,11 +432,11 @@ func (x *RouteChange) GetIfEpoch() uint64 {
 	return 0
 }
 
-func (x *RouteChange) GetRejectedGenerationIds() []uint64 {
+func (x *RouteChange) GetKeepsRejectedTarget() bool {
 	if x != nil {
-		return x.RejectedGenerationIds
+		return x.KeepsRejectedTarget
 	}
-	return nil
+	return false
 }
 
 // The whole state of the control group. Every node holds a committed version of it.
@@ -2609,11 +2609,9 @@ type CutoverRequest struct {
 	Stage    *Stage           `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Identity *CommandIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	// If not 0, the ID that the generation must have.
-	IfId uint64 `protobuf:"varint,61,opt,name=if_id,json=ifId,proto3" json:"if_id,omitempty"`
-	// The client sent no sequence, so the request may be older than that of identity.
-	HasInferredSequence bool `protobuf:"varint,62,opt,name=has_inferred_sequence,json=hasInferredSequence,proto3" json:"has_inferred_sequence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	IfId          uint64 `protobuf:"varint,61,opt,name=if_id,json=ifId,proto3" json:"if_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutoverRequest) Reset() {
@@ -2679,13 +2677,6 @@ func (x *CutoverRequest) GetIfId() uint64 {
 		return x.IfId
 	}
 	return 0
-}
-
-func (x *CutoverRequest) GetHasInferredSequence() bool {
-	if x != nil {
-		return x.HasInferredSequence
-	}
-	return false
 }
 
 // The organizations that a cutover adds to a rollout.
@@ -3767,14 +3758,14 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x125\n" +
-	"\tplacement\x18\x03 \x01(\v2\x17.genswitch.v1.PlacementR\tplacement\"\xb5\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x17.genswitch.v1.PlacementR\tplacement\"\xab\x01\n" +
 	"\vRouteChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vis_rollback\x18\x02 \x01(\bR\n" +
 	"isRollback\x12\x1e\n" +
-	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x126\n" +
-	"\x17rejected_generation_ids\x18\x05 \x03(\x04R\x15rejectedGenerationIdsB\v\n" +
-	"\t_if_epochJ\x04\b\x04\x10\x05\"\xd9\b\n" +
+	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
+	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
+	"\t_if_epoch\"\xd9\b\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3963,14 +3954,13 @@ const file_control_proto_rawDesc = "" +
 	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"\x18\n" +
 	"\x16DropGenerationResponse\"-\n" +
 	"\x17VerifyGenerationRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x80\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xcc\x01\n" +
 	"\x0eCutoverRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x12)\n" +
 	"\x05stage\x18\x03 \x01(\v2\x13.genswitch.v1.StageR\x05stage\x129\n" +
 	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\x12\x13\n" +
-	"\x05if_id\x18= \x01(\x04R\x04ifId\x122\n" +
-	"\x15has_inferred_sequence\x18> \x01(\bR\x13hasInferredSequenceB\v\n" +
+	"\x05if_id\x18= \x01(\x04R\x04ifIdB\v\n" +
 	"\t_if_epoch\"5\n" +
 	"\x05Stage\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\x01R\apercent\x12\x12\n" +

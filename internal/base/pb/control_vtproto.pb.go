@@ -135,14 +135,10 @@ func (m *RouteChange) CloneVT() *RouteChange {
 	r := new(RouteChange)
 	r.Revision = m.Revision
 	r.IsRollback = m.IsRollback
+	r.KeepsRejectedTarget = m.KeepsRejectedTarget
 	if rhs := m.IfEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.IfEpoch = &tmpVal
-	}
-	if rhs := m.RejectedGenerationIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.RejectedGenerationIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -961,7 +957,6 @@ func (m *CutoverRequest) CloneVT() *CutoverRequest {
 	r.Stage = m.Stage.CloneVT()
 	r.Identity = m.Identity.CloneVT()
 	r.IfId = m.IfId
-	r.HasInferredSequence = m.HasInferredSequence
 	if rhs := m.IfEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.IfEpoch = &tmpVal
@@ -1538,14 +1533,8 @@ func (this *RouteChange) EqualVT(that *RouteChange) bool {
 	if p, q := this.IfEpoch, that.IfEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if len(this.RejectedGenerationIds) != len(that.RejectedGenerationIds) {
+	if this.KeepsRejectedTarget != that.KeepsRejectedTarget {
 		return false
-	}
-	for i, vx := range this.RejectedGenerationIds {
-		vy := that.RejectedGenerationIds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2765,9 +2754,6 @@ func (this *CutoverRequest) EqualVT(that *CutoverRequest) bool {
 	if this.IfId != that.IfId {
 		return false
 	}
-	if this.HasInferredSequence != that.HasInferredSequence {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3666,25 +3652,15 @@ func (m *RouteChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RejectedGenerationIds) > 0 {
-		var pksize2 int
-		for _, num := range m.RejectedGenerationIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.RejectedGenerationIds {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+	if m.KeepsRejectedTarget {
 		i--
-		dAtA[i] = 0x2a
+		if m.KeepsRejectedTarget {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IfEpoch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfEpoch))
@@ -5924,18 +5900,6 @@ func (m *CutoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasInferredSequence {
-		i--
-		if m.HasInferredSequence {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.IfId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfId))
 		i--
@@ -7143,12 +7107,8 @@ func (m *RouteChange) SizeVT() (n int) {
 	if m.IfEpoch != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfEpoch))
 	}
-	if len(m.RejectedGenerationIds) > 0 {
-		l = 0
-		for _, e := range m.RejectedGenerationIds {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.KeepsRejectedTarget {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7980,9 +7940,6 @@ func (m *CutoverRequest) SizeVT() (n int) {
 	}
 	if m.IfId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfId))
-	}
-	if m.HasInferredSequence {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9184,82 +9141,26 @@ func (m *RouteChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfEpoch = &v
-		case 5:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsRejectedTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.RejectedGenerationIds = append(m.RejectedGenerationIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.RejectedGenerationIds) == 0 {
-					m.RejectedGenerationIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.RejectedGenerationIds = append(m.RejectedGenerationIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RejectedGenerationIds", wireType)
 			}
+			m.KeepsRejectedTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15010,26 +14911,6 @@ func (m *CutoverRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasInferredSequence", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasInferredSequence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

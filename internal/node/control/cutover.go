@@ -140,11 +140,6 @@ func (c *cutover) planRoute(m *pb.ClusterMap, candidate *pb.Generation) (*pb.Rou
 	if err := cmp.Or(checkID(candidate, c.request.IfId), checkEpoch(m, c.request.IfEpoch, isRepeated), planErr); err != nil {
 		return nil, err
 	}
-	// Without a precondition, a new request is identical to one that was delayed since before the rollback.
-	if planned != nil && c.request.HasInferredSequence && c.request.IfEpoch == nil && isRejected(m, candidate.Id) {
-		return nil, apierror.New(apierror.EpochConflict, "generation %q was rolled back, and this request may be older than that rollback: "+
-			`to cut over to it again, add "if_epoch": %d`, candidate.Name, route.Epoch)
-	}
 	return planned, nil
 }
 

@@ -92,36 +92,11 @@ func TestRepeatedCutoverReturnsTheChecksOfItsFailedGate(t *testing.T) {
 	})
 }
 
-func TestCutoverToRejectedGenerationNeedsPrecondition(t *testing.T) {
-	for _, kind := range []string{"stage", "cutover", "canceled"} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			f.createReadyGeneration("g2")
-			f.createReadyGeneration("g3")
-			cutOver := func(name string, ifEpoch *uint64) (*pb.CutoverResponse, error) {
-				return f.Cutover(t.Context(), &pb.CutoverRequest{Name: name, IfEpoch: ifEpoch, HasInferredSequence: true})
-			}
-			if kind == "canceled" {
-				f.expectCode("")(f.GetGeneration(t.Context(), &pb.GetGenerationRequest{Name: "g2", CutoverSequence: &f.issueCommand(kind).Sequence}))
-			} else {
-				require.NoError(t, f.sendAttempt(kind, nil))
-			}
-			require.NoError(t, f.sendAttempt("rollback", nil))
-			f.expectCode(apierror.EpochConflict)(cutOver("g2", nil))
-			f.expectCode("")(cutOver("g3", nil))
-			f.overflowHistory()
-			f.expectCode(apierror.EpochConflict)(cutOver("g2", nil))
-			f.expectCode("")(cutOver("g2", new(f.log.state.getMap().Configuration.Route.Epoch)))
-			f.expectCode("")(cutOver("g3", nil))
-			f.expectCode("")(cutOver("g2", nil))
-		})
-	}
-}
-
-// The delayed requests are cutovers without any precondition, and attempts of rollbacks that have ended with 503.
+// The delayed requests are cutovers without if_epoch, and attempts of rollbacks that have ended with 503.
 func TestRandomlyDelayedSwitchesUndoNothing(t *testing.T) {
 	type delayedSwitch struct {
 		isRollback, isOvertaken bool
-		sequence                uint64
+		identity                *pb.CommandIdentity
 	}
 	for seed := range uint64(4) {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -136,15 +111,15 @@ func TestRandomlyDelayedSwitchesUndoNothing(t *testing.T) {
 				case choice == 0:
 					err = f.sendAttempt(kind, nil)
 				case len(delayed) == 0 || choice == 1 && len(delayed) < 4:
-					delayed = append(delayed, delayedSwitch{isRollback: isRollback, sequence: f.issueCommand(step).Sequence})
+					delayed = append(delayed, delayedSwitch{isRollback: isRollback, identity: f.issueCommand(step)})
 					continue
 				default:
 					index, before := random.IntN(len(delayed)), f.formatCommandedState()
 					request := delayed[index]
 					if delayed, isRollback = slices.Delete(delayed, index, index+1), request.isRollback; isRollback {
-						_, err = f.Rollback(t.Context(), &pb.RollbackRequest{From: "g2", AttemptSequence: &request.sequence})
+						_, err = f.Rollback(t.Context(), &pb.RollbackRequest{From: "g2", AttemptSequence: &request.identity.Sequence})
 					} else {
-						_, err = f.Cutover(t.Context(), &pb.CutoverRequest{Name: "g2", HasInferredSequence: true})
+						_, err = f.Cutover(t.Context(), &pb.CutoverRequest{Name: "g2", Identity: request.identity})
 					}
 					if f.formatCommandedState() != before {
 						effectCount++

@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -42,14 +41,15 @@ func (c *controller) describeRoute(m *pb.ClusterMap) *pb.RouteInfo {
 		Rollout:           route.Rollout,
 		RollbackTarget:    rollbackTarget,
 		IsRolledBack:      m.RouteChange.IsRollback && lastLeft != "",
-		IsTargetRejected:  isRejected(m, route.PreviousGenerationId),
+		IsTargetRejected:  isTargetRejected(m),
 		PendingPartitions: c.getPendingPartitions(m, m.RouteChange.Revision),
 	}
 }
 
-// isRejected reports whether a rollback has left the generation, or canceled a cutover to it, since it was last active.
-func isRejected(m *pb.ClusterMap, id uint64) bool {
-	return id != 0 && (slices.Contains(m.RouteChange.RejectedGenerationIds, id) || m.RouteChange.IsRollback && getLastLeftID(m.Configuration.Route) == id)
+// isTargetRejected reports whether the rollback target was left by a rollback, and not by a cutover.
+func isTargetRejected(m *pb.ClusterMap) bool {
+	route := m.Configuration.Route
+	return route.PreviousGenerationId != 0 && (m.RouteChange.KeepsRejectedTarget || m.RouteChange.IsRollback && getLastLeftID(route) == route.PreviousGenerationId)
 }
 
 // waitForRoute describes the route of m once all partitions have it, or after routeDeliveryTimeout.
@@ -70,11 +70,7 @@ func (c *controller) waitForRoute(ctx context.Context, m *pb.ClusterMap) (*pb.Ro
 // switchRoute gives route the next epoch and installs it.
 func switchRoute(next *pb.ClusterMap, route *pb.Route, change *pb.RouteChange) {
 	route.Epoch = next.Configuration.Route.Epoch + 1
-	for _, generation := range next.Configuration.Generations {
-		if generation.Id != route.ActiveGenerationId && isRejected(next, generation.Id) {
-			change.RejectedGenerationIds = append(change.RejectedGenerationIds, generation.Id)
-		}
-	}
+	change.KeepsRejectedTarget = isTargetRejected(next) && route.PreviousGenerationId == next.Configuration.Route.PreviousGenerationId
 	next.Configuration.Route, next.RouteChange = route, change
 	change.Revision = next.Configuration.Revision + 1
 }
@@ -148,9 +144,6 @@ func applyRollback(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.Ro
 		return err
 	}
 	if isCuttingOver && from.Id != route.ActiveGenerationId && from.Id != route.Rollout.GetGenerationId() {
-		if !isRejected(next, from.Id) {
-			next.RouteChange.RejectedGenerationIds = append(next.RouteChange.RejectedGenerationIds, from.Id)
-		}
 		return nil
 	}
 	planned, err := planRollback(route, from)

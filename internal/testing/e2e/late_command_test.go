@@ -49,8 +49,6 @@ func TestLateCommandsUndoNothing(t *testing.T) {
 	f.rollBack()
 	require.NoError(t, cluster.Routers[1].Resume())
 	require.Equal(t, http.StatusConflict, readStatus())
-	// A proxy can deliver the same request only now.
-	require.Equal(t, http.StatusConflict, f.queueRequest(http.MethodPost, urls[0]+path+"/cutover", cluster.Token, "")())
 
 	for range 2 {
 		require.Equal(t, http.StatusNoContent, f.queueRequest(http.MethodDelete, urls[0]+path+"?force=true", cluster.Token, "drop")())
