@@ -11,7 +11,7 @@ END || CASE
     WHEN EXISTS (
         SELECT FROM search_outbox AS pending
         WHERE pending.is_revocation AND pending.key[2] = entry.key[2]
-            AND pending.revoked_team = CASE WHEN entry.key[1] = 'member' THEN entry.key[3] ELSE tickets.team END
+            AND pending.revoked_team = ANY(ARRAY['', CASE WHEN entry.key[1] = 'member' THEN entry.key[3] ELSE tickets.team END])
             AND (pending.key[1] = 'member') = (entry.key[1] <> 'member')
             AND (entry.waiting_version IS DISTINCT FROM coalesce(version, 1) OR pending.id <= entry.max_awaited_id)
     ) THEN NULL

@@ -100,7 +100,7 @@ func TestRevocationsOvertakeUnansweredRequests(t *testing.T) {
 			}
 			return request.Context().Err() != nil
 		}))
-		f.waitUntilSent("NOT is_retry")
+		f.waitUntilSent("attempt_count = 0")
 		f.executeSQL(test.revocation)
 		f.waitUntil(test.revocation+" is in effect", func() bool { return !f.canRead(test.user) })
 		stop()
@@ -132,7 +132,7 @@ func TestGrantWaitsForEarlierRevocation(t *testing.T) {
 			f.waitUntilSent("key[2] = 'globex'")
 			stop()
 			require.Zero(t, grantCount.Load())
-			f.executeSQL("UPDATE search_outbox SET due_time = now() WHERE is_retry")
+			f.executeSQL("UPDATE search_outbox SET due_time = now() WHERE attempt_count > 0")
 			f.requireNoDifference("ann", "bob", "eve")
 		})
 	}

@@ -15,18 +15,24 @@ import (
 )
 
 // queue is a class of outbox entries. Each has its own requests and database connections, so a revocation waits
-// for no text, and a first attempt for no retry.
+// for no text, a first attempt for no retry, and a first retry for no entry that keeps failing.
 type queue struct {
-	isRevocation, isRetry bool
+	isRevocation bool
+	// attemptCount is the number of earlier attempts, up to maxAttemptCount.
+	attemptCount int
 	// maxBatchCount limits the batches in flight. A line for an unavailable partition keeps its batch in flight for 10 s.
 	maxBatchCount int
 }
 
+const maxAttemptCount = 2
+
 var queues = []queue{
 	{isRevocation: true, maxBatchCount: 128},
-	{isRevocation: true, isRetry: true, maxBatchCount: 32},
+	{isRevocation: true, attemptCount: 1, maxBatchCount: 128},
+	{isRevocation: true, attemptCount: maxAttemptCount, maxBatchCount: 32},
 	{maxBatchCount: 32},
-	{isRetry: true, maxBatchCount: 8},
+	{attemptCount: 1, maxBatchCount: 32},
+	{attemptCount: maxAttemptCount, maxBatchCount: 8},
 }
 
 func main() {

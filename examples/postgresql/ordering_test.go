@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,7 +42,7 @@ func TestGrantWaitsForNoLaterRevocation(t *testing.T) {
 					// Only the entry that has waited remains, and it would send the new version.
 					f.executeSQL("DELETE FROM search_outbox WHERE waiting_version IS NULL AND key[3] <> '2' AND key[4] IS DISTINCT FROM 'dan'")
 				}
-				f.executeSQL("UPDATE search_outbox SET due_time = now() WHERE is_retry")
+				f.executeSQL("UPDATE search_outbox SET due_time = now() WHERE attempt_count > 0")
 				stop = f.runFeeders(f.startFailingProxy(func(_ *http.Request, operation client.Operation) bool {
 					return operation.ID == "ticket-2" || operation.Principal == "user:dan"
 				}))
@@ -72,4 +74,27 @@ func TestSupersededEditBlocksNoMember(t *testing.T) {
 	defer f.runFeeders(f.search)()
 	f.waitUntilSent("key[1] = 'member'")
 	require.Equal(t, 1, f.countEntries("true"))
+}
+
+func TestEditThatWaitedOvertakesRepeatedFailures(t *testing.T) {
+	f := startFedFixture(t)
+	lastQueue := queues[len(queues)-1]
+	f.executeSQL(fmt.Sprintf("INSERT INTO search_outbox (key, attempt_count) SELECT ARRAY['ticket', 'globex', id::text], %d FROM generate_series(1, %d) AS id",
+		lastQueue.attemptCount, (lastQueue.maxBatchCount+1)*maxBatchEntries))
+	var hasEditWaited atomic.Bool
+	defer f.runFeeders(f.startFailingProxy(func(request *http.Request, operation client.Operation) bool {
+		if operation.Org == "globex" {
+			<-request.Context().Done()
+		}
+		return operation.Org == "globex" || !hasEditWaited.Load()
+	}))()
+	isLastBatchQueued := func() bool { return f.countEntries("key[2] = 'globex' AND due_time = '-infinity'") == maxBatchEntries }
+	f.waitUntil("failing entries fill their queue", isLastBatchQueued)
+	f.executeSQL("DELETE FROM team_members; UPDATE comments SET body = 'redacted'")
+	f.waitUntil("the edit waits", func() bool { return f.countEntries("waiting_version IS NOT NULL") > 0 })
+	f.executeSQL("UPDATE search_outbox SET waiting_version = NULL WHERE key[2] = 'acme'")
+	f.waitUntil("the edit waits again", func() bool { return f.countEntries("waiting_version IS NOT NULL") > 0 })
+	hasEditWaited.Store(true)
+	f.waitUntilSent("key = '{ticket,acme,1}'")
+	require.True(t, isLastBatchQueued(), "the edit was sent only after a failing batch had ended")
 }

@@ -60,19 +60,19 @@ func (o outbox) claimEntries(ctx context.Context, source queue) ([][]int64, erro
 	// CollectRows returns the error.
 	rows, _ := o.Query(ctx, `
 		WITH next AS (
-			SELECT key FROM search_outbox WHERE (is_revocation, is_retry) = ($1, $2) AND due_time <= now()
+			SELECT key FROM search_outbox WHERE (is_revocation, attempt_count) = ($1, $2) AND due_time <= now()
 			ORDER BY is_backfill, due_time, id LIMIT $3
 		), claimed AS (
-			UPDATE search_outbox SET is_retry = true, is_backfill = false, due_time = now() + $4 WHERE id = ANY(ARRAY(
+			UPDATE search_outbox SET attempt_count = $5, is_backfill = false, due_time = now() + $4 WHERE id = ANY(ARRAY(
 				SELECT id FROM (SELECT DISTINCT key FROM next) AS keys, LATERAL (
 					SELECT id FROM search_outbox
-					WHERE key = keys.key AND ((is_revocation, is_retry) = ($1, $2) AND due_time <= now()) IS TRUE -- Selects the index on key.
+					WHERE key = keys.key AND ((is_revocation, attempt_count) = ($1, $2) AND due_time <= now()) IS TRUE -- Selects the index on key.
 					FOR UPDATE SKIP LOCKED
 				) AS entries))
 			RETURNING id, key
 		)
 		SELECT array_agg(id ORDER BY id DESC) FROM claimed GROUP BY key ORDER BY min(id)`,
-		source.isRevocation, source.isRetry, maxBatchEntries, leaseDuration)
+		source.isRevocation, source.attemptCount, maxBatchEntries, leaseDuration, min(source.attemptCount+1, maxAttemptCount))
 	return pgx.CollectRows(rows, pgx.RowTo[[]int64])
 }
 
@@ -85,9 +85,10 @@ func (o outbox) postponeEntries(ctx context.Context, entryIDs []int64, delay tim
 
 // limitAwaitedRevocations exempts entries from waiting for revocations that are enqueued from now on. Every pending
 // one that committed no later than the key's version is in the same snapshot as that version, whatever its ID.
+// A wait is no failure, so the entries stay among the first retries.
 func (o outbox) limitAwaitedRevocations(ctx context.Context, entryIDs []int64) error {
 	_, err := o.Exec(ctx, `
-		UPDATE search_outbox AS entry SET (waiting_version, max_awaited_id) = (
+		UPDATE search_outbox AS entry SET attempt_count = 1, (waiting_version, max_awaited_id) = (
 			SELECT version, CASE WHEN version = entry.waiting_version THEN entry.max_awaited_id ELSE (SELECT max(id) FROM search_outbox) END
 			FROM coalesce((SELECT version FROM search_versions WHERE key = entry.key), 1) AS version)
 		WHERE id = ANY(ARRAY(SELECT id FROM search_outbox WHERE id = ANY($1) FOR UPDATE SKIP LOCKED))`, entryIDs)

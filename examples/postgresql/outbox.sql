@@ -9,22 +9,23 @@ CREATE TABLE IF NOT EXISTS search_versions (
 );
 
 -- Every change has an entry that sends the key's current state. One that takes a reader or text away also has a revocation.
-CREATE TABLE search_outbox (
+CREATE TABLE IF NOT EXISTS search_outbox (
     id              bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     key             text[] NOT NULL,
     is_backfill     boolean NOT NULL DEFAULT false,
-    is_retry        boolean NOT NULL DEFAULT false,
+    attempt_count   smallint NOT NULL DEFAULT 0,
     due_time        timestamptz NOT NULL DEFAULT '-infinity',
     revoked_version bigint,
+    -- An empty team stands for all teams of the organization.
     revoked_team    text,
     -- While the key has waiting_version, the entry waits for no revocation with an ID above max_awaited_id.
     waiting_version bigint,
     max_awaited_id  bigint,
     is_revocation   boolean GENERATED ALWAYS AS (revoked_version IS NOT NULL) STORED
 );
-CREATE INDEX ON search_outbox (is_revocation, is_retry, is_backfill, due_time, id);
-CREATE INDEX ON search_outbox (key);
-CREATE INDEX ON search_outbox ((key[2]), revoked_team, (key[1] = 'member')) WHERE is_revocation;
+CREATE INDEX IF NOT EXISTS search_outbox_queues ON search_outbox (is_revocation, attempt_count, is_backfill, due_time, id);
+CREATE INDEX IF NOT EXISTS search_outbox_keys ON search_outbox (key);
+CREATE INDEX IF NOT EXISTS search_outbox_teams ON search_outbox ((key[2]), revoked_team, (key[1] = 'member')) WHERE is_revocation;
 
 -- The upsert locks the key until the commit, so its versions rise in commit order. The clock only
 -- keeps them above those already sent, after the database is restored to an earlier point.

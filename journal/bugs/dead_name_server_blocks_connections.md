@@ -11,4 +11,4 @@ s.
 
 **Test** `TestDialWaitsForSlowLookup` and `TestLookupMayOutlastConnectTimeout`.
 
-**Cost** A member's attempt to reach a silent address takes 5 s instead of 3 s. The client tries IPv6 and IPv4 addresses in turn, not concurrently.
+**Cost** A member's attempt to reach a silent address takes 5 s instead of 3 s. It caused [a regression](client_dials_address_families_in_turn.md).
