@@ -105,6 +105,7 @@ are those of the commit and machine that an entry describes.
 | [Corpus](corpus.md) | Is the synthetic text as hard as real text? |
 | [Peer benchmark](peer-benchmark.md) | How is OpenSearch measured fairly? |
 | [The `standard` profile against 0.1.0](one-machine-runs.md) | How fast is the main job on one machine, in every run? |
+| [What the correctness fixes cost together](cost-of-fixes.md) | Is the main job slower than in 6ac343d? |
 | [Wide profile](wide-profile.md) | What limits a run with tens of millions of documents? |
 | [50 million documents on 96 machines](large-runs.md) | What breaks at scale? |
 | [Sizing model](sizing-model.md) | What do those runs predict for 900 million documents, and with what error? |
