@@ -39,6 +39,9 @@ const (
 	relocationBatchBytes = 1 << 20
 )
 
+// errFilesPinned ends the copying on a low disk, where it would only take space until a snapshot is closed.
+var errFilesPinned = fmt.Errorf("a snapshot retains the text files that are already copied: %w", syscall.ENOSPC)
+
 type fileUsage struct {
 	textfile.FileInfo
 	liveBytes int64
@@ -58,6 +61,10 @@ func (s *Store) CollectTexts(ctx context.Context, now time.Time) (hasMore bool, 
 func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired textfile.Number) (hasMore bool, err error) {
 	s.collectMutex.Lock()
 	defer s.collectMutex.Unlock()
+	isDeletionDelayed := s.texts.HasPinnedRetiredFiles()
+	if usage, err := diskspace.Measure(s.config.FS, s.config.Directory); err == nil && isDeletionDelayed && usage.GetBuildBytes() == 0 {
+		return false, errFilesPinned
+	}
 	usages, err := s.measureFiles(ctx)
 	if err != nil {
 		return false, s.reportTextError(err)
@@ -176,6 +183,9 @@ func (s *Store) reclaimReserve(ctx context.Context) bool {
 			return true
 		}
 		hasMore, err := s.collectTexts(ctx, time.Now(), math.MaxUint32)
+		if errors.Is(err, errFilesPinned) {
+			return true
+		}
 		if s.logBackgroundError(ctx, err); !hasMore {
 			return false
 		}

@@ -48,3 +48,7 @@ func (s *Store) CompactTables(ctx context.Context) error { return s.compactTable
 func (s *Snapshot) IsAwaited() bool { return s.number <= s.store.transfers.lastAwaitedNumber.Load() }
 
 func WrapAsFull(filesystem vfs.FS) vfs.FS { return fixedUsageFS{filesystem, 0} }
+
+func WrapWithFreeSpace(filesystem vfs.FS, availableBytes uint64) vfs.FS {
+	return fixedUsageFS{filesystem, availableBytes}
+}

@@ -134,6 +134,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), s.Close())
 	}
+	s.logBackgroundError(ctx, s.removeUnflushedTexts(ctx))
 	s.background.Go(func() { s.runWriteback(ctx) })
 	s.background.Go(func() { s.runCollector(ctx) })
 	s.background.Go(func() { s.runScrubber(ctx) })

@@ -89,6 +89,19 @@ func (s *Set) DeleteRetiredFiles() (err error) {
 	return err
 }
 
+// HasPinnedRetiredFiles reports whether a pin is delaying the deletion of a file.
+func (s *Set) HasPinnedRetiredFiles() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	oldestPin := s.getOldestPinLocked()
+	for _, lastEpoch := range s.retired {
+		if lastEpoch >= oldestPin {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Set) takeRetiredFiles() (taken []*file) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
