@@ -7,12 +7,15 @@
 **Cause.** `planHotTask` took hot documents by ascending ordinal, up to 128 KiB. The first ones had changed again by the next query.
 
 **Fix.** A query makes one pass over the hot documents, in tasks of 2 MiB, and starts no further task after 250 ms. The next query continues there.
+It answers from the catalog view of that pass, since a later one rejects what has changed meanwhile. If a shared pass is older than the query, it waits for the next.
 
-**Test.** `TestSuccessiveQueriesIndexEveryHotDocument` and `TestOneQueryIndexesHotDocumentsOfSeveralTasks`.
+**Test.** `TestSuccessiveQueriesIndexEveryHotDocument`, `TestOneQueryIndexesHotDocumentsOfSeveralTasks`, `TestStaleViewHasDocumentsThatChangeDuringThePass`
+and `TestQueryRejectsTheViewOfAnEarlierPass`.
 
-**Cost.** A stale query takes that much longer.
+**Cost.** A stale query takes up to two passes longer.
 
 **Failed attempts.** With 128 KiB for each query, 50 of 60 such tickets were missing for over 5 s, at most 9.3 s.
 
-**Still open** as `many_hot_tickets`. A document that changes again during the pass is missing from that answer. With the full pass, 16 of the 60 were missing
-for over 5 s, at most 7.2 s. Both are single runs on a machine with seven times as much load as cores.
+**Still open** as `many_hot_tickets`. A stale answer still omits an edit whose round is younger than 250 ms, or whose previous edit was indexed in time, and
+one search a second can meet that repeatedly. The view of the pass cut the longest delay from 4.2 s to 0.6 s, in one run each. With the whole cluster on two cores of a busy machine, where a quarter to half of
+the edits got 429, five runs had 1.0, 1.0, 1.8, 4.5 and 10.4 s. Two such runs without it had 2.7 and 3.2 s. The cause of the 10.4 s is not known.

@@ -21,24 +21,36 @@ const (
 	maxHotDocumentCount = 1 << 16
 )
 
-func (o *orgIndex) refreshHotDocuments() {
-	backlog := o.getScheduledBacklog()
-	if !backlog.IsAfter(scanTimestamp) || backlog.GetAge() < minLagForHotDocuments || o.generation.isBlocked(roundClass) {
-		return
+// refreshHotDocuments returns minView or a later view, if possible the one whose hot documents it has indexed.
+// The current view would already reject those that have changed during the pass.
+func (o *orgIndex) refreshHotDocuments(minView *catalog.View) *catalog.View {
+	// The view of a pass that is already running can be older than minView. That of the next pass cannot.
+	for range 2 {
+		backlog := o.getScheduledBacklog()
+		if !backlog.IsAfter(scanTimestamp) || backlog.GetAge() < minLagForHotDocuments || o.generation.isBlocked(roundClass) {
+			break
+		}
+		// The round of these documents reports any error that persists.
+		result, _, _ := o.hotIndexing.Do("", func() (any, error) {
+			view := o.org.GetView()
+			return view, o.indexHotDocuments(view, maxHotIndexingDuration)
+		})
+		if view, _ := result.(*catalog.View); view.Revision >= minView.Revision {
+			return view
+		}
 	}
-	// The round of these documents reports any error that persists.
-	_, _, _ = o.hotIndexing.Do("", func() (any, error) { return nil, o.indexHotDocuments(maxHotIndexingDuration) })
+	return o.org.GetView()
 }
 
-// indexHotDocuments makes at most one pass. The next call continues where maxDuration has ended it.
-func (o *orgIndex) indexHotDocuments(maxDuration time.Duration) error {
+// indexHotDocuments makes at most one pass over the texts of view. The next call continues where maxDuration has ended it.
+func (o *orgIndex) indexHotDocuments(view *catalog.View, maxDuration time.Duration) error {
 	ordinals := o.subscription.ListHotOrdinals(maxHotDocumentCount)
 	startIndex, _ := slices.BinarySearch(ordinals, o.nextHotOrdinal)
 	ordinals = slices.Concat(ordinals[startIndex:], ordinals[:startIndex])
+	r := &round{orgIndex: o, view: view}
 	for start := time.Now(); ; {
-		r := &round{orgIndex: o, view: o.org.GetView()}
 		var planned task
-		planned, ordinals = o.planHotTask(r.view, ordinals)
+		planned, ordinals = o.planHotTask(view, ordinals)
 		if err := r.runHotTask(planned); err != nil || len(ordinals) == 0 || time.Since(start) >= maxDuration {
 			return err
 		}

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
 func TestSuccessiveQueriesIndexEveryHotDocument(t *testing.T) {
@@ -20,7 +23,7 @@ func TestSuccessiveQueriesIndexEveryHotDocument(t *testing.T) {
 	visible := map[catalog.Ordinal]bool{}
 	for version := int64(3); version < 5; version++ {
 		f.replaceTexts(documentCount, version, fmt.Sprint(strings.Repeat("comment ", 40_000), version))
-		require.NoError(t, o.indexHotDocuments(0))
+		require.NoError(t, o.indexHotDocuments(o.org.GetView(), 0))
 		for _, ordinal := range o.subscription.ListHotOrdinals(documentCount) {
 			if !o.isMissing(ordinal, o.org.GetView().GetDocument(ordinal).Entry) {
 				visible[ordinal] = true
@@ -37,10 +40,62 @@ func TestOneQueryIndexesHotDocumentsOfSeveralTasks(t *testing.T) {
 	holdRound(o)
 	f.replaceTexts(documentCount, 2, "edited")
 	f.replaceTexts(documentCount, 3, strings.Repeat("comment ", 1000))
-	require.NoError(t, o.indexHotDocuments(testTimeout))
+	require.NoError(t, o.indexHotDocuments(o.org.GetView(), testTimeout))
 	ordinals := o.subscription.ListHotOrdinals(documentCount)
 	require.Len(t, ordinals, documentCount)
 	for _, ordinal := range ordinals {
 		require.False(t, o.isMissing(ordinal, o.org.GetView().GetDocument(ordinal).Entry), "ordinal=%d", ordinal)
 	}
+}
+
+// newHotFixture has documents that are hot, and a round that is slow.
+func newHotFixture(t *testing.T, documentCount int) (*fixture, *orgIndex) {
+	f, o := newBuiltFixture(t)
+	f.occupyClasses(roundClass)
+	holdRound(o)
+	f.replaceTexts(documentCount, 2, "edited")
+	f.replaceTexts(documentCount, 3, "edited again")
+	f.waitUntil("the round is slow", func() bool { return f.generation.GetReplayLag(o.org) > minLagForHotDocuments })
+	return f, o
+}
+
+func TestStaleViewHasDocumentsThatChangeDuringThePass(t *testing.T) {
+	const documentCount = 10
+	f, o := newHotFixture(t, documentCount)
+	ordinals, body := o.subscription.ListHotOrdinals(documentCount), strings.Repeat("comment ", 4000)
+	version := int64(3)
+	for range 10 {
+		views := make(chan View, 1)
+		go func() {
+			view, err := f.generation.PinView(t.Context(), org, 0)
+			assert.NoError(t, err)
+			views <- view
+		}()
+		for len(views) == 0 {
+			version++
+			f.replaceTexts(documentCount, version, fmt.Sprint(body, version))
+		}
+		view := <-views
+		var visible []catalog.Ordinal
+		for document := range view.Index.GetDocuments() {
+			if _, timestamp := view.Catalog.GetIdentity(catalog.Ordinal(document.Ordinal)); uint64(timestamp) == document.TextTimestamp {
+				visible = append(visible, catalog.Ordinal(document.Ordinal))
+			}
+		}
+		view.Release()
+		require.Subset(t, visible, ordinals)
+	}
+}
+
+func TestQueryRejectsTheViewOfAnEarlierPass(t *testing.T) {
+	f, o := newHotFixture(t, 1)
+	earlier := o.org.GetView()
+	f.applyOperation(storetest.NewDelete(org, "0", 4))
+	current := o.org.GetView()
+	// A query that misses this pass starts its own, so the delay cannot fail the test.
+	o.hotIndexing.DoChan("", func() (any, error) {
+		time.Sleep(100 * time.Millisecond)
+		return earlier, nil
+	})
+	require.Equal(t, current.Revision, o.refreshHotDocuments(current).Revision)
 }

@@ -19,7 +19,7 @@ var ErrCatchingUp = errors.New("the generation is catching up on this replica")
 type View struct {
 	Catalog *catalog.View
 	Index   *search.View
-	// IsStale means that Index may lack documents of Catalog, or hold superseded ones.
+	// IsStale means that Index may lack documents of Catalog, or hold earlier or later texts, which Catalog rejects.
 	IsStale bool
 	// Lag is the age of the oldest change that a stale view lacks. It depends on the clock of the leader that logged it.
 	Lag   time.Duration
@@ -85,8 +85,7 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View
 		case current.Size.DocumentCount == 0:
 			return View{Catalog: current, Index: emptyIndex}, nil
 		case isExpired:
-			o.refreshHotDocuments()
-			return o.pinStaleView()
+			return o.pinStaleView(o.refreshHotDocuments(current))
 		case timeout == nil:
 			timeout = time.After(maxWait)
 			o.runRoundForQuery()
@@ -110,7 +109,7 @@ func (g *Generation) RewindView(orgName string, view View) View {
 	return view
 }
 
-func (o *orgIndex) pinStaleView() (View, error) {
+func (o *orgIndex) pinStaleView(documents *catalog.View) (View, error) {
 	o.mutex.Lock()
 	index, backlog := o.published.Load().index, o.subscription.GetBacklog()
 	o.mutex.Unlock()
@@ -122,7 +121,7 @@ func (o *orgIndex) pinStaleView() (View, error) {
 	if !backlog.IsEmpty() {
 		lag = max(backlog.GetAge(), fault.GetWallTime().Sub(time.Unix(0, int64(backlog.Timestamp))))
 	}
-	return View{Catalog: o.org.GetView(), Index: index, IsStale: true, Lag: lag}, nil
+	return View{Catalog: documents, Index: index, IsStale: true, Lag: lag}, nil
 }
 
 // PinIndex returns a view with an organization's index as it is now, and no catalog.
