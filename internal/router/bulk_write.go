@@ -82,22 +82,29 @@ func (s *server) writeItems(ctx context.Context, current *clustermap.Map, pendin
 }
 
 func (s *server) writeBatch(ctx context.Context, partition keyspace.PartitionID, batch *partitionBatch) {
-	if _, err := s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_PERMISSION, batch.urgent); err != nil {
+	if err := s.writeStream(ctx, partition, pb.WriteClass_WRITE_CLASS_PERMISSION, batch.urgent); err != nil {
 		failItems(batch.ordinary, err)
 		return
 	}
 	var writers sync.WaitGroup
 	for _, stream := range splitStreams(batch.ordinary) {
-		writers.Go(func() {
-			refused, err := s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_BULK, stream)
-			if apierror.HasCode(err, apierror.Overloaded) && !slices.ContainsFunc(refused, isResetItem) {
-				// The puts that these lines had to follow were refused, so nothing holds them back now.
-				withoutText := slices.DeleteFunc(refused, func(item *bulkItem) bool { return isEdit(item.operation.Kind) })
-				_, _ = s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_PERMISSION, withoutText)
-			}
-		})
+		writers.Go(func() { _ = s.writeStream(ctx, partition, pb.WriteClass_WRITE_CLASS_BULK, stream) })
 	}
 	writers.Wait()
+}
+
+// writeStream is writeInOrder, and then repeats the lines without text that were refused for class or for the text of others.
+func (s *server) writeStream(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, items []*bulkItem) error {
+	refused, err := s.writeInOrder(ctx, partition, class, items)
+	if !apierror.HasCode(err, apierror.Overloaded) || slices.ContainsFunc(refused, isResetItem) {
+		return err
+	}
+	isEditItem := func(item *bulkItem) bool { return isEdit(item.operation.Kind) }
+	if class != pb.WriteClass_WRITE_CLASS_PERMISSION || slices.ContainsFunc(refused, isEditItem) {
+		// The puts that these lines had to follow were refused, so nothing holds them back now.
+		_, _ = s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_PERMISSION, slices.DeleteFunc(refused, isEditItem))
+	}
+	return err
 }
 
 // splitStreams divides items by key, in order, so that several records can be in flight.

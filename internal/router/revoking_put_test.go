@@ -3,6 +3,7 @@ package router
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,4 +59,20 @@ func TestLargeRevokingPutPassesAnOverload(t *testing.T) {
 	f.server.limiters[classEdit] = admission.NewLimiter(admission.Config{Refusal: "no capacity"})
 	reply, text := f.sendRequest("PUT /v1/orgs/o/documents/d", strings.NewReader(`{"version":1,"acl":{"version":6},"body":"`+strings.Repeat("x", 1<<20)+`"}`))
 	require.Equal(t, http.StatusOK, reply.StatusCode, text)
+}
+
+func TestRefusedRevokingPutFailsNoLineWithoutText(t *testing.T) {
+	t.Parallel()
+	node := newOverloadedNode()
+	node.onWrite = func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		if slices.ContainsFunc(request.Operations, func(operation *pb.Operation) bool { return operation.Kind == kindPut }) {
+			return nil, errNodeOverloaded
+		}
+		return acknowledgeWrite(request), nil
+	}
+	f := startFixture(t, node)
+	f.server.limiters[classBulk] = admission.NewLimiter(admission.Config{Refusal: "no capacity"})
+	reply, err := f.client.WriteBulkLines(t.Context(), []byte(formatBulkLine("delete", 1)+formatACLPutLine(6, 1)+formatBulkLine("delete", 1)))
+	require.NoError(t, err)
+	require.Equal(t, "1:200 2:429 3:200", summarizeItems(reply.Items))
 }

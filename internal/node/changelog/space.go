@@ -17,8 +17,10 @@ const (
 	spaceForUrgent = spaceLevel(ClassUrgent)
 	// spaceExhausted means that half of the reserve is used. The rest is kept for a majority that needs this node.
 	spaceExhausted = spaceForUrgent + 1
-	// spaceNeedsRecreation is spaceExhausted as a replica reports it after RequestRecreation.
-	spaceNeedsRecreation = spaceExhausted + 1
+	// spaceCritical is spaceExhausted with under a quarter of the reserve left, which no edit may use.
+	spaceCritical = spaceExhausted + 1
+	// spaceNeedsRecreation is what a replica reports after RequestRecreation.
+	spaceNeedsRecreation = spaceCritical + 1
 )
 
 func (l spaceLevel) allowsClass(class Class) bool { return min(l, spaceForUrgent) <= spaceLevel(class) }
@@ -30,6 +32,8 @@ func (h *Host) measureDiskSpace() {
 	level := spaceForAll
 	switch usage, err := diskspace.Measure(h.config.FS, h.config.Directory); {
 	case err != nil:
+	case !usage.AllowsRevokingEdits():
+		level = spaceCritical
 	case !usage.AllowsReplication():
 		level = spaceExhausted
 	case !usage.AllowsEdits():
@@ -55,10 +59,12 @@ func (g *Group) findSpaceLevel(member memberID) (level spaceLevel, isActive bool
 	return peer.space, g.tick-peer.contactTick < electionTicks
 }
 
-func (g *Group) hasMajorityWithSpace() bool {
+func (g *Group) hasMajorityWithSpace() bool { return g.hasMajorityWithin(spaceForEdits) }
+
+func (g *Group) hasMajorityWithin(maxLevel spaceLevel) bool {
 	return hasMajority(g.state.Membership, func(voter uint64) bool {
 		level, isActive := g.findSpaceLevel(memberID(voter))
-		return isActive && level.allowsClass(ClassEdit)
+		return isActive && level <= maxLevel
 	})
 }
 
@@ -69,8 +75,24 @@ func (g *Group) checkDiskSpace(class Class) error {
 	if g.id == ControlGroupID || class == ClassUrgent || class == ClassEdit && g.hasMajorityWithSpace() {
 		return nil
 	}
+	return g.checkSpaceLevels(spaceLevel(class))
+}
+
+// CheckUrgentEditSpace must precede the proposal of an edit in ClassUrgent. Edits are large, so they leave the last quarter
+// of a majority's reserve to the other entries of that class.
+func (g *Group) CheckUrgentEditSpace() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isLeader() || g.hasMajorityWithin(spaceExhausted) {
+		return nil
+	}
+	return g.checkSpaceLevels(spaceExhausted)
+}
+
+// checkSpaceLevels returns an error if an active member is above maxLevel.
+func (g *Group) checkSpaceLevels(maxLevel spaceLevel) error {
 	for _, member := range listMembers(g.state.Membership) {
-		if level, isActive := g.findSpaceLevel(memberID(member)); isActive && !level.allowsClass(class) {
+		if level, isActive := g.findSpaceLevel(memberID(member)); isActive && level > maxLevel {
 			return apierror.New(apierror.Overloaded, "the disk of node %d, which holds group %d, is full", memberID(member).getNodeID(), g.id)
 		}
 	}
@@ -85,7 +107,7 @@ func (g *Group) isReplicationSuspended(peer *peerState) bool {
 func (g *Group) needsRefusedSnapshot() bool { return g.state.CommitIndex < g.refusedSnapshotIndex }
 
 func (g *Group) lacksSpace() bool {
-	return g.host.getSpaceLevel() == spaceExhausted || g.needsRefusedSnapshot()
+	return g.host.getSpaceLevel() >= spaceExhausted || g.needsRefusedSnapshot()
 }
 
 // LacksSpace reports whether the disk is too full for replication, or for the snapshot that this replica needs.

@@ -86,7 +86,7 @@ func TestFullReplicaIsRecreatedOnlyIfNoMajorityNeedsIt(t *testing.T) {
 	c.waitUntil("the leader needs the full replica", func() (isNeeded bool) {
 		leader.update(func() {
 			leader.wakeAllReplicas()
-			isNeeded = leader.isLeader() && leader.getPeer(full.memberID).space == spaceExhausted && !leader.hasMajorityWithSpace()
+			isNeeded = leader.isLeader() && leader.getPeer(full.memberID).space == spaceCritical && !leader.hasMajorityWithSpace()
 		})
 		return isNeeded
 	})

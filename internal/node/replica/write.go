@@ -54,6 +54,10 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 					return nil, err
 				}
 			}
+		} else if slices.ContainsFunc(request.Operations, isPut) {
+			if err := group.CheckUrgentEditSpace(); err != nil {
+				return nil, err
+			}
 		}
 		aclRevision := s.store.PendingACLs.GetRevision()
 		operationCount, aclBytes, err := s.store.MeasureACLWork(request.Operations, maxRecordACLBytes)
