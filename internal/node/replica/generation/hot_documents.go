@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -15,31 +16,49 @@ import (
 const (
 	// Below this lag, a round may still end in time for other queries, and a change of the index would make it inexact.
 	minLagForHotDocuments = 250 * time.Millisecond
-	// A query starts no further task after maxHotIndexingDuration.
+	// A pass starts no further task after maxHotIndexingDuration.
 	maxHotIndexingDuration = 250 * time.Millisecond
+	// One task of a slow scheme can take seconds, so a query waits for passes for at most defaultMaxHotWait.
+	defaultMaxHotWait = 500 * time.Millisecond
 	// maxHotDocumentCount bounds the documents that a query examines.
 	maxHotDocumentCount = 1 << 16
 )
 
 // refreshHotDocuments returns minView or a later view, if possible the one whose hot documents it has indexed.
 // The current view would already reject those that have changed during the pass.
-func (o *orgIndex) refreshHotDocuments(minView *catalog.View) *catalog.View {
+func (o *orgIndex) refreshHotDocuments(ctx context.Context, minView *catalog.View) *catalog.View {
+	ctx, cancel := context.WithTimeout(ctx, o.generation.indexer.maxHotWait)
+	defer cancel()
 	// The view of a pass that is already running can be older than minView. That of the next pass cannot.
 	for range 2 {
 		backlog := o.getScheduledBacklog()
 		if !backlog.IsAfter(scanTimestamp) || backlog.GetAge() < minLagForHotDocuments || o.generation.isBlocked(roundClass) {
 			break
 		}
-		// The round of these documents reports any error that persists.
-		result, _, _ := o.hotIndexing.Do("", func() (any, error) {
-			view := o.org.GetView()
-			return view, o.indexHotDocuments(view, maxHotIndexingDuration)
-		})
-		if view, _ := result.(*catalog.View); view.Revision >= minView.Revision {
-			return view
+		select {
+		case result := <-o.hotIndexing.DoChan("", o.runHotPass):
+			if view, _ := result.Val.(*catalog.View); view.Revision >= minView.Revision {
+				return view
+			}
+		case <-ctx.Done():
+			return o.org.GetView()
 		}
 	}
 	return o.org.GetView()
+}
+
+// runHotPass always returns a *catalog.View. The round of its documents reports any error that persists.
+func (o *orgIndex) runHotPass() (any, error) {
+	g, view := o.generation, o.org.GetView()
+	g.mutex.Lock()
+	if g.isClosed {
+		g.mutex.Unlock()
+		return view, nil
+	}
+	g.running.Add(1)
+	g.mutex.Unlock()
+	defer g.running.Done()
+	return view, o.indexHotDocuments(view, maxHotIndexingDuration)
 }
 
 // indexHotDocuments makes at most one pass over the texts of view. The next call continues where maxDuration has ended it.

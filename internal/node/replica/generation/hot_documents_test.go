@@ -1,6 +1,8 @@
 package generation
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -51,6 +53,7 @@ func TestOneQueryIndexesHotDocumentsOfSeveralTasks(t *testing.T) {
 // newHotFixture has documents that are hot, and a round that is slow.
 func newHotFixture(t *testing.T, documentCount int) (*fixture, *orgIndex) {
 	f, o := newBuiltFixture(t)
+	f.indexer.maxHotWait = testTimeout
 	f.occupyClasses(roundClass)
 	holdRound(o)
 	f.replaceTexts(documentCount, 2, "edited")
@@ -97,5 +100,20 @@ func TestQueryRejectsTheViewOfAnEarlierPass(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		return earlier, nil
 	})
-	require.Equal(t, current.Revision, o.refreshHotDocuments(current).Revision)
+	require.Equal(t, current.Revision, o.refreshHotDocuments(t.Context(), current).Revision)
+}
+
+func TestQueryAnswersStaleDuringASlowPass(t *testing.T) {
+	f, o := newHotFixture(t, 1)
+	f.indexer.maxHotWait = defaultMaxHotWait
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	o.hotIndexing.DoChan("", func() (any, error) {
+		<-ctx.Done()
+		return o.org.GetView(), nil
+	})
+	view, err := f.generation.PinView(t.Context(), org, 0)
+	require.NoError(t, errors.Join(err, ctx.Err()))
+	defer view.Release()
+	require.True(t, view.IsStale)
 }

@@ -77,6 +77,7 @@ type Indexer struct {
 	maxHeapBytes   int64
 	// initialTaskTimeout limits the first attempt of a task in a worker.
 	initialTaskTimeout time.Duration
+	maxHotWait         time.Duration
 	// heapBytes is the size of all heap segments at the last maintenance.
 	heapBytes  atomic.Int64
 	isDiskFull atomic.Bool
@@ -99,8 +100,8 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	x := &Indexer{
 		IndexerConfig: config, scheduler: startScheduler(coreCount, config.Pressure.GetWorkerLimit),
 		unitSlots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), sendSlots: map[NodeID]*semaphore.Weighted{},
-		initialTaskTimeout: workerTaskTimeout,
-		maxHeapBytes:       min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), generations: map[*Generation]struct{}{},
+		initialTaskTimeout: workerTaskTimeout, maxHotWait: defaultMaxHotWait,
+		maxHeapBytes: min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), generations: map[*Generation]struct{}{},
 	}
 	x.space = diskspace.NewLedger(config.FS, config.Directory)
 	x.context, x.stop = context.WithCancel(context.Background())

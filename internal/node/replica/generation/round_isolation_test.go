@@ -112,6 +112,7 @@ func TestInputOfFailedWorkerNeverRunsInTheNode(t *testing.T) {
 
 func TestDocumentThatChangesDuringEveryRoundIsVisible(t *testing.T) {
 	f, o := newBuiltFixture(t)
+	f.indexer.maxHotWait = testTimeout
 	f.occupyClasses(roundClass)
 	holdRound(o)
 	f.replaceTexts(1, 2, "edit 2")

@@ -85,7 +85,7 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View
 		case current.Size.DocumentCount == 0:
 			return View{Catalog: current, Index: emptyIndex}, nil
 		case isExpired:
-			return o.pinStaleView(o.refreshHotDocuments(current))
+			return o.pinStaleView(o.refreshHotDocuments(ctx, current))
 		case timeout == nil:
 			timeout = time.After(maxWait)
 			o.runRoundForQuery()
