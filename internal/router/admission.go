@@ -22,6 +22,8 @@ const (
 	classRevokingPut requestClass = "revoking put"
 	// classRevokingBulk is the same check for the puts of a bulk request.
 	classRevokingBulk requestClass = "revoking bulk"
+	// classRevokingText is a refused bulk request while it writes its revoking puts.
+	classRevokingText requestClass = "revoking text"
 	classPermission   requestClass = "permission"
 	// classPermissionBulk is a large ACL, or a large bulk request whose first line is not a put.
 	classPermissionBulk requestClass = "permission bulk"
@@ -61,6 +63,7 @@ func newLimiters() map[requestClass]*admission.Limiter {
 	add(classPermissionBulk, 32, 192<<20, time.Second)
 	add(classRevokingPut, 8, 32<<20, 500*time.Millisecond)
 	add(classRevokingBulk, 4, 64<<20, revocationCheckTimeout)
+	add(classRevokingText, 32, 64<<20, time.Second)
 	add(classQuery, 1024, 256<<20, 100*time.Millisecond)
 	add(classExport, 32, 512<<20, time.Second)
 	add(classAdmin, 512, 64<<20, time.Second)

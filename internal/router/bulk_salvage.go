@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/load/admission"
 )
 
 // refusedLine replaces a line that salvagePermissionChanges drops, so that the others keep their numbers.
@@ -34,8 +37,11 @@ func (s *server) salvagePermissionChanges(x *exchange, refusal error) bool {
 			x.writer.Header().Set("Connection", "close")
 		}
 	}
-	x.refusal = refusal
-	return err == nil && body.N > 0 && x.class == classPermissionBulk
+	if x.refusal = refusal; err != nil || body.N == 0 {
+		return false
+	}
+	filter.admitRevokingPuts()
+	return x.ticket != nil && x.class == classPermissionBulk
 }
 
 // remainingBody reads what is left of a request's body, unless that stalls.
@@ -114,19 +120,40 @@ func (f *permissionFilter) readLines(lines *bufio.Reader) error {
 	}
 }
 
-// finishBody returns io.EOF if nothing is kept.
 func (f *permissionFilter) finishBody() error {
 	f.puts.checkCandidates()
-	f.puts.stopChecking()
-	if len(f.x.revokingLines) > 0 {
-		f.x.class = classPermissionBulk
-	} else if f.x.ticket == nil {
-		return io.EOF
+	if f.puts.stopChecking(); f.x.ticket == nil {
+		return nil
 	}
-	if err := f.keepText(nil); err != nil {
-		return err
+	return f.keepText(nil)
+}
+
+// admitRevokingPuts moves a request that has such puts to the limiter of classRevokingText, so that their text holds no
+// capacity of other permission changes. If that limiter is full, they are refused like the other puts.
+func (f *permissionFilter) admitRevokingPuts() {
+	x := f.x
+	if len(x.revokingLines) == 0 {
+		return
 	}
-	return f.x.ticket.ReserveBytes(bulkExpansion * int64(f.puts.keptBytes))
+	ticket, err := f.server.acquireSecondTicket(x, classRevokingText, bulkExpansion*int64(len(x.body)+len(f.droppedLines)+f.puts.keptBytes))
+	if err != nil {
+		x.revokingLines = nil
+		return
+	}
+	if x.ticket != nil {
+		x.ticket.Release()
+	}
+	x.ticket, x.class, x.body = ticket, classPermissionBulk, append(x.body, f.droppedLines...)
+}
+
+// acquireSecondTicket does not wait while x holds capacity of permission changes. The client's retry has only its puts.
+func (s *server) acquireSecondTicket(x *exchange, class requestClass, byteCount int64) (*admission.Ticket, error) {
+	ctx, cancel := context.WithCancel(x.request.Context())
+	defer cancel()
+	if x.ticket != nil {
+		cancel()
+	}
+	return s.limiters[class].Acquire(ctx, x.org, byteCount)
 }
 
 // keepText appends droppedLines and text to x.body.

@@ -2,7 +2,6 @@ package router
 
 import (
 	"bytes"
-	"context"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -79,15 +78,9 @@ func parsePutACL(line []byte) *pb.Operation {
 	return &pb.Operation{Kind: kindPut, Org: put.Org, Id: put.ID, Acl: acl}
 }
 
-// acquireTicket does not wait while the request holds capacity of permission changes. The client's retry has only its puts.
 func (f *revokingLineFilter) acquireTicket() (err error) {
 	x := f.body.exchange
-	ctx, cancel := context.WithCancel(x.request.Context())
-	defer cancel()
-	if x.ticket != nil {
-		cancel()
-	}
-	f.ticket, err = f.server.limiters[classRevokingBulk].Acquire(ctx, x.org, 0)
+	f.ticket, err = f.server.acquireSecondTicket(x, classRevokingBulk, 0)
 	f.deadline, x.revokingLines = time.Now().Add(revocationCheckTimeout), map[int][]byte{}
 	f.body.renewDeadline()
 	return err

@@ -76,3 +76,19 @@ func TestRefusedRevokingPutFailsNoLineWithoutText(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "1:200 2:429 3:200", summarizeItems(reply.Items))
 }
+
+func TestRevokingPutsHoldNoCapacityOfPermissionBatches(t *testing.T) {
+	f := startFixture(t, newOverloadedNode())
+	full, limiters := admission.NewLimiter(admission.Config{Refusal: "no capacity"}), f.server.limiters
+	batches := limiters[classPermissionBulk]
+	limiters[classBulk], limiters[classPermissionBulk] = full, full
+	reply, err := f.client.WriteBulkLines(t.Context(), []byte(formatACLPutLine(6, 1)))
+	require.NoError(t, err)
+	require.Equal(t, "1:200", summarizeItems(reply.Items))
+
+	limiters[classRevokingText], limiters[classPermissionBulk] = full, batches
+	reply, err = f.client.WriteBulkLines(t.Context(), []byte(formatACLPutLine(6, 1)+formatBulkLine("delete", 1)))
+	require.NoError(t, err)
+	require.Equal(t, "1:429 2:200", summarizeItems(reply.Items))
+	f.expectProblem("POST /v1/bulk", strings.NewReader(formatACLPutLine(6, 1)), http.StatusTooManyRequests, "no capacity")
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -20,9 +21,10 @@ const (
 
 	// permissionCostBytes bounds the encoding of an operation without its ACL and content.
 	permissionCostBytes = 1 << 10
-	// The sum of these is below the log's reserve for changelog.ClassUrgent, which has no share for each organization.
+	// The sum of these is within the log's reserve for changelog.ClassUrgent, which has no share for each organization.
 	maxSmallPermissionBytes = 3 << 20
 	maxLargePermissionBytes = 4 << 20
+	maxRevokingPutBytes     = 1 << 20
 
 	maxPermissionWait  = 250 * time.Millisecond
 	maxEditWait        = 500 * time.Millisecond
@@ -36,6 +38,7 @@ const (
 type requestLimiter struct {
 	edits, permissions                 *admission.Limiter
 	bulk, largeEdits, largePermissions *admission.Limiter
+	largeRevokingPuts                  *admission.Limiter
 	pressure                           *pressure.Controller
 	coreCount                          int64
 }
@@ -51,6 +54,7 @@ func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
 	l := &requestLimiter{pressure: controller, coreCount: coreCount}
 	l.permissions = newWriteLimiter("permission changes", getPermissionCapacity(maxSmallPermissionBytes), maxPermissionWait)
 	l.largePermissions = newWriteLimiter("batches of permission changes", getPermissionCapacity(maxLargePermissionBytes), maxLargeRecordWait)
+	l.largeRevokingPuts = newWriteLimiter("large revoking puts", getPermissionCapacity(maxRevokingPutBytes), maxLargeRecordWait)
 	capacity := admission.Usage{RequestCount: 32 * coreCount, ByteCount: 32 * coreCount * largeRecordBytes}
 	l.edits = newWriteLimiter("edits", capacity, maxEditWait, l.permissions, l.largePermissions)
 	l.largeEdits = newWriteLimiter("large edits", capacity, maxLargeRecordWait, l.permissions, l.largePermissions)
@@ -91,6 +95,8 @@ func (l *requestLimiter) admitRecord(ctx context.Context, request *pb.WriteReque
 	switch {
 	case len(request.Operations) == 0:
 		return func() {}, nil
+	case request.Class == pb.WriteClass_WRITE_CLASS_PERMISSION && isLarge && slices.ContainsFunc(request.Operations, isPut):
+		limiter = l.largeRevokingPuts
 	case request.Class == pb.WriteClass_WRITE_CLASS_PERMISSION:
 		// Its operations are not indexed.
 		if limiter, cost = l.permissions, cost-int64(len(request.Operations))*(operationCostBytes-permissionCostBytes); isLarge {
