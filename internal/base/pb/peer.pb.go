@@ -21,6 +21,78 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PrepareErasureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareErasureRequest) Reset() {
+	*x = PrepareErasureRequest{}
+	mi := &file_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareErasureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareErasureRequest) ProtoMessage() {}
+
+func (x *PrepareErasureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareErasureRequest.ProtoReflect.Descriptor instead.
+func (*PrepareErasureRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{0}
+}
+
+type PrepareErasureResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareErasureResponse) Reset() {
+	*x = PrepareErasureResponse{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareErasureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareErasureResponse) ProtoMessage() {}
+
+func (x *PrepareErasureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareErasureResponse.ProtoReflect.Descriptor instead.
+func (*PrepareErasureResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
 type ReadStoredTextRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A key of the store's text table.
@@ -31,7 +103,7 @@ type ReadStoredTextRequest struct {
 
 func (x *ReadStoredTextRequest) Reset() {
 	*x = ReadStoredTextRequest{}
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +115,7 @@ func (x *ReadStoredTextRequest) String() string {
 func (*ReadStoredTextRequest) ProtoMessage() {}
 
 func (x *ReadStoredTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +128,7 @@ func (x *ReadStoredTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredTextRequest.ProtoReflect.Descriptor instead.
 func (*ReadStoredTextRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{0}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadStoredTextRequest) GetKey() []byte {
@@ -76,7 +148,7 @@ type ReadStoredTextResponse struct {
 
 func (x *ReadStoredTextResponse) Reset() {
 	*x = ReadStoredTextResponse{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -88,7 +160,7 @@ func (x *ReadStoredTextResponse) String() string {
 func (*ReadStoredTextResponse) ProtoMessage() {}
 
 func (x *ReadStoredTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -101,7 +173,7 @@ func (x *ReadStoredTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredTextResponse.ProtoReflect.Descriptor instead.
 func (*ReadStoredTextResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadStoredTextResponse) GetRecord() []byte {
@@ -120,7 +192,7 @@ type ErasureList struct {
 
 func (x *ErasureList) Reset() {
 	*x = ErasureList{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +204,7 @@ func (x *ErasureList) String() string {
 func (*ErasureList) ProtoMessage() {}
 
 func (x *ErasureList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +217,7 @@ func (x *ErasureList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureList.ProtoReflect.Descriptor instead.
 func (*ErasureList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ErasureList) GetErasures() []*Erasure {
@@ -169,7 +241,7 @@ type IndexingLagReport struct {
 
 func (x *IndexingLagReport) Reset() {
 	*x = IndexingLagReport{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +253,7 @@ func (x *IndexingLagReport) String() string {
 func (*IndexingLagReport) ProtoMessage() {}
 
 func (x *IndexingLagReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +266,7 @@ func (x *IndexingLagReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexingLagReport.ProtoReflect.Descriptor instead.
 func (*IndexingLagReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IndexingLagReport) GetPartitionId() uint32 {
@@ -233,7 +305,7 @@ type IndexingLagReceipt struct {
 
 func (x *IndexingLagReceipt) Reset() {
 	*x = IndexingLagReceipt{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +317,7 @@ func (x *IndexingLagReceipt) String() string {
 func (*IndexingLagReceipt) ProtoMessage() {}
 
 func (x *IndexingLagReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +330,7 @@ func (x *IndexingLagReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexingLagReceipt.ProtoReflect.Descriptor instead.
 func (*IndexingLagReceipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -266,7 +338,9 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\fgenswitch.v1\x1a\frecord.proto\x1a\vstore.proto\")\n" +
+	"peer.proto\x12\fgenswitch.v1\x1a\frecord.proto\x1a\vstore.proto\"\x17\n" +
+	"\x15PrepareErasureRequest\"\x18\n" +
+	"\x16PrepareErasureResponse\")\n" +
 	"\x15ReadStoredTextRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"0\n" +
 	"\x16ReadStoredTextResponse\x12\x16\n" +
@@ -281,11 +355,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x13OrgNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x14\n" +
-	"\x12IndexingLagReceipt2\x83\x02\n" +
+	"\x12IndexingLagReceipt2\xe0\x02\n" +
 	"\tPeerStore\x12[\n" +
 	"\x0eReadStoredText\x12#.genswitch.v1.ReadStoredTextRequest\x1a$.genswitch.v1.ReadStoredTextResponse\x12A\n" +
 	"\fListErasures\x12\x16.genswitch.v1.KeyRange\x1a\x19.genswitch.v1.ErasureList\x12V\n" +
-	"\x11ReportIndexingLag\x12\x1f.genswitch.v1.IndexingLagReport\x1a .genswitch.v1.IndexingLagReceiptB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\x11ReportIndexingLag\x12\x1f.genswitch.v1.IndexingLagReport\x1a .genswitch.v1.IndexingLagReceipt\x12[\n" +
+	"\x0ePrepareErasure\x12#.genswitch.v1.PrepareErasureRequest\x1a$.genswitch.v1.PrepareErasureResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -299,28 +374,32 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_peer_proto_goTypes = []any{
-	(*ReadStoredTextRequest)(nil),  // 0: genswitch.v1.ReadStoredTextRequest
-	(*ReadStoredTextResponse)(nil), // 1: genswitch.v1.ReadStoredTextResponse
-	(*ErasureList)(nil),            // 2: genswitch.v1.ErasureList
-	(*IndexingLagReport)(nil),      // 3: genswitch.v1.IndexingLagReport
-	(*IndexingLagReceipt)(nil),     // 4: genswitch.v1.IndexingLagReceipt
-	nil,                            // 5: genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
-	(*Erasure)(nil),                // 6: genswitch.v1.Erasure
-	(*KeyRange)(nil),               // 7: genswitch.v1.KeyRange
+	(*PrepareErasureRequest)(nil),  // 0: genswitch.v1.PrepareErasureRequest
+	(*PrepareErasureResponse)(nil), // 1: genswitch.v1.PrepareErasureResponse
+	(*ReadStoredTextRequest)(nil),  // 2: genswitch.v1.ReadStoredTextRequest
+	(*ReadStoredTextResponse)(nil), // 3: genswitch.v1.ReadStoredTextResponse
+	(*ErasureList)(nil),            // 4: genswitch.v1.ErasureList
+	(*IndexingLagReport)(nil),      // 5: genswitch.v1.IndexingLagReport
+	(*IndexingLagReceipt)(nil),     // 6: genswitch.v1.IndexingLagReceipt
+	nil,                            // 7: genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
+	(*Erasure)(nil),                // 8: genswitch.v1.Erasure
+	(*KeyRange)(nil),               // 9: genswitch.v1.KeyRange
 }
 var file_peer_proto_depIdxs = []int32{
-	6, // 0: genswitch.v1.ErasureList.erasures:type_name -> genswitch.v1.Erasure
-	5, // 1: genswitch.v1.IndexingLagReport.org_nanoseconds:type_name -> genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
-	0, // 2: genswitch.v1.PeerStore.ReadStoredText:input_type -> genswitch.v1.ReadStoredTextRequest
-	7, // 3: genswitch.v1.PeerStore.ListErasures:input_type -> genswitch.v1.KeyRange
-	3, // 4: genswitch.v1.PeerStore.ReportIndexingLag:input_type -> genswitch.v1.IndexingLagReport
-	1, // 5: genswitch.v1.PeerStore.ReadStoredText:output_type -> genswitch.v1.ReadStoredTextResponse
-	2, // 6: genswitch.v1.PeerStore.ListErasures:output_type -> genswitch.v1.ErasureList
-	4, // 7: genswitch.v1.PeerStore.ReportIndexingLag:output_type -> genswitch.v1.IndexingLagReceipt
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
+	8, // 0: genswitch.v1.ErasureList.erasures:type_name -> genswitch.v1.Erasure
+	7, // 1: genswitch.v1.IndexingLagReport.org_nanoseconds:type_name -> genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
+	2, // 2: genswitch.v1.PeerStore.ReadStoredText:input_type -> genswitch.v1.ReadStoredTextRequest
+	9, // 3: genswitch.v1.PeerStore.ListErasures:input_type -> genswitch.v1.KeyRange
+	5, // 4: genswitch.v1.PeerStore.ReportIndexingLag:input_type -> genswitch.v1.IndexingLagReport
+	0, // 5: genswitch.v1.PeerStore.PrepareErasure:input_type -> genswitch.v1.PrepareErasureRequest
+	3, // 6: genswitch.v1.PeerStore.ReadStoredText:output_type -> genswitch.v1.ReadStoredTextResponse
+	4, // 7: genswitch.v1.PeerStore.ListErasures:output_type -> genswitch.v1.ErasureList
+	6, // 8: genswitch.v1.PeerStore.ReportIndexingLag:output_type -> genswitch.v1.IndexingLagReceipt
+	1, // 9: genswitch.v1.PeerStore.PrepareErasure:output_type -> genswitch.v1.PrepareErasureResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -339,7 +418,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	PeerStore_ReadStoredText_FullMethodName    = "/genswitch.v1.PeerStore/ReadStoredText"
 	PeerStore_ListErasures_FullMethodName      = "/genswitch.v1.PeerStore/ListErasures"
 	PeerStore_ReportIndexingLag_FullMethodName = "/genswitch.v1.PeerStore/ReportIndexingLag"
+	PeerStore_PrepareErasure_FullMethodName    = "/genswitch.v1.PeerStore/PrepareErasure"
 )
 
 // PeerStoreClient is the client API for PeerStore service.
@@ -34,6 +35,8 @@ type PeerStoreClient interface {
 	ReadStoredText(ctx context.Context, in *ReadStoredTextRequest, opts ...grpc.CallOption) (*ReadStoredTextResponse, error)
 	ListErasures(ctx context.Context, in *KeyRange, opts ...grpc.CallOption) (*ErasureList, error)
 	ReportIndexingLag(ctx context.Context, in *IndexingLagReport, opts ...grpc.CallOption) (*IndexingLagReceipt, error)
+	// Frees the ballast of a full disk, so that its log can take the record of an erasure.
+	PrepareErasure(ctx context.Context, in *PrepareErasureRequest, opts ...grpc.CallOption) (*PrepareErasureResponse, error)
 }
 
 type peerStoreClient struct {
@@ -74,6 +77,16 @@ func (c *peerStoreClient) ReportIndexingLag(ctx context.Context, in *IndexingLag
 	return out, nil
 }
 
+func (c *peerStoreClient) PrepareErasure(ctx context.Context, in *PrepareErasureRequest, opts ...grpc.CallOption) (*PrepareErasureResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrepareErasureResponse)
+	err := c.cc.Invoke(ctx, PeerStore_PrepareErasure_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerStoreServer is the server API for PeerStore service.
 // All implementations must embed UnimplementedPeerStoreServer
 // for forward compatibility.
@@ -84,6 +97,8 @@ type PeerStoreServer interface {
 	ReadStoredText(context.Context, *ReadStoredTextRequest) (*ReadStoredTextResponse, error)
 	ListErasures(context.Context, *KeyRange) (*ErasureList, error)
 	ReportIndexingLag(context.Context, *IndexingLagReport) (*IndexingLagReceipt, error)
+	// Frees the ballast of a full disk, so that its log can take the record of an erasure.
+	PrepareErasure(context.Context, *PrepareErasureRequest) (*PrepareErasureResponse, error)
 	mustEmbedUnimplementedPeerStoreServer()
 }
 
@@ -102,6 +117,9 @@ func (UnimplementedPeerStoreServer) ListErasures(context.Context, *KeyRange) (*E
 }
 func (UnimplementedPeerStoreServer) ReportIndexingLag(context.Context, *IndexingLagReport) (*IndexingLagReceipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportIndexingLag not implemented")
+}
+func (UnimplementedPeerStoreServer) PrepareErasure(context.Context, *PrepareErasureRequest) (*PrepareErasureResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareErasure not implemented")
 }
 func (UnimplementedPeerStoreServer) mustEmbedUnimplementedPeerStoreServer() {}
 func (UnimplementedPeerStoreServer) testEmbeddedByValue()                   {}
@@ -178,6 +196,24 @@ func _PeerStore_ReportIndexingLag_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _PeerStore_PrepareErasure_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrepareErasureRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerStoreServer).PrepareErasure(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PeerStore_PrepareErasure_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerStoreServer).PrepareErasure(ctx, req.(*PrepareErasureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // PeerStore_ServiceDesc is the grpc.ServiceDesc for PeerStore service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -196,6 +232,10 @@ var PeerStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportIndexingLag",
 			Handler:    _PeerStore_ReportIndexingLag_Handler,
+		},
+		{
+			MethodName: "PrepareErasure",
+			Handler:    _PeerStore_PrepareErasure_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -26,7 +27,10 @@ const (
 	minFullDiskDuration = 20 * time.Second
 )
 
-var errNoMissedErasure = errors.New("the peer has no further erasure")
+var (
+	errNoMissedErasure = errors.New("the peer has no further erasure")
+	errCallEveryPeer   = errors.New("the calls of the other peers must continue")
+)
 
 // FollowRemovalsWhileFull frees the files of dropped generations and erased organizations while the disk is too full for
 // replication, until ctx ends. It must return before Close is called.
@@ -36,7 +40,8 @@ func (s *Service) FollowRemovalsWhileFull(ctx context.Context) {
 	for ctxtime.TrySleep(ctx, fullDiskInterval) {
 		current, previousTimes := s.config.GetMap(), fullSinceTimes
 		fullSinceTimes = map[*replica]time.Time{}
-		hasErasedData := s.store.IsScrubPending()
+		s.announceFailedErasures(ctx, current)
+		hasErasedData := s.isErasureWaiting.Swap(false) || s.store.IsScrubPending()
 		for _, r := range s.getReplicas() {
 			group := s.config.GetGroup(changelog.GroupID(r.id))
 			if group == nil || current == nil || !group.LacksSpace() {
@@ -54,6 +59,33 @@ func (s *Service) FollowRemovalsWhileFull(ctx context.Context) {
 		}
 		s.config.adjustBallast(s.ballast, s.store.GetTableBytes(), hasErasedData)
 	}
+}
+
+// announceFailedErasures calls PrepareErasure on all voters of each partition whose erasure has failed here. The client's retry repeats a lost call.
+func (s *Service) announceFailedErasures(ctx context.Context, current *clustermap.Map) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, r := range s.getReplicas() {
+		loaded := r.state.Load()
+		if !r.hasFailedErasure.Swap(false) || loaded == nil || current == nil {
+			continue
+		}
+		s.isErasureWaiting.Store(true)
+		for _, partition := range current.FindPartitions(loaded.keys) {
+			calls.Go(func() {
+				_ = s.config.callPeers(ctx, partition, func(ctx context.Context, peer pb.PeerStoreClient) error {
+					_, err := peer.PrepareErasure(ctx, &pb.PrepareErasureRequest{})
+					return cmp.Or(err, errCallEveryPeer)
+				})
+			})
+		}
+	}
+}
+
+// PrepareErasure implements pb.PeerStoreServer.
+func (s *Service) PrepareErasure(context.Context, *pb.PrepareErasureRequest) (*pb.PrepareErasureResponse, error) {
+	s.isErasureWaiting.Store(true)
+	return &pb.PrepareErasureResponse{}, nil
 }
 
 func (c *Config) adjustBallast(ballast *diskspace.Ballast, workBytes uint64, isNeeded bool) {

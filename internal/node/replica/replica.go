@@ -35,6 +35,8 @@ type replica struct {
 	feedState
 	isDiverged atomic.Bool
 	lags       lagReports
+	// hasFailedErasure is set by a failed write with an erasure, and cleared by announceFailedErasures.
+	hasFailedErasure atomic.Bool
 }
 
 // state is replaced after each record, once the catalog and the generations have been told of it.

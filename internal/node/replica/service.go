@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +66,8 @@ type Service struct {
 	readLimiter *query.Limiter
 	// ballast belongs to FollowRemovalsWhileFull.
 	ballast *diskspace.Ballast
+	// isErasureWaiting means that a record of an erasure may lack space in the log. FollowRemovalsWhileFull clears it.
+	isErasureWaiting atomic.Bool
 
 	// storeUsers counts the requests and goroutines that Close must wait for.
 	storeUsers sync.WaitGroup

@@ -30,6 +30,9 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 	}
 	response, err := s.writeOperations(ctx, request)
 	if err != nil {
+		if r := s.getReplica(keyspace.PartitionID(request.PartitionId)); r != nil && slices.ContainsFunc(request.Operations, isErasure) {
+			r.hasFailedErasure.Store(true)
+		}
 		return nil, err
 	}
 	for _, index := range erasedIndexes {
