@@ -114,6 +114,8 @@ type feedSource struct {
 	revocations []*pb.Change
 	// hasDeferredChange means that the last read ended before a change of over maxBytes.
 	hasDeferredChange bool
+	// hasErasure means that the partition has erased a split organization, and its home partition has too.
+	hasErasure bool
 	// limit and maxBytes size the next read. They double with each one.
 	limit, maxBytes int
 }
@@ -361,7 +363,21 @@ func (p *feedPage) readSource(ctx context.Context, source *feedSource, defersLar
 		source.scanned = math.MaxUint64
 	}
 	source.limit, source.maxBytes = min(2*source.limit, maxPageLimit), min(2*source.maxBytes, maxPageBytes/2)
-	return nil
+	return p.completeErasure(ctx, source, reply.ErasedOrg)
+}
+
+// completeErasure finishes the erasure of org, unless that is "". source omits the organization's writes already, but only
+// the home partition has the change that replaces them, and the request may have failed before it.
+func (p *feedPage) completeErasure(ctx context.Context, source *feedSource, org string) error {
+	if org == "" || source.hasErasure || !p.keys.Contains(keyspace.GetHomeKey(org)) {
+		return nil
+	}
+	isErased, err := p.server.fetchErasure(ctx, org)
+	if err == nil && !isErased {
+		_, err = p.server.eraseOrg(ctx, org)
+	}
+	source.hasErasure = err == nil
+	return err
 }
 
 func (s *server) readChanges(ctx context.Context, partition *clustermap.Partition, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {

@@ -110,8 +110,12 @@ func (p *feedPage) readChain(ctx context.Context, chain []*feedSource) (replies 
 		})
 		var hasPartChanged atomic.Bool
 		err := forEachSource(ctx, parts, func(ctx context.Context, part *feedSource) error {
+			hadErasure := part.hasErasure
 			hasChanged, err := p.readToEnd(ctx, part)
 			hasPartChanged.CompareAndSwap(false, hasChanged)
+			if err == nil && part.hasErasure != hadErasure {
+				return errNoCut // The read of home may have preceded its erasure.
+			}
 			return err
 		})
 		if err != nil {

@@ -1229,7 +1229,9 @@ type ReadChangesResponse struct {
 	HasDeferredChange bool `protobuf:"varint,6,opt,name=has_deferred_change,json=hasDeferredChange,proto3" json:"has_deferred_change,omitempty"`
 	// The groups in the ACLs of the organization that continues from the previous partition, as a
 	// serialized catalog.GetGroupFilter. Not set for a kept snapshot.
-	GroupFilter   []byte `protobuf:"bytes,7,opt,name=group_filter,json=groupFilter,proto3" json:"group_filter,omitempty"`
+	GroupFilter []byte `protobuf:"bytes,7,opt,name=group_filter,json=groupFilter,proto3" json:"group_filter,omitempty"`
+	// That organization, if this partition erased it at first_timestamp or later.
+	ErasedOrg     string `protobuf:"bytes,8,opt,name=erased_org,json=erasedOrg,proto3" json:"erased_org,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1304,6 +1306,13 @@ func (x *ReadChangesResponse) GetGroupFilter() []byte {
 		return x.GroupFilter
 	}
 	return nil
+}
+
+func (x *ReadChangesResponse) GetErasedOrg() string {
+	if x != nil {
+		return x.ErasedOrg
+	}
+	return ""
 }
 
 type ReadRevocationsRequest struct {
@@ -2307,14 +2316,16 @@ const file_data_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
 	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +
 	"\vancestor_id\x18\x03 \x01(\rR\n" +
-	"ancestorId\"\x89\x02\n" +
+	"ancestorId\"\xa8\x02\n" +
 	"\x13ReadChangesResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12.\n" +
 	"\achanges\x18\x03 \x03(\v2\x14.genswitch.v1.ChangeR\achanges\x12+\n" +
 	"\x11scanned_timestamp\x18\x04 \x01(\x06R\x10scannedTimestamp\x12.\n" +
 	"\x13has_deferred_change\x18\x06 \x01(\bR\x11hasDeferredChange\x12!\n" +
-	"\fgroup_filter\x18\a \x01(\fR\vgroupFilter\"\x89\x01\n" +
+	"\fgroup_filter\x18\a \x01(\fR\vgroupFilter\x12\x1d\n" +
+	"\n" +
+	"erased_org\x18\b \x01(\tR\terasedOrg\"\x89\x01\n" +
 	"\x16ReadRevocationsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fafter_timestamp\x18\x02 \x01(\x06R\x0eafterTimestamp\x12#\n" +

@@ -372,6 +372,7 @@ func (m *ReadChangesResponse) CloneVT() *ReadChangesResponse {
 	r.Clock = m.Clock
 	r.ScannedTimestamp = m.ScannedTimestamp
 	r.HasDeferredChange = m.HasDeferredChange
+	r.ErasedOrg = m.ErasedOrg
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -1215,6 +1216,9 @@ func (this *ReadChangesResponse) EqualVT(that *ReadChangesResponse) bool {
 		return false
 	}
 	if string(this.GroupFilter) != string(that.GroupFilter) {
+		return false
+	}
+	if this.ErasedOrg != that.ErasedOrg {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2597,6 +2601,13 @@ func (m *ReadChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ErasedOrg) > 0 {
+		i -= len(m.ErasedOrg)
+		copy(dAtA[i:], m.ErasedOrg)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ErasedOrg)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.GroupFilter) > 0 {
 		i -= len(m.GroupFilter)
 		copy(dAtA[i:], m.GroupFilter)
@@ -3857,6 +3868,10 @@ func (m *ReadChangesResponse) SizeVT() (n int) {
 		n += 2
 	}
 	l = len(m.GroupFilter)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ErasedOrg)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6472,6 +6487,38 @@ func (m *ReadChangesResponse) UnmarshalVT(dAtA []byte) error {
 			if m.GroupFilter == nil {
 				m.GroupFilter = []byte{}
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedOrg", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasedOrg = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -20,8 +20,9 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 		return nil, err
 	}
 	response := &pb.ReadChangesResponse{Range: state.Range, Clock: state.Clock}
-	if request.Limit == 0 {
-		return response, nil
+	response.ErasedOrg, err = s.findErasedContinuation(keyspace.DecodeRange(state.Range).First, request.FirstTimestamp)
+	if err != nil || request.Limit == 0 {
+		return response, err
 	}
 	response.ScannedTimestamp = min(state.Clock, request.LastTimestamp)
 	erasedOrgs := map[string]bool{}

@@ -88,6 +88,21 @@ func (r Reader) hasErasure(org string, keys keyspace.Range) (bool, error) {
 	return r.readValue(encodeRegisterKey(tableErasures, first, org), func([]byte) error { return nil })
 }
 
+// findErasedContinuation returns the organization that a partition which starts at first continues from the previous one,
+// if the partition erased it at minTimestamp or later, and otherwise "".
+func (r Reader) findErasedContinuation(first keyspace.Key, minTimestamp uint64) (string, error) {
+	if first.DocumentHash == 0 {
+		return "", nil
+	}
+	erasures, err := r.ListErasures(keyspace.Range{First: first, Last: first})
+	for _, erasure := range erasures {
+		if erasure.Timestamp >= minTimestamp {
+			return erasure.Org, err
+		}
+	}
+	return "", err
+}
+
 func (s *Store) loadErasures() error {
 	erasures, err := s.ListErasures(keyspace.FullRange)
 	s.erasures.addErasures(erasures)
