@@ -61,7 +61,7 @@ func (s *server) readAnyRevision(ctx context.Context, current *clustermap.Map) (
 			id := partitions[index].ID
 			calls.Go(func() {
 				reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, id, func(ctx context.Context, client pb.DataClient) (*pb.GetRevisionResponse, error) {
-					return client.GetRevision(ctx, &pb.GetRevisionRequest{PartitionId: uint32(id), KnownRevision: current.Configuration.GetRevision()})
+					return client.GetRevision(ctx, &pb.GetRevisionRequest{PartitionId: uint32(id)})
 				})
 				if err == nil {
 					revisions <- reply

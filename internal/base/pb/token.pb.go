@@ -457,10 +457,8 @@ func (x *RevokeTokenResponse) GetPossibleDescendants() []*TokenRecord {
 }
 
 type GetRevisionRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	// The configuration revision of the caller's cluster map.
-	KnownRevision uint64 `protobuf:"varint,70,opt,name=known_revision,json=knownRevision,proto3" json:"known_revision,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,18 +500,11 @@ func (x *GetRevisionRequest) GetPartitionId() uint32 {
 	return 0
 }
 
-func (x *GetRevisionRequest) GetKnownRevision() uint64 {
-	if x != nil {
-		return x.KnownRevision
-	}
-	return 0
-}
-
 type GetRevisionResponse struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	ConfigurationRevision uint64                 `protobuf:"varint,1,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	RecoveryNumber        uint64                 `protobuf:"varint,40,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	// Set only if configuration_revision is above known_revision.
+	// A map with a greater revision can lack these too, if it is from before a restore of the disks.
 	RecentRevocations *RecentRevocations `protobuf:"bytes,70,opt,name=recent_revocations,json=recentRevocations,proto3" json:"recent_revocations,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -606,10 +597,9 @@ const file_token_proto_rawDesc = "" +
 	"\x14includes_descendants\x18\x02 \x01(\bR\x13includesDescendants\"\x96\x01\n" +
 	"\x13RevokeTokenResponse\x121\n" +
 	"\x06record\x18\x01 \x01(\v2\x19.genswitch.v1.TokenRecordR\x06record\x12L\n" +
-	"\x14possible_descendants\x18\x02 \x03(\v2\x19.genswitch.v1.TokenRecordR\x13possibleDescendants\"^\n" +
+	"\x14possible_descendants\x18\x02 \x03(\v2\x19.genswitch.v1.TokenRecordR\x13possibleDescendants\"7\n" +
 	"\x12GetRevisionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12%\n" +
-	"\x0eknown_revision\x18F \x01(\x04R\rknownRevision\"\xc5\x01\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"\xc5\x01\n" +
 	"\x13GetRevisionResponse\x125\n" +
 	"\x16configuration_revision\x18\x01 \x01(\x04R\x15configurationRevision\x12'\n" +
 	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\x12N\n" +

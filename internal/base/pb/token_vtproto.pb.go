@@ -161,7 +161,6 @@ func (m *GetRevisionRequest) CloneVT() *GetRevisionRequest {
 	}
 	r := new(GetRevisionRequest)
 	r.PartitionId = m.PartitionId
-	r.KnownRevision = m.KnownRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -392,9 +391,6 @@ func (this *GetRevisionRequest) EqualVT(that *GetRevisionRequest) bool {
 		return false
 	}
 	if this.PartitionId != that.PartitionId {
-		return false
-	}
-	if this.KnownRevision != that.KnownRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -805,13 +801,6 @@ func (m *GetRevisionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KnownRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownRevision))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.PartitionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionId))
 		i--
@@ -1022,9 +1011,6 @@ func (m *GetRevisionRequest) SizeVT() (n int) {
 	_ = l
 	if m.PartitionId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionId))
-	}
-	if m.KnownRevision != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1921,25 +1907,6 @@ func (m *GetRevisionRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartitionId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 70:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownRevision", wireType)
-			}
-			m.KnownRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KnownRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

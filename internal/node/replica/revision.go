@@ -10,10 +10,9 @@ import (
 // lease on the token registry expire under load.
 func (s *Service) GetRevision(ctx context.Context, request *pb.GetRevisionRequest) (*pb.GetRevisionResponse, error) {
 	return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.GetRevisionResponse, error) {
-		response := &pb.GetRevisionResponse{ConfigurationRevision: current.configuration.GetRevision(), RecoveryNumber: current.configuration.GetRecoveryNumber()}
-		if response.ConfigurationRevision > request.KnownRevision {
-			response.RecentRevocations = current.configuration.GetRecentRevocations()
-		}
-		return response, nil
+		return &pb.GetRevisionResponse{
+			ConfigurationRevision: current.configuration.GetRevision(), RecoveryNumber: current.configuration.GetRecoveryNumber(),
+			RecentRevocations: current.configuration.GetRecentRevocations(),
+		}, nil
 	})
 }
