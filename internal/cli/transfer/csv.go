@@ -33,6 +33,7 @@ var (
 
 type csvSource struct {
 	rows    rowReader
+	header  []string
 	layout  *rowLayout
 	titles  titleLines
 	escapes escapeDetector
@@ -104,7 +105,7 @@ func parseHeader(line []byte, options *SourceOptions) (header []string, delimite
 }
 
 func (s *csvSource) setHeader(header []string, options *SourceOptions) (err error) {
-	s.rows.columnCount, s.rows.idIndex = len(header), slices.IndexFunc(header, options.isIDColumn)
+	s.header, s.rows.columnCount, s.rows.idIndex = header, len(header), slices.IndexFunc(header, options.isIDColumn)
 	if s.rows.idIndex < 0 {
 		return errors.New("the header has no id column; add one, or pass --column NAME=id")
 	}
@@ -157,6 +158,10 @@ func (s *csvSource) readRecord() (record, error) {
 		isHeader := s.isHeader(cells)
 		switch titleIndex := slices.Index(s.titles, string(bytes.TrimSpace(next.text))); {
 		case areBlank(cells):
+		case s.previous.cells == nil && s.isHeaderRule(next):
+			if !s.underlinesNames(cells) {
+				return result, newLineError(next.lineNumber, errAlignedTable)
+			}
 		case isHeader || titleIndex >= 0:
 			if titleIndex != 0 {
 				result.previousErr = cmp.Or(result.previousErr, s.checkPreviousRow())

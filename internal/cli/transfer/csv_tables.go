@@ -1,0 +1,23 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+var errAlignedTable = errors.New("the dashes below the header show a table for display, whose cells can be padded, wrapped or truncated; export CSV, as with psql --csv")
+
+// isHeaderRule reports whether candidate is the line that database shells draw below a header.
+func (s *csvSource) isHeaderRule(candidate row) bool {
+	return bytes.Contains(candidate.text, []byte("--")) && len(bytes.Trim(candidate.text, "-+: "+string(s.rows.delimiter))) == 0
+}
+
+// underlinesNames reports whether each cell is as wide as its column's name, as from sqlcmd -W, which pads no cell.
+func (s *csvSource) underlinesNames(cells []string) bool {
+	return slices.EqualFunc(cells, s.header, func(cell, name string) bool {
+		return cell == strings.Repeat("-", utf8.RuneCountInString(strings.TrimSpace(name)))
+	})
+}
