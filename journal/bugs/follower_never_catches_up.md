@@ -11,6 +11,6 @@ queue was reported as an unreachable peer, and that made every group probe again
 rejection, which follows all that was queued. A follower that would drop entries drops such a probe too. The same run now received 287 MB, about what
 was written, and caught up.
 
-**Test.** `changelog.TestSlowLinkCarriesEachLargeEntryOnce`.
+**Test.** `changelog.TestSlowLinkCarriesEachLargeEntryOnce` and `TestRepeatedProbesCarryNoLargeEntry`. With large probes restored, they failed 1 and 30 of 30 runs.
 
 **Cost.** One more round trip before a follower that is 64 KiB behind gets entries.

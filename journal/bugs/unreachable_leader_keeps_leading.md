@@ -11,6 +11,3 @@
 **Test** `node.TestConnectionForForwardedCallsStaysOpen`.
 
 **Cost** One idle connection to each such node. The connection for bulk writes is still opened on demand.
-
-**Open** A leader that receives only small packets also keeps its groups (`leader_without_large_packets_keeps_leading`). That was not attempted: followers would have to report
-failed forwarded calls as the leader's fault, which is hard to tell from an overload.

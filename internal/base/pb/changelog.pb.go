@@ -604,7 +604,9 @@ type RaftMessage struct {
 	//	*RaftMessage_Wake
 	Body isRaftMessage_Body `protobuf_oneof:"body"`
 	// A message with a digest may have no body.
-	Digest        *RaftDigest `protobuf:"bytes,40,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest *RaftDigest `protobuf:"bytes,40,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Ignored. It makes a link fail if its path drops large packets.
+	Padding       []byte `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +717,13 @@ func (x *RaftMessage) GetWake() *RaftEmpty {
 func (x *RaftMessage) GetDigest() *RaftDigest {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
 	}
 	return nil
 }
@@ -2276,7 +2285,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\asegment\x18\x03 \x01(\x04R\asegment\"\x88\x01\n" +
 	"\x17RaftDepositTokenRequest\x126\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1a.genswitch.v1.RaftEnvelopeR\benvelope\x125\n" +
-	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\xc6\x03\n" +
+	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\xe0\x03\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0efrom_member_id\x18\x02 \x01(\x06R\ffromMemberId\x12 \n" +
@@ -2287,7 +2296,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05reply\x18\x06 \x01(\v2\x1c.genswitch.v1.RaftStateReplyH\x00R\x05reply\x12>\n" +
 	"\rmember_absent\x18\a \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\fmemberAbsent\x12-\n" +
 	"\x04wake\x18\x14 \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\x04wake\x120\n" +
-	"\x06digest\x18( \x01(\v2\x18.genswitch.v1.RaftDigestR\x06digestB\x06\n" +
+	"\x06digest\x18( \x01(\v2\x18.genswitch.v1.RaftDigestR\x06digest\x12\x18\n" +
+	"\apadding\x18) \x01(\fR\apaddingB\x06\n" +
 	"\x04body\"\xb8\x01\n" +
 	"\n" +
 	"RaftDigest\x12#\n" +

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
@@ -14,6 +15,12 @@ import (
 
 // LinkProtocol has a pb.RaftEnvelope and then any number of pb.RaftMessage, in one direction.
 const LinkProtocol = "raft"
+
+// A link in use carries paddingMessage, which exceeds a jumbo frame, once in paddingInterval. On a path that drops large packets,
+// as with a wrong MTU, it then fails. Otherwise heartbeats would keep a leader that receives no large request.
+const paddingInterval = 5 * time.Second
+
+var paddingMessage = &pb.RaftMessage{Padding: make([]byte, 9<<10)}
 
 var errAddressChanged = errors.New("the node has another address")
 
@@ -44,8 +51,9 @@ type outgoingLink struct {
 	link    Link
 	address string
 	cancel  context.CancelCauseFunc
-	// isUnflushed is guarded by messenger.mutex.
-	isUnflushed bool
+	// messenger.mutex guards these.
+	isUnflushed     bool
+	lastPaddingTime time.Time
 }
 
 // nodeAddress is the address that a node last reported as its own.
@@ -93,6 +101,9 @@ func (m *messenger) queueMessage(nodeID NodeID, lane lane, message *pb.RaftMessa
 	if !outgoing.isUnflushed {
 		outgoing.isUnflushed, m.unflushed = true, append(m.unflushed, outgoing)
 		m.hasUnflushed.Store(true)
+		if time.Since(outgoing.lastPaddingTime) >= paddingInterval && outgoing.link.QueueMessage(paddingMessage) {
+			outgoing.lastPaddingTime = time.Now()
+		}
 	}
 	return true
 }
