@@ -19,11 +19,7 @@ import (
 
 // eraseLastPartition acts as a router that fails after the first step of an erasure.
 func (o *organization) eraseLastPartition() {
-	credentials, err := transport.LoadCredentials(o.CredentialsDirectory)
-	require.NoError(o.t, err)
-	pool := transport.NewPool(credentials)
-	defer pool.Close()
-	attemptCount := 0
+	pool, attemptCount := o.openPool(), 0
 	require.NoError(o.t, ctxtime.RetryUntilSuccess(o.ctx, 10*time.Millisecond, func() error {
 		attemptCount++
 		address := o.Nodes[attemptCount%len(o.Nodes)].Address
