@@ -12,4 +12,7 @@
 
 **Cost** Each renewal of a lease carries up to 128 token IDs.
 
+**Failed attempts** Checking every newer map before its delivery failed `TestGenerationBecomesReadyWhenAFollowerAppliesThatFirst`. So a lost map that is exactly one version ahead, and has an undelivered
+configuration of a greater revision, still replaces the partitions' revocations until `recover`.
+
 **Open** The lost map still spreads, so the control group refuses changes until `recover`, which continues with that map's route and generations. Nothing tells which of the two histories the operator intends, so the runbook stops the routers.

@@ -27,8 +27,9 @@ func (c *controller) runDelivery(ctx context.Context) {
 	finished := make(chan struct{}, 1)
 	for {
 		current, changed := c.Watcher.SubscribeToMap()
-		// A lost map would overwrite what was committed after the disks were restored.
-		if isLost, _ := c.hasLostMaps(ctx, c.State.getMap().GetVersion()+1); !isLost {
+		// A lost map would overwrite what was committed after the disks were restored. The next version is not
+		// checked, because a follower can publish it before this node applies it.
+		if isLost, _ := c.hasLostMaps(ctx, c.State.getMap().GetVersion()+2); !isLost {
 			if partitions := c.claimPendingPartitions(current); len(partitions) > 0 {
 				deliveries.Go(func() { c.deliverConfiguration(ctx, current, partitions, finished) })
 			}
