@@ -57,12 +57,16 @@ func planCursors(ctx context.Context, api *client.Client, options ExportOptions)
 	return cursors, nil
 }
 
-// readFeed sends the pages of each cursor in order, and returns a position up to which all are read.
+// readFeed sends the changes of each cursor in position order, and returns a position up to which all are read.
 //
 // A write moves its register to the end of the feed, so a cursor must catch up: ending at a position
 // chosen in advance would lose documents. A round lets every cursor catch up once. Rounds repeat
 // while they get shorter, so that a small shard is not left as it was at the start.
 func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesRequest, minCatchUpTimeout time.Duration, output chan<- *feedPage) (string, error) {
+	sorters := make([]changeSorter, len(cursors))
+	for index := range sorters {
+		sorters[index] = changeSorter{output, map[string]jsontext.Value{}}
+	}
 	for previousCount := int64(math.MaxInt64); ; {
 		if len(cursors) > 1 {
 			// A page of the whole feed closes every partition up to the last change, so that the
@@ -75,7 +79,7 @@ func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesR
 		readers, ctx := errgroup.WithContext(ctx)
 		for index := range cursors {
 			readers.Go(func() error {
-				return readUntilCaughtUp(ctx, api, &cursors[index], minCatchUpTimeout, output, &pageCount)
+				return readUntilCaughtUp(ctx, api, &cursors[index], minCatchUpTimeout, sorters[index], &pageCount)
 			})
 		}
 		if err := readers.Wait(); err != nil {
@@ -86,6 +90,11 @@ func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesR
 			break
 		}
 		previousCount = count
+	}
+	for _, sorter := range sorters {
+		if err := sorter.flushChanges(ctx, func(string) bool { return true }); err != nil {
+			return "", err
+		}
 	}
 	return getLeastPosition(cursors), nil
 }
@@ -101,7 +110,7 @@ func getLeastPosition(cursors []client.ChangesRequest) string {
 // readUntilCaughtUp ends in bounded time. Its first pass reads up to the end that the feed had at the
 // start, a stretch that writes only shorten. The rest is read from a snapshot, whose end is fixed.
 // A lost snapshot is replaced by a later one, and only that has a timeout.
-func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.ChangesRequest, minCatchUpTimeout time.Duration, output chan<- *feedPage, pageCount *atomic.Int64) error {
+func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.ChangesRequest, minCatchUpTimeout time.Duration, sorter changeSorter, pageCount *atomic.Int64) error {
 	var firstPassEnd string
 	var firstPassDuration time.Duration
 	for start, stalledPageCount := time.Now(), 0; ; {
@@ -109,12 +118,10 @@ func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.C
 		if err != nil {
 			return err
 		}
-		select {
-		case output <- page:
-			pageCount.Add(1)
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := sorter.addPage(ctx, page); err != nil {
+			return err
 		}
+		pageCount.Add(1)
 		if firstPassEnd = cmp.Or(firstPassEnd, page.Latest); cursor.After < min(firstPassEnd, page.formatNext()) {
 			firstPassDuration = time.Since(start)
 		}
