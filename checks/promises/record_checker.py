@@ -141,8 +141,11 @@ class RecordChecker:
         if not after:
             self.feed_ranks = {}
         positions = [after] + [change["position"] for change in page["changes"]]
-        last_passed_position = after if page["caught_up"] else positions[-1]
-        self.verdict.add_check("feed is ordered", positions == sorted(set(positions)) and page["next"] >= last_passed_position, event)
+        # On a caught-up page, only writes that no response had shown before the request may follow next.
+        passed_positions = [change["position"] for change in page["changes"] if not page["caught_up"] or all(
+            rank <= self.model.registers[key].get_lower_bound(event["start"]) for key, rank, _ in split_line(change))]
+        self.verdict.add_check("feed is ordered", positions == sorted(set(positions))
+                               and page["next"] >= max([after, *passed_positions]), event)
         for change in page["changes"]:
             for key, rank, value in split_line(change):
                 register = self.model.registers[key]

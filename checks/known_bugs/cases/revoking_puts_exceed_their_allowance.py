@@ -1,6 +1,6 @@
 """Under a flood of bulk puts, a put whose ACL revokes access is refused if 1 MiB of such puts precede it in its request.
 
-With --control, the preceding put is short.
+With --control, requests alternate between a short preceding put and the revocation as a set_acl line after the long one. Both must apply.
 """
 import asyncio
 import collections
@@ -28,8 +28,11 @@ def run_scenario(is_control: bool) -> int:
         statuses: collections.Counter[int] = collections.Counter()
         while not flood.done():
             version = statuses.total() + 2
-            put = {"op": "put", "version": version, "acl": {"version": version, "allow": [f"user:u{version}"]}}
-            lines = [{**put, "id": "t2", "body": "ticket " * (1 if is_control else 160_000)}, {**put, "id": "t1"}]
+            acl = {"version": version, "allow": [f"user:u{version}"]}
+            put = {"op": "put", "version": version, "acl": acl}
+            lines = [{**put, "id": "t2", "body": "ticket " * (1 if is_control and version % 2 else 160_000)}, {**put, "id": "t1"}]
+            if is_control and not version % 2:
+                lines[1:] = [{"op": "put", "id": "t1", "version": version, "body": "ticket"}, {"op": "set_acl", "id": "t1", **acl}]
             status, response = cluster.send_request("POST", "/v1/bulk", encode_lines(lines))
             statuses[response["items"][-1]["status"] if status == 200 else status] += 1
             time.sleep(0.1)
