@@ -152,7 +152,7 @@ func (p *feedPage) readToEnd(ctx context.Context, source *feedSource) (hasChange
 }
 
 func (p *feedPage) readRevocations(ctx context.Context, home *feedSource, parts []*feedSource) (*pb.ReadRevocationsResponse, error) {
-	request := &pb.ReadRevocationsRequest{PartitionId: uint32(home.partition.ID), AfterTimestamp: home.clock}
+	request := &pb.ReadRevocationsRequest{PartitionId: uint32(home.partition.ID), AfterTimestamp: home.clock, GroupFilters: [][]byte{home.groupFilter}}
 	for _, part := range parts {
 		request.GroupFilters = append(request.GroupFilters, part.groupFilter)
 	}

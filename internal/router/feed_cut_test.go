@@ -133,3 +133,19 @@ func TestFeedCatchesUpOverSlowLink(t *testing.T) {
 		after = page.Next
 	}
 }
+
+func TestCutUsesGroupFilterOfEveryPartition(t *testing.T) {
+	m := newFeedModel(1)
+	m.org, m.maxWritesPerCall = splitOrg, 20
+	var filters [][]byte
+	m.onReadRevocations = func(request *pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error) {
+		filters = request.GroupFilters
+		return m.answerReadRevocations(request)
+	}
+	f := startFixture(t, &m.fakeNode)
+	for range 5 {
+		_, err := f.client.ReadChanges(t.Context(), client.ChangesRequest{})
+		require.NoError(t, err)
+	}
+	m.runLocked(func() { require.ElementsMatch(t, [][]byte{{1}, {2}, {3}}, filters) })
+}

@@ -16,13 +16,13 @@ A page also held a split organization's membership writes, removals included, fo
 
 Each document was read between steps 1 and 3, and the resulting memberships grant no more than those of any moment in that interval. Every line is a real write, and every write that was
 acknowledged before the request is there. The first two attempts accept no membership write at all, so most backups have memberships of exactly one moment.
-An attempt fails on a repair, on a write to a group that is both allowed and denied, and on a change of nesting together with one of a denied group.
+An attempt fails on a repair, and on a write to a group that is [both allowed and denied](export_fails_without_denied_group.md).
 
 **Test.** `router.TestFeedCatchesUpOverSlowLink`, `router.TestCaughtUpFeedGrantsOnlyAccessThatExisted`, `replica.TestRevocationsAreSufficientOnlyIfTheyCannotGrantAccess`,
 `replica.TestFeedSnapshotEndsWithItsRevocations` and `e2e.TestBackupUnderWritesGrantsOnlyAccessThatExisted`. In the two original cases, an export takes 5 s and 2 s.
 
-**Cost.** Changes can repeat. A page may take 45 s instead of 7.5 s, though each of its calls still has the shorter timeout. A backup can lack a grant that preceded one of its revocations, if both came during its last request. Each organization's catalog has a filter of up to 16 KiB of the
-groups in its ACLs, which forgets a group only at a restart.
+**Cost.** Changes can repeat. A page may take 45 s instead of 7.5 s, though each of its calls still has the shorter timeout. A backup can lack a grant that preceded one of its revocations, if both came during its last request. Each organization's catalog has a filter of the
+groups in its ACLs.
 
 **Still open.** No export finishes while every attempt meets both a document write and a write to a group that is allowed and denied (`export_fails_while_denied_group_changes`:
 300 such writes a second, with 50 ms of delay on all links). Without delaying a write or trusting clocks, no reader can finish in general. Outside the home partition, let document A

@@ -1227,8 +1227,8 @@ type ReadChangesResponse struct {
 	ScannedTimestamp uint64 `protobuf:"fixed64,4,opt,name=scanned_timestamp,json=scannedTimestamp,proto3" json:"scanned_timestamp,omitempty"`
 	// defers_large_change has omitted the change at scanned_timestamp + 1.
 	HasDeferredChange bool `protobuf:"varint,6,opt,name=has_deferred_change,json=hasDeferredChange,proto3" json:"has_deferred_change,omitempty"`
-	// The groups in the ACLs of the organization that continues from the previous partition, as a
-	// serialized catalog.GetGroupFilter. Not set for a kept snapshot.
+	// The groups in the ACLs, at clock, of the organizations that continue in another partition, as a
+	// serialized catalog.GetGroupFilter. Not set if there are none, or for a kept snapshot.
 	GroupFilter []byte `protobuf:"bytes,7,opt,name=group_filter,json=groupFilter,proto3" json:"group_filter,omitempty"`
 	// That organization, if this partition erased it at first_timestamp or later.
 	ErasedOrg     string `protobuf:"bytes,8,opt,name=erased_org,json=erasedOrg,proto3" json:"erased_org,omitempty"`
@@ -1319,7 +1319,7 @@ type ReadRevocationsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId    uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	AfterTimestamp uint64                 `protobuf:"fixed64,2,opt,name=after_timestamp,json=afterTimestamp,proto3" json:"after_timestamp,omitempty"`
-	// From the organization's other partitions.
+	// From the last read of each of the organization's partitions, this one included.
 	GroupFilters  [][]byte `protobuf:"bytes,3,rep,name=group_filters,json=groupFilters,proto3" json:"group_filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -32,8 +32,8 @@ func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesReques
 		if keepsSnapshot {
 			r.feedSnapshots.keepSnapshot(taken)
 		}
-		if first := current.keys.First; first.DocumentHash != 0 {
-			response.GroupFilter, err = current.catalog.GetGroupFilter(first.OrgHash).ToBytes()
+		if !taken.groupFilter.IsEmpty() {
+			response.GroupFilter, err = taken.groupFilter.ToBytes()
 		}
 		return response, err
 	})

@@ -135,8 +135,11 @@ func (r *replica) readRevocations(current *state, request *pb.ReadRevocationsReq
 	if !isComplete {
 		return response, nil
 	}
-	groupFilter := current.catalog.GetGroupFilter(current.keys.Last.OrgHash)
+	groupFilter := roaring.New()
 	for _, encoded := range request.GroupFilters {
+		if len(encoded) == 0 {
+			continue
+		}
 		var decoded roaring.Bitmap
 		if err := decoded.UnmarshalBinary(encoded); err != nil {
 			return nil, apierror.New(apierror.InvalidRequest, "decode group_filters: %v", err)
@@ -150,20 +153,24 @@ func (r *replica) readRevocations(current *state, request *pb.ReadRevocationsReq
 // selectRevocations returns the additions to denied groups and the removals from the others. With those, the
 // memberships from before entries put a user in no more allowed groups, and no fewer denied ones, than at any moment since.
 //
-// view has the nesting after entries. If no written group reaches a denied one there, none did earlier: the last written
-// membership on that path would still reach it. Otherwise the nesting must be unchanged.
+// view has the nesting after entries. With the removed nestings, it has that of every moment, so each membership
+// on a path to an allowed group counts as allowed, and each one on a path to a denied group as denied.
 func selectRevocations(entries []membershipEntry, view *catalog.View, groupFilter *roaring.Bitmap) (revocations []*pb.Change, isSufficient bool) {
-	var hasNestedGroup, hasDeniedGroup bool
+	removedParents := map[string][]string{}
+	for _, entry := range entries {
+		if operation := entry.change.Operation; operation.Kind == pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER {
+			removedParents[operation.Principal] = append(removedParents[operation.Principal], "group:"+operation.Id)
+		}
+	}
 	usages := map[string]catalog.GroupUsage{}
 	for _, entry := range entries {
 		operation := entry.change.Operation
 		usage, found := usages[operation.Id]
 		if !found {
-			usage = view.GetGroupUsage(operation.Id, groupFilter)
+			usage = view.GetGroupUsage(operation.Id, removedParents, groupFilter)
 			usages[operation.Id] = usage
 		}
-		hasNestedGroup, hasDeniedGroup = hasNestedGroup || strings.HasPrefix(operation.Principal, "group:"), hasDeniedGroup || usage.IsDenied
-		if entry.isReset || usage.IsAllowed && usage.IsDenied || hasNestedGroup && hasDeniedGroup {
+		if entry.isReset || usage.IsAllowed && usage.IsDenied {
 			return nil, false
 		}
 		if usage.IsDenied == (operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER) {

@@ -12,6 +12,16 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
+func readGroupFilter(t *testing.T, r *replica) []byte {
+	t.Helper()
+	taken, err := r.takeFeedSnapshot(r.state.Load(), 0)
+	require.NoError(t, err)
+	defer taken.releaseReference()
+	filter, err := taken.groupFilter.ToBytes()
+	require.NoError(t, err)
+	return filter
+}
+
 func TestRevocationsAreSufficientOnlyIfTheyCannotGrantAccess(t *testing.T) {
 	const add, remove = pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
 	n := openSplitNode(t, t.TempDir())
@@ -39,9 +49,8 @@ func TestRevocationsAreSufficientOnlyIfTheyCannotGrantAccess(t *testing.T) {
 	applyOperations(child, newRestrictedPut("in_child", true))
 	afterPut := applyOperations(home, newRestrictedPut("in_home", false))
 	readRevocations := func(afterTimestamp uint64) *pb.ReadRevocationsResponse {
-		filter, err := child.state.Load().catalog.GetGroupFilter(childKeys.First.OrgHash).ToBytes()
-		require.NoError(t, err)
-		response, err := home.readRevocations(home.state.Load(), &pb.ReadRevocationsRequest{AfterTimestamp: afterTimestamp, GroupFilters: [][]byte{filter}})
+		filters := [][]byte{readGroupFilter(t, home), readGroupFilter(t, child)}
+		response, err := home.readRevocations(home.state.Load(), &pb.ReadRevocationsRequest{AfterTimestamp: afterTimestamp, GroupFilters: filters})
 		require.NoError(t, err)
 		return response
 	}
@@ -62,10 +71,27 @@ func TestRevocationsAreSufficientOnlyIfTheyCannotGrantAccess(t *testing.T) {
 	request.ChangedAfterTimestamp = &beforeRemoval
 	require.Nil(t, home.findChangedGroups(home.state.Load(), request))
 
-	repair := &pb.Operation{Kind: remove, Org: splitOrg, Id: "agents", Principal: "user:ann", Version: 1, StuckVersion: version, MinStuckVersion: 2}
+	stuckVersion := version
+
+	// A group counts until its last document is deleted or gets another ACL.
+	first, second := newRestrictedPut("former", true), newRestrictedPut("second", true)
+	second.Acl = first.Acl.CloneVT()
+	applyOperations(child, first, second)
+	applyOperations(child, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: splitOrg, Id: first.Id, Version: 2})
+	beforeFormer := applyOperations(home, newMembership(add, "former", "user:ann"))
+	require.False(t, readRevocations(beforeFormer).IsSufficient)
+	applyOperations(child, newACLWrite(second.Id, 2, "group:former"))
+	require.True(t, readRevocations(beforeFormer).IsSufficient)
+
+	response = readRevocations(applyOperations(home, newMembership(add, "former", "group:team"), newMembership(add, "suspended", "group:team")))
+	require.True(t, response.IsSufficient)
+	require.Len(t, response.Revocations, 1)
+	require.Equal(t, "suspended", response.Revocations[0].Operation.Id)
+
+	repair := &pb.Operation{Kind: remove, Org: splitOrg, Id: "agents", Principal: "user:ann", Version: 1, StuckVersion: stuckVersion, MinStuckVersion: 2}
 	for _, operations := range [][]*pb.Operation{
 		{repair},
-		{newMembership(add, "suspended", "group:agents")},
+		{newMembership(add, "team", "user:ann"), newMembership(remove, "former", "group:team"), newMembership(remove, "suspended", "group:team")},
 		{newMembership(add, "before_split", "user:ann")},
 		{newMembership(remove, "in_child", "user:ann")},
 		{newMembership(remove, "in_home", "user:ann")},

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -27,6 +29,7 @@ const (
 // feedSnapshot is closed with its last reference. Each running read has one, and so has a feedSnapshotSet.
 type feedSnapshot struct {
 	snapshot       *store.Snapshot
+	groupFilter    *roaring.Bitmap
 	id, clock      uint64
 	logger         *slog.Logger
 	referenceCount atomic.Int32
@@ -122,6 +125,7 @@ func (r *replica) takeFeedSnapshot(current *state, id uint64) (*feedSnapshot, er
 		return nil, err
 	}
 	taken := &feedSnapshot{snapshot: r.registry.store.NewSnapshot(r.id), id: id, clock: r.stored.Clock, logger: r.registry.config.Logger, epoch: r.feedSnapshots.epoch.Load()}
+	taken.groupFilter = current.catalog.GetGroupFilter(r.state.Load().keys)
 	taken.referenceCount.Store(1)
 	return taken, nil
 }

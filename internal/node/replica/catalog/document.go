@@ -70,7 +70,6 @@ func (o *Org) encodeDocumentLocked(output payload, update *store.Update) (identi
 		o.principals.acquireACL(previous)
 		output = append(output, previous[:len(previous)-len(rest)]...)
 	} else {
-		o.extendGroupFilterLocked(document.Acl)
 		var buffer [64]byte
 		for _, names := range [...][]string{document.Acl.GetAllow(), document.Acl.GetDeny()} {
 			output = appendSized(output, o.principals.acquireNames(buffer[:0], names))

@@ -1,37 +1,65 @@
 package catalog
 
 import (
+	"bytes"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// A group filter is a set with the 16-bit hash of each group in an allow list, and that plus
+// A group filter is a set with the 22-bit hash of each group in an allow list, and that plus
 // denyOffset of each in a deny list. Collisions cause only false positives.
-const denyOffset = 1 << 16
+const denyOffset = 1 << 22
 
-func hashGroup(principal string) uint32 { return uint32(keyspace.HashName(principal) % denyOffset) }
+// hashGroup depends on the organization, because a partition's filter can cover two.
+func (o *Org) hashGroup(principal []byte) uint32 {
+	return uint32(xxh3.HashSeed(principal, o.Hash) % denyOffset)
+}
 
-func (o *Org) extendGroupFilterLocked(acl *pb.ACL) {
-	for index, principals := range [...][]string{acl.GetAllow(), acl.GetDeny()} {
-		for _, principal := range principals {
-			if strings.HasPrefix(principal, groupPrefix) {
-				o.groupFilter.Add(uint32(index)*denyOffset + hashGroup(principal))
+// updateGroupFilterLocked replaces the groups of one document. The principals of both payloads must be acquired.
+func (o *Org) updateGroupFilterLocked(previous, next payload) {
+	previousAllow, previousDeny, _ := previous.cutACL()
+	if allow, deny, _ := next.cutACL(); !bytes.Equal(allow, previousAllow) || !bytes.Equal(deny, previousDeny) {
+		o.countGroupsLocked(next, 1)
+		o.countGroupsLocked(previous, -1)
+	}
+}
+
+func (o *Org) countGroupsLocked(encoded payload, addedCount int32) {
+	allow, deny, _ := encoded.cutACL()
+	for index, list := range [...]principalList{allow, deny} {
+		for id := range list.listIDs {
+			_, name := o.principals.names.getSlot(uint32(id))
+			if !bytes.HasPrefix(name, []byte(groupPrefix)) {
+				continue
+			}
+			if o.groupCounts == nil {
+				o.groupCounts = map[uint32]int32{}
+			}
+			element := uint32(index)*denyOffset + o.hashGroup(name)
+			if o.groupCounts[element] += addedCount; o.groupCounts[element] > 0 {
+				o.groupFilter.Add(element)
+			} else {
+				o.groupFilter.Remove(element)
+				delete(o.groupCounts, element)
 			}
 		}
 	}
 }
 
-// GetGroupFilter covers every ACL that a live document of an organization with orgHash has had since the catalog was loaded.
-func (c *Catalog) GetGroupFilter(orgHash uint64) *roaring.Bitmap {
+// GetGroupFilter covers the ACLs of the live documents of the organizations that continue outside keys.
+func (c *Catalog) GetGroupFilter(keys keyspace.Range) *roaring.Bitmap {
 	filter := roaring.New()
+	isFirstSplit, isLastSplit := keys.First.DocumentHash != 0, keys.Last.DocumentHash != math.MaxUint64
+	if !isFirstSplit && !isLastSplit {
+		return filter
+	}
 	for _, org := range c.GetOrgs() {
-		if org.Hash == orgHash {
+		if isFirstSplit && org.Hash == keys.First.OrgHash || isLastSplit && org.Hash == keys.Last.OrgHash {
 			org.mutex.Lock()
 			filter.Or(&org.groupFilter)
 			org.mutex.Unlock()
@@ -57,11 +85,20 @@ func (v *View) ResolveGroups(groups ...string) (principals []string) {
 	return principals
 }
 
-// GetGroupUsage looks up the principals of a member of group in groupFilter.
-func (v *View) GetGroupUsage(group string, groupFilter *roaring.Bitmap) (usage GroupUsage) {
-	for _, principal := range v.ResolveGroups(group) {
-		hash := hashGroup(principal)
+// GetGroupUsage looks up the principals of a member of group in groupFilter. It follows the view's
+// nesting and also extraParents, which maps a group's principal to those of groups that contain it.
+func (v *View) GetGroupUsage(group string, extraParents map[string][]string, groupFilter *roaring.Bitmap) (usage GroupUsage) {
+	reached := map[principalID]bool{}
+	for ids := v.principals.findIDs(groupPrefix + group); len(ids) > 0; ids = ids[1:] {
+		id := ids[0]
+		if reached[id] {
+			continue
+		}
+		reached[id] = true
+		name := v.principals.getName(id)
+		hash := v.org.hashGroup(name)
 		usage = GroupUsage{usage.IsAllowed || groupFilter.Contains(hash), usage.IsDenied || groupFilter.Contains(denyOffset+hash)}
+		ids = append(slices.AppendSeq(ids, v.memberships.listGroups(id)), v.principals.findIDs(extraParents[string(name)]...)...)
 	}
 	return usage
 }

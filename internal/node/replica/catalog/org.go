@@ -45,7 +45,8 @@ type Org struct {
 	grants           *grantIndex // nil until it is needed
 	isBuildingGrants bool
 	subscriptions    []*Subscription
-	// groupFilter only grows, so it also covers earlier states.
+	// groupCounts has the number of ACL entries for each element of groupFilter.
+	groupCounts map[uint32]int32
 	groupFilter roaring.Bitmap
 	// view is nil after a change, until it is next requested.
 	view *View
@@ -198,6 +199,7 @@ func (o *Org) addPayloadBytesLocked(added int64) {
 // setSlotLocked replaces a document, whose principals it releases.
 func (o *Org) setSlotLocked(ordinal Ordinal, id identity, encoded payload) {
 	_, previous := o.documents.getSlot(uint32(ordinal))
+	o.updateGroupFilterLocked(previous, encoded)
 	o.principals.releaseACL(previous)
 	o.addPayloadBytesLocked(int64(len(encoded) - len(previous)))
 	o.documents.setSlot(uint32(ordinal), id, encoded)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -51,7 +52,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	view, copied := o.getViewLocked(), newOrg(o.Name, owner)
-	copied.firstHash, copied.isErased, copied.groupFilter = firstHash, o.isErased, *o.groupFilter.Clone()
+	copied.firstHash, copied.isErased = firstHash, o.isErased
 	copied.revision, copied.textRevision, copied.aclRevision = view.Revision, view.TextRevision, view.ACLRevision
 	// With equal principal IDs and dictionary entries, payloads are shared or copied as they are.
 	copied.principals = o.principals.fork()
@@ -60,6 +61,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 		copied.ordinals = hashIndex{slices.Clone(o.ordinals.buckets), slices.Clone(o.ordinals.next)}
 		copied.memberships = membershipTable{o.memberships.roots.fork(), o.memberships.descendants.fork()}
 		copied.membershipBytes = o.membershipBytes
+		copied.groupCounts, copied.groupFilter = maps.Clone(o.groupCounts), *o.groupFilter.Clone()
 		copied.addPayloadBytesLocked(o.payloadBytes)
 		return copied
 	}
@@ -110,7 +112,8 @@ func (o *Org) clearLocked(timestamp keyspace.Timestamp) (added Size) {
 	}
 	added = Size{DocumentCount: -o.size.DocumentCount, TextBytes: -o.size.TextBytes}
 	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, membershipTable{}, nil, hashIndex{}
-	o.principals, o.membershipBytes = principalNames{}, 0
+	o.principals, o.membershipBytes, o.groupCounts = principalNames{}, 0, nil
+	o.groupFilter.Clear()
 	o.addPayloadBytesLocked(-o.payloadBytes)
 	o.size, o.grants, o.view, o.revision = Size{}, nil, nil, timestamp
 	return added
