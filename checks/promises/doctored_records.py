@@ -118,6 +118,7 @@ EDITS: list[tuple[str, Callable[[Record], None]]] = [
     ("highest version wins", edit_response("delete", result="superseded")),
     ("feed misses nothing", lambda record: record["feed"]["response"]["changes"].pop()),
     ("feed is ordered", lambda record: record["feed"]["response"]["changes"].reverse()),
+    ("feed is ordered", edit_response("feed", next="3")),
     ("no process exits by itself", edit_response("fault", exited=["node1"])),
     ("documented status", lambda record: record["search"].update(status=500)),
     ("rollback within 30 s", lambda record: record["rollback"].update(end=record["rollback"]["end"] + 30)),
