@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -25,7 +26,11 @@ func (w *Watcher) chooseFirstMap(ctx context.Context, candidate *pb.ClusterMap) 
 	defer cancel()
 	addressesBySeed := ExpandSeeds(ctx, w.lookupHostWithTimeout, w.seedNames)
 	addresses := slices.Concat(addressesBySeed...)
-	sampleCount := min(len(addresses), maxComparedSeeds)
+	// A sample can only confirm a cluster that lists most addresses.
+	sampleCount := len(addresses)
+	if sampleCount > maxComparedSeeds && 2*len(w.findUnlistedSeeds(ctx, candidate, slices.Clone(addresses))) < len(addresses) {
+		sampleCount = maxComparedSeeds
+	}
 	replies := make(chan seedReply, sampleCount)
 	for _, index := range rand.Perm(len(addresses))[:sampleCount] {
 		go func() {
@@ -40,7 +45,8 @@ func (w *Watcher) chooseFirstMap(ctx context.Context, candidate *pb.ClusterMap) 
 		if repliesByAddress[reply.address] = reply; reply.encoded == nil {
 			continue
 		}
-		if countsByCluster[reply.encoded.ClusterId]++; countsByCluster[reply.encoded.ClusterId] > sampleCount/2 {
+		id := reply.encoded.ClusterId
+		if countsByCluster[id]++; countsByCluster[id] > len(addresses)/2 || id == candidate.ClusterId && countsByCluster[id] > sampleCount/2 {
 			return reply.encoded, nil
 		}
 		if err := CheckSameCluster(candidate, reply.encoded); err != nil {
@@ -63,7 +69,7 @@ type seedReply struct {
 // checkSilentSeeds requires that a majority of the seeds have answered with the cluster of candidate, or are silent at
 // an address that it lists. Seeds that were not asked, or that have not joined a cluster, are not counted.
 func (w *Watcher) checkSilentSeeds(ctx context.Context, candidate *pb.ClusterMap, addressesBySeed [][]string, repliesByAddress map[string]seedReply) error {
-	var silent []string
+	var silent, unlisted []string
 	seedCount := 0
 	for i, seed := range w.seedNames {
 		var isAsked, hasAnswered, hasMap bool
@@ -73,16 +79,31 @@ func (w *Watcher) checkSilentSeeds(ctx context.Context, candidate *pb.ClusterMap
 			}
 		}
 		if hasMap {
-			seedCount++
+			if seedCount++; w.isMostlyUnlisted(ctx, candidate, addressesBySeed[i], repliesByAddress) {
+				unlisted = append(unlisted, seed)
+			}
 		} else if isAsked && !hasAnswered {
 			seedCount, silent = seedCount+1, append(silent, seed)
 		}
 	}
-	if unlisted := w.findUnlistedSeeds(ctx, candidate, silent); 2*len(unlisted) >= seedCount {
+	if unlisted = append(unlisted, w.findUnlistedSeeds(ctx, candidate, silent)...); 2*len(unlisted) >= seedCount {
 		return fmt.Errorf("cluster %016x may not be the intended one, since it does not know the addresses %v of --join, which do not answer: "+
 			"start those nodes, or remove them from --join", candidate.ClusterId, unlisted)
 	}
 	return nil
+}
+
+// isMostlyUnlisted reports whether most addresses of a name are silent and unknown to m, in each address family.
+// Half of them may be further addresses of the same machines.
+func (w *Watcher) isMostlyUnlisted(ctx context.Context, m *pb.ClusterMap, addresses []string, repliesByAddress map[string]seedReply) bool {
+	for _, isIPv6 := range []bool{false, true} {
+		family := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return strings.HasPrefix(address, "[") != isIPv6 })
+		silent := slices.DeleteFunc(slices.Clone(family), func(address string) bool { return repliesByAddress[address].err == nil })
+		if len(family) > 0 && 2*len(w.findUnlistedSeeds(ctx, m, silent)) <= len(family) {
+			return false
+		}
+	}
+	return true
 }
 
 // findUnlistedSeeds returns the seeds that are no present or former address of a member of m, nor an alias of one.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"strings"
 	"testing"
 
@@ -25,6 +26,9 @@ func TestMinorityOfSeedsMustKnowTheSilentOnes(t *testing.T) {
 		{"live a", "live", "", false},
 		{"live empty a", "live", "", false},
 		{"live a+x b+y", "live", "", false},
+		{"live+a+b", "live", "", false},
+		{"live+a+b", "live a", "", true},
+		{"live+x+::1+::2", "live", "", true},
 		{"live a b", "live a b", "", true},
 		{"live a b", "live a", "", true},
 		{"live a b", "live", "a b", true},
@@ -40,7 +44,7 @@ func TestMinorityOfSeedsMustKnowTheSilentOnes(t *testing.T) {
 			hosts := strings.NewReplacer("live", startHost(live), "empty", startHost(&fakeNode{}))
 			listAddresses := func(names string) (addresses []string) {
 				for _, name := range strings.Fields(names) {
-					addresses = append(addresses, hosts.Replace(name)+":1")
+					addresses = append(addresses, net.JoinHostPort(hosts.Replace(name), "1"))
 				}
 				return addresses
 			}
@@ -55,6 +59,29 @@ func TestMinorityOfSeedsMustKnowTheSilentOnes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSampleOfSeedsNeverSelectsMinority(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		network, clusters := transporttest.NewNetwork(t), []*fakeNode{{}, {}}
+		var seeds []string
+		for index, nodeCount := range []int{5, 4} {
+			for range nodeCount {
+				seeds = append(seeds, network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, clusters[index]) }))
+			}
+			clusters[index].encoded = buildTestMap(1, seeds[len(seeds)-nodeCount:]...)
+			clusters[index].encoded.ClusterId = uint64(index + 1)
+		}
+		watcher := NewWatcher(network.NewPool(), seeds, slog.New(slog.DiscardHandler))
+		watcher.lookupHost = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
+		chosenIDs := map[uint64]bool{}
+		for attempt := range 100 {
+			if chosen, err := watcher.chooseFirstMap(t.Context(), clusters[attempt%2].encoded); err == nil {
+				chosenIDs[chosen.ClusterId] = true
+			}
+		}
+		require.Equal(t, map[uint64]bool{1: true}, chosenIDs)
+	})
 }
 
 func TestOnlyTheLatestFormerAddressesAreKept(t *testing.T) {

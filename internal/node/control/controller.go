@@ -26,6 +26,8 @@ type controller struct {
 	Config
 	log  Log
 	term uint64
+	// startTime is when the term began.
+	startTime time.Time
 	// termContext ends soon after the term.
 	termContext context.Context
 	// gateSlot admits one gate at a time.
@@ -51,7 +53,7 @@ type controller struct {
 
 func newController(ctx context.Context, config Config, log Log, term uint64) *controller {
 	return &controller{
-		Config: config, log: log, term: term, termContext: ctx,
+		Config: config, log: log, term: term, startTime: time.Now(), termContext: ctx,
 		gateSlot: make(chan struct{}, 1), updateSlot: make(chan struct{}, 1), acknowledged: make(chan struct{}, 1),
 		acknowledgements: map[uint32]acknowledgement{}, deliveringPartitions: map[uint32]bool{}, buildStarts: map[uint64]progressSample{},
 	}

@@ -67,6 +67,21 @@ func TestRollbackCancelsCutoverThatWaitsForItsBuild(t *testing.T) {
 	})
 }
 
+func TestRollbackAwaitsAnnouncementAfterFailover(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.sendAttempt("create", nil))
+		pending := f.issueCommand("pending")
+		time.Sleep(announcementLifetime)
+		f.log.term.Add(1)
+		time.Sleep(time.Second)
+		time.AfterFunc(time.Second, func() {
+			_, _ = f.GetGeneration(t.Context(), &pb.GetGenerationRequest{Name: "g2", CutoverSequence: &pending.Sequence})
+		})
+		f.expectRoute("g1", "", 1)(f.rollBack("g2", nil))
+		f.expectCode(apierror.EpochConflict)(nil, f.sendAttempt("cutover", pending))
+	})
+}
+
 func TestRepeatedCutoverReturnsTheChecksOfItsFailedGate(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.createReadyGeneration("g2")

@@ -93,6 +93,7 @@ func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*p
 		if fault.IsPlanted(fault.DelayRollback) {
 			ctxtime.TrySleep(ctx, 31*time.Second)
 		}
+		s.waitForAnnouncement(ctx, c, request.From)
 		var activatedID uint64
 		apply := func(next *pb.ClusterMap, record *pb.CommandRecord) error {
 			if err := checkRollbackAttempt(next, request); err != nil {
@@ -113,6 +114,24 @@ func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*p
 		c.Logger.Info("rolled back", "from", request.From, "epoch", updated.Configuration.Route.Epoch)
 		return c.waitForRoute(ctx, updated)
 	})
+}
+
+// waitForAnnouncement delays a rollback from a generation that serves nothing, while a client may not have repeated
+// an announcement that the previous controller held. The commit that follows reports any error.
+func (s *Service) waitForAnnouncement(ctx context.Context, c *controller, name string) {
+	const pollInterval = 100 * time.Millisecond
+	for time.Since(c.startTime) < announcementLifetime && !s.isCuttingOver(name) {
+		current, err := c.readMap(ctx)
+		if err != nil {
+			return
+		}
+		isRefused := func(isCuttingOver bool) bool {
+			return applyRollback(current.CloneVT(), &pb.CommandRecord{}, &pb.RollbackRequest{From: name}, isCuttingOver) != nil
+		}
+		if isRefused(false) == isRefused(true) || !ctxtime.TrySleep(ctx, pollInterval) {
+			return
+		}
+	}
 }
 
 // checkRollbackAttempt refuses an attempt that a command for the route or its generation has overtaken. A router that
