@@ -21,34 +21,39 @@ func (c registerCopy) repairForgottenWrite(signedVersion int64, recordVersion ui
 	return forgotten
 }
 
-func TestCopySpreadsNoMistakeThatARepairOmits(t *testing.T) {
+func TestStandbyRepairDiscardsNoLaterWriteOfThePrimary(t *testing.T) {
 	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
-		for _, recordVersion := range []uint32{1, store.RecordFormatVersion} {
-			for _, version := range []int64{59, 1000, 5e8} {
-				live, outdated := newCopy(), newCopy()
-				outdated.applyOperations(live.repairForgottenWrite(version, recordVersion)...)
-				require.Equal(t, version, live.applyOperations(outdated.exportLines()...).LostVersion)
-				live.requireValue(8)
-				require.NotZero(t, newCopy().applyOperations(slices.Concat(outdated.exportLines(), live.exportLines())...).LostVersion)
-			}
+		for _, version := range []int64{69, 1000, 5e8} {
+			primary, standby, restored := newCopy(), newCopy(), newCopy()
+			standby.repairForgottenWrite(7, store.RecordFormatVersion)
+			older := primary.writeVersions(9).exportLines()
+			newer := primary.writeVersions(version).exportLines()
+			restored.applyOperations(newer...)
+			standby.applyOperations(older...)
+			restored.applyOperations(standby.exportLines()...)
+			restored.requireValue(version)
+			require.Zero(t, standby.applyOperations(newer...).LostVersion)
+			standby.requireValue(version)
 		}
 	})
 }
 
-func TestCopyDiscardsAMistakeThatARepairOmits(t *testing.T) {
+func TestWriteThatIsReportedAsLostCanBeSentAgain(t *testing.T) {
 	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
-		for _, recordVersion := range []uint32{1, store.RecordFormatVersion} {
-			live, copied := newCopy(), newCopy()
-			copied.applyOperations(live.repairForgottenWrite(100, recordVersion)...)
-			require.EqualValues(t, 100, copied.applyOperations(live.exportLines()...).LostVersion)
-			copied.requireValue(8)
-
-			// A write of another cluster that follows the repair stays.
-			copied = newCopy()
-			copied.applyOperations(slices.Concat(newCopy().writeVersions(100).exportLines(), live.exportLines())...)
-			copied.requireValue(100)
-		}
+		source, target := newCopy().writeVersions(50, 1000), newCopy()
+		require.Equal(t, outcomeApplied, source.sendRepair(8, 9, 1000).Outcome)
+		target.applyOperations(newCopy().writeVersions(69).exportLines()...)
+		require.EqualValues(t, 69, target.applyOperations(source.exportLines()...).LostVersion)
+		target.writeVersions(69).requireValue(69)
 	})
+}
+
+func TestLostPutIsReportedBelowAnAttributeUpdate(t *testing.T) {
+	newCopy := newCopyFactory(t, contentKind)
+	source, target := newCopy().writeVersions(50, 1000), newCopy()
+	require.Equal(t, outcomeApplied, source.sendRepair(8, 9, 1000).Outcome)
+	target.applyOperations(append(newCopy().writeVersions(69).exportLines(), newAttributeUpdate("", "d", 70))...)
+	require.EqualValues(t, 69, target.applyOperations(source.exportLines()...).LostVersion)
 }
 
 func TestRemovalAtTheVersionThatARepairReusedIsReported(t *testing.T) {

@@ -92,13 +92,6 @@ func (s repairSet) mayOmitMistake(version int64) bool {
 	return slices.ContainsFunc(s, func(repair repairInterval) bool { return repair.mayOmitMistake(version) })
 }
 
-// isLikelyOmittedMistake reports whether version may be an omitted mistake, and more than doubles correctVersion.
-// Its position is no evidence, since an outdated copy gives an old write a new one.
-func (s repairSet) isLikelyOmittedMistake(version, correctVersion int64) bool {
-	const maxUsualVersionGap = 50
-	return correctVersion != 0 && version-correctVersion > max(correctVersion, maxUsualVersionGap) && s.mayOmitMistake(version)
-}
-
 // isNearStuckVersion reports whether version is below the interval of a repair with an unknown history, and is nearer
 // to its stuck version than to the successor of the repair's write, or of correctVersion if that is higher.
 func (s repairSet) isNearStuckVersion(version, correctVersion int64) bool {

@@ -36,8 +36,7 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	}
 	isNearStuck := lacked.isNearStuckVersion(change.version, competingVersion)
 	canWin := change.version > competingVersion || change.isRemoval && compareWrites(change.knownWrite, r.writes.getHighest()) > 0
-	mayBeMistake := isNearStuck || lacked.isLikelyOmittedMistake(change.version, r.getHighestVersion()) ||
-		competingVersion != 0 && canWin && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
+	mayBeMistake := isNearStuck || competingVersion != 0 && canWin && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
 	if mayBeMistake && !lacked.containsVersion(change.version) {
 		doubtfulVersion = competingVersion
 	}
@@ -63,7 +62,8 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 			r.writes = r.writes.addWrite(knownWrite{write: removal, minVersion: version, feedTimestamp: change.feedTimestamp, hasUnknownHistory: change.hasUnknownHistory})
 		}
 	}
-	if result.LostVersion <= r.getHighestVersion() {
+	// A higher attribute update does not replace the text of a lost put.
+	if result.LostVersion <= r.writes.getHighest().version {
 		result.LostVersion = 0
 	}
 	if r.mayBeMissingContent(lowestVersion) {
@@ -93,8 +93,7 @@ func (r *registerState) mayBeStuck(repairs repairSet, change knownWrite) bool {
 		mayBeDirectMistake := !current.isReplayed && repairs.containsVersion(current.version) &&
 			(!current.isRemoval || current.hasUnknownOrigin || !repairs.containsVersion(change.version))
 		return compareWrites(current, change) > 0 &&
-			(mayBeDirectMistake || mayBeForgottenMistake(current, repairs, change.feedTimestamp) || repairs.isNearStuckVersion(current.version, change.version) ||
-				current.isReplayed && repairs.isLikelyOmittedMistake(current.version, change.version))
+			(mayBeDirectMistake || mayBeForgottenMistake(current, repairs, change.feedTimestamp) || repairs.isNearStuckVersion(current.version, change.version))
 	})
 }
 
@@ -155,13 +154,15 @@ func (r *registerState) addRepairs(repairs repairSet, change knownWrite, maxFeed
 		isReplayed := known.isReplayed && known.feedTimestamp <= maxFeedTimestamp || isReplayedMistake(known, added, change.version)
 		// A feed has a lower mistake only before the stuck write.
 		isEarlierMistake := known.isReplayed && known.feedTimestamp < stuckFeedTimestamp && added.isNearStuckVersion(known.version, 0)
-		isOmittedMistake := !isEarlierMistake && known.isReplayed && known.feedTimestamp < feedTimestamp && !r.isSafeRemoval(known) &&
-			added.isLikelyOmittedMistake(known.version, change.version)
-		if !added.containsVersion(known.version) && !isEarlierMistake && !isOmittedMistake || feedTimestamp != 0 && !isReplayed {
+		if !added.containsVersion(known.version) && !isEarlierMistake || feedTimestamp != 0 && !isReplayed {
 			return false
 		}
-		if isOmittedMistake || feedTimestamp != 0 && mayBeCorrect(known, added, feedTimestamp) {
+		if feedTimestamp != 0 && mayBeCorrect(known, added, feedTimestamp) {
 			lostVersion = max(lostVersion, known.version)
+			if !isImplausibleVersion(known.version, change.version) {
+				// The remedy for lostVersion is to send this write again, so it gets no discarded hash.
+				return true
+			}
 		}
 		if isDirectReset := feedTimestamp == 0 && change.version == 0; !isDirectReset {
 			r.addDiscardedWrite(known)
