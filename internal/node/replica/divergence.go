@@ -41,15 +41,39 @@ func (r *replica) digestRegisters(batch *store.Batch) error {
 		return nil
 	}
 	var digests catalog.Digests
+	var versions versionDigest
 	keys, reader := keyspace.DecodeRange(r.stored.Range), r.registry.store.Reader
 	err := errors.Join(
-		reader.ScanMemberships(keys, func(membership store.Membership) { digests.AddMembership(membership) }),
+		reader.ScanMemberships(keys, func(membership store.Membership) {
+			digests.AddMembership(membership)
+			versions.addRegister(membership.Version, "member", membership.Org, membership.Group, membership.Principal)
+		}),
 		reader.ScanDocumentsInPlace(keys, func(document store.Document) error {
-			digests.AddDocument(document)
+			if acl := digests.AddDocument(document); !document.IsLive() {
+				digests.ACLs += acl
+			}
+			versions.addRegister(document.Version, "content", document.Org, document.ID)
+			versions.addRegister(document.GetVisibleVersion(), "attributes", document.Org, document.ID)
+			versions.addRegister(document.Acl.GetVersion(), "acl", document.Org, document.ID)
 			return nil
 		}))
-	r.extendDigest(batch, uint64(digests.Documents), uint64(digests.ACLs), uint64(digests.Memberships))
+	r.extendDigest(batch, uint64(digests.Documents), uint64(digests.ACLs), uint64(digests.Memberships), versions.sum)
 	return err
+}
+
+// versionDigest sums the hashes of registers' versions, those of tombstones included.
+type versionDigest struct{ sum uint64 }
+
+// addRegister ignores version 0, since releases differ in whether they store a register that has only been reset.
+func (d *versionDigest) addRegister(version int64, names ...string) {
+	if version == 0 {
+		return
+	}
+	hash := uint64(version)
+	for _, name := range names {
+		hash = xxh3.HashStringSeed(name, hash)
+	}
+	d.sum += hash
 }
 
 // needsRegisterDigest is false while the replica applies a record or a snapshot.
