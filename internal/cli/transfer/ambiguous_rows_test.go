@@ -11,7 +11,8 @@ import (
 func TestFurtherHeaderWithoutKnownNamesEndsTheImport(t *testing.T) {
 	for firstRow, headers := range map[string][]string{
 		"1,VPN,Reset the token.":   {"case_number,topic,internal_note", "Fallnummer,Thema,Interne Notiz", "番号,件名,メモ", "numero,sujet,remarque,"},
-		"vpn,VPN,Reset the token.": {"topic,id,internal_note", "Thema,ID,Notiz", "fall,thema,interneNotiz"},
+		"vpn,VPN,Reset the token.": {"topic,id,internal_note", "Thema,ID,Notiz"},
+		"T-1,VPN,":                 {"Fallnummer,Thema,Interne Notiz"},
 		"vpn,VPN,Reset it":         {"Case Number,Subject,Resolution", "topic,id,internal_note"},
 	} {
 		for _, header := range headers {
@@ -28,6 +29,8 @@ func TestShortRowIsNoHeader(t *testing.T) {
 		"1,VPN,Reset the token.\nfaq,FAQ,Coming soon", "1,VPN,Reset the token.\nfaq,questions,", "1,vpn,reset\nfaq,questions,none",
 		"VPN,Tunnel,Reset the token.\nFAQ,Questions,None", "vpn,VPN,Reset the token.\nnotes,Release notes,No content", "AUS,Austin,TX\nBOI,Boise,ID",
 		"VPN,Tunnel,Reset the token.\nGetting_Started,Getting Started,TBD",
+		"VPN_setup,VPN setup,Reset the token.\nRelease_notes,Release notes,Coming soon", "vpn,VPN,Reset the token.\nauth-scope,access_token,deprecated",
+		"a1B9x,プリンタが動かない,再起動してください。\nqWxZe,ログインできない,再設定してください", "k3Jd9x,VPN,Reset the token.\nQwErTz,Password reset,Done",
 	} {
 		mock := startMockBulk(t)
 		_, err := Import(t.Context(), mock.api, strings.NewReader("id,title,body\n"+rows), newImportOptions(t, FormatCSV))
@@ -76,5 +79,11 @@ func TestSingleByteWordThatIsOneUTF8SequenceIsAccepted(t *testing.T) {
 		options.Encoding = fileEncoding
 		requireLines(t, options, encodeText(t, fileEncoding, "id,title\n1,"+title+"\n"), formatPutLine("1", `"title":"`+title+`"`))
 		requireRefusals(t, options, "id,title\n1,"+title+"\n", "--encoding", 2)
+	}
+}
+
+func TestDeniedPrincipalsWithoutASeparatorAreRefusedInAnyCase(t *testing.T) {
+	for _, cell := range []string{"group:internsGroup:vendors", "group:aUSER:b", "group:internsEveryone"} {
+		requireRefusals(t, newImportOptions(t, FormatCSV), "id,deny\n1,"+cell+"\n", "several principals", 2)
 	}
 }

@@ -15,8 +15,8 @@ var (
 	// usualColumnName matches the last word of the names that helpdesks export.
 	usualColumnName = regexp.MustCompile(`(?i)(^|\PL)(id|key|slug|ref|number|name|title|subject|topic|summary|body|content|description|notes?|comments?|` +
 		`question|answer|status|priority|category|type|tags|author|owner|assignee|requester|email|url|date)\s*$`)
-	// compoundName matches snake_case and camelCase.
-	compoundName = regexp.MustCompile(`^\pL+(_\pL|\p{Ll}\p{Lu})\S*$`)
+	// wordSeparators makes a slug equal the title from which it is derived.
+	wordSeparators = strings.NewReplacer("_", " ", "-", " ")
 )
 
 func areNames(cells []string) bool {
@@ -50,16 +50,15 @@ func (s *csvSource) isHeader(cells []string) bool {
 func (s *csvSource) mayBeUnknownHeader(cells []string) bool {
 	names := map[string]bool{}
 	var capitalizedCount, usualCount int
-	var hasCompoundName bool
-	for index, cell := range cells {
+	for _, cell := range cells {
 		if cell = strings.TrimSpace(cell); cell == "" {
 			continue
 		}
-		name := strings.ToLower(cell)
+		name := wordSeparators.Replace(strings.ToLower(cell))
 		if names[name] {
 			return false
 		}
-		names[name], hasCompoundName = true, hasCompoundName || index != s.rows.idIndex && compoundName.MatchString(cell)
+		names[name] = true
 		if initial, _ := utf8.DecodeRuneInString(cell); unicode.IsUpper(initial) {
 			capitalizedCount++
 		}
@@ -74,8 +73,18 @@ func (s *csvSource) mayBeUnknownHeader(cells []string) bool {
 	if 2*usualCount > len(names) && usualColumnName.MatchString(cells[s.rows.idIndex]) {
 		return true
 	}
-	return s.hasRows && !s.hasRowOfNames &&
-		(!s.hasIDWithoutDigit || slices.ContainsFunc(cells, s.layout.options.isIDColumn) || hasCompoundName)
+	return s.hasRows && !s.hasRowOfNames && (!s.hasUnnumberedID || slices.ContainsFunc(cells, s.layout.options.isIDColumn))
+}
+
+// isRowOfNames reports whether the cells of a valid row, apart from its ID, have a name in every named column.
+func (s *csvSource) isRowOfNames(cells []string) bool {
+	for index, cell := range cells {
+		isNamed := index < s.layout.columnCount && !slices.Contains(s.layout.unnamedIndexes, index)
+		if index != s.rows.idIndex && (isNamed && strings.TrimSpace(cell) == "" || !columnName.MatchString(cell)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *csvSource) isHeaderWithOtherDelimiter(candidate row) bool {

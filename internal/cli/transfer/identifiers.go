@@ -49,9 +49,9 @@ func CheckPrincipal(principal string) error {
 	return checkIdentifier(id)
 }
 
-// checkDeniedPrincipal is CheckPrincipal without the exception for compoundKind, since a misread denial is a leak.
+// checkDeniedPrincipal is CheckPrincipal without the exceptions for compoundKind and capitals, since a misread denial is a leak.
 func checkDeniedPrincipal(principal string) error {
-	if adjacentPrincipals.MatchString(principal) {
+	if adjacentPrincipals.MatchString(strings.ToLower(principal)) {
 		return newJoinedPrincipalsError(principal)
 	}
 	return CheckPrincipal(principal)
