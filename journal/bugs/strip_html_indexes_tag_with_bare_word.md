@@ -6,8 +6,8 @@
 
 **Cause** For an element of one letter, an end tag was not enough to rule out a comparison.
 
-**Fix** [Its own end tag](strip_html_drops_comparison_before_end_tag.md) is enough if the `<` starts the text, or follows a space or a tag.
+**Fix** [Its own end tag](strip_html_drops_comparison_before_end_tag.md) is enough if the `<` starts the text, or follows a tag.
 
 **Test** `TestUnusualMarkupIsStripped`.
 
-**Cost** Inside a `<b>` element, prose such as `a <b then c> d` is dropped.
+**Cost** It stays [a heuristic](strip_html_drops_comparison_after_space.md).

@@ -86,7 +86,7 @@ func (s *markupScanner) scanMarkup(start int) (kind markupKind, element atom.Ato
 // isProse reports whether a tag with plain words is likelier a comparison and the text after it, as in "a<b and c='d' or e>f".
 // Unless it starts or ends with a value, a tag needs two of: a name of several letters, a value for each plain word, and an end tag.
 // One known value is enough for a link, and for an element of several letters that may lack its end tag.
-// An end tag is enough unless an operand directly precedes the '<'.
+// An end tag is enough at the start of the source and after another tag, where the '<' has no left operand.
 func (s *markupScanner) isProse(element atom.Atom, attributes tagAttributes, nameStart, nameEnd, end int) bool {
 	if logicalOperator.Match(s.source[nameEnd:end]) {
 		return true
@@ -97,7 +97,8 @@ func (s *markupScanner) isProse(element atom.Atom, attributes tagAttributes, nam
 	if attributes.startsWithValue || attributes.endsWithValue || hasLongName && hasEnoughValues {
 		return false
 	}
-	followsOperand := nameStart > 1 && !isHTMLSpace(s.source[nameStart-2]) && s.source[nameStart-2] != '>'
+	prefix := bytes.TrimRight(s.source[:nameStart-1], " \t\n\v\f\r")
+	followsOperand := len(prefix) > 0 && prefix[len(prefix)-1] != '>'
 	return !hasLongName && !hasEnoughValues && followsOperand || !s.hasEndTag(nameStart) || !hasLongName && s.isReopened(nameStart)
 }
 

@@ -28,11 +28,14 @@ func TestPlainTextSurvivesHTMLStripping(t *testing.T) {
 
 func TestComparisonBeforeAnUnrelatedEndTagIsKept(t *testing.T) {
 	for source, expected := range map[string]string{
-		"if a<b and mode='refund' > limit <b>now</b>": "if a<b and mode='refund' > limit now",
-		"wenn a<b und art='neu' > 5 <B>gilt</B>":      "wenn a<b und art='neu' > 5 gilt",
-		"<b>if a<b OR mode='refund' > limit</b>":      "if a<b OR mode='refund' > limit",
-		"<span>size<span && mode='a'> b</span>":       "size<span && mode='a'> b",
-		`<b primary title="a" >one</b> <b>two</b>`:    "one two",
+		"if a<b and mode='refund' > limit <b>now</b>":        "if a<b and mode='refund' > limit now",
+		"wenn a<b und art='neu' > 5 <B>gilt</B>":             "wenn a<b und art='neu' > 5 gilt",
+		"<b>if a<b OR mode='refund' > limit</b>":             "if a<b OR mode='refund' > limit",
+		"<span>size<span && mode='a'> b</span>":              "size<span && mode='a'> b",
+		"<p>While load <p holds, see Settings > Billing</p>": "While load <p holds, see Settings > Billing",
+		"<i>if j\t<i then k > 0</i>":                         "if j <i then k > 0",
+		"<b>one</b> <b i18n>two</b>":                         "one two",
+		`<b primary title="a" >one</b> <b>two</b>`:           "one two",
 	} {
 		var visible VisibleText
 		if visible.Extract([]byte(source)); string(visible.Text) != expected {
