@@ -17,3 +17,5 @@ The standby imports A, is upgraded, and imports B. Its register is the same in b
 so the delete applies. That can hide a document, but never revives one. Importing A again before B supplies the reset's position, and decides it.
 
 **Test** `old_backup_repeats_delete_at_next_version`, an expected failure. `TestUpgradedStandbyFollowsUnmarkedIncrements` has the second history.
+
+**Failed attempts** Reporting the delete with `lost_version` was built and undone. The ordinary increment of the second history then made `import` exit with 5, where `k16_replay_without_repair_counts` requires 0.

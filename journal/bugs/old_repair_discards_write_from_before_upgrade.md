@@ -11,3 +11,5 @@ If the first comes from another cluster and is correct, it must end at V. The li
 Refusing both would leave every ordinary restore of 0.1.0's backups stuck at a mistake such as a clock that was an hour ahead, so the reset applies.
 
 **Test** `old_repair_discards_write_from_before_upgrade`, an expected failure. `TestBackupsWithoutRepairCountsImportInAnyOrder` has the ordinary restore.
+
+**Open** The discard has no `lost_version`. Reporting it was not built: the reset precedes its value, so every ordinary restore of a mistake and its repair would exit with 5.

@@ -11,3 +11,5 @@
 **Test** `TestRemovalAtTheVersionThatARepairReusedIsReported`.
 
 **Cost** If the put was correct, the source has to send it with a higher version.
+
+**Open** The report is no fix: the restore still lacks the document. `restore_keeps_delete_of_reused_version` is an expected failure.

@@ -13,3 +13,6 @@ An implausible one is `superseded`, as before. Another payload applies.
 
 **Cost** Up to 66 bytes for each such register. A source that jumps to a discarded version with the same payload is refused, and has to use the next one.
 A write at the register's very next version always applies: it is byte for byte what a source that counts has to send.
+
+**Open** A cluster that imported the repair, but never held the mistake, has no hash of it, and applies the line (`unseen_mistake_replayed_without_position`). The feed carries only the repair's versions,
+so the line equals a correct write of the source at that version. Carrying the hashes in the feed would decide it, and was not built.

@@ -1,4 +1,4 @@
-"""A restored register is repaired as its 409 suggests. An outdated copy's later backup has an earlier mistake, just above the correct version.
+"""A restored register is repaired as its 409 suggests. An outdated copy's later backup has an earlier mistake, far below the stuck version.
 
 --control names the whole interval in min_stuck_version.
 """
@@ -18,7 +18,7 @@ def copy_backup(source, target) -> int:
 
 def run_scenario(is_control: bool) -> bool:
     with start_cluster("--partitions", "1") as source, start_cluster("--partitions", "1") as restored, start_cluster("--partitions", "1") as outdated:
-        source.put_document("t-1", 20, "ticket")
+        source.put_document("t-1", 1000, "ticket")
         old_path = f"{source.directory}/old.ndjson"
         assert source.run_command("export", old_path)[0] == 0
         source.write_bulk([{"op": "put", "org": "acme", "id": "t-1", "version": STUCK_VERSION, "body": "ticket"}])

@@ -1,0 +1,30 @@
+"""A valid CSV row of short names, after only numbered rows with sentences, must not end the import.
+
+--control adds a digit to its ID.
+"""
+import sys
+import traceback
+
+from local_cluster import log_event, start_cluster
+
+
+def run_scenario(is_control: bool) -> tuple[str, str]:
+    document_id = "FAQ2" if is_control else "FAQ"
+    with start_cluster("--nodes", "1", "--routers", "1", "--partitions", "1") as cluster:
+        text = f"id,title,body\n1,VPN,Reset the token.\n{document_id},Questions,None\n"
+        log_event(*cluster.run_command("import", "-", "--format", "csv", "--org", "acme", "--allow", "everyone", input=text))
+        cluster.require_success("GET", "/v1/orgs/acme/documents/1?user=ann")
+        status, response = cluster.send_request("GET", f"/v1/orgs/acme/documents/{document_id}?user=ann")
+        assert status in (200, 404), (status, response)
+        return "status=200", f"status={status}"
+
+
+if __name__ == "__main__":
+    try:
+        expected, actual = run_scenario("--control" in sys.argv)
+    except Exception:
+        traceback.print_exc()
+        print("setup failed")
+        sys.exit(2)
+    print(f"expected: {expected}; actual: {actual}")
+    sys.exit(0 if actual == expected else 1)
