@@ -107,10 +107,11 @@ func TestUserWithManyGroupsIsResolvedOnlyInASlot(t *testing.T) {
 }
 
 func TestRevokingPutsHoldNoCapacityOfPermissionBatches(t *testing.T) {
+	put := storetest.NewPut("acme", "d", 1, strings.Repeat("x", 500<<10), nil)
 	fakeclock.RunTest(t, func(t *testing.T) {
 		controller := pressure.New(vfs.Default, t.TempDir())
 		expectedCount := countAdmittedACLs(t, newRequestLimiter(controller), "acme", 250, 10, 1000)
-		l, put := newRequestLimiter(controller), storetest.NewPut("acme", "d", 1, strings.Repeat("x", 500<<10), nil)
+		l := newRequestLimiter(controller)
 		request := &pb.WriteRequest{Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{put}}
 		for err := error(nil); err == nil; {
 			_, err = l.admitRecord(t.Context(), request, estimateCost(request.Operations), 0)
