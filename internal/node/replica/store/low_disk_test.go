@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -119,4 +121,24 @@ func TestScrubUnderSnapshotStaysWithinTheFreeSpace(t *testing.T) {
 	require.Less(t, len(peakContents)-len(initialContents), availableBytes)
 	finalContents, _ := readTextFiles(t, memory)
 	require.NotContains(t, string(finalContents), erasedMarker)
+}
+
+func TestTableSizeIsKnownWhileTheManifestWaitsForSpace(t *testing.T) {
+	var isFull, hasFailed atomic.Bool
+	writer := storetest.OpenWriter(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST-") {
+			hasFailed.Store(true)
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	writer.ApplyOperation(newLongPut(1, 1))
+	isFull.Store(true)
+	synced := make(chan error)
+	go func() { synced <- writer.Sync() }()
+	defer func() {
+		isFull.Store(false)
+		require.NoError(t, <-synced)
+	}()
+	require.Eventually(t, func() bool { return hasFailed.Load() && writer.GetTableBytes() > 0 }, 30*time.Second, time.Millisecond)
 }

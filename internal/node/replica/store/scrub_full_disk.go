@@ -77,8 +77,11 @@ func (s *Store) divideTables(spanBytes uint64) ([]pebble.KeyRange, error) {
 	return spans, err
 }
 
-// GetTableBytes returns the size of the tables and memtables, all of which a scrub writes.
-func (s *Store) GetTableBytes() uint64 {
+// GetTableBytes returns a recent size of the tables and memtables, all of which a scrub writes. It never blocks.
+func (s *Store) GetTableBytes() uint64 { return s.tableBytes.Load() }
+
+// measureTables blocks while a write to the manifest waits for disk space.
+func (s *Store) measureTables() {
 	metrics := s.db.Metrics()
-	return uint64(metrics.Total().TablesSize) + metrics.MemTable.Size
+	s.tableBytes.Store(uint64(metrics.Total().TablesSize) + metrics.MemTable.Size)
 }

@@ -84,6 +84,7 @@ type Store struct {
 	collectMutex sync.Mutex
 	// sweptBytes is the uncompressed length of the texts that were swept since the last collection.
 	sweptBytes atomic.Int64
+	tableBytes atomic.Uint64
 	// isFlushRequested is set during a flush that maxUnsyncedBytes has started.
 	isFlushRequested atomic.Bool
 	stopBackground   context.CancelFunc
@@ -135,6 +136,8 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), s.Close())
 	}
 	s.logBackgroundError(ctx, s.removeUnflushedTexts(ctx))
+	s.measureTables()
+	s.background.Go(func() { repeatUntilCanceled(ctx, collectorInterval, func(time.Time) { s.measureTables() }) })
 	s.background.Go(func() { s.runWriteback(ctx) })
 	s.background.Go(func() { s.runCollector(ctx) })
 	s.background.Go(func() { s.runScrubber(ctx) })
