@@ -24,9 +24,10 @@ func TestSilentAddressDelaysNextByFallbackDelay(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		expected, _ := net.Pipe()
 		dialMock := func(ctx context.Context, address net.IPAddr) (net.Conn, error) {
-			if address.Zone == "working" {
+			switch address.Zone {
+			case "working":
 				return expected, nil
-			} else if address.Zone == "silent" {
+			case "silent":
 				<-ctx.Done()
 			}
 			return nil, syscall.ECONNREFUSED
