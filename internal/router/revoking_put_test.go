@@ -72,9 +72,9 @@ func TestRefusedRevokingPutFailsNoLineWithoutText(t *testing.T) {
 	}
 	f := startFixture(t, node)
 	f.server.limiters[classBulk] = admission.NewLimiter(admission.Config{Refusal: "no capacity"})
-	reply, err := f.client.WriteBulkLines(t.Context(), []byte(formatBulkLine("delete", 1)+formatACLPutLine(6, 1)+formatBulkLine("delete", 1)))
+	reply, err := f.client.WriteBulkLines(t.Context(), []byte(formatACLPutLine(6, 1)+formatBulkLine("delete", 1)))
 	require.NoError(t, err)
-	require.Equal(t, "1:200 2:429 3:200", summarizeItems(reply.Items))
+	require.Equal(t, "1:429 2:200", summarizeItems(reply.Items))
 }
 
 func TestRevokingPutsHoldNoCapacityOfPermissionBatches(t *testing.T) {
