@@ -85,3 +85,40 @@ func TestRecoveryDetachesFounderOnlyIfItsLogLacksTheSplit(t *testing.T) {
 		require.Equal(t, lastIndex < 5, plan.groups[2].hasDetachedSource)
 	}
 }
+
+// newSurveyOfAncestors is newSurveyOfRanges with a second node, whose replica of laggingID lags and has the keys of partition 3.
+func newSurveyOfAncestors(t *testing.T, lastCoveredIDs map[uint32]uint32, laggingID uint32) *recoverySurvey {
+	survey, lagging := newSurveyOfRanges(t, lastCoveredIDs), newSurveyOfRanges(t, map[uint32]uint32{laggingID: 3}).nodes[1]
+	current, report := survey.nodes[1].Replicas[laggingID], lagging.Replicas[laggingID]
+	current.LastIndex, report.MemberId, report.Membership = 2, 2<<24, current.Membership
+	current.Membership.Voters = append(current.Membership.Voters, report.MemberId)
+	survey.nodes[1].Partitions[laggingID].Splits = []*pb.Split{{ChildId: 4, ChildRange: survey.clusterMap.Partitions[3].Range.Encode()}}
+	lagging.Replicas, survey.nodes[2] = []*pb.RaftReplicaReport{report}, lagging
+	return survey
+}
+
+func TestRecoveryRecreatesPartitionFromNearestAncestor(t *testing.T) {
+	for name, test := range map[string]struct {
+		lastCoveredIDs    map[uint32]uint32
+		laggingID         uint32
+		hasDetachedSource bool
+	}{
+		"lagging replica of the parent":      {map[uint32]uint32{1: 3, 2: 2, 4: 4}, 2, true},
+		"lagging replica of the grandparent": {map[uint32]uint32{1: 1, 2: 3, 4: 4}, 1, false},
+		"both replicas of the parent":        {map[uint32]uint32{1: 3, 2: 3, 4: 4}, 2, false},
+	} {
+		plan, err := planRecovery(newSurveyOfAncestors(t, test.lastCoveredIDs, test.laggingID), 1)
+		require.NoError(t, err, name)
+		require.EqualValues(t, 2, plan.groups[3].Source.GroupId, name)
+		require.Equal(t, test.hasDetachedSource, plan.groups[3].hasDetachedSource, name)
+	}
+}
+
+func TestRecoveryUsesNoSecondSourceForChildOfDetachedReplica(t *testing.T) {
+	survey := newSurveyOfAncestors(t, map[uint32]uint32{1: 3, 2: 2, 4: 4}, 2)
+	detached := survey.nodes[2]
+	detached.Replicas[0].IsDetached = true
+	detached.Partitions[2] = &pb.InspectedPartition{Range: survey.nodes[1].Partitions[2].Range, Splits: []*pb.Split{{ChildId: 3}}}
+	_, err := planRecovery(survey, 1)
+	require.ErrorContains(t, err, "no replica of group 3 survives")
+}

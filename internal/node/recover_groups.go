@@ -55,20 +55,33 @@ func (s *recoverySurvey) getState(report *pb.RaftReplicaReport) *pb.InspectedPar
 	return s.nodes[clustermap.NodeID(changelog.GetMemberNodeID(report.MemberId))].Partitions[report.GroupId]
 }
 
-// planDetachment chooses the most recent replica that still has the keys of partition because it lags behind its group, and returns nil if
-// there is none. The result's Leader is set once that replica is detached and has applied its log.
-func (s *recoverySurvey) planDetachment(partition *clustermap.Partition, plans map[keyspace.PartitionID]*changelog.RecoveryPlan) *changelog.RecoveryPlan {
+// getFirstKey requires that the replica of report has a state.
+func (s *recoverySurvey) getFirstKey(report *pb.RaftReplicaReport) keyspace.Key {
+	return keyspace.DecodeRange(s.getState(report).Range).First
+}
+
+// hasDetachedParent reports whether a detached replica has applied the split that creates childID.
+func (s *recoverySurvey) hasDetachedParent(childID keyspace.PartitionID) bool {
+	for _, node := range s.nodes {
+		for _, report := range node.Replicas {
+			if report.IsDetached && hasChild(s.getState(report), uint32(childID)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findLaggingReplica returns the most recent replica of an ancestor that still has keys and is not the source of its group, or nil.
+func (s *recoverySurvey) findLaggingReplica(keys keyspace.Range, plans map[keyspace.PartitionID]*changelog.RecoveryPlan) *pb.RaftReplicaReport {
 	var candidates []*pb.RaftReplicaReport
 	for _, node := range s.nodes {
 		for _, report := range node.Replicas {
 			state, plan := s.getState(report), plans[keyspace.PartitionID(report.GroupId)]
-			if report.IsDetached && hasChild(state, uint32(partition.ID)) {
-				return nil // The child appeared during the survey. A second source would create a second group.
-			}
 			if state == nil || plan != nil && plan.Source == report {
 				continue
 			}
-			if covered, keys := keyspace.DecodeRange(state.Range), partition.Range; covered.First != keys.First && covered.Contains(keys.First) && covered.Contains(keys.Last) {
+			if covered := keyspace.DecodeRange(state.Range); covered.First != keys.First && covered.Contains(keys.First) && covered.Contains(keys.Last) {
 				candidates = append(candidates, report)
 			}
 		}
@@ -76,9 +89,14 @@ func (s *recoverySurvey) planDetachment(partition *clustermap.Partition, plans m
 	if len(candidates) == 0 {
 		return nil
 	}
-	source := slices.MaxFunc(candidates, func(a, b *pb.RaftReplicaReport) int {
-		return cmp.Or(cmp.Compare(a.GroupId, b.GroupId), cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.MemberId, b.MemberId))
+	return slices.MaxFunc(candidates, func(a, b *pb.RaftReplicaReport) int {
+		return cmp.Or(s.getFirstKey(a).Compare(s.getFirstKey(b)), cmp.Compare(a.GroupId, b.GroupId),
+			cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.MemberId, b.MemberId))
 	})
+}
+
+// planDetachment sets the result's Leader once source is detached and has applied its log.
+func planDetachment(source *pb.RaftReplicaReport) *changelog.RecoveryPlan {
 	plan := &changelog.RecoveryPlan{Membership: source.Membership, Source: source, Voters: []changelog.NodeID{changelog.GetMemberNodeID(source.MemberId)}}
 	if source.IsDetached && source.AppliedIndex == source.LastIndex {
 		plan.Leader = plan.Voters[0]

@@ -48,8 +48,8 @@ func planRecovery(survey *recoverySurvey, number uint64) (*recoveryPlan, error) 
 		if group.isRecreated = group.RecoveryPlan == nil; group.isRecreated {
 			if partition.ID == clustermap.ControlGroupID {
 				group.RecoveryPlan = p.planControlRecreation()
-			} else if group.RecoveryPlan = p.findCoveringAncestor(partition.Range); group.RecoveryPlan == nil {
-				group.RecoveryPlan, group.hasDetachedSource = p.planDetachment(partition, plans), true
+			} else {
+				group.RecoveryPlan, group.hasDetachedSource = p.planRecreation(partition, plans)
 			}
 		}
 		if group.RecoveryPlan == nil {
@@ -70,11 +70,27 @@ func (s *recoverySurvey) findLatestState(plan *changelog.RecoveryPlan) (latest *
 	return latest
 }
 
+// planRecreation returns the plan of the most recent copy of a lost partition's keys, or nil. A split moves keys to a
+// range with a greater first key, so that key orders the copies of different ancestors.
+func (p *recoveryPlan) planRecreation(partition *clustermap.Partition, plans map[keyspace.PartitionID]*changelog.RecoveryPlan) (_ *changelog.RecoveryPlan, hasDetachedSource bool) {
+	if p.hasDetachedParent(partition.ID) {
+		return nil, false // The child appeared during the survey. A second source would create a second group.
+	}
+	ancestor, lagging := p.findCoveringAncestor(partition.Range), p.findLaggingReplica(partition.Range, plans)
+	switch {
+	case lagging != nil && (ancestor == nil || p.getFirstKey(lagging).Compare(ancestor.Range.First) > 0):
+		return planDetachment(lagging), true
+	case ancestor != nil:
+		return ancestor.RecoveryPlan, false
+	}
+	return nil, false
+}
+
 // findCoveringAncestor returns the nearest of the groups planned so far that still has keys, or nil.
-func (p *recoveryPlan) findCoveringAncestor(keys keyspace.Range) *changelog.RecoveryPlan {
+func (p *recoveryPlan) findCoveringAncestor(keys keyspace.Range) *groupPlan {
 	for _, group := range slices.Backward(p.groups) {
 		if state := p.findLatestState(group.RecoveryPlan); !group.isRecreated && state != nil && keyspace.DecodeRange(state.Range).Contains(keys.Last) {
-			return group.RecoveryPlan
+			return group
 		}
 	}
 	return nil
