@@ -3,6 +3,7 @@ package changelog
 import (
 	"bytes"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,6 +38,7 @@ func (c *testCluster) damageLog(nodeIndex int, value uint64, damage logDamage) {
 func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 	invertEntry := func(data []byte, entryOffset int) { invertBytes(data[entryOffset:][:1]) }
 	invertHeader := func(data []byte, _ int) { invertBytes(data[:44]) }
+	clearFirstRecord := func(data []byte, _ int) { clear(data[:100]) }
 	findLastRecord := func(data []byte) int {
 		const recordHeaderBytes = 21
 		return bytes.LastIndex(data, append(encodeIncarnationRecord(1).Prefix, encodeIncarnationRecord(1).Data[0])) - recordHeaderBytes
@@ -46,6 +48,8 @@ func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		damage                                    logDamage
 		isOtherDiskOld, lacksCommitFile, isServed bool
+		// isWriteLost marks an expected failure: the disks equal those after a power loss before the acknowledgement.
+		isWriteLost bool
 	}{
 		"one damaged record":               {damage: invertEntry, isServed: true},
 		"a torn tail":                      {damage: clearTail, isServed: true},
@@ -57,6 +61,10 @@ func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 		"a damaged header and an old disk": {damage: invertHeader, isOtherDiskOld: true, lacksCommitFile: true},
 		"a damaged tail and an old disk":   {damage: invertTail, isOtherDiskOld: true, lacksCommitFile: true},
 		"a zeroed tail and an old disk":    {damage: clearTail, isOtherDiskOld: true},
+		"a zeroed start":                   {damage: clearFirstRecord, isServed: true},
+		"a zeroed start and an old disk":   {damage: clearFirstRecord, isOtherDiskOld: true, lacksCommitFile: true},
+
+		"a zeroed tail, an old disk and no commit file": {damage: clearTail, isOtherDiskOld: true, lacksCommitFile: true, isWriteLost: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -88,9 +96,15 @@ func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 			}
 			c.rebootNode(nodeB)
 			c.rebootNode(nodeC)
-			if scenario.isServed {
+			switch {
+			case scenario.isServed:
 				c.requireValues(1, acknowledged, nodeB, nodeC)
-			} else {
+			case scenario.isWriteLost:
+				c.waitUntil("B serves without the acknowledged value", func() bool {
+					values, isServed := c.readValues(nodeB, 1)
+					return isServed && !slices.Contains(values, acknowledged[0])
+				})
+			default:
 				c.requireNoService(1, nodeB, nodeC)
 			}
 		})
@@ -102,8 +116,8 @@ func TestTornTailBeforeTheMarkIsNotSalvaged(t *testing.T) {
 	requireSalvageError(t, invertTail, "known to be old")
 }
 
-func TestLogWithoutHeaderAndFirstRecordIsNotSalvaged(t *testing.T) {
-	requireSalvageError(t, func(data []byte, _ int) { invertBytes(data[:100]) }, "invalid header")
+func TestLogWithoutHeaderAndRecordsIsNotSalvaged(t *testing.T) {
+	requireSalvageError(t, func(data []byte, _ int) { invertBytes(data) }, "invalid header")
 }
 
 func requireSalvageError(t *testing.T, damage logDamage, expected string) {

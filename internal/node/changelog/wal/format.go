@@ -103,6 +103,10 @@ type recordHeader struct {
 	endsAppend bool
 }
 
+func (h recordHeader) isPlausibleAt(offset int64) bool {
+	return h.syncedLength >= segmentHeaderBytes && h.syncedLength <= offset
+}
+
 // computeHeaderChecksum binds a record header to its segment and offset, so that a header inside a
 // payload or in a misdirected block is invalid.
 func computeHeaderChecksum(fields []byte, salt uint64, offset int64) uint32 {
@@ -131,8 +135,7 @@ func decodeRecordHeader(data []byte, salt uint64, offset int64) (header recordHe
 		syncedLength:    int64(binary.LittleEndian.Uint64(data[8:])),
 		endsAppend:      data[16] == 1,
 	}
-	return header, header.syncedLength >= segmentHeaderBytes && header.syncedLength <= offset &&
-		binary.LittleEndian.Uint32(data[17:]) == computeHeaderChecksum(data[:17], salt, offset)
+	return header, header.isPlausibleAt(offset) && binary.LittleEndian.Uint32(data[17:]) == computeHeaderChecksum(data[:17], salt, offset)
 }
 
 func formatSegmentName(sequence Sequence) string {

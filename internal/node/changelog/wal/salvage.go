@@ -57,7 +57,7 @@ func (s *segment) isInterruptedWrite(data []byte, offset int64) bool {
 	return len(bytes.TrimLeft(remainder, "\x00")) < recordHeaderBytes
 }
 
-// openDamagedSegment is openSegment, but rebuilds an invalid header from the first record, if that is intact, and the earlier files.
+// openDamagedSegment is openSegment, but rebuilds an invalid header from the first intact record and the earlier files.
 func (l *Log) openDamagedSegment(sequence Sequence) (*segment, error) {
 	opened, headerErr := l.openSegment(sequence)
 	if !errors.Is(headerErr, errInvalidHeader) {
@@ -68,13 +68,11 @@ func (l *Log) openDamagedSegment(sequence Sequence) (*segment, error) {
 		return nil, err
 	}
 	data, err := io.ReadAll(file)
-	if err != nil || len(data) < segmentHeaderBytes+recordHeaderBytes {
+	salt, hasRecord := findSalt(data)
+	if err != nil || !hasRecord {
 		return nil, errors.Join(headerErr, err, file.Close())
 	}
-	opened = &segment{segmentHeader: segmentHeader{sequence: sequence, salt: recoverSalt(data[segmentHeaderBytes:], segmentHeaderBytes)}, file: file, hasDamagedHeader: true}
-	if _, _, isValid := opened.parseRecord(data, segmentHeaderBytes); !isValid {
-		return nil, errors.Join(headerErr, file.Close())
-	}
+	opened = &segment{segmentHeader: segmentHeader{sequence: sequence, salt: salt}, file: file, hasDamagedHeader: true}
 	for opened.firstSequence = sequence; ; opened.firstSequence-- {
 		previous, err := l.config.FS.Stat(l.getSegmentPath(opened.firstSequence - 1))
 		switch {
@@ -86,6 +84,22 @@ func (l *Log) openDamagedSegment(sequence Sequence) (*segment, error) {
 			opened.previousLength = previous.Size()
 		}
 	}
+}
+
+// findSalt returns the salt of the first record in a segment whose payload matches its checksum. If that is
+// only a copy inside another payload, the salt is wrong, and Salvage takes the rest of the segment for a gap.
+func findSalt(data []byte) (salt uint64, hasRecord bool) {
+	for offset := int64(segmentHeaderBytes); offset < int64(len(data)); offset++ {
+		if header, _ := decodeRecordHeader(data[offset:], 0, offset); !header.isPlausibleAt(offset) {
+			continue
+		}
+		candidate := segment{segmentHeader: segmentHeader{salt: recoverSalt(data[offset:], offset)}}
+		// Zeros are the length and the checksum of an empty payload.
+		if _, payload, isValid := candidate.parseRecord(data, offset); isValid && len(payload) > 0 {
+			return candidate.salt, true
+		}
+	}
+	return 0, false
 }
 
 // recoverSalt returns the low 32 bits of the salt with which the header of record is valid, by reversing computeHeaderChecksum.
