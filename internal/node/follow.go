@@ -72,9 +72,7 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 			return errIdentityRetired
 		}
 		for _, group := range m.host.Load().GetGroups() {
-			if placement := current.GetGroup(keyspace.PartitionID(group.GetStatus().ID)); placement != nil {
-				group.SetPlacement(placement.PlacementVersion, getNodeIDs(placement.Replicas), getNodeIDs(placement.GetLearners())...)
-			}
+			applyMapToReplica(current, keyspace.PartitionID(group.GetStatus().ID), group)
 		}
 		select {
 		case <-mapChanged:
@@ -83,6 +81,21 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// placedReplica is the part of changelog.Group that the cluster map controls.
+type placedReplica interface {
+	SetPlacement(version uint64, nodes []changelog.NodeID, learners ...changelog.NodeID)
+	RemoveEmptyReplica()
+}
+
+// applyMapToReplica leaves the child of a split alone until the map has it.
+func applyMapToReplica(current *clustermap.Map, id keyspace.PartitionID, replica placedReplica) {
+	if placement := current.GetGroup(id); placement != nil {
+		replica.SetPlacement(placement.PlacementVersion, getNodeIDs(placement.Replicas), getNodeIDs(placement.GetLearners())...)
+	} else if slices.Contains(current.Encoded.RetiredPartitionIds, uint32(id)) {
+		replica.RemoveEmptyReplica()
+	}
 }
 
 // removeRetiredMarks keeps the disk of a replaced identity from proving itself if it returns to

@@ -31,6 +31,13 @@ func (c *testCluster) splitWithoutChild(firstDocumentHash uint64) {
 	c.waitUntilPartitionCount(partitionCount)
 }
 
+type removalRecorder struct {
+	placedReplica
+	isRemoved bool
+}
+
+func (r *removalRecorder) RemoveEmptyReplica() { r.isRemoved = true }
+
 func TestRecoveryTakesChildrenFromLaggingReplicaAndParentFromCurrentOne(t *testing.T) {
 	for name, isInterrupted := range map[string]bool{"one run": false, "restart after the detachment": true} {
 		t.Run(name, func(t *testing.T) {
@@ -61,6 +68,11 @@ func TestRecoveryTakesChildrenFromLaggingReplicaAndParentFromCurrentOne(t *testi
 			require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_SUPERSEDED}, c.deleteDocuments(1))
 			c.waitUntilHealthy(1)
 			c.checkReplicas()
+			for id, isRetired := range map[keyspace.PartitionID]bool{recreated[0].ID: true, recreated[1].ID: true, 99: false} {
+				replica := &removalRecorder{}
+				applyMapToReplica(c.watcher.GetMap(), id, replica)
+				require.Equal(t, isRetired, replica.isRemoved, "partition %d", id)
+			}
 		})
 	}
 }

@@ -471,6 +471,8 @@ type ClusterMap struct {
 	FinishedRecoveryNumber uint64 `protobuf:"varint,45,opt,name=finished_recovery_number,json=finishedRecoveryNumber,proto3" json:"finished_recovery_number,omitempty"`
 	// The new IDs that the unfinished recovery gave to partitions which it splits from an ancestor again.
 	RecreatedPartitionIds []uint32 `protobuf:"varint,46,rep,packed,name=recreated_partition_ids,json=recreatedPartitionIds,proto3" json:"recreated_partition_ids,omitempty"`
+	// The IDs that partitions had before a recovery recreated them. No leader sends a snapshot under one of these.
+	RetiredPartitionIds []uint32 `protobuf:"varint,47,rep,packed,name=retired_partition_ids,json=retiredPartitionIds,proto3" json:"retired_partition_ids,omitempty"`
 	// The token registry, in ID order.
 	Tokens   []*TokenRecord  `protobuf:"bytes,50,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	Commands *CommandHistory `protobuf:"bytes,60,opt,name=commands,proto3" json:"commands,omitempty"`
@@ -632,6 +634,13 @@ func (x *ClusterMap) GetFinishedRecoveryNumber() uint64 {
 func (x *ClusterMap) GetRecreatedPartitionIds() []uint32 {
 	if x != nil {
 		return x.RecreatedPartitionIds
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetRetiredPartitionIds() []uint32 {
+	if x != nil {
+		return x.RetiredPartitionIds
 	}
 	return nil
 }
@@ -3765,7 +3774,7 @@ const file_control_proto_rawDesc = "" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
 	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
-	"\t_if_epoch\"\xd9\b\n" +
+	"\t_if_epoch\"\x8d\t\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3789,7 +3798,8 @@ const file_control_proto_rawDesc = "" +
 	"\fsplit_limits\x18\x1f \x01(\v2\x19.genswitch.v1.SplitLimitsR\vsplitLimits\x12=\n" +
 	"\x0ereplaced_nodes\x18( \x03(\v2\x16.genswitch.v1.NodeInfoR\rreplacedNodes\x128\n" +
 	"\x18finished_recovery_number\x18- \x01(\x04R\x16finishedRecoveryNumber\x126\n" +
-	"\x17recreated_partition_ids\x18. \x03(\rR\x15recreatedPartitionIds\x121\n" +
+	"\x17recreated_partition_ids\x18. \x03(\rR\x15recreatedPartitionIds\x122\n" +
+	"\x15retired_partition_ids\x18/ \x03(\rR\x13retiredPartitionIds\x121\n" +
 	"\x06tokens\x182 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\x128\n" +
 	"\bcommands\x18< \x01(\v2\x1c.genswitch.v1.CommandHistoryR\bcommands\x12)\n" +
 	"\x10former_addresses\x18= \x03(\tR\x0fformerAddresses\"\x97\x02\n" +

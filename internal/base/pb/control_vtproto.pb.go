@@ -207,6 +207,11 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 		copy(tmpContainer, rhs)
 		r.RecreatedPartitionIds = tmpContainer
 	}
+	if rhs := m.RetiredPartitionIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RetiredPartitionIds = tmpContainer
+	}
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]*TokenRecord, len(rhs))
 		for k, v := range rhs {
@@ -1670,6 +1675,15 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 	}
 	for i, vx := range this.RecreatedPartitionIds {
 		vy := that.RecreatedPartitionIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RetiredPartitionIds) != len(that.RetiredPartitionIds) {
+		return false
+	}
+	for i, vx := range this.RetiredPartitionIds {
+		vy := that.RetiredPartitionIds[i]
 		if vx != vy {
 			return false
 		}
@@ -3752,14 +3766,14 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
-	if len(m.RecreatedPartitionIds) > 0 {
+	if len(m.RetiredPartitionIds) > 0 {
 		var pksize2 int
-		for _, num := range m.RecreatedPartitionIds {
+		for _, num := range m.RetiredPartitionIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.RecreatedPartitionIds {
+		for _, num := range m.RetiredPartitionIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -3769,6 +3783,28 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.RecreatedPartitionIds) > 0 {
+		var pksize4 int
+		for _, num := range m.RecreatedPartitionIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.RecreatedPartitionIds {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -7196,6 +7232,13 @@ func (m *ClusterMap) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.RetiredPartitionIds) > 0 {
+		l = 0
+		for _, e := range m.RetiredPartitionIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if len(m.Tokens) > 0 {
 		for _, e := range m.Tokens {
 			l = e.SizeVT()
@@ -9787,6 +9830,82 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecreatedPartitionIds", wireType)
+			}
+		case 47:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RetiredPartitionIds = append(m.RetiredPartitionIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RetiredPartitionIds) == 0 {
+					m.RetiredPartitionIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RetiredPartitionIds = append(m.RetiredPartitionIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredPartitionIds", wireType)
 			}
 		case 50:
 			if wireType != 2 {

@@ -113,6 +113,27 @@ func TestRemovedFounderWithoutForkEntryCreatesEmptyVoter(t *testing.T) {
 	c.requireValues(forkID, append(inherited, c.appendValues(forkID, 1, 0)...), nodeB, nodeC)
 }
 
+func TestRemoveEmptyReplicaKeepsReplicaWithState(t *testing.T) {
+	c, inherited := startParent(t, 1, 3)
+	c.requireValues(parentID, inherited, nodeA)
+	host := c.getHost(nodeA)
+	parent := host.GetGroup(parentID)
+	voters := parent.GetForkFounders().Voters
+	c.requireNoError(parent.settleForks(t.Context(), []*pb.RaftFork{{GroupId: uint32(forkID), Index: 1 << 20, Voters: voters}}))
+	grandchild := &pb.RaftMembership{Voters: voters, Ancestors: []uint32{uint32(forkID), uint32(parentID)}}
+	if _, err := host.createReplica(forkID+1, grandchild); !apierror.HasCode(err, apierror.ReplicaNotReady) {
+		t.Fatalf("createReplica returned %v beside an empty ancestor, expected ReplicaNotReady", err)
+	}
+	for _, group := range host.GetGroups() {
+		group.RemoveEmptyReplica()
+	}
+	_, err := host.createReplica(forkID+1, grandchild)
+	c.requireNoError(err)
+	if host.GetGroup(parentID) != parent {
+		t.Fatal("RemoveEmptyReplica removed a replica with state")
+	}
+}
+
 func TestRemovedFounderIsNoSecondOldDisk(t *testing.T) {
 	c, inherited := startParent(t, 1, 4)
 	c.stopNode(nodeC)

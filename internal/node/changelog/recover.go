@@ -107,6 +107,16 @@ func (h *Host) RecreateGroup(groupID GroupID, recoveryNumber uint64, firstEntry 
 	})
 }
 
+// RemoveEmptyReplica deletes a replica without state, of a group that a recovery has replaced by another. It would wait
+// for a snapshot for ever, and keep this node from getting replicas of the group's forks.
+func (g *Group) RemoveEmptyReplica() {
+	g.update(func() {
+		if g.isEmpty() {
+			g.removeReplica()
+		}
+	})
+}
+
 func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
 	if !g.isInitialized() || g.isDetached() {
 		return

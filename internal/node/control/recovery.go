@@ -127,6 +127,7 @@ func placeRecoveredGroup(next *pb.ClusterMap, group *pb.RecoveredGroup) {
 			return // recordMissingSplits adds it.
 		}
 		if placement = next.Partitions[index].Placement; group.NeedsNewId {
+			next.RetiredPartitionIds = append(next.RetiredPartitionIds, group.Id)
 			next.LastPartitionId++
 			next.Partitions[index].Id = next.LastPartitionId
 			next.RecreatedPartitionIds = append(next.RecreatedPartitionIds, next.LastPartitionId)
