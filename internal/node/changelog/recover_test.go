@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,15 +81,18 @@ func TestRecoveryElectsNoSurvivorThatItHasNotReached(t *testing.T) {
 	acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), 0, 1, 2, 3, 4)
 	c.stopNode(2, 3, 4)
 	c.waitUntil("both survivors have lost the leader", func() bool { return len(c.planRecovery(1, 0, 1).Recipients) > 0 && c.getStatus(1, 1).Leader == 0 })
-	// A replica asks for the membership by itself only long after its last contact with a leader.
-	second, _ := c.findReplica(1, 1)
-	second.update(func() { second.leaderContactTick = math.MaxInt32 })
+	// A replica without a leader queries its peers, and would learn of the recovery from a reply.
+	c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+		return path.to != c.nodes[1].address || message.GetReply() == nil
+	})
 	c.sendRecovery(0, 1, c.planRecovery(1, 0, 1))
 	c.requireNoService(1, 0)
+	c.sendRecovery(1, 1, c.planRecovery(1, 0, 1))
+	c.network.filterMessage.Store(nil)
 	c.recoverGroup(1, 0, 1)
 	c.requireValues(1, acknowledged, 0, 1)
-	require.Len(t, second.GetStatus().Voters, 2)
-	require.EqualValues(t, testRecoveryNumber, second.GetStatus().RecoveryNumber)
+	require.Len(t, c.getStatus(1, 1).Voters, 2)
+	require.EqualValues(t, testRecoveryNumber, c.getStatus(1, 1).RecoveryNumber)
 }
 
 func TestRecoveryDropsReplyOfLostVoter(t *testing.T) {
