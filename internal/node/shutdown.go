@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// exitTimeout exceeds the sum of the timeouts of the handover, the requests and the shutdown tokens.
+	// exitTimeout exceeds the sum of the timeouts of the handover, the requests and one attempt to deposit shutdown tokens.
 	exitTimeout = 8 * time.Second
 	// requestDrainTimeout bounds the wait for running requests. Their callers retry on other replicas.
 	requestDrainTimeout = 1500 * time.Millisecond

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -12,6 +13,9 @@ import (
 // another voter is down leaves its mark with a running voter instead: a token that only one later start
 // can redeem. The replica does nothing between writing the token and redeeming it, with or without a
 // reboot, so the disk that redeems it is current. journal/old-disks.md has the argument.
+
+// shutdownAttemptCount limits the probes and deposits for one node. A pause of this process, however long, fails only one.
+const shutdownAttemptCount = 3
 
 // heldTokens holds the last token of each other node. Losing them costs those nodes a full proof.
 type heldTokens struct {
@@ -54,7 +58,7 @@ func (t *heldTokens) redeemToken(origin *pb.RaftIncarnation, token *pb.RaftShutd
 }
 
 // DepositShutdownTokens stops the replicas that have an unreachable voter, and lets them return without
-// that voter after a reboot. Call it last before Close. It takes at most six election timeouts.
+// that voter after a reboot. Call it last before Close. Only ctx limits its wait for the write of a token.
 func (h *Host) DepositShutdownTokens(ctx context.Context) {
 	responses, tokens := h.probeOtherVoters(ctx), map[NodeID]*pb.RaftShutdownToken{}
 	_, segment := h.wal.GetSegmentRange()
@@ -83,26 +87,43 @@ func (h *Host) DepositShutdownTokens(ctx context.Context) {
 		}
 		isPending = (isPending || !slices.Equal(groups, h.GetGroups())) && h.waitForTicks(1)
 	}
-	ctx, cancel := context.WithTimeout(ctx, h.convertToDuration(2*electionTicks))
-	defer cancel()
+	var timeout <-chan time.Time
+	if len(tokens) == 0 {
+		timeout = time.After(h.convertToDuration(2 * electionTicks))
+	}
 	select {
 	case <-h.appendRecords():
+	case <-timeout:
+		return
+	case <-h.context.Done():
+		return
 	case <-ctx.Done():
 		return
 	}
 	var deposits sync.WaitGroup
 	for holder, token := range tokens {
 		deposits.Go(func() {
-			client, envelope, err := h.messenger.connectToNode(holder)
-			if err == nil {
-				_, err = client.DepositToken(ctx, &pb.RaftDepositTokenRequest{Envelope: envelope, Token: token})
+			var err error
+			for range shutdownAttemptCount {
+				if err = h.depositToken(ctx, holder, token); err == nil {
+					return
+				}
 			}
-			if err != nil {
-				h.config.Logger.Warn("cannot deposit a shutdown token: after a reboot, replicas wait for all voters", "node", holder, "error", err)
-			}
+			h.config.Logger.Warn("cannot deposit a shutdown token: after a reboot, replicas wait for all voters", "node", holder, "error", err)
 		})
 	}
 	deposits.Wait()
+}
+
+func (h *Host) depositToken(ctx context.Context, holder NodeID, token *pb.RaftShutdownToken) error {
+	client, envelope, err := h.messenger.connectToNode(holder)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, h.convertToDuration(2*electionTicks))
+	defer cancel()
+	_, err = client.DepositToken(ctx, &pb.RaftDepositTokenRequest{Envelope: envelope, Token: token})
+	return err
 }
 
 // chooseTokenHolder returns a running voter that no change in the log removes, preferably a placed one. It returns 0
@@ -153,25 +174,31 @@ func (g *Group) isHolderStillMember(owner memberID, ownerLast entryID) bool {
 }
 
 // probeOtherVoters returns the responses that arrive within an election timeout. It includes proposed voters.
+// It repeats the probes of each group in which no possible holder has responded.
 func (h *Host) probeOtherVoters(ctx context.Context) map[NodeID]*pb.RaftProbeResponse {
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
 	responses := map[NodeID]*pb.RaftProbeResponse{}
-	var voters []uint64
-	for _, g := range h.GetGroups() {
-		g.update(func() {
-			voters = uniteMembers(voters, uniteMembers(g.state.Membership.GetVoters(), g.findMembershipAt(g.state.LastIndex).GetVoters()))
-		})
+	hasResponded := func(nodeID NodeID) bool { return responses[nodeID] != nil }
+	for range shutdownAttemptCount {
+		var voters []uint64
+		for _, g := range h.GetGroups() {
+			g.update(func() {
+				if last := g.findMembershipAt(g.state.LastIndex); !slices.ContainsFunc(collectNodeIDs(listIncomingVoters(last)), hasResponded) {
+					voters = uniteMembers(voters, uniteMembers(g.state.Membership.GetVoters(), last.GetVoters()))
+				}
+			})
+		}
+		for _, nodeID := range slices.DeleteFunc(collectNodeIDs(voters), func(nodeID NodeID) bool { return nodeID == h.config.NodeID || hasResponded(nodeID) }) {
+			probes.Go(func() {
+				response := h.probeMember(ctx, nodeID)
+				mutex.Lock()
+				defer mutex.Unlock()
+				responses[nodeID] = response
+			})
+		}
+		probes.Wait()
 	}
-	for _, nodeID := range slices.DeleteFunc(collectNodeIDs(voters), func(nodeID NodeID) bool { return nodeID == h.config.NodeID }) {
-		probes.Go(func() {
-			response := h.probeMember(ctx, nodeID)
-			mutex.Lock()
-			defer mutex.Unlock()
-			responses[nodeID] = response
-		})
-	}
-	probes.Wait()
 	return responses
 }
 
