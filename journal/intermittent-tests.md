@@ -35,3 +35,8 @@ The other tests of `changelog`, `TestRandomFaults` among them, still use the rea
 | `TestSlowLinkCarriesEachLargeEntryOnce` | Its setup gave each append of 1 MiB 0.8 s, and then appended another value. With `-race` on a shared core, most took longer. It failed 4 of 4 times with resignations disabled: the new terms came from leaders whose disks counted as stalled. | Each append waits for its outcome. The assertions and the total timeout are the same. |
 
 After these changes the whole suite ran four times on 32 cores, and passed each time. Ten consecutive passes have not been shown.
+
+## Regression seeds on a saturated machine
+
+Sixteen seeds at a time, beside the whole suite and other fault runs, took the load average of 32 cores to 750. Seventeen runs timed out, several with leaderless groups.
+Four at a time, at a load average of up to 180, all seeds had passed three times. CI gives each run four cores. Whether 6ac343d keeps its leaders under such starvation was not measured.

@@ -99,6 +99,12 @@ func TestFullReplicaIsRecreatedOnlyIfNoMajorityNeedsIt(t *testing.T) {
 		})
 		return isRequested
 	})
+	// Quiescence would end the ticks that grant the request.
+	leader.update(func() {
+		if leader.activityTick -= idleTicks; leader.canQuiesceGroup() {
+			t.Error("the group can quiesce with a pending request")
+		}
+	})
 	c.startNode(nodeB)
 	c.waitUntil("the full node has a new, empty replica", func() bool {
 		group := c.getHost(nodeC).GetGroup(1)
