@@ -38,5 +38,5 @@ After these changes the whole suite ran four times on 32 cores, and passed each 
 
 ## Regression seeds on a saturated machine
 
-Sixteen seeds at a time, beside the whole suite and other fault runs, took the load average of 32 cores to 750. Seventeen runs timed out, several with leaderless groups.
+Sixteen seeds at a time, beside the whole suite and other fault runs, took the load average of 32 cores to 750. Sixteen runs timed out, several with leaderless groups.
 Four at a time, at a load average of up to 180, all seeds had passed three times. CI gives each run four cores. Whether 6ac343d keeps its leaders under such starvation was not measured.
