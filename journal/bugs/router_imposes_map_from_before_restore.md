@@ -16,3 +16,5 @@
 configuration of a greater revision, still replaces the partitions' revocations until `recover`.
 
 **Open** The lost map still spreads, so the control group refuses changes until `recover`, which continues with that map's route and generations. Nothing tells which of the two histories the operator intends, so the runbook stops the routers.
+An independent model-run test also showed that the lost map brings back a descendant of a revoked token, even after `recover` (`lost_map_revives_descendant_token`).
+By reading, `copyRevocations` and leases ignore the creator. No fix was tried.

@@ -1,0 +1,41 @@
+"""A restored register is repaired as its 409 suggests. An outdated copy's later backup has an earlier mistake, just above the correct version.
+
+--control names the whole interval in min_stuck_version.
+"""
+import sys
+import traceback
+
+from local_cluster import start_cluster
+
+STUCK_VERSION = 1767225600000
+
+
+def copy_backup(source, target) -> int:
+    path = f"{source.directory}/backup.ndjson"
+    assert source.run_command("export", path)[0] == 0
+    return target.run_command("import", path)[0]
+
+
+def run_scenario(is_control: bool) -> bool:
+    with start_cluster("--partitions", "1") as source, start_cluster("--partitions", "1") as restored, start_cluster("--partitions", "1") as outdated:
+        source.put_document("t-1", 20, "ticket")
+        old_path = f"{source.directory}/old.ndjson"
+        assert source.run_command("export", old_path)[0] == 0
+        source.write_bulk([{"op": "put", "org": "acme", "id": "t-1", "version": STUCK_VERSION, "body": "ticket"}])
+        assert copy_backup(source, restored) == 0
+        restored.require_success("POST", "/v1/orgs/acme/repair", {
+            "stuck_version": STUCK_VERSION, "min_stuck_version": 7 if is_control else STUCK_VERSION, "write": {"op": "delete", "id": "t-1", "version": 7}})
+        assert outdated.run_command("import", old_path)[0] == 0
+        exit_code = copy_backup(outdated, restored)
+        status = restored.send_request("GET", "/v1/orgs/acme/documents/t-1?user=ann")[0]
+    print(f"expected: GET is 404; actual: GET is {status}, import exited with {exit_code}")
+    return status == 404
+
+
+if __name__ == "__main__":
+    try:
+        has_passed = run_scenario("--control" in sys.argv)
+    except Exception:
+        traceback.print_exc()
+        sys.exit(2)
+    sys.exit(0 if has_passed else 1)
