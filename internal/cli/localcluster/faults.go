@@ -8,7 +8,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/fault"
 )
 
-const faultLoadTimeout = 30 * time.Second
+const faultLoadTimeout, executionPollInterval = 30 * time.Second, 10 * time.Millisecond
 
 // SetFaults replaces the process's fault plan, which persists across restarts. It returns once the
 // plan is in effect, except that a stopped or paused process loads it when it next runs.
@@ -20,24 +20,25 @@ func (p *Process) SetFaults(plan fault.Plan) error {
 	if err := fault.WritePlan(p.FaultPath, plan); err != nil {
 		return err
 	}
-	p.mutex.Lock()
-	run := p.run
-	executing := run != nil && !run.paused
-	p.mutex.Unlock()
-	if !executing {
-		return nil
-	}
-
 	ctx, cancel := context.WithTimeout(context.Background(), faultLoadTimeout)
 	defer cancel()
 	loaded := make(chan error, 1)
 	go func() { loaded <- fault.WaitUntilLoaded(ctx, p.FaultPath) }()
-	select {
-	case <-run.exited:
-	case err := <-loaded:
-		if err != nil {
-			return fmt.Errorf("%s did not load its fault plan (the binary needs the build tag \"faults\"): %w", p.Name, err)
+	for p.isExecuting() {
+		select {
+		case <-time.After(executionPollInterval):
+		case err := <-loaded:
+			if err != nil {
+				return fmt.Errorf("%s did not load its fault plan (the binary needs the build tag \"faults\"): %w", p.Name, err)
+			}
+			return nil
 		}
 	}
 	return nil
+}
+
+func (p *Process) isExecuting() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.run != nil && !p.run.paused
 }

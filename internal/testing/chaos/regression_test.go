@@ -91,12 +91,13 @@ func TestRegressionSeedWithErasureBreaksNoPromise(t *testing.T) {
 }
 
 // Seed 91034 dropped a generation during a cutover. Seed 91037 returned a node to its former address, and 91068 cloned a damaged disk.
+// Seed 93099 paused a node that had yet to load a fault plan.
 func TestRegressionSeedsWithClonesBreakNoPromise(t *testing.T) {
 	if !*runsRegressionSeeds {
 		t.Skip("needs the flag -regressions")
 	}
 	t.Parallel()
-	for _, seed := range []uint64{91034, 91037, 91068} {
+	for _, seed := range []uint64{91034, 91037, 91068, 93099} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:43])) })
 	}
 }
