@@ -7,12 +7,13 @@ import os
 import random
 import re
 import time
+from collections.abc import Iterator
 
-from local_cluster import start_cluster
+from local_cluster import Cluster, start_cluster
 
 
 @contextlib.contextmanager
-def start_confined_cluster(*flags, core_count=4):
+def start_confined_cluster(*flags: str, core_count: int = 4) -> Iterator[Cluster]:
     """Start a cluster whose processes share core_count cores."""
     allowed_cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, random.sample(sorted(allowed_cores), min(core_count, len(allowed_cores))))
