@@ -12,4 +12,4 @@
 
 **Cost** After slugs or random IDs, a header such as `fall,thema,interneNotiz` is a row again, as in 6ac343d.
 
-**Open** A valid row of usual column names, or of short names after only numbered rows with sentences, still ends the import with an error (`import_ends_at_row_of_names`). It equals a further header, and misreading that can leak.
+**Superseded** by [a rule that ignores earlier rows](import_misses_header_after_uuid.md), whose entry says what remains open.

@@ -6,8 +6,8 @@
 
 **Cause** `group:` after a letter was allowed, for names such as `Workgroup:Sales`.
 
-**Fix** It is refused, as are `user:` and a final `everyone`. Only `allow` keeps an exception, for a few usual words and for capitals, as in `group:internsGroup:vendors`, since a misread name grants nothing.
+**Fix** It is refused, as are `user:` and a final `everyone`. Only `allow` keeps an exception, for a few usual words, since a misread name grants nothing.
 
-**Test** `TestPrincipalsWithoutASeparatorAreRefused`, `TestDeniedPrincipalsWithoutASeparatorAreRefusedInAnyCase`.
+**Test** `TestPrincipalsWithoutASeparatorAreRefused`.
 
 **Cost** To deny `group:Workgroup:Sales`, the cell must be a JSON array.

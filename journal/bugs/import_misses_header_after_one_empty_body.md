@@ -10,4 +10,6 @@
 
 **Test** `TestFurtherHeaderWithoutKnownNamesEndsTheImport`.
 
-**Cost** None beyond that of [the rule](import_takes_unknown_header_for_row.md). A row such as `500,VPN,Done` still disables it (`import_takes_unusual_header_for_row`).
+**Cost** None beyond that of [the rule](import_takes_unknown_header_for_row.md).
+
+**Superseded** by [a rule that ignores earlier rows](import_misses_header_after_uuid.md), whose entry says what remains open.

@@ -14,3 +14,5 @@ Inside a group, `group:` and `user:` start a principal only at the start of a wo
 
 **Cost.** These stay heuristics. After IDs without digits, a further header whose only known name is a moved `id` is read as a row, and `group:agroup:b` is one group.
 A row whose own ID is `id` and that has no principal still ends the import, since reading a header as a row can expose a column.
+
+**Superseded** by [a rule that ignores earlier rows](import_misses_header_after_uuid.md), whose entry says what remains open.

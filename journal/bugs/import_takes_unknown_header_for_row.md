@@ -12,5 +12,4 @@
 
 **Cost** A document such as `FAQ,Questions,None` after only numbered rows with sentences ends the import, and has to be imported as NDJSON.
 
-**Open** `Fall,Thema,Interne Notiz` after a row `faq,Fragen,Folgt bald` is still a row (`import_takes_unusual_header_for_row`), as is a header with digits, long names or mixed capitals. CSV does not mark headers, so any such file is
-also a valid file of one export with one more document. Only refusing every row would refuse them all.
+**Superseded** by [a rule that ignores earlier rows](import_misses_header_after_uuid.md), whose entry says what remains open.

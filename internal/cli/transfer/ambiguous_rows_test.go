@@ -82,8 +82,8 @@ func TestSingleByteWordThatIsOneUTF8SequenceIsAccepted(t *testing.T) {
 	}
 }
 
-func TestDeniedPrincipalsWithoutASeparatorAreRefusedInAnyCase(t *testing.T) {
-	for _, cell := range []string{"group:internsGroup:vendors", "group:aUSER:b", "group:internsEveryone"} {
-		requireRefusals(t, newImportOptions(t, FormatCSV), "id,deny\n1,"+cell+"\n", "several principals", 2)
+func TestDeniedNameThatIsNotTwoPrincipalsIsAccepted(t *testing.T) {
+	for _, principal := range []string{"group:NotEveryone", "group:SecurityGroup:Sales", "group:PowerUSER:eu"} {
+		requireLines(t, newImportOptions(t, FormatCSV), "id,deny\n1,"+principal+"\n", formatPutLine("1", `"acl":{"version":1,"deny":["`+principal+`"]}`))
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 )
 
 // maxHeaderLine is the last line on which the header is looked for. Reports have titles above it.
@@ -45,8 +44,6 @@ type csvSource struct {
 	peekErr error
 	// previous is the last row that was returned, until a header follows it.
 	previous row
-	// These describe the valid rows so far. A numbered ID ends with a digit.
-	hasRows, hasIDWithoutDigit, hasUnnumberedID, hasRowOfNames bool
 }
 
 // newCSVSource reads up to the header: the first line with an id column.
@@ -234,13 +231,7 @@ func (s *csvSource) convertRow(next row, result *record) {
 	}
 	if err != nil {
 		result.setInvalid(err)
-		return
 	}
-	s.hasRows = true
-	s.hasIDWithoutDigit = s.hasIDWithoutDigit || !strings.ContainsFunc(next.cells[s.rows.idIndex], unicode.IsDigit)
-	lastRune, _ := utf8.DecodeLastRuneInString(strings.TrimSpace(next.cells[s.rows.idIndex]))
-	s.hasUnnumberedID = s.hasUnnumberedID || !unicode.IsDigit(lastRune)
-	s.hasRowOfNames = s.hasRowOfNames || s.isRowOfNames(next.cells)
 }
 
 // compareFieldCounts refuses a row that is longer than an earlier one, and the first row if it is longer than the second.

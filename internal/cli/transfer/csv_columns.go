@@ -74,23 +74,22 @@ func (o *SourceOptions) isIDColumn(name string) bool {
 	return strings.EqualFold(o.renameColumn(name), columnID)
 }
 
-// countColumnNames returns the number of distinct columns that cells name, and that of the non-blank cells that name none.
-func (o *SourceOptions) countColumnNames(cells []string) (knownCount, unknownCount int) {
-	knownFields := map[string]bool{}
+func isFieldColumn(field string) bool {
+	return slices.Contains(fieldColumns, field) || strings.HasPrefix(field, attributePrefix)
+}
+
+// areMostlyColumnNames reports whether the distinct fields that cells name outnumber the non-blank cells that name none.
+func (o *SourceOptions) areMostlyColumnNames(cells []string) bool {
+	knownFields, unknownCount := map[string]bool{}, 0
 	for _, cell := range cells {
 		switch field := strings.ToLower(o.renameColumn(cell)); {
-		case slices.Contains(fieldColumns, field) || strings.HasPrefix(field, attributePrefix):
+		case isFieldColumn(field):
 			knownFields[field] = true
 		case field != "" && field != ignoredColumn:
 			unknownCount++
 		}
 	}
-	return len(knownFields), unknownCount
-}
-
-func (o *SourceOptions) areMostlyColumnNames(cells []string) bool {
-	knownCount, unknownCount := o.countColumnNames(cells)
-	return knownCount > unknownCount
+	return len(knownFields) > unknownCount
 }
 
 func newRowLayout(header []string, delimiter rune, options *SourceOptions) (*rowLayout, error) {

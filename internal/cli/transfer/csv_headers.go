@@ -5,86 +5,59 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 )
+
+// columnWords are the words of the usual column names of helpdesk exports, in English, German, French, Spanish and Japanese.
+const columnWords = `
+	id uid uuid guid identifier key pk slug ref reference number num nr code
+	ticket case issue incident request article document doc record item page post message
+	name title subject topic heading headline summary body content text description detail note comment remark question answer reply resolution solution
+	internal external private public short long full work
+	status state priority category type tag label language url link date time created updated modified closed at by
+	author owner assignee requester reporter agent customer contact account company organization team group user email visibility permission
+	nummer kennung fall vorgang titel thema betreff inhalt beschreibung notiz kommentar bemerkung intern interne interner
+	numéro identifiant référence titre sujet objet contenu texte commentaire remarque
+	número numero identificador caso título titulo asunto tema contenido texto descripción descripcion nota comentario interna interno
+	番号 チケット 件名 タイトル 本文 内容 説明 メモ コメント 社内`
 
 var (
-	// columnName matches up to two words without digits.
-	columnName = regexp.MustCompile(`^\s*([\pL_][\pL_.:-]*( [\pL_.:-]+)?)?\s*$`)
-	// usualColumnName matches the last word of the names that helpdesks export.
-	usualColumnName = regexp.MustCompile(`(?i)(^|\PL)(id|key|slug|ref|number|name|title|subject|topic|summary|body|content|description|notes?|comments?|` +
-		`question|answer|status|priority|category|type|tags|author|owner|assignee|requester|email|url|date)\s*$`)
-	// wordSeparators makes a slug equal the title from which it is derived.
-	wordSeparators = strings.NewReplacer("_", " ", "-", " ")
+	usualColumnName = regexp.MustCompile(`^((` + strings.Join(strings.Fields(columnWords), "|") + `)s?)+(no)?$`)
+	wordSeparators  = strings.NewReplacer(" ", "", "_", "", "-", "", ".", "", "#", "")
 )
 
-func areNames(cells []string) bool {
-	return !slices.ContainsFunc(cells, func(cell string) bool { return !columnName.MatchString(cell) })
+func normalizeColumnName(cell string) string {
+	return wordSeparators.Replace(strings.ToLower(strings.TrimSpace(cell)))
 }
 
-// isHeader reports whether cells are the header of a further export, whose names may be unknown.
+// isColumnName reports whether cell is a name that a header may have, or consists of columnWords.
+func (o *SourceOptions) isColumnName(cell string) bool {
+	name := o.renameColumn(cell)
+	return name != strings.TrimSpace(cell) || isFieldColumn(strings.ToLower(name)) || usualColumnName.MatchString(normalizeColumnName(cell))
+}
+
+// isHeader reports whether cells are the header of a further export. The result does not depend on earlier rows.
 func (s *csvSource) isHeader(cells []string) bool {
-	idIndex := slices.IndexFunc(cells, s.layout.options.isIDColumn)
-	hasOnlyNames := areNames(cells)
-	if idIndex < 0 && !hasOnlyNames {
+	options := s.layout.options
+	if slices.ContainsFunc(cells, options.isIDColumn) && options.areMostlyColumnNames(cells) {
+		return true
+	} else if len(cells) <= s.rows.idIndex || !options.isColumnName(cells[s.rows.idIndex]) {
 		return false
 	}
-	switch knownCount, unknownCount := s.layout.options.countColumnNames(cells); {
-	case idIndex >= 0 && knownCount > unknownCount:
-		return true
-	case slices.ContainsFunc(cells, principalList.MatchString):
-		return false
-	case hasOnlyNames && s.mayBeUnknownHeader(cells):
-		return true
-	case idIndex < 0:
-		return knownCount > max(unknownCount, 1)
-	default:
-		// In another column, "ID" alone can be a value.
-		return idIndex == s.rows.idIndex || hasOnlyNames && (knownCount > 1 || s.hasRows && !s.hasIDWithoutDigit)
-	}
-}
-
-// mayBeUnknownHeader reports whether cells, which areNames, are distinct, are capitalized alike, and are either usual
-// column names or unlike all earlier rows.
-func (s *csvSource) mayBeUnknownHeader(cells []string) bool {
-	names := map[string]bool{}
-	var capitalizedCount, usualCount int
+	countsByName, valueCount := map[string]int{}, 0
 	for _, cell := range cells {
-		if cell = strings.TrimSpace(cell); cell == "" {
-			continue
-		}
-		name := wordSeparators.Replace(strings.ToLower(cell))
-		if names[name] {
+		switch {
+		case isBlank(cell):
+		case options.isColumnName(cell):
+			countsByName[normalizeColumnName(cell)]++
+		case principalList.MatchString(cell):
 			return false
-		}
-		names[name] = true
-		if initial, _ := utf8.DecodeRuneInString(cell); unicode.IsUpper(initial) {
-			capitalizedCount++
-		}
-		if usualColumnName.MatchString(cell) {
-			usualCount++
+		default:
+			valueCount++
 		}
 	}
-	if len(names) < max(2, s.layout.columnCount-len(s.layout.unnamedIndexes)) || len(cells) < s.layout.columnCount ||
-		0 < capitalizedCount && capitalizedCount < len(names) {
-		return false
-	}
-	if 2*usualCount > len(names) && usualColumnName.MatchString(cells[s.rows.idIndex]) {
-		return true
-	}
-	return s.hasRows && !s.hasRowOfNames && (!s.hasUnnumberedID || slices.ContainsFunc(cells, s.layout.options.isIDColumn))
-}
-
-// isRowOfNames reports whether the cells of a valid row, apart from its ID, have a name in every named column.
-func (s *csvSource) isRowOfNames(cells []string) bool {
-	for index, cell := range cells {
-		isNamed := index < s.layout.columnCount && !slices.Contains(s.layout.unnamedIndexes, index)
-		if index != s.rows.idIndex && (isNamed && strings.TrimSpace(cell) == "" || !columnName.MatchString(cell)) {
-			return false
-		}
-	}
-	return true
+	// An ID that another cell repeats is the slug of a title.
+	id := cells[s.rows.idIndex]
+	return options.isIDColumn(id) || countsByName[normalizeColumnName(id)] == 1 && len(countsByName) > max(valueCount, 1)
 }
 
 func (s *csvSource) isHeaderWithOtherDelimiter(candidate row) bool {
@@ -94,5 +67,5 @@ func (s *csvSource) isHeaderWithOtherDelimiter(candidate row) bool {
 	options := *s.layout.options
 	options.Delimiter = 0
 	header, delimiter := parseHeader(bytes.TrimLeft(candidate.text, endOfFileMark+byteOrderMark), &options)
-	return len(header) > 1 && delimiter != s.rows.delimiter && (areNames(header) || options.areMostlyColumnNames(header))
+	return len(header) > 1 && delimiter != s.rows.delimiter
 }

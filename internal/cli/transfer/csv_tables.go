@@ -10,9 +10,10 @@ import (
 
 var errAlignedTable = errors.New("the dashes below the header show a table for display, whose cells can be padded, wrapped or truncated; export CSV, as with psql --csv")
 
-// isHeaderRule reports whether candidate is the line that database shells draw below a header.
+// isHeaderRule reports whether candidate is the line that database shells draw below a header. In Markdown, one dash is enough.
 func (s *csvSource) isHeaderRule(candidate row) bool {
-	return bytes.Contains(candidate.text, []byte("--")) && len(bytes.Trim(candidate.text, "-+: "+string(s.rows.delimiter))) == 0
+	hasDashes := bytes.Contains(candidate.text, []byte("--")) || s.rows.delimiter == '|' && bytes.ContainsRune(candidate.text, '-')
+	return hasDashes && len(bytes.Trim(candidate.text, "-+: "+string(s.rows.delimiter))) == 0
 }
 
 // underlinesNames reports whether each cell is as wide as its column's name, as from sqlcmd -W, which pads no cell.

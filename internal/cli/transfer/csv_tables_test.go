@@ -12,6 +12,8 @@ func TestAlignedTableEndsTheImport(t *testing.T) {
 		"psql":               " id | body  \n----+-------\n  1 | first+\n    | last\n(1 row)\n",
 		"psql, one column":   " id \n----\n  1\n",
 		"sqlcmd with spaces": "id   ,body  \r\n-----,------\r\n    1,first \r\n",
+		"Markdown, one dash": "| id | body |\n| - | :-: |\n| 1 | first |\n",
+		"Markdown, no edges": "id|body\n-|-\n1|first\n",
 		"Markdown":           "|id|body|\n|:--|---|\n|1|first|\n",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,7 +10,7 @@ var (
 	// joinedPrincipals matches two principals with an unsupported separator, such as a comma or semicolon outside ASCII.
 	// Read as one, they would deny nobody.
 	joinedPrincipals = regexp.MustCompile(`(?i)(^user:.*|[^a-z_-]|\\[a-z])(user|group)\s*[:：]|[^\pL\pM\pN:_.@-]everyone$|[，、､﹐﹑；﹔｜،؛\x{37E}]`)
-	// adjacentPrincipals matches two principals with no separator, and compoundKind the usual words that look so.
+	// adjacentPrincipals matches two valid principals with no separator, and compoundKind the usual words that look so.
 	adjacentPrincipals = regexp.MustCompile(`:.+(user|group):.|[\pL\pN]everyone$`)
 	compoundKind       = regexp.MustCompile(`(?i)\b((work|sub|news)group|superuser):|[_-](user|group):`)
 	// escapedPrincipal matches an escaped backslash, and the spaces that look like U+0020. Japanese names have U+3000.
@@ -49,9 +49,9 @@ func CheckPrincipal(principal string) error {
 	return checkIdentifier(id)
 }
 
-// checkDeniedPrincipal is CheckPrincipal without the exceptions for compoundKind and capitals, since a misread denial is a leak.
+// checkDeniedPrincipal is CheckPrincipal without the exception for compoundKind, since a misread denial is a leak.
 func checkDeniedPrincipal(principal string) error {
-	if adjacentPrincipals.MatchString(strings.ToLower(principal)) {
+	if adjacentPrincipals.MatchString(principal) {
 		return newJoinedPrincipalsError(principal)
 	}
 	return CheckPrincipal(principal)

@@ -1,0 +1,13 @@
+# `deny` refused `group:NotEveryone`
+
+**Found by** a model-run review of the fixes to the import.
+
+**Symptom** A CSV row that denied `group:NotEveryone` or `group:SecurityGroup:Sales` was refused. 6ac343d imported it.
+
+**Cause** [The check for principals without a separator](import_merges_groups_without_separator.md) ignored case, but `Everyone` and `Group:Sales` are no principals.
+
+**Fix** It refuses only what is two valid principals in sequence.
+
+**Test** `TestDeniedNameThatIsNotTwoPrincipalsIsAccepted`.
+
+**Cost** None. `group:workgroup:sales` is byte-identical to `group:work` followed by `group:sales`, so denying it still takes a JSON array, as the error says.
