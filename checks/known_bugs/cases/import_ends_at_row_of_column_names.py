@@ -1,4 +1,4 @@
-"""A valid CSV row of short names, after only numbered rows with sentences, must not end the import.
+"""A valid CSV row whose ID and other cells are usual column names must not end the import.
 
 --control adds a digit to its ID.
 """
@@ -9,9 +9,9 @@ from local_cluster import log_event, start_cluster
 
 
 def run_scenario(is_control: bool) -> tuple[str, str]:
-    document_id = "FAQ2" if is_control else "FAQ"
+    document_id = "case2" if is_control else "case"
     with start_cluster("--nodes", "1", "--routers", "1", "--partitions", "1") as cluster:
-        text = f"id,title,body\n1,VPN,Reset the token.\n{document_id},Questions,None\n"
+        text = f"id,title,body\n1,VPN,Reset the token.\n{document_id},Subject,Notes\n"
         log_event(*cluster.run_command("import", "-", "--format", "csv", "--org", "acme", "--allow", "everyone", input=text))
         cluster.require_success("GET", "/v1/orgs/acme/documents/1?user=ann")
         status, response = cluster.send_request("GET", f"/v1/orgs/acme/documents/{document_id}?user=ann")

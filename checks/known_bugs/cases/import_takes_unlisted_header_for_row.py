@@ -1,5 +1,4 @@
-"""A concatenated CSV export whose header has no usual column name, and resembles an earlier row,
-must not be read under the first export's header.
+"""A concatenated CSV export whose header has no usual column name must not be read under the first export's header.
 
 --control imports the second export by itself.
 """
@@ -8,8 +7,8 @@ import traceback
 
 from local_cluster import log_event, start_cluster
 
-FIRST_EXPORT = "id,title,body\n1,VPN,Reset the token.\nfaq,Fragen,Folgt bald\n"
-SECOND_EXPORT = "Fall,Thema,Interne Notiz\n2,Refund,Suspected fraud\n"
+FIRST_EXPORT = "id,title,body\n1,VPN,Reset the token.\n"
+SECOND_EXPORT = "Tunnus,Aihe,Muistiinpano\n2,Refund,Suspected fraud\n"
 FLAGS = ("--nodes", "1", "--routers", "1", "--partitions", "1")
 
 
