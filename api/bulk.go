@@ -112,7 +112,7 @@ func (r *BulkResponse) CountItem(op string, item BulkItem) {
 }
 
 // ChangesResponse is a page of the change feed, in position order. It can be empty although
-// CaughtUp is false. The last page, or the last ones of a snapshot, can have changes after Next, which a later page repeats.
+// CaughtUp is false. A later page can repeat a change that was written during the request, at a later position.
 type ChangesResponse struct {
 	Changes []Operation `json:"changes"`
 	Next    string      `json:"next"`

@@ -141,11 +141,7 @@ class RecordChecker:
         if not after:
             self.feed_ranks = {}
         positions = [after] + [change["position"] for change in page["changes"]]
-        # On a caught-up page, only writes that no response had shown before the request may follow next.
-        passed_positions = [change["position"] for change in page["changes"] if not page["caught_up"] or all(
-            rank <= self.model.registers[key].get_lower_bound(event["start"]) for key, rank, _ in split_line(change))]
-        self.verdict.add_check("feed is ordered", positions == sorted(set(positions))
-                               and page["next"] >= max([after, *passed_positions]), event)
+        self.verdict.add_check("feed is ordered", positions == sorted(set(positions)) and page["next"] >= positions[-1], event)
         for change in page["changes"]:
             for key, rank, value in split_line(change):
                 register = self.model.registers[key]

@@ -52,9 +52,11 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 	}
 	after, afterHistoryID, hasHistoryID := strings.Cut(x.query.Get("after"), ".")
 	if after != "" {
-		if request.next, err = keyspace.ParsePosition(after); err != nil {
+		position, err := keyspace.ParseFeedPosition(after)
+		if err != nil {
 			return response{}, newInvalidError("after: %v", err)
 		}
+		request.next, request.delivered = position.Complete, position
 	}
 	if err := request.parseSnapshot(x.query.Get("snapshot")); err != nil {
 		return response{}, err
@@ -78,10 +80,11 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 				afterHistoryID, historyID)
 		}
 		caughtUp, err := page.fill(ctx, current)
-		body := &changesResponseJSON{Changes: page.changes, Next: formatResumePosition(page.next, historyID), CaughtUp: caughtUp, HistoryID: historyID}
+		body := &changesResponseJSON{Changes: page.changes, Next: formatResumePosition(page.getResumePosition(), historyID), CaughtUp: caughtUp, HistoryID: historyID}
 		if body.Latest = body.Next; !caughtUp {
 			body.Snapshot = page.formatSnapshot()
-			body.Latest = max(body.Next, formatResumePosition(keyspace.Position{Timestamp: keyspace.Timestamp(page.horizon), Partition: math.MaxUint32}, historyID))
+			latest := keyspace.Position{Timestamp: keyspace.Timestamp(page.horizon), Partition: math.MaxUint32}
+			body.Latest = max(body.Next, formatResumePosition(keyspace.FeedPosition{Complete: latest, Change: latest}, historyID))
 		}
 		return response{body: body, isStreamed: true}, err
 	})
@@ -108,6 +111,12 @@ type feedSource struct {
 	// isComplete means that a read reached the partition's clock. The changes up to there are its
 	// whole state at one instant: none is missing for having been superseded later.
 	isComplete bool
+	// completeClock is the clock of the first such read. hasDependentChange means that a later change is valid only with
+	// those that follow it, so the partition may never have had the state at which the page's complete part ends.
+	completeClock      uint64
+	hasDependentChange bool
+	// hasSplitMembershipChange means that the memberships of the organization that continues in the next partition changed after the page's start.
+	hasSplitMembershipChange bool
 	// groupFilter is of the last read.
 	groupFilter []byte
 	// revocations are the membership writes after clock that must follow the state of a split organization's home partition.
@@ -158,13 +167,24 @@ type feedPage struct {
 	next keyspace.Position
 	// hasPassedChange means that next has moved past a change, whether or not keys selects it.
 	hasPassedChange bool
+	// tailStart, if set, is the last position that is complete although next passes it. Later changes get provisional positions.
+	tailStart *keyspace.Position
+	// delivered is the position of the last line, or else the after parameter.
+	delivered keyspace.FeedPosition
+}
+
+func (p *feedPage) getResumePosition() keyspace.FeedPosition {
+	if p.delivered.Complete == p.next {
+		return p.delivered
+	}
+	return keyspace.FeedPosition{Complete: p.next, Change: p.next}
 }
 
 // fill reports whether the page ends with a cut, which is taken during the call or is that of its snapshot.
 // No later change has a position up to next or, if the page is not caught up, up to horizon.
 func (p *feedPage) fill(ctx context.Context, current *clustermap.Map) (caughtUp bool, err error) {
-	partitions, after := current.FindPartitions(p.keys), p.next
-	if err := p.server.checkFeedPosition(ctx, current, partitions, after); err != nil {
+	partitions := current.FindPartitions(p.keys)
+	if err := p.server.checkFeedPosition(ctx, current, partitions, p.delivered.Change); err != nil {
 		return false, err
 	}
 	if p.snapshotAction == keepSnapshot {
@@ -294,7 +314,11 @@ func (p *feedPage) moveChange(source *feedSource) error {
 	if err != nil {
 		return err
 	}
-	line.Position = new(p.next.String())
+	p.delivered = keyspace.FeedPosition{Complete: p.next, Change: p.next}
+	if p.tailStart != nil && p.next.Compare(*p.tailStart) > 0 {
+		p.delivered.Complete = *p.tailStart
+	}
+	line.Position = new(p.delivered.String())
 	p.changes = append(p.changes, line)
 	p.byteCount += measureUncompressedBytes(operation)
 	return nil
@@ -358,6 +382,7 @@ func (p *feedPage) readSource(ctx context.Context, source *feedSource, defersLar
 	if len(source.buffer) > 0 && source.getFrontier().Compare(p.next) <= 0 {
 		source.buffer = source.buffer[1:]
 	}
+	source.recordDependencies(reply)
 	source.isComplete, source.hasDeferredChange = source.isComplete || source.scanned >= source.clock, reply.HasDeferredChange
 	if source.groupFilter = reply.GroupFilter; source.isComplete && p.snapshotAction == readSnapshot {
 		source.scanned = math.MaxUint64

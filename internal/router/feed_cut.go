@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/router/coordinator"
@@ -35,8 +36,8 @@ var errNoCut = errors.New("concurrent writes prevented a cut of the feed")
 
 // appendTail reports whether the page could be extended to a cut. The feed has only a register's last write, so
 // a page that ended in the past of a partition would lack the registers that were written again, while it
-// had later changes of others. Another partition can still commit a change before those of the tail, so next
-// does not pass them, and the following page repeats them.
+// had later changes of others. Another partition can still commit a change before those of the tail, so they
+// get provisional positions, next does not pass them, and the following page repeats them.
 func (p *feedPage) appendTail(ctx context.Context) (bool, error) {
 	if err := p.readCut(ctx); errors.Is(err, errNoCut) {
 		return false, nil
@@ -47,28 +48,61 @@ func (p *feedPage) appendTail(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	p.advanceNext()
-	extended := *p
-	for _, source := range p.sources {
-		source.buffer, source.scanned = append(source.buffer, source.revocations...), math.MaxUint64
+	for chain := range p.iterateChains {
+		hasMembershipChange := slices.ContainsFunc(chain, func(source *feedSource) bool { return source.hasSplitMembershipChange })
+		for _, source := range chain {
+			source.buffer, source.scanned = append(source.buffer, source.revocations...), math.MaxUint64
+			if !hasMembershipChange && !source.hasDependentChange {
+				source.buffer = nil // The state at next is that of a cut too.
+			}
+		}
 	}
+	// If next has not advanced, the positions of this tail could precede those of the previous one.
+	if position := p.getResumePosition(); position.Change != position.Complete && p.findFirstChange() != nil {
+		return false, nil
+	}
+	extended := *p
+	extended.tailStart = &p.next
 	if err := extended.moveChanges(); err != nil || extended.findFirstChange() != nil {
 		return false, err
 	}
-	p.changes = extended.changes
+	p.changes, p.delivered = extended.changes, extended.delivered
 	return true, nil
 }
 
-// readCut reads each source up to its state in a cut. Chains of sources that split organizations connect are independent.
+// readCut reads each source up to its state in a cut. Chains are independent.
 func (p *feedPage) readCut(ctx context.Context) error {
 	chains, ctx := errgroup.WithContext(ctx)
-	for sources := p.sources; len(sources) > 0; {
-		chain := takeSources(sources, func(source *feedSource) bool { return source.partition.Range.First.DocumentHash != 0 })
-		if len(chain) > 1 || chain[0].scanned < chain[0].clock || p.snapshotAction == keepSnapshot {
+	for chain := range p.iterateChains {
+		if len(chain) > 1 || chain[0].hasDependentChange && chain[0].scanned < chain[0].clock || p.snapshotAction == keepSnapshot {
 			chains.Go(func() error { return p.retryChain(ctx, chain) })
 		}
-		sources = sources[len(chain):]
 	}
 	return chains.Wait()
+}
+
+// iterateChains yields each run of sources that split organizations connect.
+func (p *feedPage) iterateChains(yield func([]*feedSource) bool) {
+	for sources := p.sources; len(sources) > 0; {
+		chain := takeSources(sources, func(source *feedSource) bool { return source.partition.Range.First.DocumentHash != 0 })
+		if sources = sources[len(chain):]; !yield(chain) {
+			return
+		}
+	}
+}
+
+// recordDependencies must precede the update of isComplete from reply.
+func (f *feedSource) recordDependencies(reply *pb.ReadChangesResponse) {
+	if !f.isComplete {
+		f.completeClock = reply.Clock
+	}
+	f.hasDependentChange = reply.DependentTimestamp > f.completeClock
+	if home, isSplit := f.partition.Range.FindSplitHome(); isSplit && !f.hasSplitMembershipChange {
+		f.hasSplitMembershipChange = slices.ContainsFunc(reply.Changes, func(change *pb.Change) bool {
+			operation := change.Operation
+			return (operation.Principal != "" || operation.Kind == kindEraseOrg) && keyspace.GetHomeKey(operation.Org) == home
+		})
+	}
 }
 
 // takeSources returns the first source, and the following ones while isTaken accepts them.
@@ -127,6 +161,7 @@ func (p *feedPage) readChain(ctx context.Context, chain []*feedSource) (replies 
 				return nil, err
 			}
 			replies, home.revocations = append(replies, reply), reply.Revocations
+			home.hasSplitMembershipChange = home.hasSplitMembershipChange || reply.HasChanged
 		}
 	}
 	return replies, nil

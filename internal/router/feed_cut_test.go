@@ -40,8 +40,9 @@ func hasAccessExisted(writes []*pb.Change, replayed map[string]int64, partition 
 
 func TestCaughtUpFeedGrantsOnlyAccessThatExisted(t *testing.T) {
 	const pageCount = 40
-	for seed := range uint64(10) {
+	for seed := range uint64(14) {
 		m := newFeedModel(seed)
+		m.firstPartition += int(seed / 10) // From then on, no membership is written.
 		m.org, m.idsPerPartition, m.maxWritesPerCall = splitOrg, 3, 1+int(seed%4)
 		f := startFixture(t, &m.fakeNode)
 		replayed, after, caughtUpCount := map[string]int64{}, "", 0

@@ -26,8 +26,8 @@ func isInFuture(position keyspace.Position) bool {
 
 // formatResumePosition binds a position from a clock that was ahead to its history, because the
 // changes of a later history could precede it.
-func formatResumePosition(position keyspace.Position, historyID string) string {
-	if isInFuture(position) {
+func formatResumePosition(position keyspace.FeedPosition, historyID string) string {
+	if isInFuture(position.Complete) {
 		return position.String() + "." + historyID
 	}
 	return position.String()

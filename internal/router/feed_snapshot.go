@@ -43,10 +43,14 @@ type snapshotCursor struct {
 
 const snapshotCursorFormat = "%x-%x-%s"
 
+func (c snapshotCursor) getClosedPosition() keyspace.Position {
+	return keyspace.Position{Timestamp: keyspace.Timestamp(c.closedTimestamp), Partition: math.MaxUint32}
+}
+
 // getNext returns the position from which a reader can continue without the snapshot.
 func (c snapshotCursor) getNext() keyspace.Position {
 	if uint64(c.position.Timestamp) > c.closedTimestamp {
-		return keyspace.Position{Timestamp: keyspace.Timestamp(c.closedTimestamp), Partition: math.MaxUint32}
+		return c.getClosedPosition()
 	}
 	return c.position
 }
@@ -112,7 +116,7 @@ func (p *feedPage) closeSources(ctx context.Context) error {
 		return err
 	}
 	for _, source := range p.sources {
-		source.scanned, p.horizon = source.clock, max(p.horizon, source.clock, uint64(p.next.Timestamp))
+		source.scanned, p.horizon = source.clock, max(p.horizon, source.clock, uint64(p.delivered.Change.Timestamp))
 	}
 	return p.closeUpTo(ctx, p.horizon)
 }
@@ -121,7 +125,7 @@ func (p *feedPage) closeSources(ctx context.Context) error {
 // If a part of the snapshot is lost or unreachable, it resets the page to read the present state: next is valid in every later state.
 func (p *feedPage) mergeSnapshot(ctx context.Context, partitions []*clustermap.Partition) (hasReachedEnd bool, err error) {
 	emptyPage := *p
-	p.next = p.snapshot.position
+	p.next, p.tailStart = p.snapshot.position, new(p.snapshot.getClosedPosition())
 	p.addSources(partitions)
 	sources := p.sources
 	hasReachedEnd, err = p.mergeSources(ctx)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -20,6 +21,10 @@ type feedModel struct {
 	random *rand.Rand
 	clocks [partitionCount + 1]uint64
 	logs   [partitionCount + 1][]*pb.Change
+	// dependentTimestamps has the timestamp of each partition's latest superseded write.
+	dependentTimestamps [partitionCount + 1]uint64
+	// firstPartition is the lowest one that is written.
+	firstPartition int
 	// versions holds the acknowledged version of each document.
 	versions         map[string]int64
 	maxWritesPerCall int
@@ -32,7 +37,7 @@ type feedModel struct {
 }
 
 func newFeedModel(seed uint64) *feedModel {
-	m := &feedModel{random: rand.New(rand.NewPCG(seed, 0)), versions: map[string]int64{}, org: "o", idsPerPartition: 40}
+	m := &feedModel{random: rand.New(rand.NewPCG(seed, 0)), versions: map[string]int64{}, org: "o", idsPerPartition: 40, firstPartition: 1}
 	m.onReadChanges, m.onReadRevocations = m.answerRead, m.answerReadRevocations
 	m.onAppend = func(request *pb.AppendRequest) (*pb.AppendResponse, error) {
 		m.writeDocuments(m.random.IntN(m.maxWritesPerCall + 1))
@@ -46,12 +51,20 @@ func newFeedModel(seed uint64) *feedModel {
 
 func (m *feedModel) writeDocuments(count int) {
 	for range count {
-		partition := 1 + min(m.random.IntN(partitionCount), m.random.IntN(partitionCount))
+		partition := max(m.firstPartition, 1+min(m.random.IntN(partitionCount), m.random.IntN(partitionCount)))
 		id := fmt.Sprint(partition, "-", m.random.IntN(m.idsPerPartition))
 		m.versions[id]++
 		m.clocks[partition] += 1 + m.random.Uint64N(2)
-		log := slices.DeleteFunc(m.logs[partition], func(change *pb.Change) bool { return change.Operation.Id == id })
+		log := slices.DeleteFunc(m.logs[partition], func(change *pb.Change) bool {
+			if change.Operation.Id == id {
+				m.dependentTimestamps[partition] = max(m.dependentTimestamps[partition], change.Timestamp)
+			}
+			return change.Operation.Id == id
+		})
 		m.logs[partition] = append(log, &pb.Change{Timestamp: m.clocks[partition], Operation: &pb.Operation{Kind: kindDelete, Org: m.org, Id: id, Version: m.versions[id]}})
+		if m.org == splitOrg && partition == 1 {
+			m.logs[partition][len(log)].Operation.Principal = "user:ann"
+		}
 		m.writes = append(m.writes, m.logs[partition][len(log)])
 	}
 }
@@ -60,6 +73,7 @@ func (m *feedModel) answerRead(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 	m.writeDocuments(m.random.IntN(m.maxWritesPerCall + 1))
 	clock := m.clocks[request.PartitionId]
 	reply := &pb.ReadChangesResponse{Range: getPartitionRange(request.PartitionId), Clock: clock, ScannedTimestamp: min(clock, request.LastTimestamp), GroupFilter: []byte{byte(request.PartitionId)}}
+	reply.DependentTimestamp = m.dependentTimestamps[request.PartitionId]
 	for _, change := range m.logs[request.PartitionId] {
 		if change.Timestamp < request.FirstTimestamp || change.Timestamp > request.LastTimestamp {
 			continue
@@ -98,7 +112,7 @@ func TestFeedMissesNothing(t *testing.T) {
 		m.writeDocuments(300)
 		m.maxWritesPerCall = 2
 		f := startFixture(t, &m.fakeNode)
-		seen, tailPositions, after, caughtUpCount := map[string]int64{}, map[string]bool{}, "", 0
+		seen, isProvisional, after, caughtUpCount := map[string]int64{}, map[string]bool{}, "", 0
 		readPage := func(limit int) *client.ChangesResponse {
 			var acknowledged map[string]int64
 			m.runLocked(func() { acknowledged = maps.Clone(m.versions) })
@@ -106,16 +120,16 @@ func TestFeedMissesNothing(t *testing.T) {
 			require.NoError(t, err)
 			lastPosition := after
 			for _, change := range page.Changes {
-				isRepeated := change.Version == seen[change.ID] && tailPositions[change.Position]
+				isRepeated := change.Version == seen[change.ID] && isProvisional[change.ID]
 				if change.Position <= lastPosition || change.Version <= seen[change.ID] && !isRepeated {
 					t.Fatalf("seed %d: change %+v follows position %s and version %d", seed, change, lastPosition, seen[change.ID])
 				}
-				lastPosition, seen[change.ID], tailPositions[change.Position] = change.Position, change.Version, change.Position > page.Next
-				if change.Position > page.Next && (!page.CaughtUp || change.Version <= acknowledged[change.ID]) {
-					t.Fatalf("seed %d: change %+v is after next %s, expected only concurrent writes there", seed, change, page.Next)
+				lastPosition, seen[change.ID], isProvisional[change.ID] = change.Position, change.Version, len(change.Position) > len(keyspace.Position{}.String())
+				if isProvisional[change.ID] && (!page.CaughtUp || change.Version <= acknowledged[change.ID]) {
+					t.Fatalf("seed %d: change %+v has a provisional position, expected that only for concurrent writes", seed, change)
 				}
 			}
-			if page.Next < after || len(page.Changes) > limit {
+			if page.Next < lastPosition || len(page.Changes) > limit {
 				t.Fatalf("seed %d: page has %d changes and next %s after %s", seed, len(page.Changes), page.Next, after)
 			}
 			if page.Latest < page.Next {

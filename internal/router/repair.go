@@ -92,8 +92,8 @@ func newDiscardedWriteError(result *pb.WriteResult) error {
 // getFeedTimestamp returns 0 for a write of the source system: a line without a position, or with one that is not from a feed.
 func (l *lineJSON) getFeedTimestamp() uint64 {
 	if l.Position != nil {
-		if position, err := keyspace.ParsePosition(*l.Position); err == nil {
-			return uint64(position.Timestamp)
+		if position, err := keyspace.ParseFeedPosition(*l.Position); err == nil {
+			return uint64(position.Change.Timestamp)
 		}
 	}
 	return 0

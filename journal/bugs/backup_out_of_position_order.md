@@ -7,7 +7,7 @@
 **Cause.** Export wrote a page's changes after `next` at once. Its following round repeated them, and could bring earlier ones.
 
 **Fix.** Export holds those changes until `next` has passed them or the export ends, and keeps the last copy of each position.
-The feed itself still repeats them: without them a caught-up page could grant access that never existed, and `next` cannot pass them while another partition can commit an earlier change.
+The feed itself gives them [provisional positions](feed_order_across_pages.md).
 
 **Test.** `transfer.TestBackupHasEachPositionOnceInOrder`.
 

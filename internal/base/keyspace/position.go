@@ -40,3 +40,32 @@ func ParsePosition(text string) (Position, error) {
 	}
 	return Position{Timestamp(binary.BigEndian.Uint64(encoded)), PartitionID(binary.BigEndian.Uint32(encoded[8:]))}, nil
 }
+
+// FeedPosition is a position as readers of the feed see it. A change that is delivered while an earlier one can
+// still be committed has a provisional one, which sorts directly after Complete.
+type FeedPosition struct {
+	// Complete is the position up to which all changes have been delivered. A reader continues after it.
+	Complete Position
+	// Change is the position of the change itself, which is at least Complete.
+	Change Position
+}
+
+// String returns Complete, followed by Change if that differs. The results sort bytewise.
+func (p FeedPosition) String() string {
+	if p.Change == p.Complete {
+		return p.Complete.String()
+	}
+	return p.Complete.String() + p.Change.String()
+}
+
+// ParseFeedPosition is the inverse of FeedPosition.String.
+func ParseFeedPosition(text string) (FeedPosition, error) {
+	if len(text) == 4*positionBytes {
+		complete, completeErr := ParsePosition(text[:2*positionBytes])
+		if change, err := ParsePosition(text[2*positionBytes:]); completeErr == nil && err == nil && change.Compare(complete) > 0 {
+			return FeedPosition{complete, change}, nil
+		}
+	}
+	position, err := ParsePosition(text)
+	return FeedPosition{position, position}, err
+}

@@ -1231,9 +1231,12 @@ type ReadChangesResponse struct {
 	// serialized catalog.GetGroupFilter. Not set if there are none, or for a kept snapshot.
 	GroupFilter []byte `protobuf:"bytes,7,opt,name=group_filter,json=groupFilter,proto3" json:"group_filter,omitempty"`
 	// That organization, if this partition erased it at first_timestamp or later.
-	ErasedOrg     string `protobuf:"bytes,8,opt,name=erased_org,json=erasedOrg,proto3" json:"erased_org,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ErasedOrg string `protobuf:"bytes,8,opt,name=erased_org,json=erasedOrg,proto3" json:"erased_org,omitempty"`
+	// No later change is superseded, altered or completed by another, so the changes up to any later
+	// timestamp give each document and the memberships a state that existed. Not set for a kept snapshot.
+	DependentTimestamp uint64 `protobuf:"fixed64,9,opt,name=dependent_timestamp,json=dependentTimestamp,proto3" json:"dependent_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadChangesResponse) Reset() {
@@ -1313,6 +1316,13 @@ func (x *ReadChangesResponse) GetErasedOrg() string {
 		return x.ErasedOrg
 	}
 	return ""
+}
+
+func (x *ReadChangesResponse) GetDependentTimestamp() uint64 {
+	if x != nil {
+		return x.DependentTimestamp
+	}
+	return 0
 }
 
 type ReadRevocationsRequest struct {
@@ -2316,7 +2326,7 @@ const file_data_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
 	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +
 	"\vancestor_id\x18\x03 \x01(\rR\n" +
-	"ancestorId\"\xa8\x02\n" +
+	"ancestorId\"\xd9\x02\n" +
 	"\x13ReadChangesResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12.\n" +
@@ -2325,7 +2335,8 @@ const file_data_proto_rawDesc = "" +
 	"\x13has_deferred_change\x18\x06 \x01(\bR\x11hasDeferredChange\x12!\n" +
 	"\fgroup_filter\x18\a \x01(\fR\vgroupFilter\x12\x1d\n" +
 	"\n" +
-	"erased_org\x18\b \x01(\tR\terasedOrg\"\x89\x01\n" +
+	"erased_org\x18\b \x01(\tR\terasedOrg\x12/\n" +
+	"\x13dependent_timestamp\x18\t \x01(\x06R\x12dependentTimestamp\"\x89\x01\n" +
 	"\x16ReadRevocationsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fafter_timestamp\x18\x02 \x01(\x06R\x0eafterTimestamp\x12#\n" +

@@ -373,6 +373,7 @@ func (m *ReadChangesResponse) CloneVT() *ReadChangesResponse {
 	r.ScannedTimestamp = m.ScannedTimestamp
 	r.HasDeferredChange = m.HasDeferredChange
 	r.ErasedOrg = m.ErasedOrg
+	r.DependentTimestamp = m.DependentTimestamp
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -1219,6 +1220,9 @@ func (this *ReadChangesResponse) EqualVT(that *ReadChangesResponse) bool {
 		return false
 	}
 	if this.ErasedOrg != that.ErasedOrg {
+		return false
+	}
+	if this.DependentTimestamp != that.DependentTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2601,6 +2605,12 @@ func (m *ReadChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DependentTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DependentTimestamp))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.ErasedOrg) > 0 {
 		i -= len(m.ErasedOrg)
 		copy(dAtA[i:], m.ErasedOrg)
@@ -3874,6 +3884,9 @@ func (m *ReadChangesResponse) SizeVT() (n int) {
 	l = len(m.ErasedOrg)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DependentTimestamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6520,6 +6533,16 @@ func (m *ReadChangesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ErasedOrg = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DependentTimestamp", wireType)
+			}
+			m.DependentTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DependentTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

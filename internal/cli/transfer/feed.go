@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
 // catchUpFactor times the duration of its first pass lets a cursor catch up with writes at up to 80% of its rate.
@@ -96,7 +97,16 @@ func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesR
 			return "", err
 		}
 	}
-	return getLeastPosition(cursors), nil
+	return trimProvisionalPosition(getLeastPosition(cursors)), nil
+}
+
+// trimProvisionalPosition returns the complete position from which after continues, with the same history ID.
+func trimProvisionalPosition(after string) string {
+	text, _, _ := strings.Cut(after, ".")
+	if position, err := keyspace.ParseFeedPosition(text); err == nil {
+		return position.Complete.String() + after[len(text):]
+	}
+	return after
 }
 
 func getLeastPosition(cursors []client.ChangesRequest) string {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -8,10 +9,12 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
-// changeSorter sends the changes of one cursor in position order, each once. It holds those after
-// a page's next, because a later page can repeat them or have earlier ones.
+// changeSorter sends the changes of one cursor in position order, each once. It holds those with
+// a provisional position, which it replaces by their own, because a later page can repeat them or have earlier ones.
 type changeSorter struct {
 	output chan<- *feedPage
 	// pending has the last copy of each position, in which a put has the newest ACL.
@@ -27,6 +30,10 @@ func (s changeSorter) addPage(ctx context.Context, page *feedPage) error {
 		change := page.Changes[orderedCount-1]
 		if err := json.Unmarshal(change, &line); err != nil {
 			return fmt.Errorf("decode the position of a change in the page with next %q: %w", page.Next, err)
+		}
+		if position, err := keyspace.ParseFeedPosition(line.Position); err == nil && position.Change != position.Complete {
+			change = bytes.Replace(change, []byte(`"position":"`+line.Position), []byte(`"position":"`+position.Change.String()), 1)
+			line.Position = position.Change.String()
 		}
 		if !mustMerge && line.Position <= page.Next {
 			break

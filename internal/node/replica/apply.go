@@ -92,6 +92,7 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 		return nil, err
 	}
 	r.recentMemberships.addUpdates(next.keys, batch)
+	r.dependentTimestamp = max(r.dependentTimestamp, batch.DependentTimestamp)
 	if result.changedTexts, err = updateCatalog(next.catalog, batch); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -11,6 +12,8 @@ import (
 type feedState struct {
 	feedSnapshots     feedSnapshotSet
 	recentMemberships membershipLog
+	// dependentTimestamp is the greatest store.Batch.DependentTimestamp since the state's loadTimestamp. applyMutex guards it.
+	dependentTimestamp keyspace.Timestamp
 }
 
 // ReadChanges implements pb.DataServer.
@@ -29,6 +32,7 @@ func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesReques
 		if err != nil {
 			return nil, err
 		}
+		response.DependentTimestamp = uint64(taken.dependentTimestamp)
 		if keepsSnapshot {
 			r.feedSnapshots.keepSnapshot(taken)
 		}

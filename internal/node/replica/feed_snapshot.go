@@ -28,11 +28,12 @@ const (
 
 // feedSnapshot is closed with its last reference. Each running read has one, and so has a feedSnapshotSet.
 type feedSnapshot struct {
-	snapshot       *store.Snapshot
-	groupFilter    *roaring.Bitmap
-	id, clock      uint64
-	logger         *slog.Logger
-	referenceCount atomic.Int32
+	snapshot           *store.Snapshot
+	groupFilter        *roaring.Bitmap
+	id, clock          uint64
+	dependentTimestamp keyspace.Timestamp
+	logger             *slog.Logger
+	referenceCount     atomic.Int32
 	// epoch is that of the set before the snapshot was taken. The set's mutex guards expiryTime.
 	epoch      uint64
 	expiryTime time.Time
@@ -126,6 +127,7 @@ func (r *replica) takeFeedSnapshot(current *state, id uint64) (*feedSnapshot, er
 	}
 	taken := &feedSnapshot{snapshot: r.registry.store.NewSnapshot(r.id), id: id, clock: r.stored.Clock, logger: r.registry.config.Logger, epoch: r.feedSnapshots.epoch.Load()}
 	taken.groupFilter = current.catalog.GetGroupFilter(r.state.Load().keys)
+	taken.dependentTimestamp = max(r.dependentTimestamp, r.state.Load().loadTimestamp)
 	taken.referenceCount.Store(1)
 	return taken, nil
 }

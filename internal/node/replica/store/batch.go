@@ -34,6 +34,8 @@ type Batch struct {
 
 	// Updates lists the registers that the batch changed, in log order. Pass each to CompleteUpdate.
 	Updates []Update
+	// DependentTimestamp is at least that of each change that a later one of the batch supersedes, alters or completes in the feed.
+	DependentTimestamp keyspace.Timestamp
 }
 
 // Update is the erasure of ErasedOrg, if that is set, or the new value of a membership, if
@@ -71,6 +73,9 @@ func (b *Batch) CountPositions(operation *pb.Operation) keyspace.Timestamp {
 // ApplyOperation merges operation into its registers. It uses the CountPositions timestamps that end
 // with timestamp, which must be greater than all earlier ones of the partition.
 func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	if b.CountPositions(operation) > 1 || operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG {
+		b.DependentTimestamp = timestamp
+	}
 	return b.applyWithReferences(operation, timestamp)
 }
 
@@ -111,7 +116,12 @@ func (d Document) getPositions() (timestamps [3]uint64) {
 // so that no reader sees the state between a reset and the write that caused it.
 func (b *Batch) addUpdate(update Update) {
 	if len(b.Updates) > 0 {
-		if last := &b.Updates[len(b.Updates)-1]; last.isReset && last.getNames() == update.getNames() {
+		last := &b.Updates[len(b.Updates)-1]
+		// A record is atomic, so a membership never existed without the record's other updates.
+		if last.Membership.StoredMembership != nil || update.Membership.StoredMembership != nil {
+			b.DependentTimestamp = max(b.DependentTimestamp, update.Timestamp)
+		}
+		if last.isReset && last.getNames() == update.getNames() {
 			update.PreviousTextTimestamp = last.PreviousTextTimestamp
 			*last = update
 			return
@@ -170,6 +180,7 @@ func (b *Batch) deletePosition(timestamp uint64) error {
 	if timestamp == 0 {
 		return nil
 	}
+	b.DependentTimestamp = max(b.DependentTimestamp, keyspace.Timestamp(timestamp))
 	return b.batch.Delete(b.getPositionKey(keyspace.Timestamp(timestamp)), nil)
 }
 

@@ -66,6 +66,8 @@ func (b *Batch) storeDocument(document Document, content, acl *registerState, is
 		err = errors.Join(err, b.storeReset(acl, timestamp-aclResetOffset))
 	}
 	if lastTimestamp := document.GetLastTimestamp(); lastTimestamp != previousTimestamp {
+		// In the feed, a put has the document's later ACL.
+		b.DependentTimestamp = max(b.DependentTimestamp, previousTimestamp)
 		b.addUpdate(Update{
 			Document: document, PreviousTextTimestamp: keyspace.Timestamp(previousTexts[0].timestamp), Timestamp: lastTimestamp, isReset: hasNewRepairs,
 		})
