@@ -28,7 +28,8 @@ func (m *member) DescribeNode(ctx context.Context, request *pb.DescribeNodeReque
 			groups = append(groups, group)
 		}
 	}
-	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo(), IsRecovering: m.host.Load().IsRecovering(), MapVersion: m.getMapVersion()}
+	current := m.getEncodedMap()
+	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo(), IsRecovering: m.host.Load().IsRecovering(), MapVersion: current.GetVersion(), MapNonce: current.GetNonce()}
 	if request.MovedNode != nil {
 		response.MovedNodes = m.exchangeMovedNodes(request.MovedNode)
 	}
@@ -50,6 +51,9 @@ func (m *member) DescribeNode(ctx context.Context, request *pb.DescribeNodeReque
 
 // Bootstrap implements pb.NodeServer. followMap creates the groups.
 func (m *member) Bootstrap(_ context.Context, request *pb.BootstrapRequest) (*pb.BootstrapResponse, error) {
+	if request.IsFromRouter && clustermap.UndoesRequest(request.Map, m.getEncodedMap()) {
+		return &pb.BootstrapResponse{IsRefused: true}, nil
+	}
 	if err := m.watcher.OfferMap(request.Map); err != nil {
 		return nil, apierror.New(apierror.InvalidRequest, "%v", err)
 	}
@@ -59,7 +63,7 @@ func (m *member) Bootstrap(_ context.Context, request *pb.BootstrapRequest) (*pb
 // InspectNode implements pb.NodeServer.
 func (m *member) InspectNode(ctx context.Context, _ *pb.InspectNodeRequest) (*pb.InspectNodeResponse, error) {
 	return &pb.InspectNodeResponse{
-		Node: m.getNodeInfo(), MapVersion: m.getMapVersion(), UptimeMilliseconds: uint64(time.Since(m.startTime).Milliseconds()),
+		Node: m.getNodeInfo(), MapVersion: m.getEncodedMap().GetVersion(), UptimeMilliseconds: uint64(time.Since(m.startTime).Milliseconds()),
 		Replicas: m.host.Load().InspectReplicas(), Partitions: m.replicas.InspectPartitions(), InactiveGroupIds: m.host.Load().ListInactiveGroups(),
 		HasLostMaps: m.control.HasLostMaps(ctx), UnixMilliseconds: fault.GetWallTime().UnixMilli(),
 	}, nil
@@ -80,12 +84,12 @@ func (m *member) RecoverNode(ctx context.Context, request *pb.RecoverNodeRequest
 	return &pb.RecoverNodeResponse{}, m.host.Load().RecoverGroups(ctx, request)
 }
 
-// getMapVersion returns 0 before the first map.
-func (m *member) getMapVersion() uint64 {
+// getEncodedMap returns nil before the first map.
+func (m *member) getEncodedMap() *pb.ClusterMap {
 	if current := m.watcher.GetMap(); current != nil {
-		return current.Version
+		return current.Encoded
 	}
-	return 0
+	return nil
 }
 
 func (m *member) getNodeInfo() *pb.NodeInfo {

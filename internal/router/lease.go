@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -15,6 +16,8 @@ import (
 // revisionHedgeDelay is the wait before twice as many further partitions are asked.
 const revisionHedgeDelay = 100 * time.Millisecond
 
+var errLostMap = errors.New("its cluster map is from before a restore of the disks; if this persists, run `genswitch recover`")
+
 // confirmRegistry renews the lease. A revocation advances the configuration revision and waits until
 // every partition has it. So the map and the recent revocations of any one partition, read behind its barrier,
 // hold all completed revocations, and the control group is not needed.
@@ -24,11 +27,14 @@ func (s *server) confirmRegistry(ctx context.Context) error {
 		return err
 	}
 	revision, err := s.readAnyRevision(ctx, current)
-	for err == nil && current.Configuration.GetRevision() < getRequiredRevision(revision) {
+	for err == nil && isTooOld(current, revision) {
 		current, err = s.watcher.FetchNewerMap(ctx, current)
 	}
 	if err != nil {
 		return err
+	}
+	if clustermap.HasBypassed(current.Encoded, revision.Origin) {
+		return errLostMap
 	}
 	// Revisions of different recoveries are not comparable.
 	if current.Configuration.GetRecoveryNumber() != revision.RecoveryNumber {
@@ -36,6 +42,23 @@ func (s *server) confirmRegistry(ctx context.Context) error {
 	}
 	s.lease.SetRecentRevocations(revision.RecentRevocations)
 	return nil
+}
+
+// isTooOld reports whether current may lack revocations that reply does not list, or have tokens of a lost history.
+func isTooOld(current *clustermap.Map, reply *pb.GetRevisionResponse) bool {
+	return current.Configuration.GetRevision() < getRequiredRevision(reply) ||
+		current.Version < reply.Origin.GetVersion() && !clustermap.IsAncestor(current.Encoded, reply.Origin)
+}
+
+// supersedeMap implements clustermap.Watcher.SupersedeMap, which repeats the call after a failure.
+func (s *server) supersedeMap(ctx context.Context, lost *pb.ClusterMap) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	next, err := callControl(ctx, s, pb.ControlClient.SupersedeMap, lost)
+	if err == nil {
+		err = s.watcher.OfferMap(next)
+	}
+	s.logger.Warn("replacing a cluster map from before a restore of the disks", "version", lost.Version, "error", err)
 }
 
 // getRequiredRevision returns the revision that a map needs to hold the revocations which reply does not list.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,4 +35,24 @@ func TestCursorDoesNotContinueInGenerationWithReusedID(t *testing.T) {
 		_, err = s.applyCursor(t.Context(), query, text)
 		require.Equal(t, isGone, apierror.HasCode(err, apierror.GenerationGone), "timestamp %d: %v", timestamp, err)
 	}
+}
+
+func TestLeaseRequiresMapFromHistoryOfPartition(t *testing.T) {
+	var origin *pb.MapOrigin
+	node := &fakeNode{onGetRevision: func(*pb.GetRevisionRequest) (*pb.GetRevisionResponse, error) {
+		return &pb.GetRevisionResponse{Origin: origin}, nil
+	}}
+	s := startFixture(t, node).server
+	current := s.watcher.GetMap().Encoded.CloneVT()
+	current.Version, current.Branches = 10, []*pb.MapBranch{{Id: 1}}
+	require.NoError(t, s.watcher.OfferMap(current))
+	buildOrigin := func(version, firstVersion uint64) *pb.MapOrigin {
+		return &pb.MapOrigin{Version: version, Branches: []*pb.MapBranch{{Id: 1}, {Id: 2, FirstVersion: firstVersion}}}
+	}
+	require.False(t, isTooOld(s.watcher.GetMap(), &pb.GetRevisionResponse{Origin: buildOrigin(12, 11)}))
+	require.True(t, isTooOld(s.watcher.GetMap(), &pb.GetRevisionResponse{Origin: buildOrigin(12, 10)}))
+	node.runLocked(func() { origin = buildOrigin(10, 10) })
+	require.Eventually(t, func() bool {
+		return s.lease.IsLost() && strings.Contains(s.addRefusal(errUnconfirmedRegistry).Error(), "before a restore")
+	}, time.Minute, 10*time.Millisecond)
 }

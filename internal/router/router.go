@@ -144,6 +144,7 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 	}
 	s.pool.EnableBatching(batchClock, config.BatchInterval)
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
+	s.watcher.SupersedeMap = s.supersedeMap
 	s.dispatcher = dispatch.New(s.pool, s.getMap)
 	s.lease = access.NewLease(s.confirmRegistry)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -57,10 +57,10 @@ func (s *server) getMap() *clustermap.Map {
 	return s.rebuildOverlay()
 }
 
-// rebuildOverlay forgets the splits that the committed map has, and all that a recovery may have undone. It requires learned.mutex.
+// rebuildOverlay forgets the splits that the committed map has, and all that a recovery or restore may have undone. It requires learned.mutex.
 func (s *server) rebuildOverlay() *clustermap.Map {
 	committed := s.watcher.GetMap()
-	if previous := s.learned.overlay.Load(); previous != nil && previous.committed.Configuration.GetRecoveryNumber() != committed.Configuration.GetRecoveryNumber() {
+	if previous := s.learned.overlay.Load(); previous != nil && clustermap.MayUndoChanges(committed.Encoded, previous.committed.Encoded) {
 		clear(s.learned.byParent)
 	}
 	encoded := committed.Encoded.CloneVT()

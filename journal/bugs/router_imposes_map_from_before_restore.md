@@ -12,9 +12,6 @@
 
 **Cost** Each renewal of a lease carries up to 128 token IDs.
 
-**Failed attempts** Checking every newer map before its delivery failed `TestGenerationBecomesReadyWhenAFollowerAppliesThatFirst`. So a lost map that is exactly one version ahead, and has an undelivered
-configuration of a greater revision, still replaces the partitions' revocations until `recover`.
+**Failed attempts** Checking every newer map before its delivery failed `TestGenerationBecomesReadyWhenAFollowerAppliesThatFirst`.
 
-**Open** The lost map still spreads, so the control group refuses changes until `recover`, which continues with that map's route and generations. Nothing tells which of the two histories the operator intends, so the runbook stops the routers.
-An independent model-run test also showed that the lost map brings back a descendant of a revoked token, even after `recover` (`lost_map_revives_descendant_token`).
-By reading, `copyRevocations` and leases ignore the creator. No fix was tried.
+The lost map still spread, and revived a descendant of a revoked token. [A later fix](lost_map_revives_descendant_token.md) tells the two histories apart.

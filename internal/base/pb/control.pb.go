@@ -478,8 +478,12 @@ type ClusterMap struct {
 	Commands *CommandHistory `protobuf:"bytes,60,opt,name=commands,proto3" json:"commands,omitempty"`
 	// The latest addresses that members have left, oldest first. A --join list may still name them.
 	FormerAddresses []string `protobuf:"bytes,61,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest branches of this map's history, oldest first.
+	Branches []*MapBranch `protobuf:"bytes,70,rep,name=branches,proto3" json:"branches,omitempty"`
+	// The last version that changed configuration, tokens or commands.
+	LastRequestVersion uint64 `protobuf:"varint,71,opt,name=last_request_version,json=lastRequestVersion,proto3" json:"last_request_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -664,6 +668,20 @@ func (x *ClusterMap) GetFormerAddresses() []string {
 		return x.FormerAddresses
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetBranches() []*MapBranch {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetLastRequestVersion() uint64 {
+	if x != nil {
+		return x.LastRequestVersion
+	}
+	return 0
 }
 
 // The changes from one cluster map to another.
@@ -1379,6 +1397,7 @@ type DescribeNodeResponse struct {
 	MapVersion uint64 `protobuf:"varint,45,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// If the request has moved_node: the latest one from each member whose address the map still lacks.
 	MovedNodes    []*NodeInfo `protobuf:"bytes,46,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
+	MapNonce      uint64      `protobuf:"fixed64,47,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,6 +1472,13 @@ func (x *DescribeNodeResponse) GetMovedNodes() []*NodeInfo {
 		return x.MovedNodes
 	}
 	return nil
+}
+
+func (x *DescribeNodeResponse) GetMapNonce() uint64 {
+	if x != nil {
+		return x.MapNonce
+	}
+	return 0
 }
 
 type CheckNodeRequest struct {
@@ -1554,6 +1580,7 @@ func (x *CheckNodeResponse) GetIsDiskStalled() bool {
 type BootstrapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Map           *ClusterMap            `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	IsFromRouter  bool                   `protobuf:"varint,2,opt,name=is_from_router,json=isFromRouter,proto3" json:"is_from_router,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,8 +1622,17 @@ func (x *BootstrapRequest) GetMap() *ClusterMap {
 	return nil
 }
 
+func (x *BootstrapRequest) GetIsFromRouter() bool {
+	if x != nil {
+		return x.IsFromRouter
+	}
+	return false
+}
+
 type BootstrapResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The router's map was ignored, because it would undo a request.
+	IsRefused     bool `protobuf:"varint,1,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1629,6 +1665,13 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BootstrapResponse) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
 }
 
 type InspectNodeRequest struct {
@@ -3774,7 +3817,7 @@ const file_control_proto_rawDesc = "" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
 	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
-	"\t_if_epoch\"\x8d\t\n" +
+	"\t_if_epoch\"\xf4\t\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3802,7 +3845,9 @@ const file_control_proto_rawDesc = "" +
 	"\x15retired_partition_ids\x18/ \x03(\rR\x13retiredPartitionIds\x121\n" +
 	"\x06tokens\x182 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\x128\n" +
 	"\bcommands\x18< \x01(\v2\x1c.genswitch.v1.CommandHistoryR\bcommands\x12)\n" +
-	"\x10former_addresses\x18= \x03(\tR\x0fformerAddresses\"\x97\x02\n" +
+	"\x10former_addresses\x18= \x03(\tR\x0fformerAddresses\x123\n" +
+	"\bbranches\x18F \x03(\v2\x17.genswitch.v1.MapBranchR\bbranches\x120\n" +
+	"\x14last_request_version\x18G \x01(\x04R\x12lastRequestVersion\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
 	"\n" +
@@ -3863,7 +3908,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0elagging_voters\x18F \x03(\x06R\rlaggingVoters\x12-\n" +
 	"\x12unreachable_voters\x18G \x03(\x06R\x11unreachableVoters\x12'\n" +
 	"\x0frecovery_number\x18- \x01(\x04R\x0erecoveryNumber\x12\"\n" +
-	"\rhas_lost_maps\x18. \x01(\bR\vhasLostMaps\"\x86\x02\n" +
+	"\rhas_lost_maps\x18. \x01(\bR\vhasLostMaps\"\xa3\x02\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\x12#\n" +
@@ -3873,15 +3918,19 @@ const file_control_proto_rawDesc = "" +
 	"\vmap_version\x18- \x01(\x04R\n" +
 	"mapVersion\x127\n" +
 	"\vmoved_nodes\x18. \x03(\v2\x16.genswitch.v1.NodeInfoR\n" +
-	"movedNodes\"6\n" +
+	"movedNodes\x12\x1b\n" +
+	"\tmap_nonce\x18/ \x01(\x06R\bmapNonce\"6\n" +
 	"\x10CheckNodeRequest\x12\"\n" +
 	"\rpeer_node_ids\x18\x01 \x03(\x06R\vpeerNodeIds\"m\n" +
 	"\x11CheckNodeResponse\x120\n" +
 	"\x14unreachable_node_ids\x18\x01 \x03(\x06R\x12unreachableNodeIds\x12&\n" +
-	"\x0fis_disk_stalled\x18\x02 \x01(\bR\risDiskStalled\">\n" +
+	"\x0fis_disk_stalled\x18\x02 \x01(\bR\risDiskStalled\"d\n" +
 	"\x10BootstrapRequest\x12*\n" +
-	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"\x13\n" +
-	"\x11BootstrapResponse\"\x14\n" +
+	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\x12$\n" +
+	"\x0eis_from_router\x18\x02 \x01(\bR\fisFromRouter\"2\n" +
+	"\x11BootstrapResponse\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x01 \x01(\bR\tisRefused\"\x14\n" +
 	"\x12InspectNodeRequest\"\x83\x04\n" +
 	"\x13InspectNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12\x1f\n" +
@@ -4057,7 +4106,7 @@ const file_control_proto_rawDesc = "" +
 	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\xaf\x01\n" +
 	"\x05Batch\x12R\n" +
 	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
-	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xba\v\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xfe\v\n" +
 	"\aControl\x12R\n" +
 	"\vGetSequence\x12 .genswitch.v1.GetSequenceRequest\x1a!.genswitch.v1.GetSequenceResponse\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
@@ -4073,7 +4122,8 @@ const file_control_proto_rawDesc = "" +
 	"\fRegisterNode\x12!.genswitch.v1.RegisterNodeRequest\x1a\x18.genswitch.v1.ClusterMap\x12F\n" +
 	"\tDrainNode\x12\x1e.genswitch.v1.DrainNodeRequest\x1a\x19.genswitch.v1.DrainStatus\x12I\n" +
 	"\vRemoveNodes\x12 .genswitch.v1.RemoveNodesRequest\x1a\x18.genswitch.v1.ClusterMap\x12O\n" +
-	"\x0eFinishRecovery\x12#.genswitch.v1.FinishRecoveryRequest\x1a\x18.genswitch.v1.ClusterMap\x12C\n" +
+	"\x0eFinishRecovery\x12#.genswitch.v1.FinishRecoveryRequest\x1a\x18.genswitch.v1.ClusterMap\x12B\n" +
+	"\fSupersedeMap\x12\x18.genswitch.v1.ClusterMap\x1a\x18.genswitch.v1.ClusterMap\x12C\n" +
 	"\vCreateToken\x12\x19.genswitch.v1.TokenRecord\x1a\x19.genswitch.v1.TokenRecord\x12O\n" +
 	"\n" +
 	"ListTokens\x12\x1f.genswitch.v1.ListTokensRequest\x1a .genswitch.v1.ListTokensResponse\x12R\n" +
@@ -4157,22 +4207,23 @@ var file_control_proto_goTypes = []any{
 	(*SplitLimits)(nil),                // 61: genswitch.v1.SplitLimits
 	(*TokenRecord)(nil),                // 62: genswitch.v1.TokenRecord
 	(*CommandHistory)(nil),             // 63: genswitch.v1.CommandHistory
-	(*RaftReplicaReport)(nil),          // 64: genswitch.v1.RaftReplicaReport
-	(*Split)(nil),                      // 65: genswitch.v1.Split
-	(*CommandIdentity)(nil),            // 66: genswitch.v1.CommandIdentity
-	(*GateResult)(nil),                 // 67: genswitch.v1.GateResult
-	(*Rollout)(nil),                    // 68: genswitch.v1.Rollout
-	(*AppendRequest)(nil),              // 69: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 70: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 71: genswitch.v1.VerifyResponse
-	(*RaftMembership)(nil),             // 72: genswitch.v1.RaftMembership
-	(*AppendResponse)(nil),             // 73: genswitch.v1.AppendResponse
-	(*GetSequenceRequest)(nil),         // 74: genswitch.v1.GetSequenceRequest
-	(*ListTokensRequest)(nil),          // 75: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),         // 76: genswitch.v1.RevokeTokenRequest
-	(*GetSequenceResponse)(nil),        // 77: genswitch.v1.GetSequenceResponse
-	(*ListTokensResponse)(nil),         // 78: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),        // 79: genswitch.v1.RevokeTokenResponse
+	(*MapBranch)(nil),                  // 64: genswitch.v1.MapBranch
+	(*RaftReplicaReport)(nil),          // 65: genswitch.v1.RaftReplicaReport
+	(*Split)(nil),                      // 66: genswitch.v1.Split
+	(*CommandIdentity)(nil),            // 67: genswitch.v1.CommandIdentity
+	(*GateResult)(nil),                 // 68: genswitch.v1.GateResult
+	(*Rollout)(nil),                    // 69: genswitch.v1.Rollout
+	(*AppendRequest)(nil),              // 70: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 71: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 72: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),             // 73: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),             // 74: genswitch.v1.AppendResponse
+	(*GetSequenceRequest)(nil),         // 75: genswitch.v1.GetSequenceRequest
+	(*ListTokensRequest)(nil),          // 76: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),         // 77: genswitch.v1.RevokeTokenRequest
+	(*GetSequenceResponse)(nil),        // 78: genswitch.v1.GetSequenceResponse
+	(*ListTokensResponse)(nil),         // 79: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),        // 80: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -4190,110 +4241,113 @@ var file_control_proto_depIdxs = []int32{
 	0,  // 12: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
 	62, // 13: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
 	63, // 14: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
-	6,  // 15: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
-	8,  // 16: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
-	8,  // 17: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
-	6,  // 18: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 19: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
-	6,  // 20: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	6,  // 21: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 22: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,  // 23: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
-	0,  // 24: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15, // 25: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	0,  // 26: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	6,  // 27: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	0,  // 28: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	64, // 29: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	56, // 30: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
-	59, // 31: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	65, // 32: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	57, // 33: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	6,  // 34: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
-	26, // 35: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	66, // 36: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	27, // 37: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	27, // 38: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	66, // 39: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	66, // 40: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	38, // 41: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	66, // 42: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	44, // 43: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	67, // 44: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	66, // 45: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	68, // 46: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	69, // 47: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 48: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	58, // 49: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	70, // 50: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	71, // 51: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	48, // 52: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	66, // 53: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,  // 54: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 55: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 56: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 57: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
-	54, // 58: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	23, // 59: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	72, // 60: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	73, // 61: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 62: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 63: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 64: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	19, // 65: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	21, // 66: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	24, // 67: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	45, // 68: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47, // 69: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	74, // 70: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	28, // 71: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	30, // 72: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	32, // 73: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	33, // 74: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	34, // 75: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	36, // 76: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37, // 77: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40, // 78: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41, // 79: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42, // 80: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52, // 81: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50, // 82: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53, // 83: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 84: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	62, // 85: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	75, // 86: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	76, // 87: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 88: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 89: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 90: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20, // 91: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22, // 92: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	25, // 93: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	46, // 94: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49, // 95: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	77, // 96: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	29, // 97: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	31, // 98: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	27, // 99: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	27, // 100: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	35, // 101: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	67, // 102: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39, // 103: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44, // 104: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44, // 105: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43, // 106: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 107: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51, // 108: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 109: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 110: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	62, // 111: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	78, // 112: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	79, // 113: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	88, // [88:114] is the sub-list for method output_type
-	62, // [62:88] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	64, // 15: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
+	6,  // 16: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	8,  // 17: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	8,  // 18: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,  // 19: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 20: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,  // 21: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,  // 22: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 23: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,  // 24: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
+	0,  // 25: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15, // 26: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	0,  // 27: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	6,  // 28: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	0,  // 29: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	65, // 30: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	56, // 31: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	59, // 32: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	66, // 33: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	57, // 34: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	6,  // 35: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
+	26, // 36: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	67, // 37: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	27, // 38: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	27, // 39: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	67, // 40: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	67, // 41: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	38, // 42: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	67, // 43: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	44, // 44: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	68, // 45: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	67, // 46: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	69, // 47: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	70, // 48: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 49: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58, // 50: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	71, // 51: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	72, // 52: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48, // 53: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	67, // 54: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,  // 55: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 56: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 57: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,  // 58: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
+	54, // 59: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	23, // 60: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	73, // 61: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	74, // 62: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 63: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 64: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 65: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	19, // 66: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	21, // 67: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	24, // 68: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	45, // 69: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47, // 70: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	75, // 71: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	28, // 72: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	30, // 73: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	32, // 74: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	33, // 75: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	34, // 76: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	36, // 77: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37, // 78: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40, // 79: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41, // 80: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42, // 81: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52, // 82: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50, // 83: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53, // 84: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 85: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,  // 86: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	62, // 87: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	76, // 88: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	77, // 89: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 90: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 91: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 92: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20, // 93: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22, // 94: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	25, // 95: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	46, // 96: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49, // 97: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	78, // 98: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	29, // 99: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	31, // 100: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	27, // 101: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	27, // 102: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	35, // 103: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	68, // 104: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39, // 105: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44, // 106: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44, // 107: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43, // 108: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 109: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51, // 110: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 111: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 112: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,  // 113: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	62, // 114: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	79, // 115: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	80, // 116: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	90, // [90:117] is the sub-list for method output_type
+	63, // [63:90] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -486,6 +486,7 @@ const (
 	Control_DrainNode_FullMethodName           = "/genswitch.v1.Control/DrainNode"
 	Control_RemoveNodes_FullMethodName         = "/genswitch.v1.Control/RemoveNodes"
 	Control_FinishRecovery_FullMethodName      = "/genswitch.v1.Control/FinishRecovery"
+	Control_SupersedeMap_FullMethodName        = "/genswitch.v1.Control/SupersedeMap"
 	Control_CreateToken_FullMethodName         = "/genswitch.v1.Control/CreateToken"
 	Control_ListTokens_FullMethodName          = "/genswitch.v1.Control/ListTokens"
 	Control_RevokeToken_FullMethodName         = "/genswitch.v1.Control/RevokeToken"
@@ -521,6 +522,8 @@ type ControlClient interface {
 	RemoveNodes(ctx context.Context, in *RemoveNodesRequest, opts ...grpc.CallOption) (*ClusterMap, error)
 	// Succeeds once every partition serves its range after RemoveNodes.
 	FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*ClusterMap, error)
+	// Commits a map with a greater version and the revocations of this one, if this one would undo a request.
+	SupersedeMap(ctx context.Context, in *ClusterMap, opts ...grpc.CallOption) (*ClusterMap, error)
 	// Registers a token under the ID that the caller drew.
 	CreateToken(ctx context.Context, in *TokenRecord, opts ...grpc.CallOption) (*TokenRecord, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
@@ -686,6 +689,16 @@ func (c *controlClient) FinishRecovery(ctx context.Context, in *FinishRecoveryRe
 	return out, nil
 }
 
+func (c *controlClient) SupersedeMap(ctx context.Context, in *ClusterMap, opts ...grpc.CallOption) (*ClusterMap, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterMap)
+	err := c.cc.Invoke(ctx, Control_SupersedeMap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) CreateToken(ctx context.Context, in *TokenRecord, opts ...grpc.CallOption) (*TokenRecord, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TokenRecord)
@@ -746,6 +759,8 @@ type ControlServer interface {
 	RemoveNodes(context.Context, *RemoveNodesRequest) (*ClusterMap, error)
 	// Succeeds once every partition serves its range after RemoveNodes.
 	FinishRecovery(context.Context, *FinishRecoveryRequest) (*ClusterMap, error)
+	// Commits a map with a greater version and the revocations of this one, if this one would undo a request.
+	SupersedeMap(context.Context, *ClusterMap) (*ClusterMap, error)
 	// Registers a token under the ID that the caller drew.
 	CreateToken(context.Context, *TokenRecord) (*TokenRecord, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
@@ -805,6 +820,9 @@ func (UnimplementedControlServer) RemoveNodes(context.Context, *RemoveNodesReque
 }
 func (UnimplementedControlServer) FinishRecovery(context.Context, *FinishRecoveryRequest) (*ClusterMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRecovery not implemented")
+}
+func (UnimplementedControlServer) SupersedeMap(context.Context, *ClusterMap) (*ClusterMap, error) {
+	return nil, status.Error(codes.Unimplemented, "method SupersedeMap not implemented")
 }
 func (UnimplementedControlServer) CreateToken(context.Context, *TokenRecord) (*TokenRecord, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
@@ -1106,6 +1124,24 @@ func _Control_FinishRecovery_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_SupersedeMap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClusterMap)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).SupersedeMap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_SupersedeMap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).SupersedeMap(ctx, req.(*ClusterMap))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_CreateToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TokenRecord)
 	if err := dec(in); err != nil {
@@ -1226,6 +1262,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinishRecovery",
 			Handler:    _Control_FinishRecovery_Handler,
+		},
+		{
+			MethodName: "SupersedeMap",
+			Handler:    _Control_SupersedeMap_Handler,
 		},
 		{
 			MethodName: "CreateToken",

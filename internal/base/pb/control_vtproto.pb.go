@@ -169,6 +169,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.SplitLimits = m.SplitLimits.CloneVT()
 	r.FinishedRecoveryNumber = m.FinishedRecoveryNumber
 	r.Commands = m.Commands.CloneVT()
+	r.LastRequestVersion = m.LastRequestVersion
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeInfo, len(rhs))
 		for k, v := range rhs {
@@ -223,6 +224,13 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.FormerAddresses = tmpContainer
+	}
+	if rhs := m.Branches; rhs != nil {
+		tmpContainer := make([]*MapBranch, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Branches = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -487,6 +495,7 @@ func (m *DescribeNodeResponse) CloneVT() *DescribeNodeResponse {
 	r.Node = m.Node.CloneVT()
 	r.IsRecovering = m.IsRecovering
 	r.MapVersion = m.MapVersion
+	r.MapNonce = m.MapNonce
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupInfo, len(rhs))
 		for k, v := range rhs {
@@ -566,6 +575,7 @@ func (m *BootstrapRequest) CloneVT() *BootstrapRequest {
 	}
 	r := new(BootstrapRequest)
 	r.Map = m.Map.CloneVT()
+	r.IsFromRouter = m.IsFromRouter
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -582,6 +592,7 @@ func (m *BootstrapResponse) CloneVT() *BootstrapResponse {
 		return (*BootstrapResponse)(nil)
 	}
 	r := new(BootstrapResponse)
+	r.IsRefused = m.IsRefused
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1717,6 +1728,26 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 			return false
 		}
 	}
+	if len(this.Branches) != len(that.Branches) {
+		return false
+	}
+	for i, vx := range this.Branches {
+		vy := that.Branches[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &MapBranch{}
+			}
+			if q == nil {
+				q = &MapBranch{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.LastRequestVersion != that.LastRequestVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2155,6 +2186,9 @@ func (this *DescribeNodeResponse) EqualVT(that *DescribeNodeResponse) bool {
 			}
 		}
 	}
+	if this.MapNonce != that.MapNonce {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2227,6 +2261,9 @@ func (this *BootstrapRequest) EqualVT(that *BootstrapRequest) bool {
 	if !this.Map.EqualVT(that.Map) {
 		return false
 	}
+	if this.IsFromRouter != that.IsFromRouter {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2241,6 +2278,9 @@ func (this *BootstrapResponse) EqualVT(that *BootstrapResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.IsRefused != that.IsRefused {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3729,6 +3769,27 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRequestVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRequestVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.Branches) > 0 {
+		for iNdEx := len(m.Branches) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Branches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if len(m.FormerAddresses) > 0 {
 		for iNdEx := len(m.FormerAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FormerAddresses[iNdEx])
@@ -4705,6 +4766,14 @@ func (m *DescribeNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MapNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MapNonce))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf9
+	}
 	if len(m.MovedNodes) > 0 {
 		for iNdEx := len(m.MovedNodes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.MovedNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4894,6 +4963,16 @@ func (m *BootstrapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFromRouter {
+		i--
+		if m.IsFromRouter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Map != nil {
 		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4936,6 +5015,16 @@ func (m *BootstrapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRefused {
+		i--
+		if m.IsRefused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -7255,6 +7344,15 @@ func (m *ClusterMap) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Branches) > 0 {
+		for _, e := range m.Branches {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LastRequestVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRequestVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7540,6 +7638,9 @@ func (m *DescribeNodeResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MapNonce != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7583,6 +7684,9 @@ func (m *BootstrapRequest) SizeVT() (n int) {
 		l = m.Map.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsFromRouter {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7593,6 +7697,9 @@ func (m *BootstrapResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.IsRefused {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10009,6 +10116,59 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerAddresses = append(m.FormerAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Branches", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Branches = append(m.Branches, &MapBranch{})
+			if err := m.Branches[len(m.Branches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRequestVersion", wireType)
+			}
+			m.LastRequestVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRequestVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12074,6 +12234,16 @@ func (m *DescribeNodeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 47:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapNonce", wireType)
+			}
+			m.MapNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12387,6 +12557,26 @@ func (m *BootstrapRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFromRouter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFromRouter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12438,6 +12628,26 @@ func (m *BootstrapResponse) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: BootstrapResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRefused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRefused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -922,8 +922,10 @@ type Configuration struct {
 	RecoveryNumber uint64 `protobuf:"varint,40,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// Unset until the first change by a version that records revocations.
 	RecentRevocations *RecentRevocations `protobuf:"bytes,70,opt,name=recent_revocations,json=recentRevocations,proto3" json:"recent_revocations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cluster map that committed this revision, with its latest branches. Unset if that map has none.
+	Origin        *MapOrigin `protobuf:"bytes,71,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -998,6 +1000,120 @@ func (x *Configuration) GetRecentRevocations() *RecentRevocations {
 	return nil
 }
 
+func (x *Configuration) GetOrigin() *MapOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// Identifies a cluster map, although restored disks assign its version again.
+type MapOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Branches      []*MapBranch           `protobuf:"bytes,2,rep,name=branches,proto3" json:"branches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapOrigin) Reset() {
+	*x = MapOrigin{}
+	mi := &file_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapOrigin) ProtoMessage() {}
+
+func (x *MapOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapOrigin.ProtoReflect.Descriptor instead.
+func (*MapOrigin) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MapOrigin) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MapOrigin) GetBranches() []*MapBranch {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
+}
+
+// The consecutive cluster maps that one controller committed in one term.
+type MapBranch struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FirstVersion uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	// Random, or 0 for the maps from before branches were recorded.
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapBranch) Reset() {
+	*x = MapBranch{}
+	mi := &file_record_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapBranch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapBranch) ProtoMessage() {}
+
+func (x *MapBranch) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapBranch.ProtoReflect.Descriptor instead.
+func (*MapBranch) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MapBranch) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *MapBranch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // With these, a router needs no cluster map that is newer than base_revision.
 type RecentRevocations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1010,7 +1126,7 @@ type RecentRevocations struct {
 
 func (x *RecentRevocations) Reset() {
 	*x = RecentRevocations{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1138,7 @@ func (x *RecentRevocations) String() string {
 func (*RecentRevocations) ProtoMessage() {}
 
 func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1151,7 @@ func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
 func (*RecentRevocations) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecentRevocations) GetBaseRevision() uint64 {
@@ -1062,7 +1178,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1190,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1203,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Revocation) GetTokenId() string {
@@ -1129,7 +1245,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1257,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1270,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Record) GetTimestamp() uint64 {
@@ -1232,7 +1348,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1360,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1373,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -1313,7 +1429,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1441,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1454,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -1368,7 +1484,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1496,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1509,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -1492,14 +1608,21 @@ const file_record_proto_rawDesc = "" +
 	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x02 \x01(\tR\x0egenerationName\x12\x18\n" +
 	"\apercent\x18\x03 \x01(\x01R\apercent\x12\x12\n" +
-	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xb9\x02\n" +
+	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xea\x02\n" +
 	"\rConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12:\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x18.genswitch.v1.GenerationR\vgenerations\x12)\n" +
 	"\x05route\x18\x03 \x01(\v2\x13.genswitch.v1.RouteR\x05route\x12,\n" +
 	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\x12'\n" +
 	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\x12N\n" +
-	"\x12recent_revocations\x18F \x01(\v2\x1f.genswitch.v1.RecentRevocationsR\x11recentRevocations\"t\n" +
+	"\x12recent_revocations\x18F \x01(\v2\x1f.genswitch.v1.RecentRevocationsR\x11recentRevocations\x12/\n" +
+	"\x06origin\x18G \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin\"Z\n" +
+	"\tMapOrigin\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
+	"\bbranches\x18\x02 \x03(\v2\x17.genswitch.v1.MapBranchR\bbranches\"@\n" +
+	"\tMapBranch\x12#\n" +
+	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"t\n" +
 	"\x11RecentRevocations\x12#\n" +
 	"\rbase_revision\x18\x01 \x01(\x04R\fbaseRevision\x12:\n" +
 	"\vrevocations\x18\x02 \x03(\v2\x18.genswitch.v1.RevocationR\vrevocations\"C\n" +
@@ -1561,7 +1684,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
 	(*Key)(nil),               // 1: genswitch.v1.Key
@@ -1575,12 +1698,14 @@ var file_record_proto_goTypes = []any{
 	(*Route)(nil),             // 9: genswitch.v1.Route
 	(*Rollout)(nil),           // 10: genswitch.v1.Rollout
 	(*Configuration)(nil),     // 11: genswitch.v1.Configuration
-	(*RecentRevocations)(nil), // 12: genswitch.v1.RecentRevocations
-	(*Revocation)(nil),        // 13: genswitch.v1.Revocation
-	(*Record)(nil),            // 14: genswitch.v1.Record
-	(*Split)(nil),             // 15: genswitch.v1.Split
-	(*Ancestor)(nil),          // 16: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),       // 17: genswitch.v1.SplitLimits
+	(*MapOrigin)(nil),         // 12: genswitch.v1.MapOrigin
+	(*MapBranch)(nil),         // 13: genswitch.v1.MapBranch
+	(*RecentRevocations)(nil), // 14: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 15: genswitch.v1.Revocation
+	(*Record)(nil),            // 16: genswitch.v1.Record
+	(*Split)(nil),             // 17: genswitch.v1.Split
+	(*Ancestor)(nil),          // 18: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 19: genswitch.v1.SplitLimits
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: genswitch.v1.KeyRange.first:type_name -> genswitch.v1.Key
@@ -1595,18 +1720,20 @@ var file_record_proto_depIdxs = []int32{
 	10, // 9: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
 	8,  // 10: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
 	9,  // 11: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	12, // 12: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	13, // 13: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	5,  // 14: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	11, // 15: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	2,  // 16: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	15, // 17: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	2,  // 18: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 12: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	12, // 13: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	13, // 14: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	15, // 15: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	5,  // 16: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	11, // 17: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	2,  // 18: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	17, // 19: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	2,  // 20: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1620,7 +1747,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

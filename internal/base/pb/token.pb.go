@@ -504,10 +504,10 @@ type GetRevisionResponse struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	ConfigurationRevision uint64                 `protobuf:"varint,1,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	RecoveryNumber        uint64                 `protobuf:"varint,40,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	// A map with a greater revision can lack these too, if it is from before a restore of the disks.
-	RecentRevocations *RecentRevocations `protobuf:"bytes,70,opt,name=recent_revocations,json=recentRevocations,proto3" json:"recent_revocations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	RecentRevocations     *RecentRevocations     `protobuf:"bytes,70,opt,name=recent_revocations,json=recentRevocations,proto3" json:"recent_revocations,omitempty"`
+	Origin                *MapOrigin             `protobuf:"bytes,71,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetRevisionResponse) Reset() {
@@ -561,6 +561,13 @@ func (x *GetRevisionResponse) GetRecentRevocations() *RecentRevocations {
 	return nil
 }
 
+func (x *GetRevisionResponse) GetOrigin() *MapOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
@@ -599,11 +606,12 @@ const file_token_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\v2\x19.genswitch.v1.TokenRecordR\x06record\x12L\n" +
 	"\x14possible_descendants\x18\x02 \x03(\v2\x19.genswitch.v1.TokenRecordR\x13possibleDescendants\"7\n" +
 	"\x12GetRevisionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"\xc5\x01\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"\xf6\x01\n" +
 	"\x13GetRevisionResponse\x125\n" +
 	"\x16configuration_revision\x18\x01 \x01(\x04R\x15configurationRevision\x12'\n" +
 	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\x12N\n" +
-	"\x12recent_revocations\x18F \x01(\v2\x1f.genswitch.v1.RecentRevocationsR\x11recentRevocations*M\n" +
+	"\x12recent_revocations\x18F \x01(\v2\x1f.genswitch.v1.RecentRevocationsR\x11recentRevocations\x12/\n" +
+	"\x06origin\x18G \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin*M\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_SEARCH\x10\x01\x12\x0e\n" +
@@ -637,19 +645,21 @@ var file_token_proto_goTypes = []any{
 	(*GetRevisionRequest)(nil),  // 7: genswitch.v1.GetRevisionRequest
 	(*GetRevisionResponse)(nil), // 8: genswitch.v1.GetRevisionResponse
 	(*RecentRevocations)(nil),   // 9: genswitch.v1.RecentRevocations
+	(*MapOrigin)(nil),           // 10: genswitch.v1.MapOrigin
 }
 var file_token_proto_depIdxs = []int32{
-	0, // 0: genswitch.v1.TokenClaims.role:type_name -> genswitch.v1.Role
-	1, // 1: genswitch.v1.TokenRecord.claims:type_name -> genswitch.v1.TokenClaims
-	2, // 2: genswitch.v1.ListTokensResponse.tokens:type_name -> genswitch.v1.TokenRecord
-	2, // 3: genswitch.v1.RevokeTokenResponse.record:type_name -> genswitch.v1.TokenRecord
-	2, // 4: genswitch.v1.RevokeTokenResponse.possible_descendants:type_name -> genswitch.v1.TokenRecord
-	9, // 5: genswitch.v1.GetRevisionResponse.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: genswitch.v1.TokenClaims.role:type_name -> genswitch.v1.Role
+	1,  // 1: genswitch.v1.TokenRecord.claims:type_name -> genswitch.v1.TokenClaims
+	2,  // 2: genswitch.v1.ListTokensResponse.tokens:type_name -> genswitch.v1.TokenRecord
+	2,  // 3: genswitch.v1.RevokeTokenResponse.record:type_name -> genswitch.v1.TokenRecord
+	2,  // 4: genswitch.v1.RevokeTokenResponse.possible_descendants:type_name -> genswitch.v1.TokenRecord
+	9,  // 5: genswitch.v1.GetRevisionResponse.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	10, // 6: genswitch.v1.GetRevisionResponse.origin:type_name -> genswitch.v1.MapOrigin
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_token_proto_init() }

@@ -180,6 +180,7 @@ func (m *GetRevisionResponse) CloneVT() *GetRevisionResponse {
 	r.ConfigurationRevision = m.ConfigurationRevision
 	r.RecoveryNumber = m.RecoveryNumber
 	r.RecentRevocations = m.RecentRevocations.CloneVT()
+	r.Origin = m.Origin.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -416,6 +417,9 @@ func (this *GetRevisionResponse) EqualVT(that *GetRevisionResponse) bool {
 		return false
 	}
 	if !this.RecentRevocations.EqualVT(that.RecentRevocations) {
+		return false
+	}
+	if !this.Origin.EqualVT(that.Origin) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -839,6 +843,18 @@ func (m *GetRevisionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Origin != nil {
+		size, err := m.Origin.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.RecentRevocations != nil {
 		size, err := m.RecentRevocations.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1030,6 +1046,10 @@ func (m *GetRevisionResponse) SizeVT() (n int) {
 	}
 	if m.RecentRevocations != nil {
 		l = m.RecentRevocations.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Origin != nil {
+		l = m.Origin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2033,6 +2053,42 @@ func (m *GetRevisionResponse) UnmarshalVT(dAtA []byte) error {
 				m.RecentRevocations = &RecentRevocations{}
 			}
 			if err := m.RecentRevocations.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Origin == nil {
+				m.Origin = &MapOrigin{}
+			}
+			if err := m.Origin.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

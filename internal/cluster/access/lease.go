@@ -29,8 +29,8 @@ type Lease struct {
 	// confirmedTime is the start of the last successful confirmation, or nil.
 	confirmedTime atomic.Pointer[clockReading]
 	requested     chan struct{}
-	// hasFailed is the result of the last renewal.
-	hasFailed         atomic.Bool
+	// renewalError is the result of the last renewal.
+	renewalError      atomic.Pointer[error]
 	recentRevocations atomic.Pointer[pb.RecentRevocations]
 
 	mutex sync.Mutex
@@ -72,7 +72,15 @@ func (l *Lease) checkValidity() bool {
 }
 
 // IsLost reports whether the lease has expired and its last renewal failed. It requests a renewal, but does not wait for it.
-func (l *Lease) IsLost() bool { return !l.checkValidity() && l.hasFailed.Load() }
+func (l *Lease) IsLost() bool { return !l.checkValidity() && l.GetRenewalError() != nil }
+
+// GetRenewalError returns why the last renewal failed, or nil.
+func (l *Lease) GetRenewalError() error {
+	if err := l.renewalError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
 
 // WaitUntilValid reports whether the lease is valid, waiting up to timeout for a renewal. The caller
 // must read the registry afterward.
@@ -117,7 +125,7 @@ func (l *Lease) renewLease(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, LeaseDuration)
 	defer cancel()
 	err := l.confirm(ctx)
-	l.hasFailed.Store(err != nil)
+	l.renewalError.Store(&err)
 	if err != nil {
 		return err
 	}

@@ -40,14 +40,18 @@ func (w *Watcher) updateSeeds(ctx context.Context) {
 		}
 		var calls sync.WaitGroup
 		var memberAddress atomic.Pointer[string]
+		var isLost atomic.Bool
 		for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 			calls.Go(func() {
-				if w.updateSeed(ctx, address, known) {
+				isMember, isRefused := w.updateSeed(ctx, address, known)
+				if isLost.CompareAndSwap(false, isRefused); isMember {
 					memberAddress.CompareAndSwap(nil, &address)
 				}
 			})
 		}
-		calls.Wait()
+		if calls.Wait(); isLost.Load() {
+			w.SupersedeMap(ctx, known.Encoded)
+		}
 		if address := memberAddress.Load(); address != nil {
 			furtherAddresses = []string{*address}
 			continue
@@ -59,16 +63,19 @@ func (w *Watcher) updateSeeds(ctx context.Context) {
 	}
 }
 
-// updateSeed reports whether a member at address has known or a newer map. It does not make a node without a map join the cluster.
-func (w *Watcher) updateSeed(ctx context.Context, address string, known *Map) bool {
+// updateSeed reports whether a member at address has known or a newer map, or refuses known. It does not make a node
+// without a map join the cluster.
+func (w *Watcher) updateSeed(ctx context.Context, address string, known *Map) (isMember, isRefused bool) {
 	described, err := transport.Call(ctx, w.pool, transport.Target{Address: address}, announcementInterval, pb.NewNodeClient,
 		func(ctx context.Context, client pb.NodeClient) (*pb.DescribeNodeResponse, error) {
 			described, err := client.DescribeNode(ctx, &pb.DescribeNodeRequest{})
-			if version := described.GetMapVersion(); version != 0 && version < known.Version {
-				_, err = client.Bootstrap(ctx, &pb.BootstrapRequest{Map: known.Encoded})
+			if version := described.GetMapVersion(); version != 0 && (version < known.Version || version == known.Version && described.MapNonce != known.Encoded.Nonce) {
+				var response *pb.BootstrapResponse
+				response, err = client.Bootstrap(ctx, &pb.BootstrapRequest{Map: known.Encoded, IsFromRouter: w.SupersedeMap != nil})
+				isRefused = response.GetIsRefused()
 			}
 			return described, err
 		})
-	_, isMember := known.FindNode(NodeID(described.GetNode().GetId()))
-	return err == nil && isMember && described.MapVersion != 0
+	_, isMember = known.FindNode(NodeID(described.GetNode().GetId()))
+	return err == nil && isMember && described.MapVersion != 0, isRefused
 }

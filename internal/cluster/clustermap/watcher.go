@@ -31,6 +31,10 @@ const (
 // Watcher holds the newest map that the process has seen. Every node serves its own copy, so a
 // Watcher starts and keeps working without the control group.
 type Watcher struct {
+	// SupersedeMap is set by a router before Run. It is called with a map that a node has refused, because the cluster has
+	// executed requests in another history. A node's map is never refused, since its replicas hold that map's history too.
+	SupersedeMap func(ctx context.Context, lost *pb.ClusterMap)
+
 	pool *transport.Pool
 	// seedNames are the configured addresses, and seeds those with expandSeeds applied.
 	seedNames     []string

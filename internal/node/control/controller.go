@@ -26,6 +26,8 @@ type controller struct {
 	Config
 	log  Log
 	term uint64
+	// branchID marks the maps of this term, whose number can repeat after a restore of the disks.
+	branchID uint64
 	// startTime is when the term began.
 	startTime time.Time
 	// termContext ends soon after the term.
@@ -53,7 +55,7 @@ type controller struct {
 
 func newController(ctx context.Context, config Config, log Log, term uint64) *controller {
 	return &controller{
-		Config: config, log: log, term: term, startTime: time.Now(), termContext: ctx,
+		Config: config, log: log, term: term, branchID: rand.Uint64(), startTime: time.Now(), termContext: ctx,
 		gateSlot: make(chan struct{}, 1), updateSlot: make(chan struct{}, 1), acknowledged: make(chan struct{}, 1),
 		acknowledgements: map[uint32]acknowledgement{}, deliveringPartitions: map[uint32]bool{}, buildStarts: map[uint64]progressSample{},
 	}
@@ -118,6 +120,7 @@ func (c *controller) updateMap(ctx context.Context, modify func(next *pb.Cluster
 			next.Configuration.Revision++
 			access.RecordRevocations(next, current.Configuration)
 		}
+		clustermap.RecordBranch(next, current, c.branchID)
 		if swapped, err := c.swapMap(ctx, current, next); err != nil || swapped {
 			return next, err
 		}
@@ -161,7 +164,7 @@ func scaleInterval(interval time.Duration, m *clustermap.Map) time.Duration {
 func (c *controller) waitForMap(ctx context.Context, condition func(*pb.ClusterMap) bool) (*clustermap.Map, error) {
 	for version := uint64(0); ; {
 		current, err := c.Watcher.WaitForMap(ctx, version)
-		if err != nil || condition(current.Encoded) {
+		if err != nil || !c.isFromOtherHistory(current) && condition(current.Encoded) {
 			return current, err
 		}
 		version = current.Version

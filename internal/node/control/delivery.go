@@ -27,9 +27,9 @@ func (c *controller) runDelivery(ctx context.Context) {
 	finished := make(chan struct{}, 1)
 	for {
 		current, changed := c.Watcher.SubscribeToMap()
-		// A lost map would overwrite what was committed after the disks were restored. The next version is not
-		// checked, because a follower can publish it before this node applies it.
-		if isLost, _ := c.hasLostMaps(ctx, c.State.getMap().GetVersion()+2); !isLost {
+		// A lost map would overwrite what was committed after the disks were restored. Only its version shows one from before
+		// a restore with memory. The next version is not checked, because a follower can publish it before this node applies it.
+		if isLost, _ := c.hasLostMaps(ctx, c.State.getMap().GetVersion()+2); !isLost && !c.isFromOtherHistory(current) {
 			if partitions := c.claimPendingPartitions(current); len(partitions) > 0 {
 				deliveries.Go(func() { c.deliverConfiguration(ctx, current, partitions, finished) })
 			}
@@ -117,7 +117,7 @@ func (c *controller) runDeliveryRecorder(ctx context.Context) {
 			return
 		}
 		// runDelivery follows the watcher, which can learn a map from a follower before this node applies it.
-		for latest := c.Watcher.GetMap().Encoded; c.isAcknowledgedEverywhere(latest); {
+		for latest := c.Watcher.GetMap(); !c.isFromOtherHistory(latest) && c.isAcknowledgedEverywhere(latest.Encoded); {
 			_, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
 				if next.DeliveredConfiguration.GetRevision() < latest.Configuration.Revision {
 					next.DeliveredConfiguration = latest.Configuration

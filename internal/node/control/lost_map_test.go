@@ -6,11 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
 )
 
-// A router returns with a map from before a restore of all disks.
+// startNewTerm replaces the controller, as a restore of the disks does.
+func (f *fixture) startNewTerm() {
+	f.log.term.Add(1)
+	time.Sleep(time.Second)
+}
+
+// A node returns with a map from before a restore of the other disks.
 func TestLostMapUndoesNoLaterRevocation(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		record, err := f.CreateToken(t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "leaked"}})
@@ -28,5 +35,73 @@ func TestLostMapUndoesNoLaterRevocation(t *testing.T) {
 		recovered, err := f.RemoveNodes(t.Context(), &pb.RemoveNodesRequest{NewestMap: lost, RecoveryNumber: 1e12})
 		require.NoError(t, err)
 		require.True(t, access.IsRevoked(record.Claims, recovered))
+	})
+}
+
+// buildLostMap returns a map with another route, in which "leaked" has created "child", and "revoked" is revoked.
+// The control group instead revokes "leaked" with its descendants, and creates "new".
+func (f *fixture) buildLostMap() *pb.ClusterMap {
+	createToken := func(id string) {
+		f.expectCode("")(f.CreateToken(f.t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: id}}))
+	}
+	createToken("leaked")
+	createToken("revoked")
+	lost := f.log.state.getMap().CloneVT()
+	lost.Version += 100
+	lost.Configuration.Revision += 100
+	lost.Configuration.Generations[0].Name = "lost"
+	lost.DeliveredConfiguration, lost.Tokens[1].RevocationRevision = lost.Configuration, lost.Configuration.Revision
+	f.expectCode("")(registerToken(lost, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "child"}, CreatorId: "leaked"}, time.Now()))
+	f.startNewTerm()
+	createToken("new")
+	f.expectCode("")(f.RevokeToken(f.t.Context(), &pb.RevokeTokenRequest{Id: "leaked", IncludesDescendants: true}))
+	return lost
+}
+
+func TestRequestsAfterRestoreOutlastLostMap(t *testing.T) {
+	for name, replaceMap := range map[string]func(*fixture, *pb.ClusterMap) (*pb.ClusterMap, error){
+		"a router has it": func(f *fixture, lost *pb.ClusterMap) (*pb.ClusterMap, error) {
+			return f.SupersedeMap(f.t.Context(), lost)
+		},
+		"a node has it": func(f *fixture, lost *pb.ClusterMap) (*pb.ClusterMap, error) {
+			require.NoError(f.t, f.config.Watcher.OfferMap(lost))
+			f.expectCode(apierror.Unavailable)(f.SupersedeMap(f.t.Context(), lost))
+			return f.RemoveNodes(f.t.Context(), &pb.RemoveNodesRequest{NewestMap: lost, RecoveryNumber: 1e12})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				lost := f.buildLostMap()
+				next, err := replaceMap(f, lost)
+				require.NoError(t, err)
+				require.Greater(t, next.Version, lost.Version)
+				for _, id := range []string{"leaked", "child", "revoked", "new"} {
+					require.Equal(t, id != "new", access.IsRevoked(&pb.TokenClaims{Id: id}, next), id)
+				}
+				f.expectSteadyState("g1", stateActive)
+				require.True(t, f.getConfiguration(1).EqualVT(next.Configuration))
+			})
+		})
+	}
+}
+
+func TestLostMapDoesNotConfirmDeliveryOfRevocation(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		lost := f.buildLostMap()
+		f.changeWorld(func(world *fakeWorld) { world.partitions[2].lacksMajority = true })
+		offerResult := make(chan error, 1)
+		time.AfterFunc(time.Second, func() { offerResult <- f.config.Watcher.OfferMap(lost) })
+		f.expectCode(apierror.Unavailable)(f.RevokeToken(t.Context(), &pb.RevokeTokenRequest{Id: "new"}))
+		require.NoError(t, <-offerResult)
+	})
+}
+
+func TestLostMapWithNextVersionIsNotDelivered(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		lost := f.buildLostMap()
+		lost.Version, lost.DeliveredConfiguration = f.log.state.getMap().Version+1, nil
+		require.NoError(t, f.config.Watcher.OfferMap(lost))
+		time.Sleep(time.Second)
+		require.Len(t, f.getConfiguration(1).GetRecentRevocations().GetRevocations(), 1)
 	})
 }

@@ -1,12 +1,9 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/fault"
@@ -68,10 +65,7 @@ func (s *Service) RemoveNodes(ctx context.Context, request *pb.RemoveNodesReques
 func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 	// next.Version is one past the committed version.
 	if newest := request.NewestMap; newest.GetClusterId() == next.ClusterId && newest.Version >= next.Version {
-		committed := next.CloneVT()
-		next.Reset()
-		proto.Merge(next, newest)
-		copyRevocations(next, committed)
+		adoptLostMap(next, newest)
 	}
 	skipLostCounters(next, request.RecoveryNumber)
 	for _, survivor := range request.Survivors {
@@ -85,21 +79,6 @@ func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 		placeRecoveredGroup(next, group)
 	}
 	return removeNodes(next, request.NodeIds)
-}
-
-// copyRevocations revokes in next what is revoked in committed, which may have changed since its disks were restored.
-func copyRevocations(next, committed *pb.ClusterMap) {
-	revisions := map[string]uint64{}
-	for _, record := range committed.Tokens {
-		revisions[record.Claims.Id] = record.RevocationRevision
-	}
-	// These may have been pruned from the registry.
-	for _, revocation := range committed.Configuration.GetRecentRevocations().GetRevocations() {
-		revisions[revocation.TokenId] = revocation.Revision
-	}
-	for _, record := range next.Tokens {
-		record.RevocationRevision = cmp.Or(record.RevocationRevision, revisions[record.Claims.Id])
-	}
 }
 
 // skipLostCounters raises every counter above the values that a lost history may have used. A gap alone would give

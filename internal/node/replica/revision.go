@@ -12,7 +12,7 @@ func (s *Service) GetRevision(ctx context.Context, request *pb.GetRevisionReques
 	return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.GetRevisionResponse, error) {
 		return &pb.GetRevisionResponse{
 			ConfigurationRevision: current.configuration.GetRevision(), RecoveryNumber: current.configuration.GetRecoveryNumber(),
-			RecentRevocations: current.configuration.GetRecentRevocations(),
+			RecentRevocations: current.configuration.GetRecentRevocations(), Origin: current.configuration.GetOrigin(),
 		}, nil
 	})
 }

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"context"
+	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -25,17 +27,21 @@ func (f *fixture) openPool() *transport.Pool {
 	return pool
 }
 
-// The test announces a map as a router does that has missed a restore of all disks.
+func (f *fixture) fetchMapWithToken(pool *transport.Pool, node *localcluster.Process, token *client.AccessToken) (current *pb.ClusterMap) {
+	for !slices.ContainsFunc(current.GetTokens(), func(record *pb.TokenRecord) bool { return record.Claims.Id == token.ID }) {
+		var err error
+		current, err = clustermap.FetchMap(f.ctx, pool, node.Address, current, time.Minute)
+		require.NoError(f.t, err)
+	}
+	return current
+}
+
+// The test announces a map as a node does that has missed a restore of the other machines with their memory.
 func TestLostMapRevivesNoToken(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	token, api := f.createToken(client.CreateTokenRequest{Role: client.RoleAdmin})
 	pool := f.openPool()
-	var lost *pb.ClusterMap
-	for !slices.ContainsFunc(lost.GetTokens(), func(record *pb.TokenRecord) bool { return record.Claims.Id == token.ID }) {
-		var err error
-		lost, err = clustermap.FetchMap(f.ctx, pool, f.Nodes[0].Address, lost, time.Minute)
-		require.NoError(t, err)
-	}
+	lost := f.fetchMapWithToken(pool, f.Nodes[0], token)
 	lost.Version += 1000
 	lost.Configuration.Revision += 1000
 	_, err := callUntilAnswered(f.ctx, func() (*client.AccessToken, error) { return f.api.RevokeToken(f.ctx, token.ID) })
@@ -53,4 +59,57 @@ func TestLostMapRevivesNoToken(t *testing.T) {
 	f.restartProcesses(f.Routers...)
 	_, err = callUntilAnswered(f.ctx, func() (*client.Document, error) { return api.GetDocument(f.ctx, "acme", "d") })
 	requireCode(t, err, client.CodeUnauthenticated)
+}
+
+func TestRouterThatMissedRestoreAdoptsRestoredHistory(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1, RouterCount: 2})
+	createToken := func(api *client.Client) *client.AccessToken {
+		token, err := callUntilAnswered(f.ctx, func() (*client.AccessToken, error) {
+			return api.CreateToken(f.ctx, client.CreateTokenRequest{Role: client.RoleAdmin})
+		})
+		require.NoError(t, err)
+		return token
+	}
+	urls := f.GetRouterURLs()
+	requireReadCode := func(url string, token *client.AccessToken, expectedCode string) {
+		api := f.connectWithToken(token, url)
+		_, err := callUntilAnswered(f.ctx, func() (*client.Document, error) { return api.GetDocument(f.ctx, "acme", "d") })
+		requireCode(t, err, expectedCode)
+	}
+	leaked := createToken(f.api)
+	f.killProcesses(f.Nodes...)
+	for _, node := range f.Nodes {
+		require.NoError(t, os.CopyFS(node.DataDirectory+".copy", os.DirFS(node.DataDirectory)))
+	}
+	f.restartProcesses(f.Nodes...)
+	// The lost history gets more versions than the restored one.
+	var child *client.AccessToken
+	for range 30 {
+		child = createToken(f.connectWithToken(leaked, urls...))
+	}
+	requireReadCode(urls[1], child, client.CodeNotFound)
+
+	require.NoError(t, f.Routers[1].Pause())
+	restarted := append(slices.Clone(f.Nodes), f.Routers[0])
+	f.killProcesses(restarted...)
+	for _, node := range f.Nodes {
+		require.NoError(t, errors.Join(os.RemoveAll(node.MarkDirectory), os.RemoveAll(node.DataDirectory), os.Rename(node.DataDirectory+".copy", node.DataDirectory)))
+	}
+	f.restartProcesses(restarted...)
+	created := createToken(f.routerClients[0])
+	_, err := callUntilAnswered(f.ctx, func() (*client.AccessToken, error) {
+		return f.routerClients[0].RevokeTokenWithDescendants(f.ctx, leaked.ID)
+	})
+	require.NoError(t, err)
+	for _, node := range f.Nodes {
+		f.fetchMapWithToken(f.openPool(), node, created)
+	}
+
+	require.NoError(t, f.Routers[1].Resume())
+	for _, url := range slices.Backward(urls) {
+		requireReadCode(url, child, client.CodeUnauthenticated)
+		requireReadCode(url, created, client.CodeNotFound)
+	}
+	createToken(f.routerClients[1])
+	f.waitUntilHealthy()
 }

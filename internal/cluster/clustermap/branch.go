@@ -1,0 +1,70 @@
+package clustermap
+
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const (
+	maxBranchCount = 1024
+	// Every partition stores a configuration's origin, and sends it with each lease.
+	maxOriginBranchCount = 8
+)
+
+// RecordBranch marks next as a successor of previous that the controller with branchID commits. Restored disks assign
+// versions again, but under a new controller, so a version and its branch identify one map.
+func RecordBranch(next, previous *pb.ClusterMap, branchID uint64) {
+	if len(next.Branches) == 0 {
+		next.Branches = []*pb.MapBranch{{}}
+	}
+	if next.Branches[len(next.Branches)-1].Id != branchID {
+		next.Branches = getLatestBranches(append(next.Branches, &pb.MapBranch{FirstVersion: next.Version, Id: branchID}), maxBranchCount)
+	}
+	hasNewRevision := next.Configuration.GetRevision() != previous.Configuration.GetRevision()
+	if hasNewRevision {
+		next.Configuration.Origin = &pb.MapOrigin{Version: next.Version, Branches: getLatestBranches(next.Branches, maxOriginBranchCount)}
+	}
+	if hasNewRevision || !next.Commands.EqualVT(previous.Commands) || !slices.EqualFunc(next.Tokens, previous.Tokens, (*pb.TokenRecord).EqualVT) {
+		next.LastRequestVersion = next.Version
+	}
+}
+
+func getLatestBranches(branches []*pb.MapBranch, maxCount int) []*pb.MapBranch {
+	return slices.Clip(branches[max(len(branches)-maxCount, 0):])
+}
+
+// findBranchID fails if the branch of version has been pruned.
+func findBranchID(branches []*pb.MapBranch, version uint64) (id uint64, isKnown bool) {
+	for _, branch := range slices.Backward(branches) {
+		if branch.FirstVersion <= version {
+			return branch.Id, true
+		}
+	}
+	return 0, len(branches) == 0
+}
+
+// HasBypassed reports whether m has reached the version of origin in a history without that map. origin may be nil.
+func HasBypassed(m *pb.ClusterMap, origin *pb.MapOrigin) bool {
+	actualID, isKnown := findBranchID(m.GetBranches(), origin.GetVersion())
+	expectedID, isOriginKnown := findBranchID(origin.GetBranches(), origin.GetVersion())
+	return m.GetVersion() >= origin.GetVersion() && isKnown && isOriginKnown && actualID != expectedID
+}
+
+// IsAncestor reports whether m is known to precede origin in one history.
+func IsAncestor(m *pb.ClusterMap, origin *pb.MapOrigin) bool {
+	actualID, _ := findBranchID(m.Branches, m.Version)
+	expectedID, isKnown := findBranchID(origin.Branches, m.Version)
+	return m.Version < origin.Version && isKnown && actualID == expectedID
+}
+
+// UndoesRequest reports whether offered is from another history than the last request in current.
+func UndoesRequest(offered, current *pb.ClusterMap) bool {
+	return HasBypassed(offered, &pb.MapOrigin{Version: current.GetLastRequestVersion(), Branches: current.GetBranches()})
+}
+
+// MayUndoChanges reports whether a recovery or a restore of the disks separates next from the older map previous.
+func MayUndoChanges(next, previous *pb.ClusterMap) bool {
+	return next.Configuration.GetRecoveryNumber() != previous.Configuration.GetRecoveryNumber() ||
+		HasBypassed(next, &pb.MapOrigin{Version: previous.Version, Branches: previous.Branches})
+}

@@ -1,0 +1,57 @@
+package clustermap
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func commitOnBranch(previous *pb.ClusterMap, branchID uint64, change func(*pb.ClusterMap)) *pb.ClusterMap {
+	next := previous.CloneVT()
+	next.Version++
+	change(next)
+	RecordBranch(next, previous, branchID)
+	return next
+}
+
+func advanceRevision(m *pb.ClusterMap) { m.Configuration.Revision++ }
+
+func reservePartitionID(m *pb.ClusterMap) { m.LastPartitionId++ }
+
+func TestLostMapUndoesOnlyRequestsAfterRestore(t *testing.T) {
+	withoutBranches := &pb.ClusterMap{Version: 5, Configuration: &pb.Configuration{}}
+	for _, restored := range []*pb.ClusterMap{withoutBranches, commitOnBranch(withoutBranches, 1, advanceRevision)} {
+		lost := commitOnBranch(restored, 1, reservePartitionID)
+		require.False(t, UndoesRequest(lost, restored))
+		require.False(t, MayUndoChanges(lost, restored))
+		require.False(t, UndoesRequest(lost, commitOnBranch(restored, 2, reservePartitionID)))
+		for name, request := range map[string]func(*pb.ClusterMap){
+			"configuration": advanceRevision,
+			"token":         func(m *pb.ClusterMap) { m.Tokens = []*pb.TokenRecord{{}} },
+			"command":       func(m *pb.ClusterMap) { m.Commands = &pb.CommandHistory{Sequence: 1} },
+		} {
+			current := commitOnBranch(restored, 2, request)
+			later := commitOnBranch(current, 3, advanceRevision)
+			require.True(t, UndoesRequest(lost, current), name)
+			require.False(t, UndoesRequest(later, current), name)
+			require.False(t, UndoesRequest(restored, current), name)
+			require.True(t, MayUndoChanges(later, lost), name)
+			require.True(t, IsAncestor(restored, later.Configuration.Origin), name)
+			require.False(t, IsAncestor(lost, later.Configuration.Origin), name)
+		}
+	}
+}
+
+func TestPrunedBranchIsNeitherBypassedNorAncestor(t *testing.T) {
+	first := commitOnBranch(&pb.ClusterMap{Version: 1, Configuration: &pb.Configuration{}}, 1, advanceRevision)
+	last := first
+	for i := range uint64(maxBranchCount) {
+		last = commitOnBranch(last, i+2, advanceRevision)
+	}
+	require.Len(t, last.Branches, maxBranchCount)
+	require.Len(t, last.Configuration.Origin.Branches, maxOriginBranchCount)
+	require.False(t, HasBypassed(last, first.Configuration.Origin))
+	require.False(t, IsAncestor(first, last.Configuration.Origin))
+}

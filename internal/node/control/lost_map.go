@@ -1,0 +1,68 @@
+package control
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// isFromOtherHistory reports whether published, which came from a node that missed a restore of the control group's disks,
+// would undo a request that the group has committed since.
+func (c *controller) isFromOtherHistory(published *clustermap.Map) bool {
+	return clustermap.UndoesRequest(published.Encoded, c.State.getMap())
+}
+
+// SupersedeMap returns a map that replaces lost, in a router that missed a restore of the disks.
+func (s *Service) SupersedeMap(ctx context.Context, lost *pb.ClusterMap) (*pb.ClusterMap, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.ClusterMap, error) {
+		return c.updateMap(ctx, func(next *pb.ClusterMap) error {
+			// A greater version must not hide that nodes hold lost maps too.
+			if err := c.checkHistory(ctx, next); err != nil || !clustermap.UndoesRequest(lost, next) {
+				return err
+			}
+			if lost.Version+1 >= next.Version {
+				// The nonce makes this a change even if the two histories have equal versions.
+				next.Version, next.Nonce = lost.Version+1, lost.Nonce
+			}
+			copyRevocations(next, lost)
+			return nil
+		})
+	})
+}
+
+// adoptLostMap replaces next, which is a copy of the committed map. If the control group has executed requests
+// that lost lacks, it keeps its generations, route and tokens.
+func adoptLostMap(next, lost *pb.ClusterMap) {
+	committed := next.CloneVT()
+	next.Reset()
+	proto.Merge(next, lost)
+	if !clustermap.UndoesRequest(lost, committed) {
+		// A machine that was restored with its memory continues its branch.
+		copyRevocations(next, committed)
+		return
+	}
+	next.Configuration, next.DeliveredConfiguration = committed.Configuration, committed.DeliveredConfiguration
+	next.RouteChange, next.Tokens = committed.RouteChange, committed.Tokens
+	copyRevocations(next, lost)
+}
+
+// copyRevocations revokes in next what is revoked in source, which is from another history.
+func copyRevocations(next, source *pb.ClusterMap) {
+	isRevoked := map[string]bool{}
+	for _, record := range source.Tokens {
+		isRevoked[record.Claims.Id] = record.RevocationRevision != 0
+	}
+	// These may have been pruned from the registry.
+	for _, revocation := range source.Configuration.GetRecentRevocations().GetRevocations() {
+		isRevoked[revocation.TokenId] = true
+	}
+	revision := next.Configuration.Revision + 1
+	for _, record := range next.Tokens {
+		if record.RevocationRevision == 0 && isRevoked[record.Claims.Id] {
+			record.RevocationRevision, next.Configuration.Revision = revision, revision
+		}
+	}
+}
