@@ -12,5 +12,4 @@
 
 **Cost** Further postings only for identifiers that repeat a part, and two more term lookups for each part of a query after the second. The analysis version already differs from that of every release.
 
-**Open** The markers order three complete parts. A query can still change occurrences inside a repeated pair (`repeated_identifier_pair_matches_other_order`), before a prefix, or where it enters or leaves the token.
-That adds a hit that has all of the query's parts, or excludes one too many. An exact index needs each part's ordinal, so up to 32 terms for each part of a query, or every run of parts, up to 496 terms for a token. Neither was built.
+**Superseded** These markers ordered only three complete parts. [Ordinals](repeated_identifier_pair_matches_other_order.md) have replaced them.

@@ -10,5 +10,4 @@
 
 **Test** `TestComparisonBeforeAnUnrelatedEndTagIsKept`.
 
-**Cost** After a word, a tag of one letter with an unknown bare attribute and no quoted value is indexed as text, as in 6ac343d (`strip_html_indexes_bare_tag_after_word`).
-A comparison whose operand ends with a tag, as in `<p><em>load</em> <p holds > 0</p>`, is still dropped. Both are valid as markup and as prose.
+**Cost** After a word, a tag of one letter with an unknown bare attribute was indexed as text. [Balancing end tags](strip_html_indexes_bare_tag_after_word.md) has replaced this rule.

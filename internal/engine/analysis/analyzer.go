@@ -343,8 +343,12 @@ func (a *Analyzer) appendPipelineTokens(offset uint32, field *Field, isCached bo
 			}
 		}
 		a.scratch.variants = variants
-		visitMarkers(tokenID, variants, func(marker PartMarker, id, nextID TermID) {
-			a.vocabulary.word = marker.AppendTerms(a.vocabulary.word[:0], a.GetTerm(id), a.GetTerm(nextID))
+		visitMarkers(group, tokenID, variants, func(marked markedTerm[TermID]) {
+			var term []byte
+			if marked.hasTerm {
+				term = a.GetTerm(marked.term)
+			}
+			a.vocabulary.word = marked.marker.appendVariant(a.vocabulary.word[:0], marked.ordinal, term)
 			appendEntry(entryVariant, a.vocabulary.internTerm(a.vocabulary.word), token.textRange)
 		})
 	}

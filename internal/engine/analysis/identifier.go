@@ -30,8 +30,9 @@ func splitIdentifiers(p *pipeline) {
 
 // addIdentifierParts gives each token of several parts these, and each pair of adjacent ones, as variants.
 func addIdentifierParts(p *pipeline) {
-	for _, t := range p.takeTokens() {
-		if p.tokens = append(p.tokens, t); t.kind != kindToken || hasOnePart(t.combinedClasses) {
+	tokens := p.takeTokens()
+	for index, t := range tokens {
+		if p.tokens = append(p.tokens, t); t.kind != kindToken || hasOnePart(t.combinedClasses) || hasPartVariant(tokens[index+1:]) {
 			continue
 		}
 		first := len(p.tokens)
@@ -48,6 +49,12 @@ func addIdentifierParts(p *pipeline) {
 			}
 		}
 	}
+}
+
+// hasPartVariant reports whether an earlier identifier_parts has split the token that precedes following.
+func hasPartVariant(following []pendingToken) bool {
+	index := slices.IndexFunc(following, func(t pendingToken) bool { return t.kind == kindToken || t.kind == kindPart })
+	return index >= 0 && following[index].kind == kindPart
 }
 
 // getPairSeparator returns what a pair has between its parts, whatever the text has: nothing, unless that would merge two numbers.

@@ -44,6 +44,31 @@ func TestComparisonBeforeAnUnrelatedEndTagIsKept(t *testing.T) {
 	}
 }
 
+func TestTagWithPlainWordsNeedsAnEndTagOfItsOwn(t *testing.T) {
+	for source, expected := range map[string]string{
+		"See <a href=/vpn rel=noopener noreferrer>Billing</a>": "See Billing",
+		"<p>Click <b i18n>Save</b> or <b i18n>Undo</B></p>":    "Click Save or Undo",
+		"<div>one <div flex>two <div>three</div></div></div>":  "one\n\ntwo\n\nthree",
+		`<script setup>write("<script>")</script>text`:         "text",
+		"<p><em>load</em> <p holds > 0</p>":                    "load <p holds > 0",
+		"<p><em>load</em> <p holds > 0</p><p>next</p>":         "load <p holds > 0\n\nnext",
+		"<code>if status <code then retries > 0</code>":        "if status <code then retries > 0",
+		"if rows <table grows > 5 <table></table>":             "if rows <table grows > 5",
+		"run it </b then prints > <b>log</b>":                  "run it </b then prints > log",
+	} {
+		var visible VisibleText
+		if visible.Extract([]byte(source)); string(visible.Text) != expected {
+			t.Errorf("source=%q: text=%q, expected %q", source, visible.Text, expected)
+		}
+		for length := range len(source) {
+			finalLength := visible.ExtractPrefix([]byte(source[:length]), length, len(source))
+			if text := string(visible.Text[:finalLength]); !strings.HasPrefix(expected, text) {
+				t.Errorf("source=%q: final text=%q, expected a prefix of %q", source[:length], text, expected)
+			}
+		}
+	}
+}
+
 func TestUnusualMarkupIsStripped(t *testing.T) {
 	for _, source := range []string{
 		`<?xml version="1.0"?><o:p>text</o:p>`, `<![if !supportLists]>text<![endif]>`, `<my-widget>text</my-widget>`,

@@ -10,17 +10,20 @@ import (
 type PartMarker byte
 
 const (
-	// IdentifierMarker, with no term after it, marks a token of several parts.
+	// IdentifierMarker, with no term after it, marks a token of several parts. It also precedes each term that spans them all.
 	IdentifierMarker PartMarker = '\t' + iota
 	// InitialMarker precedes each term at the start of such a token, and FinalMarker each at its end.
 	InitialMarker
 	FinalMarker
-	// RepetitionMarker precedes a part that the token has more than once. The pairs of getUserByUserId would
-	// otherwise also spell getUserId.
+	// RepetitionMarker, with no term after it, marks a token that has a term more than once. Its pairs do not order its
+	// parts: those of getUserByUserId also spell getUserId.
 	RepetitionMarker
-	// OverlapMarker precedes the two pairs that share one occurrence of such a part.
-	OverlapMarker
+	// ordinalMarker precedes the ordinal of a part of such a token, and a term that starts with that part.
+	ordinalMarker
 )
+
+// WholeOrdinal stands for all parts of a token. It exceeds their ordinals, which count from 0.
+const WholeOrdinal = maxPartCount
 
 // HasPartMarkers reports whether a Field of s can have variants with a PartMarker.
 func (s *Scheme) HasPartMarkers() bool {
@@ -28,22 +31,28 @@ func (s *Scheme) HasPartMarkers() bool {
 }
 
 // AppendTerm appends the variant that marks term.
-func (m PartMarker) AppendTerm(buffer, term []byte) []byte { return m.AppendTerms(buffer, term, nil) }
+func (m PartMarker) AppendTerm(buffer, term []byte) []byte { return m.appendVariant(buffer, 0, term) }
 
-// AppendTerms is AppendTerm with nextTerm, which only OverlapMarker has.
-func (m PartMarker) AppendTerms(buffer, term, nextTerm []byte) []byte {
-	if m == IdentifierMarker {
-		term = nil
+// FormatOrdinalTerm returns the variant of a token with a RepetitionMarker in which term starts with the part at ordinal.
+// The empty term is at the last part.
+func FormatOrdinalTerm(ordinal int, term string) string {
+	if ordinal == WholeOrdinal {
+		return string(IdentifierMarker.AppendTerm(nil, []byte(term)))
 	}
-	marked := append(append(buffer, byte(m)), term...)
-	if m == OverlapMarker {
-		marked = append(append(marked, ' '), nextTerm...)
+	return string(ordinalMarker.appendVariant(nil, ordinal, []byte(term)))
+}
+
+func (m PartMarker) appendVariant(buffer []byte, ordinal int, term []byte) []byte {
+	marked := append(buffer, byte(m))
+	if m == ordinalMarker {
+		marked = append(marked, byte('0'+ordinal))
 	}
+	marked = append(marked, term...)
 	return marked[:len(buffer)+len(cutTerm(marked[len(buffer):]))]
 }
 
 func hasPartMarker(term string) bool {
-	return IdentifierMarker <= PartMarker(term[0]) && PartMarker(term[0]) <= OverlapMarker
+	return IdentifierMarker <= PartMarker(term[0]) && PartMarker(term[0]) <= ordinalMarker
 }
 
 // locatedTerm is the final term of a variant, and its range in the text.
@@ -52,8 +61,16 @@ type locatedTerm[Term comparable] struct {
 	textRange
 }
 
-// visitMarkers visits the markers that a token needs, each with its terms or else the zero Term. variants must include those with equal terms.
-func visitMarkers[Term comparable](token Term, variants []locatedTerm[Term], visit func(marker PartMarker, term, nextTerm Term)) {
+// markedTerm is a variant with a PartMarker.
+type markedTerm[Term comparable] struct {
+	marker  PartMarker
+	ordinal int
+	term    Term
+	hasTerm bool
+}
+
+// visitMarkers visits the markers that the token of group needs. variants must include those with equal terms.
+func visitMarkers[Term comparable](group []pendingToken, token Term, variants []locatedTerm[Term], visit func(markedTerm[Term])) {
 	minEnd, maxStart := uint32(math.MaxUint32), uint32(0)
 	for _, v := range variants {
 		minEnd, maxStart = min(minEnd, v.end), max(maxStart, v.start)
@@ -61,43 +78,57 @@ func visitMarkers[Term comparable](token Term, variants []locatedTerm[Term], vis
 	if maxStart < minEnd {
 		return
 	}
-	var none Term
-	visit(IdentifierMarker, none, none)
-	for _, marker := range [...]PartMarker{InitialMarker, FinalMarker} {
+	visit(markedTerm[Term]{marker: IdentifierMarker})
+	for _, marker := range [...]PartMarker{IdentifierMarker, InitialMarker, FinalMarker} {
 		terms := append(make([]Term, 0, 8), token)
 		for _, v := range variants {
-			if (marker == InitialMarker && v.start < minEnd || marker == FinalMarker && v.end > maxStart) && !slices.Contains(terms, v.term) {
+			if (marker == FinalMarker || v.start < minEnd) && (marker == InitialMarker || v.end > maxStart) && !slices.Contains(terms, v.term) {
 				terms = append(terms, v.term)
 			}
 		}
 		for _, term := range terms {
-			visit(marker, term, none)
+			visit(markedTerm[Term]{marker, 0, term, true})
 		}
 	}
-	visitRepetitions(variants, visit)
+	if hasRepeatedTerm(variants) {
+		visitOrdinals(listPartStarts(group), variants, visit)
+	}
 }
 
-func visitRepetitions[Term comparable](variants []locatedTerm[Term], visit func(marker PartMarker, term, nextTerm Term)) {
-	var repeatedTerms []Term
-	var overlaps [][2]Term
-	for _, part := range variants {
-		if !slices.ContainsFunc(variants, func(other locatedTerm[Term]) bool { return other.term == part.term && other.start != part.start }) {
-			continue
-		}
-		if !slices.Contains(repeatedTerms, part.term) {
-			repeatedTerms = append(repeatedTerms, part.term)
-			visit(RepetitionMarker, part.term, *new(Term))
-		}
-		for _, left := range variants {
-			if left.end != part.end || left.start >= part.start {
-				continue
-			}
-			for _, right := range variants {
-				if overlap := [2]Term{left.term, right.term}; right.start == part.start && right.end > part.end && !slices.Contains(overlaps, overlap) {
-					overlaps = append(overlaps, overlap)
-					visit(OverlapMarker, left.term, right.term)
-				}
-			}
+func visitOrdinals[Term comparable](partStarts []uint32, variants []locatedTerm[Term], visit func(markedTerm[Term])) {
+	if len(partStarts) == 0 {
+		return
+	}
+	visit(markedTerm[Term]{marker: RepetitionMarker})
+	visit(markedTerm[Term]{marker: ordinalMarker, ordinal: len(partStarts) - 1})
+	for i, v := range variants {
+		ordinal, isAtPart := slices.BinarySearch(partStarts, v.start)
+		isDuplicate := slices.ContainsFunc(variants[:i], func(other locatedTerm[Term]) bool { return other.term == v.term && other.start == v.start })
+		if isAtPart && !isDuplicate {
+			visit(markedTerm[Term]{ordinalMarker, ordinal, v.term, true})
 		}
 	}
+}
+
+func hasRepeatedTerm[Term comparable](variants []locatedTerm[Term]) bool {
+	for i, v := range variants {
+		if slices.ContainsFunc(variants[:i], func(other locatedTerm[Term]) bool { return other.term == v.term && other.start != v.start }) {
+			return true
+		}
+	}
+	return false
+}
+
+// listPartStarts returns the offsets of the parts in group, or nil if two share one, as after a filter has expanded a character.
+func listPartStarts(group []pendingToken) (starts []uint32) {
+	for _, t := range group {
+		switch {
+		case t.kind != kindPart:
+		case slices.Contains(starts, t.start):
+			return nil
+		default:
+			starts = append(starts, t.start)
+		}
+	}
+	return starts
 }

@@ -57,8 +57,9 @@ func (s *Scheme) AnalyzeWithMarkers(text []byte) []Token {
 				token.Variants = append(token.Variants, Variant{Term: term, Start: int(t.start), End: int(t.end)})
 			}
 		}
-		visitMarkers(token.Term, variants, func(marker PartMarker, term, nextTerm string) {
-			token.Variants = append(token.Variants, Variant{Term: string(marker.AppendTerms(nil, []byte(term), []byte(nextTerm))), Start: token.Start, End: token.End})
+		visitMarkers(group, token.Term, variants, func(marked markedTerm[string]) {
+			term := marked.marker.appendVariant(nil, marked.ordinal, []byte(marked.term))
+			token.Variants = append(token.Variants, Variant{Term: string(term), Start: token.Start, End: token.End})
 		})
 		tokens = append(tokens, token)
 	}

@@ -27,7 +27,7 @@ type Sequence struct {
 	// Prefix, unless empty, makes the last of Terms also match every term that starts with Prefix. The Text of that
 	// term is empty if a filter removes the complete word.
 	Prefix string
-	// Parts, if any, must also occur in order, and end at that position. The last of them is the first of Terms.
+	// Parts, if any, must also occur in order, and end at that position. The last of them with a Text is the first of Terms.
 	Parts []QueryPart
 }
 

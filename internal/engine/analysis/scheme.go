@@ -147,13 +147,15 @@ func (s *Scheme) EncodeJSON() []byte {
 // indexed again.
 func (s *Scheme) GetAnalysisVersion() (version uint16) {
 	if s.Analyzer.StripHTML {
-		version += 2
+		version += 3
 	}
 	if s.Analyzer.Tokenizer == tokenizerWords {
 		version++
 	}
 	for i, name := range s.Analyzer.Filters {
-		if name == filterIdentifierParts || name == filterFoldUnicode || isRepeatedBigramFilter(s.Analyzer.Filters, i) {
+		if name == filterIdentifierParts {
+			version += 2
+		} else if name == filterFoldUnicode || isRepeatedBigramFilter(s.Analyzer.Filters, i) {
 			version++
 		}
 	}

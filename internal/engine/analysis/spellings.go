@@ -63,11 +63,16 @@ func prependParts(parts []QueryPart, rest Sequence, distance uint32) Sequence {
 	if first < 0 {
 		return rest
 	}
-	offset := distance
-	for parts = slices.Clone(parts[first:]); parts[len(parts)-1].Text == ""; offset += distance {
-		parts = parts[:len(parts)-1]
+	parts = slices.Clone(parts[first:])
+	offset, last := distance, len(parts)-1
+	for ; parts[last].Text == ""; offset += distance {
+		last--
 	}
-	result := Sequence{Terms: []QueryTerm{{Text: parts[len(parts)-1].Text}}, Prefix: rest.Prefix}
+	result := Sequence{Terms: []QueryTerm{{Text: parts[last].Text}}, Prefix: rest.Prefix}
+	// Within one token, the removed parts lead to the ordinal of rest.
+	if distance > 0 || len(rest.Terms) == 0 {
+		parts = parts[:last+1]
+	}
 	if parts[0].Pair = ""; len(parts) > 1 {
 		result.Parts = parts
 	}

@@ -26,3 +26,11 @@ func TestOnlyChangedAnalysesHaveANewVersion(t *testing.T) {
 		require.Greater(t, scheme.GetAnalysisVersion(), uint16(1), names)
 	}
 }
+
+// Earlier programs wrote up to 2 for strip_html, and up to 1 for identifier_parts.
+func TestBalancedTagsAndOrdinalsHaveANewVersion(t *testing.T) {
+	scheme := buildScheme("unicode")
+	scheme.Analyzer.StripHTML = true
+	require.Greater(t, scheme.GetAnalysisVersion(), uint16(2))
+	require.Greater(t, buildScheme("unicode identifier_parts").GetAnalysisVersion(), uint16(1))
+}

@@ -11,6 +11,8 @@ type completedSearch struct {
 	// starts has the increasing positions at which the sequence's complete tokens occur, in the documents of owners.
 	starts []uint32
 	owners documentSet
+	// ends is parallel to starts. Unless it is empty, the completion must start at one of these parts of a repetitive token.
+	ends []ordinalSet
 }
 
 // visitCompleted calls visit for each occurrence of alternative, which has a prefix, in documents of s.source. It finds
@@ -23,7 +25,7 @@ func (s *searcher) visitCompleted(alternative *sequence, documents documentSet, 
 	s.batch = slices.AppendSeq(s.batch[:0], documents.listDocuments)
 	for pending := s.selectByPhrase(s.listUnbounded(s.batch), alternative); len(pending) > 0; {
 		c.owners.resetEmpty(s.source.segment.GetDocumentCount())
-		for c.starts = c.starts[:0]; len(pending) > 0 && len(c.starts) < maxBatchPositions; {
+		for c.starts, c.ends = c.starts[:0], c.ends[:0]; len(pending) > 0 && len(c.starts) < maxBatchPositions; {
 			pending = pending[s.evaluator.startBatch(pending):]
 			if err := s.collectStarts(alternative); err != nil {
 				return err
@@ -45,8 +47,13 @@ func (s *searcher) collectStarts(alternative *sequence) error {
 			return err
 		}
 		for start := range e.finder.starts.listDocuments {
-			c.starts = append(c.starts, base+start)
+			c.starts, c.ends = append(c.starts, base+start), append(c.ends, 0)
 			c.owners.addDocument(next.document)
+		}
+		for _, token := range e.finder.repetitive {
+			if index, isStart := slices.BinarySearch(c.starts, base+token.position); isStart && alternative.lastOffset == 0 {
+				c.ends[index] = token.ends
+			}
 		}
 	}
 	return nil
@@ -59,8 +66,13 @@ func (s *searcher) joinCompletions(alternative *sequence, documents documentSet,
 	isInIdentifier := func(position uint32) bool {
 		return identifiers != nil && identifiers.HasPositionIn(position, position+1)
 	}
+	var firstPart ordinalSet // of the completions, if they are markers with an ordinal
 	isStart := func(start uint32) bool {
-		return len(alternative.tokens) == 0 || findPosition(s.completed.starts, start) == start
+		if len(alternative.tokens) == 0 {
+			return true
+		}
+		index, exists := slices.BinarySearch(s.completed.starts, start)
+		return exists && (s.completed.ends[index] == firstPart || s.completed.ends[index]&firstPart != 0)
 	}
 	visitPositions := func(document uint32, positions []uint32) {
 		titleStart, bodyStart := source.GetStart(document), s.evaluator.loadLayout(source, document).BodyStart
@@ -88,5 +100,19 @@ func (s *searcher) joinCompletions(alternative *sequence, documents documentSet,
 		}
 		identifiers = &s.postings[alternative.identifierTerm]
 	}
-	return joinPrefix(s.query.prefixes[alternative.prefix])
+	prefix := s.query.prefixes[alternative.prefix]
+	if err := joinPrefix(prefix); err != nil || len(alternative.parts) == 0 {
+		return err
+	}
+	var allEnds ordinalSet
+	for _, ends := range s.completed.ends {
+		allEnds |= ends
+	}
+	for ordinal := range allEnds.listTermOrdinals {
+		firstPart = getFirstPart(ordinal)
+		if err := joinPrefix(prefix.markPrefix(ordinal)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

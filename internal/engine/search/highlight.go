@@ -151,6 +151,20 @@ func (a *textAnalyzer) visitTokens(q *Query, s *sequence, term int, visit func(*
 	}
 }
 
+// findVariants returns the positions of the analyzed text's matching variants. The result is valid until the next call.
+func (a *textAnalyzer) findVariants(matchesTerm func([]byte) bool) []uint32 {
+	if a.addWork(len(a.field.Variants)) != nil {
+		return nil
+	}
+	a.positions = a.positions[:0]
+	for _, variant := range a.field.Variants {
+		if matchesTerm(a.analyzer.GetTerm(variant.Term)) {
+			a.positions = append(a.positions, a.field.Positions[variant.TokenIndex])
+		}
+	}
+	return a.positions
+}
+
 // markOccurrences sets isMatch in the tokens of each occurrence of s.
 func (a *textAnalyzer) markOccurrences(q *Query, s *sequence) error {
 	if s.lastOffset >= a.countPositions() {
@@ -168,8 +182,17 @@ func (a *textAnalyzer) markOccurrences(q *Query, s *sequence) error {
 		a.visitTokens(q, s, term, func(token *textToken) { a.positions = append(a.positions, token.position) })
 		return a.positions
 	}}
+	text.findPositions = func(marker string) []uint32 {
+		return a.findVariants(func(term []byte) bool { return string(term) == marker })
+	}
 	if err := a.finder.findStarts(&completed, &text); err != nil || a.finder.starts.isEmpty() {
 		return err
+	}
+	if s.hasPrefix() && s.lastOffset == 0 {
+		findCompletions := func(ordinal int) []uint32 {
+			return a.findVariants(q.prefixes[s.prefix].markPrefix(ordinal).matchesTerm)
+		}
+		a.finder.mapEnds(a.finder.starts, &text, findCompletions, getFirstPart)
 	}
 	return a.finder.visitOccurrences(&completed, &a.workMeter, func(term int, positions positionSet) {
 		a.visitTokens(q, s, term, func(token *textToken) { token.isMatch = token.isMatch || positions.getBit(token.position) != 0 })

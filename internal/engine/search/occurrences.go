@@ -5,6 +5,8 @@ import (
 	"iter"
 	"math"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 // positionSet is a bitmap of the positions of one text.
@@ -14,7 +16,9 @@ type positionSet = documentSet
 type positionSource struct {
 	// getPositions returns those of a term, each plus base.
 	getPositions func(term int) []uint32
-	base         uint32
+	// findPositions is getPositions for a marker that is not in Query.terms, since few texts need it.
+	findPositions func(term string) []uint32
+	base          uint32
 	// bodyStart is 0 unless the text has a title before its body.
 	bodyStart, positionCount uint32
 	meter                    *workMeter
@@ -26,6 +30,7 @@ type occurrenceFinder struct {
 	starts, positions positionSet
 	tokens            []sequenceToken
 	parts             []partPositions
+	repetitive        []repetitiveToken // by position
 }
 
 // groupByTerm yields each distinct term of tokens, and the tokens that have it.
@@ -46,10 +51,14 @@ func (f *occurrenceFinder) groupByTerm(tokens []sequenceToken) iter.Seq2[int, []
 
 // loadPositions returns the positions of a term, or none for noTerm. The result is valid until the next call.
 func (f *occurrenceFinder) loadPositions(term int, text *positionSource) positionSet {
-	if f.positions.resetEmpty(int(text.positionCount)); term == noTerm {
-		return f.positions
+	if term == noTerm {
+		return f.setPositions(nil, text)
 	}
-	positions := text.getPositions(term)
+	return f.setPositions(text.getPositions(term), text)
+}
+
+func (f *occurrenceFinder) setPositions(positions []uint32, text *positionSource) positionSet {
+	f.positions.resetEmpty(int(text.positionCount))
 	for _, position := range positions {
 		f.positions.addDocument(position - text.base)
 	}
@@ -125,6 +134,15 @@ func (e *evaluator) findStarts(s *sequence, documents []*evaluation) (base uint3
 	}
 	base = source.GetStart(first.document)
 	bodyStart, end := e.loadLayout(source, first.document).BodyStart, source.GetStart(first.document+1)
+	findPositions := func(term string) []uint32 {
+		var postings segment.Postings
+		if postings.Reset(source, source.FindTerm([]byte(term))); postings.GetCount() == 0 {
+			return nil
+		}
+		e.reader.positions = postings.AppendRange(e.reader.positions[:0], base, end)
+		return e.reader.positions
+	}
 	// A damaged start must not size an allocation.
-	return base, e.finder.findStarts(s, &positionSource{getPositions, base, bodyStart - base, min(end-base, source.GetPositionCount()), &e.lookup.workMeter})
+	text := positionSource{getPositions, findPositions, base, bodyStart - base, min(end-base, source.GetPositionCount()), &e.lookup.workMeter}
+	return base, e.finder.findStarts(s, &text)
 }

@@ -9,11 +9,10 @@ import (
 // noTerm stands for an index in Query.terms where a sequencePart has none.
 const noTerm = -1
 
-// sequencePart is an analysis.QueryPart, and the markers of its term, as indexes in Query.terms.
+// sequencePart is an analysis.QueryPart, with its terms and their markers as indexes in Query.terms.
 type sequencePart struct {
 	term, pair, initialMarker, finalMarker int
-	// A token with repetitionMarker, that of the previous part, holds this part and the two before it only if it has overlapMarker.
-	repetitionMarker, overlapMarker int
+	analyzed                               analysis.QueryPart
 }
 
 // addOptionalTerm is addTerm, but returns noTerm for the empty term.
@@ -32,12 +31,18 @@ func (q *Query) forbidInnerParts(s *sequence) {
 		return q.addTerm(string(marker.AppendTerm(nil, q.terms[term].text)))
 	}
 	for i, token := range s.tokens {
-		if i > 0 && s.tokens[i-1].offset < token.offset {
-			s.markers = append(s.markers, sequenceToken{addMarker(analysis.InitialMarker, token.term), token.offset})
+		isInitial := i > 0 && s.tokens[i-1].offset < token.offset
+		isFinal := token.offset < s.lastOffset && (i+1 == len(s.tokens) || token.offset < s.tokens[i+1].offset)
+		marker := analysis.IdentifierMarker
+		switch {
+		case !isInitial && !isFinal:
+			continue
+		case !isFinal:
+			marker = analysis.InitialMarker
+		case !isInitial:
+			marker = analysis.FinalMarker
 		}
-		if token.offset < s.lastOffset && (i+1 == len(s.tokens) || token.offset < s.tokens[i+1].offset) {
-			s.markers = append(s.markers, sequenceToken{addMarker(analysis.FinalMarker, token.term), token.offset})
-		}
+		s.markers = append(s.markers, sequenceToken{addMarker(marker, token.term), token.offset})
 	}
 	if s.hasPrefix() && len(s.tokens) > 0 && s.tokens[len(s.tokens)-1].offset < s.lastOffset {
 		markTerm := func(term string) string { return string(analysis.InitialMarker.AppendTerm(nil, []byte(term))) }
@@ -47,10 +52,9 @@ func (q *Query) forbidInnerParts(s *sequence) {
 		if part := &s.parts[i]; part.term != noTerm {
 			part.initialMarker, part.finalMarker = addMarker(analysis.InitialMarker, part.term), addMarker(analysis.FinalMarker, part.term)
 		}
-		if part, previous := &s.parts[i], s.parts[max(i-1, 0)]; part.pair != noTerm && previous.pair != noTerm && previous.term != noTerm {
-			part.repetitionMarker = addMarker(analysis.RepetitionMarker, previous.term)
-			part.overlapMarker = q.addTerm(string(analysis.OverlapMarker.AppendTerms(nil, q.terms[previous.pair].text, q.terms[part.pair].text)))
-		}
+	}
+	if len(s.parts) > 0 {
+		s.repetitionTerm = q.addTerm(string(analysis.RepetitionMarker.AppendTerm(nil, nil)))
 	}
 }
 
@@ -76,15 +80,13 @@ func (f *occurrenceFinder) followParts(s *sequence, text *positionSource) error 
 	parts := s.parts
 	f.starts.resetFull(int(text.positionCount))
 	f.parts = extendSlice(f.parts, len(parts))
+	f.loadRepetitive(s, text)
 	for i, part := range parts {
 		if i > 0 {
 			same, next := &f.parts[i].inSameToken, &f.parts[i].inNextToken
 			same.copyFrom(f.starts)
-			if same.retainAll(f.loadPositions(part.pair, text)); part.overlapMarker != noTerm {
-				disjoint := f.loadUnmarked(part.repetitionMarker, part.overlapMarker, text)
-				disjoint.removeAll(f.parts[i-1].inNextToken)
-				same.removeAll(disjoint)
-			}
+			same.retainAll(f.loadPositions(part.pair, text))
+			f.removeInnerEnds()
 			f.starts.removeAll(f.loadUnmarked(s.identifierTerm, parts[i-1].finalMarker, text))
 			if text.bodyStart > 0 {
 				f.starts.removeDocument(text.bodyStart - 1)
@@ -92,6 +94,7 @@ func (f *occurrenceFinder) followParts(s *sequence, text *positionSource) error 
 			next.resetEmpty(int(text.positionCount))
 			next.addShifted(f.starts, 1)
 			next.removeAll(f.loadUnmarked(s.identifierTerm, part.initialMarker, text))
+			f.advanceEnds(part.analyzed, f.parts[i], text)
 			f.starts.copyFrom(*same)
 			f.starts.addShifted(*next, 0)
 		}
@@ -100,6 +103,12 @@ func (f *occurrenceFinder) followParts(s *sequence, text *positionSource) error 
 		}
 		if text.meter.checkpointError != nil || f.starts.isEmpty() {
 			break
+		}
+	}
+	if s.lastOffset > 0 {
+		f.removeInnerEnds()
+		for i := range f.repetitive {
+			f.repetitive[i].ends &= f.repetitive[i].lastPart
 		}
 	}
 	return text.meter.checkpointError
@@ -115,10 +124,11 @@ func (f *occurrenceFinder) visitParts(parts []sequencePart, visit func(term int,
 			return
 		}
 		same, next := f.parts[i].inSameToken, f.parts[i].inNextToken
-		if same.retainAll(f.starts); part.pair != noTerm {
+		same.retainAll(f.starts)
+		next.retainAll(f.starts)
+		if f.rewindEnds(f.parts[i]); part.pair != noTerm {
 			visit(part.pair, same)
 		}
-		next.retainAll(f.starts)
 		f.starts.copyFrom(same)
 		f.starts.addShifted(next, -1)
 	}

@@ -72,13 +72,14 @@ const noPrefix = -1
 // sequence is tokens at fixed distances, within the title or within the body. It may end with a prefix.
 type sequence struct {
 	tokens      []sequenceToken
-	parts       []sequencePart // as in analysis.Sequence: they end with the first token
+	parts       []sequencePart // as in analysis.Sequence: they end at the first token
 	prefix      int            // index in Query.prefixes, or noPrefix
 	lastOffset  uint32         // of the prefix, or else of the last token
 	isTitleOnly bool
 	// An occurrence needs each of markers at its offset, if that position has identifierTerm.
 	markers        []sequenceToken
 	identifierTerm int
+	repetitionTerm int // set if there are parts
 	// markedPrefix, unless nil, matches the markers of which it likewise needs one at lastOffset.
 	markedPrefix *queryPrefix
 }
@@ -208,7 +209,7 @@ func (q *Query) buildSequence(analyzed analysis.Sequence, item queryItem) sequen
 		result.prefix, terms = q.addPrefix(queryPrefix{analyzed.Prefix, last.Text}), terms[:len(terms)-1]
 	}
 	for _, part := range analyzed.Parts {
-		result.parts = append(result.parts, sequencePart{q.addOptionalTerm(part.Text), q.addOptionalTerm(part.Pair), noTerm, noTerm, noTerm, noTerm})
+		result.parts = append(result.parts, sequencePart{q.addOptionalTerm(part.Text), q.addOptionalTerm(part.Pair), noTerm, noTerm, part})
 	}
 	for _, term := range terms {
 		result.tokens = append(result.tokens, sequenceToken{q.addTerm(term.Text), term.Offset - first.Offset})

@@ -51,7 +51,7 @@ func (positions termPositions) findStarts(s analysis.Sequence) (starts []int) {
 		start := end - int(s.Terms[last].Offset)
 		if containsAll(s.Terms[:last], func(term analysis.QueryTerm) bool {
 			return positions.hasTerm(term.Text, start+int(term.Offset))
-		}) && !positions.skipsPart(s, start) && (s.Parts == nil || positions.findParts(s.Parts, start) != nil) {
+		}) && !positions.skipsPart(s, start) && (s.Parts == nil || positions.findSequenceParts(s, start) != nil) {
 			starts = append(starts, start)
 		}
 	}
@@ -75,38 +75,71 @@ type positionedTerm struct {
 	position int
 }
 
-// findParts returns the terms of all occurrences of parts that end at a position, or nil if there is none.
-func (positions termPositions) findParts(parts []analysis.QueryPart, end int) (terms []positionedTerm) {
+// anyOrdinal stands for every part of a token that repeats none, whose pairs order its parts.
+const anyOrdinal = -1
+
+// getLastOrdinal returns that of the token at position, or anyOrdinal.
+func (positions termPositions) getLastOrdinal(position int) int {
+	for ordinal := range analysis.WholeOrdinal {
+		if positions.hasTerm(analysis.FormatOrdinalTerm(ordinal, ""), position) {
+			return ordinal
+		}
+	}
+	return anyOrdinal
+}
+
+// findSequenceParts is findParts for every ordinal from which s can continue.
+func (positions termPositions) findSequenceParts(s analysis.Sequence, end int) (terms []positionedTerm) {
+	lastOrdinal, lastTerm := positions.getLastOrdinal(end), s.Terms[len(s.Terms)-1]
+	if lastOrdinal == anyOrdinal || lastTerm.Offset > 0 {
+		return positions.findParts(s.Parts, end, lastOrdinal)
+	}
+	hasCompletion := func(ordinal int) bool {
+		for term := range positions {
+			if matchesTerm(s, len(s.Terms)-1, term) && positions.hasTerm(analysis.FormatOrdinalTerm(ordinal, term), end) {
+				return true
+			}
+		}
+		return false
+	}
+	for ordinal := range lastOrdinal + 1 {
+		if s.Prefix == "" || hasCompletion(ordinal) || ordinal == 0 && hasCompletion(analysis.WholeOrdinal) {
+			terms = append(terms, positions.findParts(s.Parts, end, ordinal)...)
+		}
+	}
+	return terms
+}
+
+// findParts returns the terms of all occurrences of parts that end at an ordinal of the token at end, or nil if there is none.
+func (positions termPositions) findParts(parts []analysis.QueryPart, end, ordinal int) (terms []positionedTerm) {
 	earlier, last := parts[:len(parts)-1], parts[len(parts)-1]
+	isWholeToken := func(term string) bool {
+		return ordinal > 0 && ordinal == positions.getLastOrdinal(end) && !positions.lacksMarker(analysis.IdentifierMarker, term, end)
+	}
 	switch {
 	case last.Text != "" && !positions.hasTerm(last.Text, end):
 		return nil
 	case len(earlier) == 0:
 		return []positionedTerm{{last.Text, end}}
-	case positions.hasTerm(last.Pair, end) && (!positions.hasDisjointPairs(earlier[len(earlier)-1], last, end) || positions.findPartsBefore(earlier, end) != nil):
-		if terms = positions.findParts(earlier, end); terms != nil {
-			terms = append(terms, positionedTerm{last.Pair, end})
-		}
+	case !positions.hasTerm(last.Pair, end):
+	case ordinal == anyOrdinal:
+		terms = positions.findParts(earlier, end, anyOrdinal)
+	case ordinal > 0 && positions.hasTerm(analysis.FormatOrdinalTerm(ordinal-1, last.Pair), end):
+		terms = positions.findParts(earlier, end, ordinal-1)
+	case isWholeToken(last.Pair):
+		terms = positions.findParts(earlier, end, 0)
 	}
-	if terms = append(terms, positions.findPartsBefore(parts, end)...); terms == nil {
+	if terms != nil {
+		terms = append(terms, positionedTerm{last.Pair, end})
+	}
+	if (ordinal <= 0 || isWholeToken(last.Text)) && !positions.lacksMarker(analysis.InitialMarker, last.Text, end) &&
+		!positions.lacksMarker(analysis.FinalMarker, earlier[len(earlier)-1].Text, end-1) {
+		terms = append(terms, positions.findParts(earlier, end-1, positions.getLastOrdinal(end-1))...)
+	}
+	if terms == nil {
 		return nil
 	}
 	return append(terms, positionedTerm{last.Text, end})
-}
-
-// findPartsBefore is findParts for all but the last of parts, if that starts the token at end.
-func (positions termPositions) findPartsBefore(parts []analysis.QueryPart, end int) []positionedTerm {
-	earlier, last := parts[:len(parts)-1], parts[len(parts)-1]
-	if positions.lacksMarker(analysis.InitialMarker, last.Text, end) || positions.lacksMarker(analysis.FinalMarker, earlier[len(earlier)-1].Text, end-1) {
-		return nil
-	}
-	return positions.findParts(earlier, end-1)
-}
-
-// hasDisjointPairs reports whether the pairs of part and next have different occurrences of part in the token at position.
-func (positions termPositions) hasDisjointPairs(part, next analysis.QueryPart, position int) bool {
-	return part.Pair != "" && positions.hasTerm(string(analysis.RepetitionMarker.AppendTerm(nil, []byte(part.Text))), position) &&
-		!positions.hasTerm(string(analysis.OverlapMarker.AppendTerms(nil, []byte(part.Pair), []byte(next.Pair))), position)
 }
 
 // skipsPart reports whether another part of an identifier is between two terms of s at different positions.
@@ -123,7 +156,11 @@ func (positions termPositions) skipsPart(s analysis.Sequence, start int) bool {
 		isInitial := func(term string) bool {
 			return matchesTerm(s, i+1, term) && positions.hasTerm(term, position) && !positions.lacksMarker(analysis.InitialMarker, term, position)
 		}
-		if positions.lacksMarker(analysis.FinalMarker, previous.Text, start+int(previous.Offset)) || !slices.ContainsFunc(terms, isInitial) {
+		marker := analysis.FinalMarker
+		if i > 0 && s.Terms[i-1].Offset < previous.Offset {
+			marker = analysis.IdentifierMarker
+		}
+		if positions.lacksMarker(marker, previous.Text, start+int(previous.Offset)) || !slices.ContainsFunc(terms, isInitial) {
 			return true
 		}
 	}
@@ -171,7 +208,7 @@ func FindMatchedTokens(scheme *analysis.Scheme, queryText string, matchAny bool,
 		}
 		for _, start := range positions.findStarts(s.Sequence) {
 			if s.Parts != nil {
-				matchedParts = append(matchedParts, positions.findParts(s.Parts, start)...)
+				matchedParts = append(matchedParts, positions.findSequenceParts(s.Sequence, start)...)
 			}
 			for index, term := range s.Terms {
 				expected[start+int(term.Offset)] = append(expected[start+int(term.Offset)], termInSequence{s.Sequence, index})
