@@ -137,7 +137,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { stop(server.Serve(listener)) })
 	tasks.Go(func() { m.control.Run(ctx) })
-	tasks.Go(func() { replicas.FollowRemovalsWhileFull(ctx) })
+	tasks.Go(func() { replicas.FollowRemovalsWhileFull(ctx, host.ReserveSpaceForErasures) })
 	tasks.Go(func() { p.finishRecovery(ctx, host, replicas) })
 	tasks.Go(func() { stop(m.followMap(ctx, identity)) })
 	p.Logger.Info("node is serving", "node_id", m.id.String(), "listen", p.Listen, "advertise", p.Advertise)

@@ -1,13 +1,16 @@
-# Permission changes take the freed ballast
+# Permission changes took the freed ballast
 
-**Found by** an independent model-run test of full disks. **Open.**
+**Found by** an independent model-run test of full disks.
 
-**Symptom.** Two of three disks have no free byte, and 8 MB of ACL writes follow an erasure. The erased text stays until there is space.
+**Symptom.** Two of three disks had no free byte, and 8 MB of ACL writes followed an erasure. The erased text stayed until there was space.
 
-**Cause.** The ballast is freed for the erasure's record and its scrub, which starts later. Until then, the log of a node that the majority needs can take all of it.
+**Cause.** The ballast is freed for the erasure's record and its scrub, which starts later. Until then, the log of a node that the majority needs could take all of it.
 
-**Why it is open.** No fix was attempted. Freeing it later is not enough: the record needs space at once, and the log keeps growing during the scrub. The leader would have to refuse
-revocations while the freed space lasts, and the ballast would have to cover the entries that are already proposed. A mistake there would delay revocations
-on disks that have space for them, which is worse than erased data that stays in files but is never served.
+**Fix.** A node counts the freed bytes as used, and reports a further space level once it has no others. A leader then withholds entries from it, or, if its majority
+needs that node, refuses every write of a client but an erasure. So a revocation is refused only where it would have found no space without the erasure.
+The ballast has at least 32 MiB, which covers the permission changes that were admitted earlier.
 
-**Test.** `checks/known_bugs/cases/acl_writes_use_up_freed_ballast.py`, which is expected to fail.
+**Test.** `changelog.TestPermissionChangesLeaveTheSpaceThatIsReservedForErasures`, `TestRestartedBallastCountsFreedBytesOnlyIfItWasEverAllocated` and
+`e2e.TestErasureThatCannotBeLoggedFreesTheBallastOfAMajority`. On tmpfs, the erasure also ended under 16 writers of ACLs, with 0 and with 40 MiB free at their start.
+
+**Cost.** 24 MiB more on each node, and one more space level in heartbeats. The erasure still waits if another program takes the freed space.

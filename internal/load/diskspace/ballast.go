@@ -2,12 +2,15 @@ package diskspace
 
 import (
 	"errors"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
 	ballastName = "ballast"
+	// minBallastBytes covers the permission changes that were admitted before an erasure, in the log and twice in tables.
+	minBallastBytes = 32 << 20
 	// The ballast grows in steps of ballastStepBytes, up to minReserveBytes.
 	ballastStepBytes = 8 << 20
 )
@@ -18,20 +21,31 @@ type Ballast struct {
 	FS        vfs.FS
 	Directory string
 
-	allocatedBytes uint64
+	allocatedBytes, freedBytes uint64
 }
+
+// GetFreedBytes returns the free space that replaces the blocks until they are allocated again. Only erasures may use it.
+func (b *Ballast) GetFreedBytes() uint64 { return b.freedBytes }
 
 // AdjustAllocation frees the blocks if isNeeded and the disk lacks about workBytes, and otherwise allocates those outside the reserve.
 // A node also runs without them, as on a filesystem that cannot preallocate, so a failed allocation is not repeated.
 func (b *Ballast) AdjustAllocation(workBytes uint64, isNeeded bool) error {
 	usage, err := Measure(b.FS, b.Directory)
-	path, targetBytes := b.FS.PathJoin(b.Directory, ballastName), min((workBytes/ballastStepBytes+1)*ballastStepBytes, minReserveBytes)
+	path, targetBytes := b.FS.PathJoin(b.Directory, ballastName), min(minBallastBytes+workBytes/ballastStepBytes*ballastStepBytes, minReserveBytes)
 	switch {
 	case err == nil && isNeeded && usage.AvailableBytes < targetBytes:
-		b.allocatedBytes = 0
-		return b.FS.RemoveAll(path)
+		// The file stays, so that a later process knows that a part of the free space was the ballast.
+		if _, err := b.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		b.allocatedBytes, b.freedBytes = 0, max(b.freedBytes, b.allocatedBytes, minBallastBytes)
+		file, err := b.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		return file.Close()
 	case err == nil && b.allocatedBytes < targetBytes && usage.AvailableBytes > usage.getReserveBytes()+targetBytes-b.allocatedBytes:
-		b.allocatedBytes = targetBytes
+		b.allocatedBytes, b.freedBytes = targetBytes, 0
 		file, err := b.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err

@@ -28,29 +28,48 @@ func (f *preallocatingFilesystem) OpenReadWrite(name string, category vfs.DiskWr
 	return preallocatingFile{file, &f.allocatedBytes}, err
 }
 
+func (f *preallocatingFilesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f.allocatedBytes = 0
+	return f.FS.Create(name, category)
+}
+
 func (f *preallocatingFilesystem) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
 	names, err := f.List(directory)
 	return vfs.DiskUsage{AvailBytes: uint64(f.capacityBytes - int64(len(names))*f.allocatedBytes), TotalBytes: 1 << 30}, err
 }
 
 func TestBallastIsFreedOnlyForAnErasureOnAFullDisk(t *testing.T) {
-	const workBytes, ballastBytes = 20 << 20, 24 << 20
+	const workBytes, ballastBytes = 20 << 20, 48 << 20
 	filesystem := &preallocatingFilesystem{FS: vfs.NewMem()}
 	ballast := Ballast{FS: filesystem, Directory: "/"}
 	for index, step := range []struct {
-		capacityBytes, expectedBytes int64
-		isNeeded                     bool
+		capacityBytes, expectedBytes, expectedFreedBytes int64
+		isNeeded                                         bool
 	}{
-		{1 << 30, 1<<30 - ballastBytes, true},
-		{ballastBytes, 0, false},
-		{ballastBytes, ballastBytes, true},
-		{ballastBytes, ballastBytes, false},
-		{1 << 30, 1<<30 - ballastBytes, false},
+		{1 << 30, 1<<30 - ballastBytes, 0, true},
+		{ballastBytes, 0, 0, false},
+		{ballastBytes, ballastBytes, ballastBytes, true},
+		{ballastBytes, ballastBytes, ballastBytes, false},
+		{1 << 30, 1<<30 - ballastBytes, 0, false},
 	} {
 		filesystem.capacityBytes = step.capacityBytes
 		require.NoError(t, ballast.AdjustAllocation(workBytes, step.isNeeded))
 		usage, err := Measure(filesystem, "/")
 		require.NoError(t, err)
 		require.EqualValues(t, step.expectedBytes, usage.AvailableBytes, "step=%d", index)
+		require.EqualValues(t, step.expectedFreedBytes, ballast.GetFreedBytes(), "step=%d", index)
+	}
+}
+
+func TestRestartedBallastCountsFreedBytesOnlyIfItWasEverAllocated(t *testing.T) {
+	for initialCapacityBytes, expectedFreedBytes := range map[int64]uint64{1 << 30: minBallastBytes, 1 << 20: 0} {
+		filesystem := &preallocatingFilesystem{FS: vfs.NewMem(), capacityBytes: initialCapacityBytes}
+		var ballast Ballast
+		for range 3 {
+			ballast = Ballast{FS: filesystem, Directory: "/"}
+			require.NoError(t, ballast.AdjustAllocation(0, true))
+			filesystem.capacityBytes = filesystem.allocatedBytes + 1<<20
+		}
+		require.Equal(t, expectedFreedBytes, ballast.GetFreedBytes())
 	}
 }

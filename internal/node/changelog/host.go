@@ -44,6 +44,8 @@ type Host struct {
 	delay        delayMeter
 	spaceLevel   atomic.Int32
 	reachability reachability
+	// erasureBytes is the argument of ReserveSpaceForErasures.
+	erasureBytes atomic.Uint64
 	// commits also covers the groups that the disk lacks.
 	commits commitTable
 	// isDiskStale means that Open found evidence that the disk is old.

@@ -21,17 +21,28 @@ const (
 	spaceCritical = spaceExhausted + 1
 	// spaceNeedsRecreation is what a replica reports after RequestRecreation.
 	spaceNeedsRecreation = spaceCritical + 1
+	// spaceForErasures is spaceCritical with no free space but that of ReserveSpaceForErasures.
+	spaceForErasures = spaceNeedsRecreation + 1
 )
 
 func (l spaceLevel) allowsClass(class Class) bool { return min(l, spaceForUrgent) <= spaceLevel(class) }
 
 func (h *Host) getSpaceLevel() spaceLevel { return spaceLevel(h.spaceLevel.Load()) }
 
+// ReserveSpaceForErasures makes CheckPermissionSpace count the last byteCount of free space as used.
+func (h *Host) ReserveSpaceForErasures(byteCount uint64) {
+	if h.erasureBytes.Swap(byteCount) != byteCount {
+		h.measureDiskSpace()
+	}
+}
+
 // measureDiskSpace admits all classes on a filesystem that does not report its usage.
 func (h *Host) measureDiskSpace() {
 	level := spaceForAll
 	switch usage, err := diskspace.Measure(h.config.FS, h.config.Directory); {
 	case err != nil:
+	case h.erasureBytes.Load() >= max(usage.AvailableBytes, 1):
+		level = spaceForErasures
 	case !usage.AllowsRevokingEdits():
 		level = spaceCritical
 	case !usage.AllowsReplication():
@@ -80,13 +91,18 @@ func (g *Group) checkDiskSpace(class Class) error {
 
 // CheckUrgentEditSpace must precede the proposal of an edit in ClassUrgent. Edits are large, so they leave the last quarter
 // of a majority's reserve to the other entries of that class.
-func (g *Group) CheckUrgentEditSpace() error {
+func (g *Group) CheckUrgentEditSpace() error { return g.checkMajoritySpace(spaceExhausted) }
+
+// CheckPermissionSpace must precede the proposal of a client's other writes in ClassUrgent, except erasures.
+func (g *Group) CheckPermissionSpace() error { return g.checkMajoritySpace(spaceForErasures - 1) }
+
+func (g *Group) checkMajoritySpace(maxLevel spaceLevel) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isLeader() || g.hasMajorityWithin(spaceExhausted) {
+	if !g.isLeader() || g.hasMajorityWithin(maxLevel) {
 		return nil
 	}
-	return g.checkSpaceLevels(spaceExhausted)
+	return g.checkSpaceLevels(maxLevel)
 }
 
 // checkSpaceLevels returns an error if an active member is above maxLevel.
@@ -101,7 +117,8 @@ func (g *Group) checkSpaceLevels(maxLevel spaceLevel) error {
 
 // isReplicationSuspended reports whether this leader sends neither entries nor snapshots to peer.
 func (g *Group) isReplicationSuspended(peer *peerState) bool {
-	return peer.space >= spaceExhausted && g.isLeader() && g.id != ControlGroupID && g.hasMajorityWithSpace()
+	return peer.space >= spaceExhausted && g.isLeader() && g.id != ControlGroupID &&
+		(g.hasMajorityWithSpace() || peer.space == spaceForErasures && g.hasMajorityWithin(spaceForErasures-1))
 }
 
 func (g *Group) needsRefusedSnapshot() bool { return g.state.CommitIndex < g.refusedSnapshotIndex }

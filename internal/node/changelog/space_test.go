@@ -145,3 +145,33 @@ func TestReplicaWithoutSpaceForItsSnapshotIsRecreated(t *testing.T) {
 	c.waitUntilPlaced(nodeA, nodeB, nodeC)
 	c.requireValues(1, values, nodeA, nodeB, nodeC)
 }
+
+func TestPermissionChangesLeaveTheSpaceThatIsReservedForErasures(t *testing.T) {
+	const reservedBytes = 32 << 20
+	c, availableBytes := startSizedCluster(t)
+	waitForLeaderState := func(description string, isReached func(leader *Group) bool) {
+		c.waitUntil(description, func() bool { return isReached(c.getHost(c.waitForLeader(1)).GetGroup(1)) })
+	}
+	for i := range availableBytes {
+		availableBytes[i].Store(reservedBytes)
+	}
+	c.getHost(nodeB).ReserveSpaceForErasures(reservedBytes)
+	c.getHost(nodeC).ReserveSpaceForErasures(reservedBytes)
+	waitForLeaderState("permission changes are refused", func(leader *Group) bool {
+		return apierror.HasCode(leader.CheckPermissionSpace(), apierror.Overloaded)
+	})
+	waitForLeaderState("an entry without that check is applied", func(leader *Group) bool {
+		_, err := leader.Propose(t.Context(), encodeValue(c.lastValue.Add(1), 0), ClassUrgent)
+		return err == nil
+	})
+
+	availableBytes[nodeB].Store(reservedBytes + 1)
+	full := c.getHost(nodeC).GetGroup(1).memberID
+	waitForLeaderState("permission changes pass without the full replica", func(leader *Group) (isSuspended bool) {
+		leader.update(func() {
+			leader.wakeAllReplicas()
+			isSuspended = leader.memberID != full && leader.isReplicationSuspended(leader.getPeer(full))
+		})
+		return isSuspended && leader.CheckPermissionSpace() == nil
+	})
+}

@@ -33,10 +33,15 @@ var (
 )
 
 // FollowRemovalsWhileFull frees the files of dropped generations and erased organizations while the disk is too full for
-// replication, until ctx ends. It must return before Close is called.
-func (s *Service) FollowRemovalsWhileFull(ctx context.Context) {
+// replication, until ctx ends. It passes the size of the freed ballast to reserveSpace, and must return before Close is called.
+func (s *Service) FollowRemovalsWhileFull(ctx context.Context, reserveSpace func(byteCount uint64)) {
 	var fullSinceTimes map[*replica]time.Time
-	s.config.adjustBallast(s.ballast, s.store.GetTableBytes(), false)
+	ballast := s.config.newBallast()
+	updateBallast := func(hasErasedData bool) {
+		s.config.adjustBallast(ballast, s.store.GetTableBytes(), hasErasedData)
+		reserveSpace(ballast.GetFreedBytes())
+	}
+	updateBallast(s.store.IsScrubPending())
 	for ctxtime.TrySleep(ctx, fullDiskInterval) {
 		current, previousTimes := s.config.GetMap(), fullSinceTimes
 		fullSinceTimes = map[*replica]time.Time{}
@@ -57,7 +62,7 @@ func (s *Service) FollowRemovalsWhileFull(ctx context.Context) {
 				hasErasedData = true
 			}
 		}
-		s.config.adjustBallast(s.ballast, s.store.GetTableBytes(), hasErasedData)
+		updateBallast(hasErasedData)
 	}
 }
 
@@ -86,6 +91,10 @@ func (s *Service) announceFailedErasures(ctx context.Context, current *clusterma
 func (s *Service) PrepareErasure(context.Context, *pb.PrepareErasureRequest) (*pb.PrepareErasureResponse, error) {
 	s.isErasureWaiting.Store(true)
 	return &pb.PrepareErasureResponse{}, nil
+}
+
+func (c *Config) newBallast() *diskspace.Ballast {
+	return &diskspace.Ballast{FS: c.FS, Directory: c.Directory}
 }
 
 func (c *Config) adjustBallast(ballast *diskspace.Ballast, workBytes uint64, isNeeded bool) {

@@ -64,8 +64,6 @@ type Service struct {
 	registry
 	limiter     *requestLimiter
 	readLimiter *query.Limiter
-	// ballast belongs to FollowRemovalsWhileFull.
-	ballast *diskspace.Ballast
 	// isErasureWaiting means that a record of an erasure may lack space in the log. FollowRemovalsWhileFull clears it.
 	isErasureWaiting atomic.Bool
 
@@ -83,8 +81,7 @@ func (s *Service) VerifyTables(ctx context.Context) error { return s.store.Verif
 // Open opens the store and starts the indexer.
 func Open(config Config) (*Service, error) {
 	// Neither the store nor the log opens without writing.
-	ballast := &diskspace.Ballast{FS: config.FS, Directory: config.Directory}
-	config.adjustBallast(ballast, 0, true)
+	config.adjustBallast(config.newBallast(), 0, true)
 	documents, err := store.Open(store.Config{
 		FS: config.Pressure.WrapBackground(config.FS, pressure.Store), Directory: config.FS.PathJoin(config.Directory, "store"),
 		Logger: config.Logger, OnFatalError: config.OnFatalError, PurgeLog: config.PurgeLog, FetchText: config.fetchText,
@@ -104,7 +101,7 @@ func Open(config Config) (*Service, error) {
 	}
 	s := &Service{
 		registry: registry{config: config, store: documents, indexer: indexer, replicas: map[keyspace.PartitionID]*replica{}},
-		limiter:  newRequestLimiter(config.Pressure), stop: make(chan struct{}), ballast: ballast,
+		limiter:  newRequestLimiter(config.Pressure), stop: make(chan struct{}),
 		readLimiter: query.NewLimiter(max(2, pressure.GetCoreCount()), config.Pressure.IsPaging),
 	}
 	s.storeUsers.Go(s.runSweeper)

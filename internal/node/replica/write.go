@@ -61,6 +61,10 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 			if err := group.CheckUrgentEditSpace(); err != nil {
 				return nil, err
 			}
+		} else if len(request.Operations) > 0 && !slices.ContainsFunc(request.Operations, isErasure) {
+			if err := group.CheckPermissionSpace(); err != nil {
+				return nil, err
+			}
 		}
 		aclRevision := s.store.PendingACLs.GetRevision()
 		operationCount, aclBytes, err := s.store.MeasureACLWork(request.Operations, maxRecordACLBytes)

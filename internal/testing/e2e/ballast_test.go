@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,10 +18,10 @@ func TestErasureThatCannotBeLoggedFreesTheBallastOfAMajority(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	f.newOrganization("acme").loadDocuments(1)
 	fullNodes := f.Nodes[1:]
-	checkBallastCount := func(expectedCount int) error {
+	checkBallastCount := func(minBlockCount int64, expectedCount int) error {
 		ballastCount := 0
 		for _, node := range fullNodes {
-			if _, err := os.Stat(filepath.Join(node.DataDirectory, "state/replicas/ballast")); err == nil {
+			if info, err := os.Stat(filepath.Join(node.DataDirectory, "state/replicas/ballast")); err == nil && info.Sys().(*syscall.Stat_t).Blocks >= minBlockCount {
 				ballastCount++
 			}
 		}
@@ -28,7 +30,7 @@ func TestErasureThatCannotBeLoggedFreesTheBallastOfAMajority(t *testing.T) {
 		}
 		return nil
 	}
-	waitUntil(t, "the ballast is allocated", func() error { return checkBallastCount(len(fullNodes)) })
+	waitUntil(t, "the ballast is allocated", func() error { return checkBallastCount(0, len(fullNodes)) })
 
 	f.setFaults(fullNodes, fault.Plan{DiskCapacityBytes: 1})
 	defer f.setFaults(fullNodes, fault.Plan{})
@@ -36,6 +38,24 @@ func TestErasureThatCannotBeLoggedFreesTheBallastOfAMajority(t *testing.T) {
 	defer api.Close()
 	waitUntil(t, "the ballast is freed", func() error {
 		_, _ = api.EraseOrg(f.ctx, "acme") // The simulated disks stay full.
-		return checkBallastCount(0)
+		return checkBallastCount(1024, 0)
 	})
+
+	f.setFaults(fullNodes, fault.Plan{DiskCapacityBytes: 16 << 20})
+	addMember := func() error {
+		_, err := api.AddMember(f.ctx, "other", "agents", "user:ann", 1)
+		return err
+	}
+	waitUntil(t, "permission changes leave the freed space", func() error {
+		if err := addMember(); !client.HasCode(err, client.CodeOverloaded) {
+			return errors.Join(errors.New("expected CodeOverloaded"), err)
+		}
+		return nil
+	})
+	waitUntil(t, "the erasure is acknowledged", func() error {
+		_, err := api.EraseOrg(f.ctx, "acme")
+		return err
+	})
+	f.setFaults(fullNodes, fault.Plan{})
+	waitUntil(t, "permission changes resume", addMember)
 }
