@@ -62,9 +62,9 @@ func WithAttemptTimeout(timeout time.Duration) Option {
 }
 
 // New returns a client of the routers at urls, such as "http://127.0.0.1:7700". It opens no
-// connection.
+// connection. It ignores the whitespace and the byte order mark that a file can leave around token.
 func New(urls []string, token string, options ...Option) *Client {
-	c := &Client{authorization: "Bearer " + token, maxAttempts: defaultMaxAttempts}
+	c := &Client{authorization: "Bearer " + strings.Trim(token, "\ufeff \t\r\n"), maxAttempts: defaultMaxAttempts}
 	for _, routerURL := range urls {
 		c.routers = append(c.routers, &router{url: strings.TrimRight(routerURL, "/"), probeSemaphore: make(chan struct{}, 1)})
 	}

@@ -1,21 +1,26 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/genswitch/genswitch/client"
 )
 
 const listedChangeCount = 10
+
+var lineEnding = regexp.MustCompile(`\r\n?|\n`)
 
 func newGenerationCompareCommand() *cobra.Command {
 	var path string
@@ -70,7 +75,7 @@ func newGenerationCompareCommand() *cobra.Command {
 	})
 }
 
-// readQueries accepts CRLF, blank lines and a byte order mark.
+// readQueries accepts any line ending, blank lines and a byte order mark.
 func readQueries(path string, input io.Reader, defaults client.ComparedQuery) (queries []client.ComparedQuery, err error) {
 	var text []byte
 	if path == "-" {
@@ -78,18 +83,21 @@ func readQueries(path string, input io.Reader, defaults client.ComparedQuery) (q
 	} else {
 		text, err = os.ReadFile(path)
 	}
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
 	if err != nil {
 		return nil, err
 	}
-	for i, line := range bytes.Split(bytes.TrimPrefix(text, []byte("\ufeff")), []byte("\n")) {
+	for i, line := range lineEnding.Split(string(text), -1) {
 		query := defaults
-		switch line = bytes.TrimSpace(line); {
+		switch line = strings.TrimSpace(line); {
 		case len(line) == 0:
 			continue
 		case line[0] != '{':
-			query.Query = string(line)
+			query.Query = line
 		default:
-			if err := json.Unmarshal(line, &query, json.RejectUnknownMembers(true)); err != nil {
+			if err := json.Unmarshal([]byte(line), &query, json.RejectUnknownMembers(true)); err != nil {
 				return nil, fmt.Errorf("line %d: %w", i+1, err)
 			}
 		}

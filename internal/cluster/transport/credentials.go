@@ -18,6 +18,9 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // The files of a credentials directory.
@@ -72,8 +75,9 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	}
 	authority, authorityErr := os.ReadFile(filepath.Join(directory, authorityFileName))
 	token, tokenErr := os.ReadFile(filepath.Join(directory, tokenFileName))
+	token, _, decodeErr := transform.Bytes(unicode.BOMOverride(transform.Nop), token)
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	if err := errors.Join(authorityErr, tokenErr, keyErr); err != nil {
+	if err := errors.Join(authorityErr, tokenErr, decodeErr, keyErr); err != nil {
 		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
 	}
 	credentials := &Credentials{AdminToken: strings.TrimSpace(string(token)), authority: x509.NewCertPool(), certificate: certificate, encodedKey: encodedKey}
