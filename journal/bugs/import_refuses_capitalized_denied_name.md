@@ -6,7 +6,7 @@
 
 **Cause** [The check for principals without a separator](import_merges_groups_without_separator.md) ignored case, but `Everyone` and `Group:Sales` are no principals.
 
-**Fix** It refuses only what is two valid principals in sequence.
+**Fix** Inside a group, only the valid, lower-case spelling starts another principal. That also accepts `group:Security Group:Sales`, in `allow` too.
 
 **Test** `TestDeniedNameThatIsNotTwoPrincipalsIsAccepted`.
 

@@ -83,7 +83,7 @@ func TestSingleByteWordThatIsOneUTF8SequenceIsAccepted(t *testing.T) {
 }
 
 func TestDeniedNameThatIsNotTwoPrincipalsIsAccepted(t *testing.T) {
-	for _, principal := range []string{"group:NotEveryone", "group:SecurityGroup:Sales", "group:PowerUSER:eu"} {
+	for _, principal := range []string{"group:NotEveryone", "group:SecurityGroup:Sales", "group:PowerUSER:eu", "group:Not Everyone", "group:Security Group:Sales"} {
 		requireLines(t, newImportOptions(t, FormatCSV), "id,deny\n1,"+principal+"\n", formatPutLine("1", `"acl":{"version":1,"deny":["`+principal+`"]}`))
 	}
 }

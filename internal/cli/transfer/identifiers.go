@@ -9,7 +9,8 @@ import (
 var (
 	// joinedPrincipals matches two principals with an unsupported separator, such as a comma or semicolon outside ASCII.
 	// Read as one, they would deny nobody.
-	joinedPrincipals = regexp.MustCompile(`(?i)(^user:.*|[^a-z_-]|\\[a-z])(user|group)\s*[:：]|[^\pL\pM\pN:_.@-]everyone$|[，、､﹐﹑；﹔｜،؛\x{37E}]`)
+	joinedPrincipals = regexp.MustCompile(`(?i:^user:.*((user|group)\s*[:：]|\severyone$))|([^a-zA-Z_-]|\\[a-z])(user|group)\s*[:：]|` +
+		`[^\pL\pM\pN:_.@-]everyone$|[，、､﹐﹑；﹔｜،؛\x{37E}]`)
 	// adjacentPrincipals matches two valid principals with no separator, and compoundKind the usual words that look so.
 	adjacentPrincipals = regexp.MustCompile(`:.+(user|group):.|[\pL\pN]everyone$`)
 	compoundKind       = regexp.MustCompile(`(?i)\b((work|sub|news)group|superuser):|[_-](user|group):`)
