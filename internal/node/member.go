@@ -88,7 +88,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
 		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, DialLink: p.dialLogLink, OnFatalError: stop, Logger: p.Logger,
-		SalvagedLog: salvagedLog, IsNodeReplaced: p.isNodeReplaced, BatchClock: batchClock,
+		SalvagedLog: salvagedLog, IsNodeReplaced: p.isNodeReplaced, BatchClock: batchClock, MayHoldLastCopy: m.mayHoldLastCopy,
 		PreloadStateMachines: replicas.PreloadStateMachines, ListStoredGroups: replicas.ListStoredGroups, IsStateDamaged: replica.IsCorruption,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {

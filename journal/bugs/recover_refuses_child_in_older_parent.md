@@ -11,8 +11,7 @@ split for each lost child, under a new ID. The recovery deletes it once the chil
 
 **Test.** `node.TestRecoveryTakesChildrenFromLaggingReplicaAndParentFromCurrentOne` and `TestRecoveryDetachesFounderOnlyIfItsLogLacksTheSplit`.
 
-**Cost.** One more copy of the parent. If the parent has a leader before `recover` runs, its snapshot can still overwrite the lagging replica. One that learns of its removal
-from the parent deletes itself (`parent_overwrites_last_copy_of_child`). No fix was tried: only the operator knows that the child is lost, so every lagging replica would have to wait while the child is unreachable.
+**Cost.** One more copy of the parent. Until `recover` runs, the lagging replica [must be kept](parent_overwrites_last_copy_of_child.md).
 
 **Options not taken.** Excluding the later replica loses the writes that only it holds. Letting the lagging one catch up works only while the later one's log still has the split:
 a snapshot would delete the last copy of the child's keys.

@@ -21,7 +21,7 @@ func (g *Group) IsDetached() bool {
 
 // detachReplica does nothing if the state has been replaced already.
 func (g *Group) detachReplica(recoveryNumber uint64) {
-	if g.isRemoved || g.isEmpty() || g.isRestoring() || g.isLeader() {
+	if g.isDetached() || g.isEmpty() || g.isRestoring() || g.isLeader() {
 		return
 	}
 	g.logger.Warn("detaching the replica, which alone has the state of a lost fork", "last_index", g.state.LastIndex)

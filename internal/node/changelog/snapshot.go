@@ -201,7 +201,7 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 		return receiveUnlessCanceled(chunkContext, readChunk)
 	}, func(fileBytes int64) error { return g.claimRestoreSpace(snapshot, fileBytes) }, g.reserveSnapshot)
 	if err == nil {
-		err = g.settleForks(ctx, header.Membership.GetForks())
+		err = g.prepareToDiscardState(ctx, header.Membership.GetForks(), header.LastIndex)
 	}
 	g.update(func() {
 		if err == nil && g.acceptsMessagesFrom(sender) && !g.host.incarnations.isFenced(header.Envelope.GetSender()) {

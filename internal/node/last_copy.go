@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+)
+
+// mayHoldLastCopy implements changelog.Config.MayHoldLastCopy. An outdated map only hides other copies.
+func (m *member) mayHoldLastCopy(ctx context.Context, id changelog.GroupID) bool {
+	current := m.watcher.GetMap()
+	if current == nil || m.host.Load() == nil {
+		return true
+	}
+	local := m.replicas.InspectPartitions()[uint32(id)]
+	if local == nil {
+		return false
+	}
+	descriptions, survey := current.InspectNodes(ctx, m.pool)
+	return !hasLaterCopies(keyspace.PartitionID(id), keyspace.DecodeRange(local.Range), descriptions, survey)
+}
+
+// hasLaterCopies reports whether each of keys, the range of a lagging replica of partition id, is in that partition's
+// leader, in a later partition or in the result of a split. So two lagging replicas never rely on each other.
+func hasLaterCopies(id keyspace.PartitionID, keys keyspace.Range, descriptions clustermap.Descriptions, survey *clustermap.Survey) bool {
+	var copies []keyspace.Range
+	for nodeID, node := range survey.Nodes {
+		for _, replica := range node.Replicas {
+			otherID, otherKeys := keyspace.PartitionID(replica.PartitionId), keyspace.DecodeRange(replica.Range)
+			isLeader := otherID == id && descriptions[nodeID][id].GetLeaderNodeId() == uint64(nodeID)
+			if replica.Range != nil && (isLeader || otherID > id || !otherKeys.Contains(keys.First) || !otherKeys.Contains(keys.Last)) {
+				copies = append(copies, otherKeys)
+			}
+		}
+	}
+	for key := keys.First; ; {
+		index := slices.IndexFunc(copies, func(copied keyspace.Range) bool { return copied.Contains(key) })
+		if index < 0 || copies[index].Contains(keys.Last) {
+			return index >= 0
+		}
+		key = copies[index].Last.GetNext()
+	}
+}
