@@ -4,14 +4,14 @@
 
 **Symptom.** The first 512 bytes of one node's segment were zeroed. After a reboot, the two intact replicas waited for that identity until `recover`.
 
-**Cause.** `Salvage` recovered the salt only from the first record, which shares the header's sector.
+**Cause.** `Salvage` recovered the salt only from the first record, which shares the header's sector. That sector could also hold every record of the
+log's incarnation, without which the other voters cannot tell the log from an old copy that they have fenced.
 
-**Fix.** It is partial. `Salvage` takes the salt from the first intact record, and treats the damage as a gap.
+**Fix.** `Salvage` takes the salt from the first intact record, and treats the damage as a gap. The log repeats its incarnation before the 1st, 2nd, 4th,
+8th and so on of the state records that follow a start or a compaction.
 
-**Test.** The rows "a zeroed start" of `changelog.TestSalvagedLogAnswersProofUnlessAWriteMayBeLost`.
+**Test.** The rows "a zeroed start" of `changelog.TestSalvagedLogAnswersProofUnlessAWriteMayBeLost`, and `TestSalvageFindsIncarnationAfterDamageToFirstSector`.
 
-**Cost.** One more scan of a segment whose header is damaged.
+**Cost.** One more scan of a segment whose header is damaged, and about 20 small records between two compactions. The format is unchanged.
 
-**What remains.** The case that found this still fails, and is in `checks/known_bugs`. A new incarnation is recorded at the start of a segment, and again at each compaction.
-If the damage covers all those records, the other voters cannot tell the log from an old copy that they have fenced, and ignore it. Accepting it could lose a write.
-A second record in a distant sector would end this outage; that was not tried.
+**What remains.** A group without any record after the damage has [an unreadable end](k9_damaged_log_header_and_reboot.md).

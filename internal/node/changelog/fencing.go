@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,8 @@ type incarnationTable struct {
 	mutex sync.Mutex
 	// known is replaced, never modified.
 	known atomic.Pointer[map[NodeID]*pb.RaftIncarnation]
+	// stateCount is the number of state records since the start or the last rewriteRecord.
+	stateCount atomic.Uint64
 }
 
 func (t *incarnationTable) getLatest(nodeID NodeID) *pb.RaftIncarnation {
@@ -75,8 +78,16 @@ func (t *incarnationTable) storeIfLater(candidate *pb.RaftIncarnation) {
 func (t *incarnationTable) rewriteRecord() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.stateCount.Store(0)
 	known := slices.Collect(maps.Values(*t.known.Load()))
 	t.wal.Append([]wal.Record{encodeIncarnationRecord(t.own, known...)}, func([]wal.Location) {})
+}
+
+// countStateRecord repeats own in the log at doubling distances. The other voters ignore a salvaged log without it.
+func (t *incarnationTable) countStateRecord() {
+	if bits.OnesCount64(t.stateCount.Add(1)) == 1 {
+		t.wal.Append([]wal.Record{encodeIncarnationRecord(t.own)}, func([]wal.Location) {})
+	}
 }
 
 // attachIncarnations returns a copy of membership to send to other nodes. Whoever learns of a

@@ -24,6 +24,8 @@ func TestMarkOfVersion1VouchesOnlyForLogWithoutIncarnation(t *testing.T) {
 			t.Cleanup(func() { require.NoError(t, logFile.Close()) })
 			c := startCluster(t, 1, 1, 1, 1, func(config *Config) { config.Logger = slog.New(slog.NewTextHandler(logFile, nil)) })
 			if host := c.getHost(nodeA); !test.hasIncarnation {
+				// The host must not repeat its real incarnation.
+				host.GetGroup(1).update(func() { host.incarnations.stateCount.Store(1 << 32) })
 				require.NoError(t, host.waitUntilDurable(host.appendRecords(encodeIncarnationRecord(0))))
 			}
 			earlierCopy := c.copyDisk(nodeA)

@@ -101,6 +101,7 @@ func (g *Group) writeState(entries []*raftpb.Entry) *pendingWrite {
 		records = append(records, encodeEntryRecord(g.id, entry))
 	}
 	g.host.writeCount.Add(1)
+	g.host.incarnations.countStateRecord()
 	write := &pendingWrite{startTick: g.tick}
 	g.pendingWrites = append(g.pendingWrites, write)
 	g.host.wal.Append(append(records, encodeStateRecord(g.id, g.state)), func(locations []wal.Location) {

@@ -131,3 +131,18 @@ func requireSalvageError(t *testing.T, damage logDamage, expected string) {
 		t.Fatalf("SalvageLog returned %v, expected %q", err, expected)
 	}
 }
+
+func TestSalvageFindsIncarnationAfterDamageToFirstSector(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, 1, 1, nil)
+	values := c.appendValues(1, 32, 0)
+	expected := c.getHost(nodeA).incarnations.own
+	c.stopNode(nodeA)
+	c.damageLog(nodeA, values[0], func(data []byte, _ int) { clear(data[:512]) })
+	c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeA].id))
+	salvaged, err := SalvageLog(c.nodes[nodeA].disk, "/log", c.markDirectory, c.nodes[nodeA].id)
+	c.requireNoError(err)
+	if incarnation(salvaged.Owner.Value) != expected || len(salvaged.Replicas) != 1 {
+		t.Fatalf("SalvageLog returned %v, expected incarnation %d and one replica", salvaged, expected)
+	}
+}
