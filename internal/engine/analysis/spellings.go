@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// partSeparators are the characters that join the parts of an identifier or a path.
+const partSeparators = `_-.:/\`
+
 // QueryPart is a word of a query, or a part of an identifier in it. In a text, it is either at the position after the
 // previous part, or in one token with it.
 type QueryPart struct {
@@ -17,27 +20,24 @@ type QueryPart struct {
 // addIdentifierSpellings adds every way to divide the parts of text among adjacent tokens, such as get_userId for getUserId.
 func (a *queryAnalysis) addIdentifierSpellings(text string) {
 	tokens := a.listParts(text)
+	// No pair starts with retry_, but every identifier that continues it has the complete part.
+	if len(tokens) == 1 && a.isPrefix && int(tokens[0].end) > len(strings.TrimRight(text, partSeparators)) {
+		a.addAlternative(a.analyzeSequence(strings.Trim(text, partSeparators), false))
+	}
 	if len(tokens) < 2 {
 		return
 	}
 	var parts []QueryPart
 	for i, t := range tokens {
-		isPrefix := a.isPrefix && i == len(tokens)-1
-		word, pair := a.analyzeSequence(text[t.start:t.end], isPrefix), Sequence{}
+		wordText, pairText := text[t.start:t.end], ""
 		if i > 0 {
 			previous := tokens[i-1]
-			pair = a.analyzeSequence(text[previous.start:previous.end]+getPairSeparator(previous, t)+text[t.start:t.end], isPrefix)
-			// The stem of the pair in user_s is that of user, and so does not prove the last part.
-			if isPrefix && len(pair.Terms) == 1 && a.isStemWithin(pair.Terms[0].Text, text[previous.start:previous.end]) {
-				pair.Terms[0].Text = ""
-			}
+			pairText = text[previous.start:previous.end] + getPairSeparator(previous, t) + wordText
 		}
-		if isPrefix {
-			if a.addAlternative(prependParts(parts, word, 1)); len(pair.Terms) == 1 {
-				a.addAlternative(prependParts(parts, pair, 0))
-			}
+		if a.isPrefix && i == len(tokens)-1 && !a.addPrefixSpellings(parts, wordText, pairText) {
 			return
 		}
+		word, pair := a.analyzeSequence(wordText, false), a.analyzeSequence(pairText, false)
 		first := len(parts)
 		parts = append(parts, make([]QueryPart, max(len(word.Terms), 1))...)
 		for j, term := range word.Terms {
@@ -50,10 +50,19 @@ func (a *queryAnalysis) addIdentifierSpellings(text string) {
 	a.addAlternative(prependParts(parts, Sequence{}, 0))
 }
 
-// isStemWithin reports whether stem is the term of part, or a prefix of its unstemmed term.
-func (a *queryAnalysis) isStemWithin(stem, part string) bool {
-	sequence := a.analyzeSequence(part, true)
-	return strings.HasPrefix(sequence.Prefix, stem) || slices.Contains(sequence.Terms, QueryTerm{Text: stem})
+// addPrefixSpellings adds the sequences of parts and a prefix, which is wordText in the next token or pairText in the same.
+// needsCompleteWord means that they miss a pair that has only the stem of pairText.
+func (a *queryAnalysis) addPrefixSpellings(parts []QueryPart, wordText, pairText string) (needsCompleteWord bool) {
+	word, pair := a.analyzeSequence(wordText, true), a.analyzeSequence(pairText, true)
+	if a.addAlternative(prependParts(parts, word, 1)); len(pair.Terms) != 1 {
+		return false
+	}
+	// The stem of the pair in file_se is a term of "files", so it does not prove the last part.
+	if !strings.HasPrefix(pair.Terms[0].Text, pair.Prefix) {
+		pair.Terms[0].Text, needsCompleteWord = "", len(word.Terms) > 0 && word.Terms[0].Text != ""
+	}
+	a.addAlternative(prependParts(parts, pair, 0))
+	return needsCompleteWord
 }
 
 // prependParts returns the sequence of parts and then rest. distance is the number of positions from one part to the
