@@ -184,6 +184,9 @@ func (a *Analyzer) analyzePlainText(text []byte, field *Field) {
 		start = a.cutter.loadWindow(w, text, start)
 		a.analyzeWindow(w, field)
 	}
+	if a.scheme.mayHaveEmoji(text) {
+		field.attachEmoji(text)
+	}
 	field.computePositions()
 	field.Chunks = a.scheme.Chunker.appendChunks(field.Chunks[:0], text, field.Starts)
 	if cap(w.text) > maxRetainedWindowBytes {

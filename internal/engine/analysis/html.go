@@ -223,7 +223,8 @@ func (m *sourceMapper) mapRange(start, end uint32) (sourceStart, sourceEnd uint3
 
 // mapLaterRange is mapRange without advancing m.
 func (m *sourceMapper) mapLaterRange(start, end uint32) (sourceStart, sourceEnd uint32) {
-	advanced := *m
+	// A token can have any number of emoji as variants.
+	advanced := sourceMapper{m.runs[sort.Search(len(m.runs)-1, func(i int) bool { return m.runs[i].end > start }):]}
 	return advanced.mapRange(start, end)
 }
 

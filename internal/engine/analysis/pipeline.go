@@ -63,6 +63,9 @@ func (s *Scheme) AnalyzeWithMarkers(text []byte) []Token {
 		})
 		tokens = append(tokens, token)
 	}
+	if s.mayHaveEmoji(text) {
+		return attachEmoji(text, tokens)
+	}
 	return tokens
 }
 

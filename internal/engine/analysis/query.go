@@ -47,6 +47,7 @@ func (s *Scheme) AnalyzeQuery(text string, isPrefix bool) QueryText {
 	if len(text) <= maxPooledTextBytes {
 		defer queryPipelines.Put(a.pipeline)
 	}
+	text = a.removeEmoji(text)
 	a.addAlternative(a.analyzeSequence(text, isPrefix))
 	if s.Analyzer.Tokenizer == tokenizerWords {
 		a.addWordSpellings(text)

@@ -150,7 +150,7 @@ func (s *Scheme) GetAnalysisVersion() (version uint16) {
 		version += 3
 	}
 	if s.Analyzer.Tokenizer == tokenizerWords {
-		version++
+		version += 2
 	}
 	for i, name := range s.Analyzer.Filters {
 		if name == filterIdentifierParts {

@@ -122,7 +122,9 @@ func selectMatch(matches []byteRange, target byteRange, body []byte) byteRange {
 	start := alignToRune(body, target.start)
 	best := byteRange{start, start}
 	for _, match := range matches {
-		if target.start <= match.start && match.start < target.end && match.end-match.start > best.end-best.start {
+		// An emoji follows the token whose variant it is.
+		isNear := match.start < target.end || best.start == best.end && match.start < target.end+leadingBytes
+		if target.start <= match.start && isNear && match.end-match.start > best.end-best.start {
 			best = match
 		}
 	}

@@ -1,0 +1,89 @@
+package analysis
+
+import (
+	"bytes"
+	"slices"
+)
+
+// An emoji is a token of the words tokenizer, so that a query can find it. A phrase must skip it like any other symbol,
+// so every emoji but a text's first token then becomes a variant of the token before it.
+
+// mayHaveEmoji reports whether s can find an emoji in text.
+func (s *Scheme) mayHaveEmoji(text []byte) bool {
+	const selectorPrefix, keycap = "\xef\xb8", "\u20e3"
+	return s.Analyzer.Tokenizer == tokenizerWords && (bytes.Contains(text, []byte(selectorPrefix)) || bytes.Contains(text, []byte(keycap)))
+}
+
+func isEmoji(tokenText []byte) bool {
+	size, isEmoji := measureSymbol(tokenText)
+	return isEmoji && size == len(tokenText)
+}
+
+// attachEmoji turns the emoji among tokens, which are those of text, into variants.
+func attachEmoji(text []byte, tokens []Token) []Token {
+	kept, lastTerms := tokens[:0], map[string]bool(nil)
+	for i, token := range tokens {
+		if i == 0 || !isEmoji(text[token.Start:token.End]) {
+			token.Position -= i - len(kept)
+			kept, lastTerms = append(kept, token), nil
+			continue
+		}
+		last := &kept[len(kept)-1]
+		if lastTerms == nil {
+			lastTerms = map[string]bool{last.Term: true}
+			for _, variant := range last.Variants {
+				lastTerms[variant.Term] = true
+			}
+		}
+		for _, variant := range append([]Variant{{Term: token.Term, Start: token.Start, End: token.End}}, token.Variants...) {
+			if !lastTerms[variant.Term] {
+				last.Variants, lastTerms[variant.Term] = append(last.Variants, variant), true
+			}
+		}
+	}
+	return kept
+}
+
+// attachEmoji is the function of that name for a field whose positions have not been computed.
+func (f *Field) attachEmoji(text []byte) {
+	source, lastTokenCounts := *f, map[TermID]int{}
+	f.setTokenCount(0)
+	f.Variants, f.gaps = nil, f.gaps[:0]
+	addTerm := func(kind entryKind, term TermID, start, end uint32) {
+		if kind == entryToken || lastTokenCounts[term] != len(f.Terms) {
+			f.appendEntry(kind, term, start, end)
+			lastTokenCounts[term] = len(f.Terms)
+		}
+	}
+	for i, term := range source.Terms {
+		for ; len(source.gaps) > 0 && int(source.gaps[0]) == i; source.gaps = source.gaps[1:] {
+			f.appendEntry(entryGap, 0, 0, 0)
+		}
+		kind := entryToken
+		if i > 0 && isEmoji(text[source.Starts[i]:source.Ends[i]]) {
+			kind = entryVariant
+		}
+		addTerm(kind, term, source.Starts[i], source.Ends[i])
+		for ; len(source.Variants) > 0 && int(source.Variants[0].TokenIndex) == i; source.Variants = source.Variants[1:] {
+			addTerm(entryVariant, source.Variants[0].Term, source.Variants[0].Start, source.Variants[0].End)
+		}
+	}
+}
+
+// removeEmoji returns a word or phrase of a query with spaces for its emoji. If it has no other token, the first one stays.
+func (a *queryAnalysis) removeEmoji(text string) string {
+	result := []byte(text)
+	if !a.scheme.mayHaveEmoji(result) {
+		return text
+	}
+	a.pipeline.tokenizeText(tokenizeWords, result)
+	hasWord := false
+	for i, t := range slices.Backward(a.pipeline.tokens) {
+		if tokenText := result[t.start:t.end]; !isEmoji(tokenText) {
+			hasWord = true
+		} else if i > 0 || hasWord {
+			copy(tokenText, bytes.Repeat([]byte(" "), len(tokenText)))
+		}
+	}
+	return string(result)
+}
