@@ -71,6 +71,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 	if err != nil {
 		return response{}, err
 	}
+	ctx = withBulkDeadline(ctx, time.Now(), bodyBytes)
 	result, failures := &bulkResponseJSON{}, partitionFailures{}
 	erasureTimeout := requestTimeout
 	for precedingCount := 0; len(x.body) > 0; {

@@ -174,6 +174,9 @@ func splitFailedItems(items []*bulkItem, err error) (failed, remaining []*bulkIt
 func (s *server) writeRecordWithBackoff(
 	ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation, mayBeApplied bool,
 ) (recordOutcome, error) {
+	if err := checkBulkDeadline(ctx); err != nil {
+		return recordOutcome{}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	deadline := time.Now().Add(overloadRetryTimeout)
