@@ -95,6 +95,9 @@ func (p *feedPage) openSnapshot(ctx context.Context, partitions []*clustermap.Pa
 	if err == nil {
 		err = forEachSource(ctx, probe.sources, func(ctx context.Context, source *feedSource) error {
 			_, err := probe.readKeptChanges(ctx, source.partition, &pb.ReadChangesRequest{SnapshotAction: confirmSnapshot, LastTimestamp: source.clock, Revocations: source.revocations})
+			if apierror.HasCode(err, apierror.Unavailable) {
+				return errNoCut // Only the replica that kept the snapshot may be unavailable.
+			}
 			return err
 		})
 	}
