@@ -66,14 +66,14 @@ func (s *server) readDocument(ctx context.Context, org, id, user string) (*pb.Op
 func (s *server) readDocumentByMap(ctx context.Context, current *clustermap.Map, org, id, user string) (*pb.Operation, error) {
 	home := current.FindPartition(keyspace.GetHomeKey(org)).ID
 	partition := current.FindPartition(keyspace.GetDocumentKey(org, id)).ID
-	read := func(user string, principals *pb.Principals) (*pb.GetDocumentResponse, error) {
-		request := &pb.GetDocumentRequest{PartitionId: uint32(partition), Org: org, Id: id, User: user, Principals: principals}
+	read := func(user string, principals *pb.Principals, isRepeated bool) (*pb.GetDocumentResponse, error) {
+		request := &pb.GetDocumentRequest{PartitionId: uint32(partition), Org: org, Id: id, User: user, Principals: principals, ReturnsUnreadableAcl: isRepeated}
 		return dispatch.CallAnyReplica(ctx, s.dispatcher, partition, func(ctx context.Context, client pb.DataClient) (*pb.GetDocumentResponse, error) {
 			return client.GetDocument(ctx, request)
 		})
 	}
 	if user == "" || partition == home {
-		reply, err := read(user, nil)
+		reply, err := read(user, nil, false)
 		return reply.GetDocument(), err
 	}
 	// The memberships and the document are in different logs. The answer is that of one instant if
@@ -83,27 +83,38 @@ func (s *server) readDocumentByMap(ctx context.Context, current *clustermap.Map,
 		return nil, err
 	}
 	for previous := new(pb.GetDocumentResponse); ; {
-		reply, err := read("", resolved.Principals)
+		principals := resolved.Principals
+		reply, err := read("", principals, previous.WriteTimestamp != 0)
 		if err != nil || reply.WriteTimestamp == 0 {
 			return nil, err
 		}
 		if reply.WriteTimestamp == previous.WriteTimestamp || reply.Document == nil && reply.AclTimestamp != 0 && reply.AclTimestamp == previous.AclTimestamp {
 			return reply.Document, nil
 		}
-		timestamp := resolved.Principals.MembershipTimestamp
+		timestamp := principals.MembershipTimestamp
 		if resolved, err = s.resolveUser(ctx, &pb.ResolveUserRequest{PartitionId: uint32(home), Org: org, User: user, ChangedAfterTimestamp: &timestamp}); err != nil {
 			return nil, err
 		}
-		if resolved.Principals.MembershipTimestamp == timestamp || staysReadable(reply.Document.GetAcl(), resolved.ChangedGroups) {
+		if resolved.Principals.MembershipTimestamp == timestamp || isAccessConstant(reply, principals.Names, resolved.ChangedGroups) {
 			return reply.Document, nil
 		}
 		previous = reply
 	}
 }
 
-// staysReadable reports whether both are known, and changed cannot have ended a user's access under acl.
-func staysReadable(acl *pb.ACL, changed *pb.ChangedGroups) bool {
-	return acl != nil && changed != nil && !containsAny(acl.Allow, changed.Lost) && !containsAny(acl.Deny, changed.Gained)
+// isAccessConstant reports whether the ACL of reply and changed are known, and changed cannot have
+// altered the access of a user who held principals.
+func isAccessConstant(reply *pb.GetDocumentResponse, principals []string, changed *pb.ChangedGroups) bool {
+	if changed == nil {
+		return false
+	}
+	lost := slices.Sorted(slices.Values(changed.Lost))
+	retained := slices.DeleteFunc(slices.Clone(principals), func(name string) bool { return containsAny(lost, []string{name}) })
+	if acl := reply.Document.GetAcl(); acl != nil {
+		return containsAny(acl.Allow, retained) && !containsAny(acl.Deny, changed.Gained)
+	}
+	acl := reply.UnreadableAcl
+	return acl != nil && (containsAny(acl.Deny, retained) || !containsAny(acl.Allow, principals) && !containsAny(acl.Allow, changed.Gained))
 }
 
 func containsAny(sortedSet, elements []string) bool {

@@ -6,17 +6,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// The document's text and the user's memberships change between all calls. Only the first read finds it readable.
-func TestDocumentReadEndsUnderConstantChanges(t *testing.T) {
+func findIDOutsideHomePartition() string {
 	id := "d"
 	for keyspace.DecodeRange(getPartitionRange(1)).Contains(keyspace.GetDocumentKey(splitOrg, id)) {
 		id += "d"
 	}
+	return id
+}
+
+// The document's text and the user's memberships change between all calls. Only the first read finds it readable.
+func TestDocumentReadEndsUnderConstantChanges(t *testing.T) {
+	id := findIDOutsideHomePartition()
 	for changedGroups, expectedStatus := range map[*pb.ChangedGroups]int{
 		{Gained: []string{"group:allowed"}, Lost: []string{"group:denied"}}: http.StatusOK,
 		{Lost: []string{"group:allowed"}}:                                   http.StatusNotFound,
@@ -27,7 +33,7 @@ func TestDocumentReadEndsUnderConstantChanges(t *testing.T) {
 		f := startFixture(t, &fakeNode{
 			onResolveUser: func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
 				clock++
-				return &pb.ResolveUserResponse{Principals: &pb.Principals{MembershipTimestamp: clock}, ChangedGroups: changedGroups}, nil
+				return &pb.ResolveUserResponse{Principals: &pb.Principals{Names: []string{"group:allowed"}, MembershipTimestamp: clock}, ChangedGroups: changedGroups}, nil
 			},
 			onGetDocument: func(request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
 				reply := &pb.GetDocumentResponse{WriteTimestamp: clock, AclTimestamp: 1}
@@ -39,5 +45,42 @@ func TestDocumentReadEndsUnderConstantChanges(t *testing.T) {
 		})
 		reply, text := f.sendRequest("GET /v1/orgs/split/documents/"+id+"?user=ann", nil)
 		require.Equal(t, expectedStatus, reply.StatusCode, "%v: %s", changedGroups, text)
+	}
+}
+
+// Between all calls, the ACL is rewritten, and the user briefly loses one group and gains another. The third read fails.
+func TestDocumentReadIgnoresChangesThatCannotAlterAccess(t *testing.T) {
+	const constant, lost, gained = "group:constant", "group:lost", "group:gained"
+	for acl, expectedStatus := range map[*pb.ACL]int{
+		{Allow: []string{constant, lost}}:                   http.StatusOK,
+		{Allow: []string{"group:other"}}:                    http.StatusNotFound,
+		{Allow: []string{gained}, Deny: []string{constant}}: http.StatusNotFound,
+		{Allow: []string{lost}}:                             http.StatusTooManyRequests,
+		{Allow: []string{gained}}:                           http.StatusTooManyRequests,
+		{Allow: []string{constant}, Deny: []string{gained}}: http.StatusTooManyRequests,
+		{Allow: []string{constant}, Deny: []string{lost}}:   http.StatusTooManyRequests,
+	} {
+		f := startFixture(t, &fakeNode{
+			onResolveUser: func(request *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
+				clock := request.GetChangedAfterTimestamp() + 1
+				return &pb.ResolveUserResponse{Principals: &pb.Principals{Names: []string{constant, lost}, MembershipTimestamp: clock},
+					ChangedGroups: &pb.ChangedGroups{Gained: []string{gained}, Lost: []string{lost}}}, nil
+			},
+			onGetDocument: func(request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
+				names, timestamp := request.Principals.Names, request.Principals.MembershipTimestamp
+				reply := &pb.GetDocumentResponse{WriteTimestamp: timestamp, AclTimestamp: timestamp}
+				switch {
+				case timestamp == 3:
+					return nil, apierror.New(apierror.Overloaded, "third read")
+				case containsAny(acl.Allow, names) && !containsAny(acl.Deny, names):
+					reply.Document = &pb.Operation{Content: document.EncodeContent(nil, nil, nil), Acl: acl}
+				case request.ReturnsUnreadableAcl:
+					reply.UnreadableAcl = acl
+				}
+				return reply, nil
+			},
+		})
+		reply, text := f.sendRequest("GET /v1/orgs/split/documents/"+findIDOutsideHomePartition()+"?user=ann", nil)
+		require.Equal(t, expectedStatus, reply.StatusCode, "%v: %s", acl, text)
 	}
 }

@@ -117,6 +117,8 @@ type feedSource struct {
 	hasDependentChange bool
 	// hasSplitMembershipChange means that the memberships of the organization that continues in the next partition changed after the page's start.
 	hasSplitMembershipChange bool
+	// hasPreventedCut means that the revocations among those changes were insufficient in an attempt.
+	hasPreventedCut bool
 	// groupFilter is of the last read.
 	groupFilter []byte
 	// revocations are the membership writes after clock that must follow the state of a split organization's home partition.
@@ -418,7 +420,11 @@ func (s *server) readChanges(ctx context.Context, partition *clustermap.Partitio
 
 // closePartition makes every later change of the partition have a greater timestamp.
 func (s *server) closePartition(ctx context.Context, id keyspace.PartitionID, timestamp uint64) error {
-	request := &pb.AppendRequest{PartitionId: uint32(id), CloseTimestamp: timestamp}
+	return s.appendRecord(ctx, id, &pb.AppendRequest{CloseTimestamp: timestamp})
+}
+
+func (s *server) appendRecord(ctx context.Context, id keyspace.PartitionID, request *pb.AppendRequest) error {
+	request.PartitionId = uint32(id)
 	_, err := dispatch.CallLeader(ctx, s.dispatcher, id, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.AppendResponse, error) {
 		return client.Append(ctx, request)
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -18,11 +19,12 @@ import (
 )
 
 // A cut is the whole state of each partition at a moment of its own, such that together they grant
-// only access that existed. No write waits for it, and it relies on no clock.
+// only access that existed. It relies on no clock.
 //
 // A split organization's memberships are read before its other partitions. If both change meanwhile,
 // nothing tells in which order. The cut then includes the membership writes of that interval that
-// take access away, and not those that grant it.
+// take access away, and not those that grant it. A write to a group that is both allowed and denied fails the attempt.
+// If all attempts for a snapshot fail so, the organization's membership writes are held for one more.
 const (
 	maxCutAttempts = 8
 	// A cut without such an interval is preferred for this many attempts, or this long.
@@ -30,9 +32,15 @@ const (
 	exactCutTimeout  = 100 * time.Millisecond
 	// A source that has not reached its end after maxTailReads has more changes than a page is likely to take.
 	maxTailReads = 3
+	// A hold lasts for minMembershipHold and two attempts. maxMembershipHold leaves a held write most of requestTimeout.
+	minMembershipHold = 50 * time.Millisecond
+	maxMembershipHold = 3 * time.Second
 )
 
-var errNoCut = errors.New("concurrent writes prevented a cut of the feed")
+var (
+	errNoCut                = errors.New("concurrent writes prevented a cut of the feed")
+	errUnorderedMemberships = fmt.Errorf("%w: a membership write can both grant and revoke access", errNoCut)
+)
 
 // appendTail reports whether the page could be extended to a cut. The feed has only a register's last write, so
 // a page that ended in the past of a partition would lack the registers that were written again, while it
@@ -115,29 +123,38 @@ func takeSources(sources []*feedSource, isTaken func(*feedSource) bool) []*feedS
 }
 
 func (p *feedPage) retryChain(ctx context.Context, chain []*feedSource) error {
-	startTime := time.Now()
-	for attempt := 0; attempt < maxCutAttempts && time.Since(startTime) < pageTimeout; attempt++ {
-		replies, err := p.readChain(ctx, chain)
-		if err != nil {
+	startTime, attemptCount := time.Now(), 0
+	for ; attemptCount < maxCutAttempts && time.Since(startTime) < pageTimeout; attemptCount++ {
+		isExact, err := p.readChain(ctx, chain)
+		prefersExactCut := attemptCount < exactCutAttempts && time.Since(startTime) < exactCutTimeout
+		if !errors.Is(err, errUnorderedMemberships) && (err != nil || isExact || !prefersExactCut) {
 			return err
 		}
-		requiresExactCut := attempt < exactCutAttempts && time.Since(startTime) < exactCutTimeout
-		if !slices.ContainsFunc(replies, func(reply *pb.ReadRevocationsResponse) bool {
-			return !reply.IsSufficient || reply.HasChanged && requiresExactCut
-		}) {
+	}
+	attemptDuration := time.Since(startTime) / time.Duration(max(attemptCount, 1))
+	if p.snapshotAction != keepSnapshot || attemptDuration > maxMembershipHold {
+		return errNoCut
+	}
+	holdDuration := min(minMembershipHold+2*attemptDuration, maxMembershipHold)
+	err := forEachSource(ctx, chain, func(ctx context.Context, home *feedSource) error {
+		if !home.hasPreventedCut {
 			return nil
 		}
+		return p.server.appendRecord(ctx, home.partition.ID, &pb.AppendRequest{MembershipHoldNanoseconds: int64(holdDuration)})
+	})
+	if err == nil {
+		_, err = p.readChain(ctx, chain)
 	}
-	return errNoCut
+	return err
 }
 
-// readChain returns a reply for each organization whose documents changed around the read of its memberships.
+// readChain reports whether no organization's memberships and documents both changed around its reads.
 // The last partition of one organization is the home of the next.
-func (p *feedPage) readChain(ctx context.Context, chain []*feedSource) (replies []*pb.ReadRevocationsResponse, err error) {
+func (p *feedPage) readChain(ctx context.Context, chain []*feedSource) (isExact bool, orderErr error) {
 	if _, err := p.readToEnd(ctx, chain[0]); err != nil {
-		return nil, err
+		return false, err
 	}
-	for len(chain) > 1 {
+	for isExact = true; len(chain) > 1; {
 		home := chain[0]
 		parts := takeSources(chain[1:], func(source *feedSource) bool {
 			return source.partition.Range.First.OrgHash == home.partition.Range.Last.OrgHash
@@ -153,18 +170,21 @@ func (p *feedPage) readChain(ctx context.Context, chain []*feedSource) (replies 
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return false, err
 		}
 		if chain, home.revocations = chain[len(parts):], nil; hasPartChanged.Load() {
 			reply, err := p.readRevocations(ctx, home, parts)
 			if err != nil {
-				return nil, err
+				return false, err
 			}
-			replies, home.revocations = append(replies, reply), reply.Revocations
+			if !reply.IsSufficient {
+				home.hasPreventedCut, orderErr = true, errUnorderedMemberships
+			}
+			isExact, home.revocations = isExact && !reply.HasChanged, reply.Revocations
 			home.hasSplitMembershipChange = home.hasSplitMembershipChange || reply.HasChanged
 		}
 	}
-	return replies, nil
+	return isExact, orderErr
 }
 
 // readToEnd reads the present state of source, and reports whether it differs from that of the previous read.

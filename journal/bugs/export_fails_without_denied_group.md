@@ -17,5 +17,5 @@ path to a denied group that existed at any moment, and only those paths to an al
 
 **Cost.** A counter for each group in an organization's ACLs. A changed ACL hashes its old groups too. A read of a split organization's partition carries about 2 bytes for each group, and at most 1 MiB.
 
-**Still open.** `export_fails_while_denied_group_changes`. A denied subgroup of an allowed group counts as both, since joining it can grant and revoke access.
+**Limit.** Writes to a group of both kinds [need a hold](export_fails_while_denied_group_changes.md). A denied subgroup of an allowed group counts as both, since joining it can grant and revoke access.
 A group that is only denied counts as allowed by a false match with a probability of 0.1% beside 5,000 allowed groups.

@@ -24,8 +24,8 @@ An attempt fails on a repair, and on a write to a group that is [both allowed an
 **Cost.** Changes can repeat. A page may take 45 s instead of 7.5 s, though each of its calls still has the shorter timeout. A backup can lack a grant that preceded one of its revocations, if both came during its last request. Each organization's catalog has a filter of the
 groups in its ACLs.
 
-**Still open.** No export finishes while every attempt meets both a document write and a write to a group that is allowed and denied (`export_fails_while_denied_group_changes`:
-300 such writes a second, with 50 ms of delay on all links). Without delaying a write or trusting clocks, no reader can finish in general. Outside the home partition, let document A
+**Limit.** If every attempt meets both a document write and a write to a group that is allowed and denied, [a snapshot holds membership writes](export_fails_while_denied_group_changes.md) after all.
+Without delaying a write or trusting clocks, no reader can finish in general. Outside the home partition, let document A
 allow a group, and D everyone but that group. Ann keeps joining and leaving it, and both documents keep being edited, many times during each message. Each partition's log, and so each reply, is the same whether
 a given version of A existed only while Ann was out, or also while she was in; likewise for D. Whichever versions the reader returns, there is an execution with the same replies in which Ann could read neither.
 But a backup has her in the group or not, and so grants one of them. The present rule is coarser than that, since it does not ask which documents changed.

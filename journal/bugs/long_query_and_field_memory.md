@@ -14,3 +14,8 @@ where a second analysis confirms the same tokens. For 8 MiB of `aB` under the be
 **Test.** `TestLongQueriesShareBoundedMemory`, `TestPipelineHoldsOneSectionOfALongPiece`, `TestSectionsOfALongPieceHaveItsTokens`.
 
 **Cost.** Concurrent very long queries can get 429. One query alone is as large as before.
+
+**Still open** (`long_query_memory`). One query of 4,400 terms on 32 partitions of one node added 129 to 170 MB in three runs.
+
+**Failed attempts.** Charging tables from 256 KiB, so that such a query reads one partition at a time, still added 102 MB in two runs.
+On paper: sharing one entry among absent terms saves nothing there, since the terms are present.

@@ -17,4 +17,5 @@ In the original case, none of 12 is refused.
 **Still open** (`revoking_puts_exceed_their_allowance`). A bulk request gets this priority for 1 MiB and one more put; otherwise an import that changes every ACL would have no backpressure. And a put can be
 told from the others only by its lookup, so a flood of the same organization's puts with ACLs that exceeds the lookups' capacity gets some refused: 2 of 16 under 600 clients on 4 busy cores, against 4 of 12 with 6ac343d, in one run each.
 
-**Failed attempts.** On paper: applying the ACL alone would show the previous text to its new readers. Promoting every put with an ACL would fill the class of permission changes with ordinary imports.
+**Failed attempts.** Without the allowance, the script passes. But under four loaders that each changed 3,000 ACLs in requests of 14 MB, on 4 cores, 30% and 35% of the lines still got 429.
+Another organization's loop of a put and two searches completed 57 and 55 times in 40 s, against 140 and 157 with it. On paper: applying the ACL alone would show the previous text to its new readers. Promoting every put with an ACL would fill the class of permission changes with ordinary imports.

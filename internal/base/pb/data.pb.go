@@ -433,9 +433,11 @@ type AppendRequest struct {
 	Configuration  *Configuration `protobuf:"bytes,3,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	VerificationId uint64         `protobuf:"fixed64,4,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// Initializes the partition if it has no range yet. Must come with a configuration.
-	InitialRange  *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InitialRange *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
+	// Asks the leader to delay, for this long, the membership writes of the organization that continues in the next partition.
+	MembershipHoldNanoseconds int64 `protobuf:"varint,6,opt,name=membership_hold_nanoseconds,json=membershipHoldNanoseconds,proto3" json:"membership_hold_nanoseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -501,6 +503,13 @@ func (x *AppendRequest) GetInitialRange() *KeyRange {
 		return x.InitialRange
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetMembershipHoldNanoseconds() int64 {
+	if x != nil {
+		return x.MembershipHoldNanoseconds
+	}
+	return 0
 }
 
 type AppendResponse struct {
@@ -628,9 +637,10 @@ type GetDocumentRequest struct {
 	// If set, the document must be readable by this user, whom the (home) partition resolves.
 	User string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
 	// If set, the document must be readable by these principals.
-	Principals    *Principals `protobuf:"bytes,5,opt,name=principals,proto3" json:"principals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Principals           *Principals `protobuf:"bytes,5,opt,name=principals,proto3" json:"principals,omitempty"`
+	ReturnsUnreadableAcl bool        `protobuf:"varint,6,opt,name=returns_unreadable_acl,json=returnsUnreadableAcl,proto3" json:"returns_unreadable_acl,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetDocumentRequest) Reset() {
@@ -698,6 +708,13 @@ func (x *GetDocumentRequest) GetPrincipals() *Principals {
 	return nil
 }
 
+func (x *GetDocumentRequest) GetReturnsUnreadableAcl() bool {
+	if x != nil {
+		return x.ReturnsUnreadableAcl
+	}
+	return false
+}
+
 type GetDocumentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The document as a PUT with its current ACL, or unset if it is absent, deleted or unreadable.
@@ -705,7 +722,9 @@ type GetDocumentResponse struct {
 	// The timestamp of the last write to its content or ACL, also if it is unreadable. 0 if it is absent or deleted.
 	WriteTimestamp uint64 `protobuf:"fixed64,2,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
 	// That of its ACL alone, or 0.
-	AclTimestamp  uint64 `protobuf:"fixed64,3,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
+	AclTimestamp uint64 `protobuf:"fixed64,3,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
+	// The ACL of an unreadable document, if it was requested.
+	UnreadableAcl *ACL `protobuf:"bytes,4,opt,name=unreadable_acl,json=unreadableAcl,proto3" json:"unreadable_acl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +778,13 @@ func (x *GetDocumentResponse) GetAclTimestamp() uint64 {
 		return x.AclTimestamp
 	}
 	return 0
+}
+
+func (x *GetDocumentResponse) GetUnreadableAcl() *ACL {
+	if x != nil {
+		return x.UnreadableAcl
+	}
+	return nil
 }
 
 type FindRevokingPutsRequest struct {
@@ -2263,13 +2289,14 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"ancestorId\"D\n" +
 	"\rWriteResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\x84\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\xc4\x02\n" +
 	"\rAppendRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fclose_timestamp\x18\x02 \x01(\x06R\x0ecloseTimestamp\x12A\n" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12'\n" +
 	"\x0fverification_id\x18\x04 \x01(\x06R\x0everificationId\x12;\n" +
-	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\"\x93\x01\n" +
+	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12>\n" +
+	"\x1bmembership_hold_nanoseconds\x18\x06 \x01(\x03R\x19membershipHoldNanoseconds\"\x93\x01\n" +
 	"\x0eAppendResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x125\n" +
@@ -2277,7 +2304,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"Principals\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x121\n" +
-	"\x14membership_timestamp\x18\x02 \x01(\x06R\x13membershipTimestamp\"\xa7\x01\n" +
+	"\x14membership_timestamp\x18\x02 \x01(\x06R\x13membershipTimestamp\"\xdd\x01\n" +
 	"\x12GetDocumentRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -2285,11 +2312,13 @@ const file_data_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x128\n" +
 	"\n" +
 	"principals\x18\x05 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"\x98\x01\n" +
+	"principals\x124\n" +
+	"\x16returns_unreadable_acl\x18\x06 \x01(\bR\x14returnsUnreadableAcl\"\xd2\x01\n" +
 	"\x13GetDocumentResponse\x123\n" +
 	"\bdocument\x18\x01 \x01(\v2\x17.genswitch.v1.OperationR\bdocument\x12'\n" +
 	"\x0fwrite_timestamp\x18\x02 \x01(\x06R\x0ewriteTimestamp\x12#\n" +
-	"\racl_timestamp\x18\x03 \x01(\x06R\faclTimestamp\"i\n" +
+	"\racl_timestamp\x18\x03 \x01(\x06R\faclTimestamp\x128\n" +
+	"\x0eunreadable_acl\x18\x04 \x01(\v2\x11.genswitch.v1.ACLR\runreadableAcl\"i\n" +
 	"\x17FindRevokingPutsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12+\n" +
 	"\x04puts\x18\x02 \x03(\v2\x17.genswitch.v1.OperationR\x04puts\"4\n" +
@@ -2502,14 +2531,15 @@ var file_data_proto_goTypes = []any{
 	(*Operation)(nil),                // 32: genswitch.v1.Operation
 	(*Configuration)(nil),            // 33: genswitch.v1.Configuration
 	(*KeyRange)(nil),                 // 34: genswitch.v1.KeyRange
-	(*Key)(nil),                      // 35: genswitch.v1.Key
-	(*Split)(nil),                    // 36: genswitch.v1.Split
-	(*GetRevisionRequest)(nil),       // 37: genswitch.v1.GetRevisionRequest
-	(*GetACLRequest)(nil),            // 38: genswitch.v1.GetACLRequest
-	(*ListMembersRequest)(nil),       // 39: genswitch.v1.ListMembersRequest
-	(*GetRevisionResponse)(nil),      // 40: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),           // 41: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),      // 42: genswitch.v1.ListMembersResponse
+	(*ACL)(nil),                      // 35: genswitch.v1.ACL
+	(*Key)(nil),                      // 36: genswitch.v1.Key
+	(*Split)(nil),                    // 37: genswitch.v1.Split
+	(*GetRevisionRequest)(nil),       // 38: genswitch.v1.GetRevisionRequest
+	(*GetACLRequest)(nil),            // 39: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),       // 40: genswitch.v1.ListMembersRequest
+	(*GetRevisionResponse)(nil),      // 41: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),           // 42: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),      // 43: genswitch.v1.ListMembersResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
@@ -2522,58 +2552,59 @@ var file_data_proto_depIdxs = []int32{
 	34, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
 	8,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
 	32, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
-	32, // 10: genswitch.v1.FindRevokingPutsRequest.puts:type_name -> genswitch.v1.Operation
-	8,  // 11: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
-	15, // 12: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
-	2,  // 13: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
-	17, // 14: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
-	32, // 15: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	34, // 16: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	17, // 17: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	34, // 18: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
-	17, // 19: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
-	34, // 20: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	35, // 21: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	36, // 22: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	34, // 23: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	34, // 24: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	27, // 25: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	28, // 26: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	3,  // 27: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	6,  // 28: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	9,  // 29: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	11, // 30: genswitch.v1.Data.FindRevokingPuts:input_type -> genswitch.v1.FindRevokingPutsRequest
-	13, // 31: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	16, // 32: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	19, // 33: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
-	21, // 34: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	22, // 35: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	37, // 36: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	30, // 37: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	38, // 38: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
-	39, // 39: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	24, // 40: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	26, // 41: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	5,  // 42: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	7,  // 43: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	10, // 44: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	12, // 45: genswitch.v1.Data.FindRevokingPuts:output_type -> genswitch.v1.FindRevokingPutsResponse
-	14, // 46: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	18, // 47: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	20, // 48: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
-	23, // 49: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	23, // 50: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	40, // 51: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	31, // 52: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	41, // 53: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	42, // 54: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	25, // 55: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	29, // 56: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	42, // [42:57] is the sub-list for method output_type
-	27, // [27:42] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	35, // 10: genswitch.v1.GetDocumentResponse.unreadable_acl:type_name -> genswitch.v1.ACL
+	32, // 11: genswitch.v1.FindRevokingPutsRequest.puts:type_name -> genswitch.v1.Operation
+	8,  // 12: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
+	15, // 13: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
+	2,  // 14: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
+	17, // 15: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
+	32, // 16: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	34, // 17: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	17, // 18: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	34, // 19: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
+	17, // 20: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
+	34, // 21: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	36, // 22: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	37, // 23: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	34, // 24: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	34, // 25: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	27, // 26: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	28, // 27: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	3,  // 28: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	6,  // 29: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	9,  // 30: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	11, // 31: genswitch.v1.Data.FindRevokingPuts:input_type -> genswitch.v1.FindRevokingPutsRequest
+	13, // 32: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	16, // 33: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	19, // 34: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
+	21, // 35: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	22, // 36: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	38, // 37: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	30, // 38: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	39, // 39: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	40, // 40: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	24, // 41: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	26, // 42: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	5,  // 43: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	7,  // 44: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	10, // 45: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	12, // 46: genswitch.v1.Data.FindRevokingPuts:output_type -> genswitch.v1.FindRevokingPutsResponse
+	14, // 47: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	18, // 48: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	20, // 49: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
+	23, // 50: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	23, // 51: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	41, // 52: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	31, // 53: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	42, // 54: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	43, // 55: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	25, // 56: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	29, // 57: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	43, // [43:58] is the sub-list for method output_type
+	28, // [28:43] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

@@ -108,6 +108,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.Configuration = m.Configuration.CloneVT()
 	r.VerificationId = m.VerificationId
 	r.InitialRange = m.InitialRange.CloneVT()
+	r.MembershipHoldNanoseconds = m.MembershipHoldNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -170,6 +171,7 @@ func (m *GetDocumentRequest) CloneVT() *GetDocumentRequest {
 	r.Id = m.Id
 	r.User = m.User
 	r.Principals = m.Principals.CloneVT()
+	r.ReturnsUnreadableAcl = m.ReturnsUnreadableAcl
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -189,6 +191,7 @@ func (m *GetDocumentResponse) CloneVT() *GetDocumentResponse {
 	r.Document = m.Document.CloneVT()
 	r.WriteTimestamp = m.WriteTimestamp
 	r.AclTimestamp = m.AclTimestamp
+	r.UnreadableAcl = m.UnreadableAcl.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -832,6 +835,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 	if !this.InitialRange.EqualVT(that.InitialRange) {
 		return false
 	}
+	if this.MembershipHoldNanoseconds != that.MembershipHoldNanoseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -916,6 +922,9 @@ func (this *GetDocumentRequest) EqualVT(that *GetDocumentRequest) bool {
 	if !this.Principals.EqualVT(that.Principals) {
 		return false
 	}
+	if this.ReturnsUnreadableAcl != that.ReturnsUnreadableAcl {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -939,6 +948,9 @@ func (this *GetDocumentResponse) EqualVT(that *GetDocumentResponse) bool {
 		return false
 	}
 	if this.AclTimestamp != that.AclTimestamp {
+		return false
+	}
+	if !this.UnreadableAcl.EqualVT(that.UnreadableAcl) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1890,6 +1902,11 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MembershipHoldNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipHoldNanoseconds))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.InitialRange != nil {
 		size, err := m.InitialRange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2062,6 +2079,16 @@ func (m *GetDocumentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReturnsUnreadableAcl {
+		i--
+		if m.ReturnsUnreadableAcl {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Principals != nil {
 		size, err := m.Principals.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2130,6 +2157,16 @@ func (m *GetDocumentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnreadableAcl != nil {
+		size, err := m.UnreadableAcl.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.AclTimestamp != 0 {
 		i -= 8
@@ -3596,6 +3633,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 		l = m.InitialRange.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MembershipHoldNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipHoldNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3664,6 +3704,9 @@ func (m *GetDocumentRequest) SizeVT() (n int) {
 		l = m.Principals.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReturnsUnreadableAcl {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3683,6 +3726,10 @@ func (m *GetDocumentResponse) SizeVT() (n int) {
 	}
 	if m.AclTimestamp != 0 {
 		n += 9
+	}
+	if m.UnreadableAcl != nil {
+		l = m.UnreadableAcl.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4815,6 +4862,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipHoldNanoseconds", wireType)
+			}
+			m.MembershipHoldNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipHoldNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5226,6 +5292,26 @@ func (m *GetDocumentRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnsUnreadableAcl", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReturnsUnreadableAcl = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5333,6 +5419,42 @@ func (m *GetDocumentResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AclTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableAcl", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnreadableAcl == nil {
+				m.UnreadableAcl = &ACL{}
+			}
+			if err := m.UnreadableAcl.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,7 @@ import (
 type feedState struct {
 	feedSnapshots     feedSnapshotSet
 	recentMemberships membershipLog
+	membershipHold    membershipHold
 	// dependentTimestamp is the greatest store.Batch.DependentTimestamp since the state's loadTimestamp. applyMutex guards it.
 	dependentTimestamp keyspace.Timestamp
 }

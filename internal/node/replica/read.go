@@ -25,6 +25,9 @@ func (s *Service) answerDocumentRead(ctx context.Context, r *replica, request *p
 	response := &pb.GetDocumentResponse{WriteTimestamp: uint64(found.GetLastTimestamp()), AclTimestamp: found.AclTimestamp}
 	// A refusal for its size would reveal a document that the user cannot read.
 	if isVisible, err := s.isVisible(ctx, request, &found); err != nil || !isVisible {
+		if err == nil && request.ReturnsUnreadableAcl && s.reserveReply(ctx, request.Org, found.GetACLBytes()) == nil {
+			response.UnreadableAcl, err = s.store.ReadACL(found.Document)
+		}
 		return response, err
 	}
 	if err := s.reserveReply(ctx, request.Org, found.GetPutBytes()); err != nil {

@@ -46,6 +46,9 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 // writeOperations truncates request.Operations at maxRecordACLBytes.
 func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
 	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.WriteResponse, error) {
+		if current := r.state.Load(); current != nil {
+			r.membershipHold.waitForHold(ctx, current.keys, request.Operations)
+		}
 		class := changelog.ClassUrgent
 		if request.Class != pb.WriteClass_WRITE_CLASS_PERMISSION {
 			var maxLag time.Duration
@@ -123,6 +126,9 @@ func (s *Service) proposeWrite(ctx context.Context, group *changelog.Group, requ
 // Append implements pb.DataServer.
 func (s *Service) Append(ctx context.Context, request *pb.AppendRequest) (*pb.AppendResponse, error) {
 	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.AppendResponse, error) {
+		if request.MembershipHoldNanoseconds > 0 && group.GetStatus().IsLeader {
+			r.membershipHold.startHold(time.Duration(request.MembershipHoldNanoseconds))
+		}
 		result, err := proposeRecord(ctx, group, &pb.Record{
 			Timestamp: request.CloseTimestamp, Configuration: request.Configuration,
 			VerificationId: request.VerificationId, InitialRange: request.InitialRange,

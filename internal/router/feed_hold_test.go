@@ -1,0 +1,48 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// Documents change during every call. So does a group that they allow and deny, unless memberships are held.
+func TestOnlyASnapshotHoldsMembershipsAfterFindingNoCut(t *testing.T) {
+	m := newFeedModel(1)
+	m.org, m.firstPartition = splitOrg, 2
+	var holds []*pb.AppendRequest
+	appendRecord := m.onAppend
+	m.onAppend = func(request *pb.AppendRequest) (*pb.AppendResponse, error) {
+		if request.MembershipHoldNanoseconds != 0 {
+			holds = append(holds, request)
+		}
+		return appendRecord(request)
+	}
+	m.onReadChanges = func(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+		if len(holds) == 0 {
+			m.writeDocuments(10)
+		}
+		return m.answerRead(request)
+	}
+	m.onReadRevocations = func(request *pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error) {
+		return &pb.ReadRevocationsResponse{Range: getPartitionRange(request.PartitionId), HasChanged: len(holds) == 0, IsSufficient: len(holds) > 0}, nil
+	}
+	f := startFixture(t, &m.fakeNode)
+	page, err := f.client.ReadChanges(t.Context(), client.ChangesRequest{})
+	require.NoError(t, err)
+	require.False(t, page.CaughtUp)
+	m.runLocked(func() { require.Empty(t, holds) })
+
+	page, err = f.client.ReadChanges(t.Context(), client.ChangesRequest{After: page.Next, Snapshot: client.NewSnapshot})
+	require.NoError(t, err)
+	require.True(t, page.CaughtUp)
+	m.runLocked(func() {
+		require.Len(t, holds, 1)
+		require.EqualValues(t, 1, holds[0].PartitionId)
+		require.LessOrEqual(t, time.Duration(holds[0].MembershipHoldNanoseconds), maxMembershipHold)
+	})
+}
