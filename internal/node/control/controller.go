@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -42,6 +43,8 @@ type controller struct {
 	updateSlot chan struct{}
 	// acknowledged signals a change of acknowledgements.
 	acknowledged chan struct{}
+	// cutoverResumeTime is when cutovers may start again, after a command has overtaken a rollback, or nil.
+	cutoverResumeTime atomic.Pointer[time.Time]
 
 	// mutex protects the fields below.
 	mutex sync.Mutex

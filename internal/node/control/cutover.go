@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -40,6 +41,9 @@ func (s *Service) Cutover(ctx context.Context, request *pb.CutoverRequest) (*pb.
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.CutoverResponse, error) {
 		attempt := &cutover{controller: c, request: request}
 		s.cutovers.Store(attempt, request.Name)
+		if resumeTime := c.cutoverResumeTime.Load(); resumeTime != nil {
+			ctxtime.TrySleep(ctx, time.Until(*resumeTime))
+		}
 		updated, record, err := attempt.runToCommit(ctx)
 		s.cutovers.Delete(attempt)
 		if record.GetFailedGate() != nil && apierror.HasCode(err, apierror.GateFailed) {

@@ -14,6 +14,9 @@ import (
 // routeDeliveryTimeout covers a few elections. After it, the reply lists the pending partitions.
 const routeDeliveryTimeout = 8 * time.Second
 
+// rollbackRetryTimeout is how long new cutovers wait, so that they do not overtake a rollback's next attempt too.
+const rollbackRetryTimeout = time.Second
+
 // GetRoute returns the committed route.
 func (s *Service) GetRoute(ctx context.Context, request *pb.GetRouteRequest) (*pb.RouteInfo, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.RouteInfo, error) {
@@ -97,6 +100,7 @@ func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*p
 		var activatedID uint64
 		apply := func(next *pb.ClusterMap, record *pb.CommandRecord) error {
 			if err := checkRollbackAttempt(next, request); err != nil {
+				c.cutoverResumeTime.Store(new(time.Now().Add(rollbackRetryTimeout)))
 				return err
 			}
 			formerID := next.Configuration.Route.ActiveGenerationId
