@@ -70,7 +70,7 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 	var created, current *pb.ClusterMap
 	var refusal error
 	err := ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() (err error) {
-		addresses := expandJoinList(ctx, pool, pool.LookupHost, config.Join)
+		addresses := expandJoinList(ctx, pool, pool.LookupHost, config.Join, layout.GetReplicaCount())
 		if current, err = fetchNewestMap(ctx, pool, addresses); current != nil {
 			if current.DeliveredConfiguration == nil {
 				return errors.New("the partitions are not initialized yet")
@@ -101,29 +101,6 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 		Created:   created != nil && created.ClusterId == current.ClusterId,
 		NodeCount: len(current.Nodes), PartitionCount: len(current.Partitions), ReplicaCount: int(current.ReplicaCount),
 	}, nil
-}
-
-// expandJoinList replaces each name that has several addresses by those that answer, if any. The others may have no
-// node, as the IPv6 address of a node that listens on IPv4.
-func expandJoinList(ctx context.Context, pool *transport.Pool, lookupHost clustermap.LookupFunc, join []string) []string {
-	expanded, _ := callEachAddress(join, func(name string) ([]string, error) {
-		addresses := clustermap.ExpandSeeds(ctx, lookupHost, []string{name})[0]
-		if len(addresses) == 1 {
-			return addresses, nil
-		}
-		// The caller reports the failure of a name without an answer.
-		answering, _ := callEachAddress(addresses, func(address string) ([]string, error) {
-			if _, err := clustermap.DescribeNode(ctx, pool, transport.Target{Address: address}, &pb.DescribeNodeRequest{}); err != nil {
-				return nil, err
-			}
-			return []string{address}, nil
-		})
-		if addresses = slices.Concat(answering...); len(addresses) == 0 {
-			return []string{name}, nil
-		}
-		return addresses, nil
-	})
-	return slices.Concat(expanded...)
 }
 
 // fetchNewestMap returns the newest map on the nodes that answer, if any, and the others' errors.

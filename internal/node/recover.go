@@ -80,7 +80,7 @@ func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport,
 }
 
 func (r *recovery) planFirstRound(ctx context.Context, config RecoverConfig) error {
-	config.Join = expandJoinList(ctx, r.pool, r.pool.LookupHost, config.Join)
+	config.Join = expandJoinList(ctx, r.pool, r.pool.LookupHost, config.Join, 1)
 	survey, err := surveySurvivors(ctx, r.pool, config.Join, nil)
 	if err == nil && survey.getAnnouncementWait() > 0 {
 		ctxtime.TrySleep(ctx, survey.getAnnouncementWait())

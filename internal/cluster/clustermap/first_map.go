@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -96,8 +95,7 @@ func (w *Watcher) checkSilentSeeds(ctx context.Context, candidate *pb.ClusterMap
 // isMostlyUnlisted reports whether most addresses of a name are silent and unknown to m, in each address family.
 // Half of them may be further addresses of the same machines.
 func (w *Watcher) isMostlyUnlisted(ctx context.Context, m *pb.ClusterMap, addresses []string, repliesByAddress map[string]seedReply) bool {
-	for _, isIPv6 := range []bool{false, true} {
-		family := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return strings.HasPrefix(address, "[") != isIPv6 })
+	for _, family := range GroupByFamily(addresses) {
 		silent := slices.DeleteFunc(slices.Clone(family), func(address string) bool { return repliesByAddress[address].err == nil })
 		if len(family) > 0 && 2*len(w.findUnlistedSeeds(ctx, m, silent)) <= len(family) {
 			return false

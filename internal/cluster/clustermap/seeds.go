@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -56,4 +57,16 @@ func resolveAddresses(ctx context.Context, lookupHost LookupFunc, addresses []st
 	}
 	lookups.Wait()
 	return resolved
+}
+
+// GroupByFamily returns the addresses that are not IPv6, and those that are.
+func GroupByFamily(addresses []string) (families [2][]string) {
+	for _, address := range addresses {
+		if strings.HasPrefix(address, "[") {
+			families[1] = append(families[1], address)
+		} else {
+			families[0] = append(families[0], address)
+		}
+	}
+	return families
 }
