@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -46,13 +47,25 @@ func (m *member) hasMoved(node *pb.NodeInfo) bool {
 
 // exchangeMovedNodes records caller, and returns the voters of the control group among all callers, if the map lacks their
 // addresses. Once those have a leader, the other members can register.
-func (m *member) exchangeMovedNodes(caller *pb.NodeInfo) (moved []*pb.NodeInfo) {
+func (m *member) exchangeMovedNodes(caller *pb.NodeInfo) []*pb.NodeInfo {
 	m.movedNodes.Store(caller.Id, caller)
+	return slices.DeleteFunc(m.listMovedNodes(), func(node *pb.NodeInfo) bool {
+		return !m.watcher.GetMap().Control.HasReplica(clustermap.NodeID(node.Id))
+	})
+}
+
+// listMovedNodes returns the addresses that members have reported to this node or its replicas, and that the map lacks.
+func (m *member) listMovedNodes() (moved []*pb.NodeInfo) {
 	for id, value := range m.movedNodes.Range {
-		if node := value.(*pb.NodeInfo); m.hasMoved(node) && m.watcher.GetMap().Control.HasReplica(clustermap.NodeID(node.Id)) {
+		if node := value.(*pb.NodeInfo); m.hasMoved(node) {
 			moved = append(moved, node)
 		} else {
 			m.movedNodes.Delete(id)
+		}
+	}
+	for _, node := range m.getEncodedMap().GetNodes() {
+		if address := m.host.Load().GetReportedAddress(changelog.NodeID(node.Id)); address != "" && address != node.Address {
+			moved = append(moved, &pb.NodeInfo{Id: node.Id, Address: address})
 		}
 	}
 	return moved

@@ -124,6 +124,11 @@ func (s *recoverySurvey) listKnownAddresses(answers []*survivor, lostIDs []uint6
 		}
 	}
 	for _, answer := range answers {
+		for _, node := range answer.MovedNodes {
+			if isSilent[node.Id] {
+				addresses = append(addresses, node.Address)
+			}
+		}
 		for _, replica := range answer.Replicas {
 			for _, incarnation := range replica.Membership.Incarnations {
 				if isSilent[incarnation.NodeId] {

@@ -32,6 +32,8 @@ func (m *member) DescribeNode(ctx context.Context, request *pb.DescribeNodeReque
 	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo(), IsRecovering: m.host.Load().IsRecovering(), MapVersion: current.GetVersion(), MapNonce: current.GetNonce()}
 	if request.MovedNode != nil {
 		response.MovedNodes = m.exchangeMovedNodes(request.MovedNode)
+	} else if request.AllMovedNodes {
+		response.MovedNodes = m.listMovedNodes()
 	}
 	for _, group := range groups {
 		info := describeGroup(group)
@@ -65,7 +67,7 @@ func (m *member) InspectNode(ctx context.Context, _ *pb.InspectNodeRequest) (*pb
 	return &pb.InspectNodeResponse{
 		Node: m.getNodeInfo(), MapVersion: m.getEncodedMap().GetVersion(), UptimeMilliseconds: uint64(time.Since(m.startTime).Milliseconds()),
 		Replicas: m.host.Load().InspectReplicas(), Partitions: m.replicas.InspectPartitions(), InactiveGroupIds: m.host.Load().ListInactiveGroups(),
-		HasLostMaps: m.control.HasLostMaps(ctx), UnixMilliseconds: fault.GetWallTime().UnixMilli(),
+		HasLostMaps: m.control.HasLostMaps(ctx), UnixMilliseconds: fault.GetWallTime().UnixMilli(), MovedNodes: m.listMovedNodes(),
 	}, nil
 }
 

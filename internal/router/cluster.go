@@ -21,7 +21,7 @@ func (s *server) handleGetCluster(ctx context.Context, _ *exchange) (response, e
 	if err != nil {
 		return response{}, err
 	}
-	return response{body: current.CollectStatus(context.WithoutCancel(ctx), s.pool)}, nil
+	return response{body: current.CollectStatus(context.WithoutCancel(ctx), s.pool, s.watcher.GetSeeds()...)}, nil
 }
 
 func (s *server) handleHealth(context.Context, *exchange) (response, error) {

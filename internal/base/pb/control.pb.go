@@ -1134,6 +1134,7 @@ type DescribeNodeRequest struct {
 	OrgPartitionIds []uint32 `protobuf:"varint,3,rep,packed,name=org_partition_ids,json=orgPartitionIds,proto3" json:"org_partition_ids,omitempty"`
 	// The caller, if the map has another address for it.
 	MovedNode     *NodeInfo `protobuf:"bytes,4,opt,name=moved_node,json=movedNode,proto3" json:"moved_node,omitempty"`
+	AllMovedNodes bool      `protobuf:"varint,5,opt,name=all_moved_nodes,json=allMovedNodes,proto3" json:"all_moved_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1195,13 @@ func (x *DescribeNodeRequest) GetMovedNode() *NodeInfo {
 		return x.MovedNode
 	}
 	return nil
+}
+
+func (x *DescribeNodeRequest) GetAllMovedNodes() bool {
+	if x != nil {
+		return x.AllMovedNodes
+	}
+	return false
 }
 
 type GroupInfo struct {
@@ -1395,7 +1403,7 @@ type DescribeNodeResponse struct {
 	Orgs         []string `protobuf:"bytes,11,rep,name=orgs,proto3" json:"orgs,omitempty"`
 	// 0 if the node has no map.
 	MapVersion uint64 `protobuf:"varint,45,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// If the request has moved_node: the latest one from each member whose address the map still lacks.
+	// The members that have reported an address which the map lacks: all, or for moved_node the control group's voters.
 	MovedNodes    []*NodeInfo `protobuf:"bytes,46,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
 	MapNonce      uint64      `protobuf:"fixed64,47,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1726,8 +1734,10 @@ type InspectNodeResponse struct {
 	HasLostMaps bool `protobuf:"varint,7,opt,name=has_lost_maps,json=hasLostMaps,proto3" json:"has_lost_maps,omitempty"`
 	// The node's wall clock.
 	UnixMilliseconds int64 `protobuf:"varint,8,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// See DescribeNodeResponse.
+	MovedNodes    []*NodeInfo `protobuf:"bytes,46,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectNodeResponse) Reset() {
@@ -1814,6 +1824,13 @@ func (x *InspectNodeResponse) GetUnixMilliseconds() int64 {
 		return x.UnixMilliseconds
 	}
 	return 0
+}
+
+func (x *InspectNodeResponse) GetMovedNodes() []*NodeInfo {
+	if x != nil {
+		return x.MovedNodes
+	}
+	return nil
 }
 
 type InspectedPartition struct {
@@ -3881,14 +3898,15 @@ const file_control_proto_rawDesc = "" +
 	"knownNonce\"l\n" +
 	"\x10WatchMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\x12,\n" +
-	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"\xb4\x01\n" +
+	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"\xdc\x01\n" +
 	"\x13DescribeNodeRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"all_groups\x18\x02 \x01(\bR\tallGroups\x12*\n" +
 	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\x125\n" +
 	"\n" +
-	"moved_node\x18\x04 \x01(\v2\x16.genswitch.v1.NodeInfoR\tmovedNode\"\x8c\x05\n" +
+	"moved_node\x18\x04 \x01(\v2\x16.genswitch.v1.NodeInfoR\tmovedNode\x12&\n" +
+	"\x0fall_moved_nodes\x18\x05 \x01(\bR\rallMovedNodes\"\x8c\x05\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -3931,7 +3949,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11BootstrapResponse\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x01 \x01(\bR\tisRefused\"\x14\n" +
-	"\x12InspectNodeRequest\"\x83\x04\n" +
+	"\x12InspectNodeRequest\"\xbc\x04\n" +
 	"\x13InspectNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -3943,7 +3961,9 @@ const file_control_proto_rawDesc = "" +
 	"partitions\x12,\n" +
 	"\x12inactive_group_ids\x18\x06 \x03(\rR\x10inactiveGroupIds\x12\"\n" +
 	"\rhas_lost_maps\x18\a \x01(\bR\vhasLostMaps\x12+\n" +
-	"\x11unix_milliseconds\x18\b \x01(\x03R\x10unixMilliseconds\x1a_\n" +
+	"\x11unix_milliseconds\x18\b \x01(\x03R\x10unixMilliseconds\x127\n" +
+	"\vmoved_nodes\x18. \x03(\v2\x16.genswitch.v1.NodeInfoR\n" +
+	"movedNodes\x1a_\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .genswitch.v1.InspectedPartitionR\x05value:\x028\x01\"\xa6\x01\n" +
@@ -4258,96 +4278,97 @@ var file_control_proto_depIdxs = []int32{
 	0,  // 29: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
 	65, // 30: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
 	56, // 31: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
-	59, // 32: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	66, // 33: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	57, // 34: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	6,  // 35: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
-	26, // 36: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	67, // 37: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	27, // 38: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	27, // 39: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	67, // 40: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	67, // 41: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	38, // 42: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	67, // 43: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	44, // 44: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	68, // 45: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	67, // 46: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	69, // 47: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	70, // 48: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 49: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	58, // 50: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	71, // 51: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	72, // 52: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	48, // 53: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	67, // 54: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,  // 55: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 56: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 57: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 58: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
-	54, // 59: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	23, // 60: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	73, // 61: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	74, // 62: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 63: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 64: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 65: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	19, // 66: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	21, // 67: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	24, // 68: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	45, // 69: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47, // 70: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	75, // 71: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	28, // 72: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	30, // 73: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	32, // 74: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	33, // 75: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	34, // 76: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	36, // 77: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37, // 78: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40, // 79: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41, // 80: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42, // 81: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52, // 82: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50, // 83: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53, // 84: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 85: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,  // 86: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	62, // 87: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	76, // 88: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	77, // 89: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 90: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 91: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 92: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20, // 93: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22, // 94: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	25, // 95: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	46, // 96: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49, // 97: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	78, // 98: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	29, // 99: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	31, // 100: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	27, // 101: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	27, // 102: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	35, // 103: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	68, // 104: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39, // 105: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44, // 106: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44, // 107: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43, // 108: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 109: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51, // 110: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 111: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 112: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,  // 113: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	62, // 114: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	79, // 115: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	80, // 116: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	90, // [90:117] is the sub-list for method output_type
-	63, // [63:90] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	0,  // 32: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	59, // 33: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	66, // 34: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	57, // 35: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	6,  // 36: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
+	26, // 37: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	67, // 38: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	27, // 39: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	27, // 40: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	67, // 41: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	67, // 42: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	38, // 43: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	67, // 44: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	44, // 45: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	68, // 46: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	67, // 47: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	69, // 48: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	70, // 49: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 50: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58, // 51: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	71, // 52: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	72, // 53: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48, // 54: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	67, // 55: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,  // 56: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 57: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 58: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,  // 59: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
+	54, // 60: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	23, // 61: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	73, // 62: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	74, // 63: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 64: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 65: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 66: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	19, // 67: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	21, // 68: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	24, // 69: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	45, // 70: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47, // 71: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	75, // 72: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	28, // 73: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	30, // 74: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	32, // 75: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	33, // 76: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	34, // 77: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	36, // 78: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37, // 79: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40, // 80: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41, // 81: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42, // 82: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52, // 83: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50, // 84: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53, // 85: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 86: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,  // 87: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	62, // 88: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	76, // 89: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	77, // 90: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 91: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 92: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 93: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20, // 94: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22, // 95: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	25, // 96: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	46, // 97: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49, // 98: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	78, // 99: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	29, // 100: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	31, // 101: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	27, // 102: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	27, // 103: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	35, // 104: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	68, // 105: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39, // 106: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44, // 107: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44, // 108: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43, // 109: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 110: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51, // 111: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 112: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 113: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,  // 114: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	62, // 115: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	79, // 116: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	80, // 117: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	91, // [91:118] is the sub-list for method output_type
+	64, // [64:91] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -400,6 +400,7 @@ func (m *DescribeNodeRequest) CloneVT() *DescribeNodeRequest {
 	r := new(DescribeNodeRequest)
 	r.AllGroups = m.AllGroups
 	r.MovedNode = m.MovedNode.CloneVT()
+	r.AllMovedNodes = m.AllMovedNodes
 	if rhs := m.GroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -648,6 +649,13 @@ func (m *InspectNodeResponse) CloneVT() *InspectNodeResponse {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.InactiveGroupIds = tmpContainer
+	}
+	if rhs := m.MovedNodes; rhs != nil {
+		tmpContainer := make([]*NodeInfo, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.MovedNodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2000,6 +2008,9 @@ func (this *DescribeNodeRequest) EqualVT(that *DescribeNodeRequest) bool {
 	if !this.MovedNode.EqualVT(that.MovedNode) {
 		return false
 	}
+	if this.AllMovedNodes != that.AllMovedNodes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2375,6 +2386,23 @@ func (this *InspectNodeResponse) EqualVT(that *InspectNodeResponse) bool {
 	}
 	if this.UnixMilliseconds != that.UnixMilliseconds {
 		return false
+	}
+	if len(this.MovedNodes) != len(that.MovedNodes) {
+		return false
+	}
+	for i, vx := range this.MovedNodes {
+		vy := that.MovedNodes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NodeInfo{}
+			}
+			if q == nil {
+				q = &NodeInfo{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4484,6 +4512,16 @@ func (m *DescribeNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllMovedNodes {
+		i--
+		if m.AllMovedNodes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MovedNode != nil {
 		size, err := m.MovedNode.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5091,6 +5129,20 @@ func (m *InspectNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MovedNodes) > 0 {
+		for iNdEx := len(m.MovedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MovedNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.UnixMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMilliseconds))
@@ -7536,6 +7588,9 @@ func (m *DescribeNodeRequest) SizeVT() (n int) {
 		l = m.MovedNode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AllMovedNodes {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7761,6 +7816,12 @@ func (m *InspectNodeResponse) SizeVT() (n int) {
 	}
 	if m.UnixMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMilliseconds))
+	}
+	if len(m.MovedNodes) > 0 {
+		for _, e := range m.MovedNodes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11357,6 +11418,26 @@ func (m *DescribeNodeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllMovedNodes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllMovedNodes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13088,6 +13169,40 @@ func (m *InspectNodeResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedNodes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MovedNodes = append(m.MovedNodes, &NodeInfo{})
+			if err := m.MovedNodes[len(m.MovedNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,15 +1,18 @@
 package clustermap
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 // suggestRecovery returns the command that ends the outage of the groups that wait for missing or old
 // disks, or that finishes an interrupted recovery. It returns "" if neither is needed.
-func (m *Map) suggestRecovery(descriptions Descriptions) string {
+func (m *Map) suggestRecovery(descriptions Descriptions, newAddresses ...string) string {
 	if !slices.ContainsFunc(m.GetGroups(), func(group *Partition) bool { return m.needsRecovery(group, descriptions) }) {
 		return ""
 	}
@@ -21,11 +24,47 @@ func (m *Map) suggestRecovery(descriptions Descriptions) string {
 			lost = append(lost, node.Address)
 		}
 	}
-	command := "genswitch recover --join " + answering[0] + " --credentials DIR"
+	join := slices.Compact(slices.Sorted(slices.Values(append(answering[:1], newAddresses...))))
+	command := "genswitch recover --join " + strings.Join(join, ",") + " --credentials DIR"
 	if len(lost) > 0 {
 		command += " --lost " + strings.Join(lost, ",")
 	}
 	return command
+}
+
+// locateMovedNodes returns m with the addresses at which the members without a description answer. The map itself cannot
+// change without the control group.
+func (m *Map) locateMovedNodes(ctx context.Context, pool *transport.Pool, descriptions Descriptions, seeds []string) (_ *Map, newAddresses []string) {
+	candidates := slices.Clone(seeds)
+	for _, moved := range askAllNodes(m, func(node Node) ([]*pb.NodeInfo, bool) {
+		if descriptions[node.ID] == nil {
+			return nil, false
+		}
+		response, err := DescribeNode(ctx, pool, node.GetTarget(), &pb.DescribeNodeRequest{AllMovedNodes: true})
+		return response.GetMovedNodes(), err == nil
+	}) {
+		for _, node := range moved {
+			candidates = append(candidates, node.Address)
+		}
+	}
+	var addressesByID sync.Map
+	var calls sync.WaitGroup
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(candidates))) {
+		calls.Go(func() {
+			if response, err := DescribeNode(ctx, pool, transport.Target{Address: address}, &pb.DescribeNodeRequest{}); err == nil {
+				addressesByID.Store(NodeID(response.Node.GetId()), response.Node.GetAddress())
+			}
+		})
+	}
+	calls.Wait()
+	located := *m
+	located.Nodes = slices.Clone(m.Nodes)
+	for i, node := range m.Nodes {
+		if address, isFound := addressesByID.Load(node.ID); isFound && descriptions[node.ID] == nil {
+			located.Nodes[i].Address, newAddresses = address.(string), append(newAddresses, address.(string))
+		}
+	}
+	return &located, newAddresses
 }
 
 // needsRecovery is false if no replica of a partition answers, since there is nothing to recover from. Any node has the control group's map.

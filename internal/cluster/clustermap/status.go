@@ -93,11 +93,16 @@ func (m *Map) InspectNodes(ctx context.Context, pool *transport.Pool) (descripti
 
 // CollectStatus asks the nodes directly, so it works when it is needed most: without a control
 // majority. It waits up to a second for a silent node, and then up to CheckTimeout for a stalled disk or a failed link.
-func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *api.Cluster {
+// Members that have moved may be at seeds.
+func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool, seeds ...string) *api.Cluster {
 	descriptions, survey := m.InspectNodes(ctx, pool)
 	m.checkNodes(ctx, pool, descriptions)
 	status := &api.Cluster{MapVersion: m.Version, Control: m.summarizeGroup(m.Control, descriptions, survey)}
-	status.RecoveryCommand = m.suggestRecovery(descriptions)
+	if status.RecoveryCommand = m.suggestRecovery(descriptions); status.RecoveryCommand != "" {
+		if located, newAddresses := m.locateMovedNodes(ctx, pool, descriptions, seeds); len(newAddresses) > 0 {
+			status.RecoveryCommand = located.suggestRecovery(located.DescribeNodes(ctx, pool), newAddresses...)
+		}
+	}
 	status.ControlLeader, status.Healthy = status.Control.Leader, status.Control.Healthy && status.RecoveryCommand == ""
 	replicaCounts, leaderCounts := map[NodeID]int{}, map[string]int{}
 	for _, partition := range m.Partitions {

@@ -230,3 +230,10 @@ func (h *Host) SuggestAddress(nodeID NodeID, address string) {
 		h.messenger.recordAddressLocked(nodeID, address)
 	}
 }
+
+// GetReportedAddress returns the address that a node last reported or was found at, or "".
+func (h *Host) GetReportedAddress(nodeID NodeID) string {
+	h.messenger.mutex.Lock()
+	defer h.messenger.mutex.Unlock()
+	return h.messenger.addresses[nodeID].reported
+}
