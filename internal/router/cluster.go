@@ -14,14 +14,12 @@ func (s *server) handleGetOpenAPI(context.Context, *exchange) (response, error) 
 	return response{body: jsontext.Value(api.OpenAPIDescription)}, nil
 }
 
-// handleGetCluster, like handleReadiness, ignores the end of ctx, which would pass for a failure of the nodes. net/http
-// cancels it when a client closes only its sending side, and that client still reads the response.
 func (s *server) handleGetCluster(ctx context.Context, _ *exchange) (response, error) {
 	current, err := s.waitForMap(ctx)
 	if err != nil {
 		return response{}, err
 	}
-	return response{body: current.CollectStatus(context.WithoutCancel(ctx), s.pool, s.watcher.GetSeeds()...)}, nil
+	return response{body: current.CollectStatus(ctx, s.pool, s.watcher.GetSeeds()...)}, nil
 }
 
 func (s *server) handleHealth(context.Context, *exchange) (response, error) {
@@ -38,7 +36,7 @@ func (s *server) handleReadiness(ctx context.Context, _ *exchange) (response, er
 	if current.Encoded.DeliveredConfiguration == nil {
 		return response{}, apierror.New(apierror.Unavailable, "the partitions are not initialized yet")
 	}
-	if !s.lease.WaitUntilValid(context.WithoutCancel(ctx), leaseTimeout) {
+	if !s.lease.WaitUntilValid(ctx, leaseTimeout) {
 		return response{}, s.addRefusal(errNoPartition)
 	}
 	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId)}}, nil

@@ -48,8 +48,9 @@ func openListener(config Config) (net.Listener, error) {
 		return nil, err
 	}
 	if listener = transport.WrapListener(listener); config.CertificateFile == "" {
-		return listener, nil
+		return clientListener{listener, plainFirstByte}, nil
 	}
+	listener = clientListener{listener, tlsFirstByte}
 	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: source.getCertificate}), nil
 }
 

@@ -168,8 +168,8 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer x.finish()
 	result, err := s.handleRequest(x)
 	if err != nil {
-		if result = buildProblem(err); result.status == http.StatusServiceUnavailable && request.Context().Err() != nil {
-			result = buildProblem(apierror.New(apierror.Unavailable, "%s; the client has closed its side of the connection, which cancels all requests but single writes",
+		if result = buildProblem(err); result.status == http.StatusServiceUnavailable && !x.endpoint.servesHalfClosedClients() && request.Context().Err() != nil {
+			result = buildProblem(apierror.New(apierror.Unavailable, "%s; the client has closed its side of the connection, which cancels bulk requests and administrative changes",
 				apierror.Convert(err).Detail))
 		}
 	}
@@ -191,6 +191,11 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (s *server) handleRequest(x *exchange) (response, error) {
 	segments := splitPath(x.request.URL)
 	endpoint, allowedMethods := findEndpoint(x.request.Method, segments)
+	if endpoint.servesHalfClosedClients() {
+		ctx, cancel := watchForDisconnect(x.request.Context())
+		defer cancel()
+		x.request = x.request.WithContext(ctx)
+	}
 	if x.endpoint = endpoint; endpoint == nil || endpoint.access != accessPublic {
 		if err := s.authenticateRequest(x); err != nil {
 			return response{}, err
@@ -239,10 +244,6 @@ func (s *server) runHandler(x *exchange, endpoint *endpoint) (response, error) {
 	}
 	ctx := dispatch.WithWaitLimit(x.request.Context(), x.isClassHalfFree)
 	if !endpoint.isLongRunning {
-		// net/http cannot tell a client that has gone from one that closed only its sending side. A single write is cheap enough to finish for both.
-		if endpoint.class == classEdit || endpoint.class == classPermission {
-			ctx = context.WithoutCancel(ctx)
-		}
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 		defer cancel()

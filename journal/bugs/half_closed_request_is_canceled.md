@@ -8,6 +8,6 @@
 
 **Fix** Both handlers ignore the cancellation. They end within 1.5 s anyway.
 
-**Test** `TestHealthReportsIgnoreCanceledRequestContext`.
+**Test** `router.TestHalfClosedClientGetsReadsAndSingleWrites`.
 
-**Cost** Other requests of such a client still get 503. A router cannot tell it from one that has gone, whose searches and gates must stop.
+**Cost** Other requests of such a client still got 503. [The fix for searches](half_closed_search_is_refused.md) has replaced this one.

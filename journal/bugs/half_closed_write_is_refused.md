@@ -8,9 +8,8 @@
 
 **Fix** A single write that has been admitted runs to its end. Any other request gets a 503 that names the cause.
 
-**Test** `router.TestHalfClosedClientCanWrite`.
+**Test** `router.TestHalfClosedClientGetsReadsAndSingleWrites`.
 
 **Cost** An abandoned write keeps its admission for up to 7.5 s.
 
-**Limit** A client that has gone and one that has closed only its sending side both send one FIN, and differ only once the response is written. Finishing searches, bulk requests
-and gates for both would spend an overloaded cluster on abandoned work.
+[The fix for searches](half_closed_search_is_refused.md) has replaced this one.
