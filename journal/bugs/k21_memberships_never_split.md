@@ -10,4 +10,4 @@
 them over logs needs new keys and a new read protocol, whose mistakes would be leaks. That was not attempted. Neither was a split without a pause, which
 would have to apply revocations to a catalog while it is being copied. A revocation during the pause is acknowledged late, but never before it holds.
 
-**Test.** `checks/known_bugs/cases/k21_memberships_never_split.py`, which is expected to fail.
+**Test.** `checks/known_bugs/cases/k21_memberships_never_split.py` and `split_pauses_revocations.py`, which are expected to fail. In the second, a revocation took 0.5 and 0.7 s instead of 0.02 s.

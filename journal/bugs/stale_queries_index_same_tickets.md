@@ -16,6 +16,10 @@ and `TestQueryRejectsTheViewOfAnEarlierPass`.
 
 **Failed attempts.** With 128 KiB for each query, 50 of 60 such tickets were missing for over 5 s, at most 9.3 s.
 
-**Still open** as `many_hot_tickets`. A stale answer still omits an edit whose round is younger than 250 ms, or whose previous edit was indexed in time, and
+**Limits.** A stale answer still omits an edit whose round is younger than 250 ms, or whose previous edit was indexed in time, and
 one search a second can meet that repeatedly. The view of the pass cut the longest delay from 4.2 s to 0.6 s, in one run each. With the whole cluster on two cores of a busy machine, where a quarter to half of
 the edits got 429, five runs had 1.0, 1.0, 1.8, 4.5 and 10.4 s. Two such runs without it had 2.7 and 3.2 s. The cause of the 10.4 s is not known.
+It did not recur: the longest delays of 60 such tickets were 0.5 to 1.5 s in five later runs, and 1.6 to 2.8 s in three on two cores, where half of the edits got 429.
+
+**Still open** as `large_hot_ticket`. A pass skips documents above 2 MiB, and a query waits for it for only 500 ms. A ticket of 7 MB that is edited without a pause was missing for 5, 7 and 17 s.
+Indexing such documents in the pass did not help (3, 12 and 14 s). A longer wait would delay every query of the organization by the document's indexing time.
