@@ -1,18 +1,13 @@
 package store_test
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/node/replica/store"
-	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
 // drawLegacyOperation returns a write, attribute update, repair, reset or replayed change.
@@ -44,24 +39,7 @@ func drawLegacyOperation(random *rand.Rand, step int64) *pb.Operation {
 
 // The expected digest is what commit 6ac343d, the last one with record format version 1, computes for the same records.
 func TestLegacyRecordsKeepTheirOutcomes(t *testing.T) {
-	writer, random, digest := storetest.OpenWriter(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 1)), sha256.New()
-	addMessage := func(message interface{ MarshalVT() ([]byte, error) }) error {
-		encoded, err := message.MarshalVT()
-		digest.Write(encoded)
-		return err
-	}
-	outcomes := map[pb.Outcome]bool{}
-	for step := range int64(10_000) {
-		writer.RecordVersion = uint32(min(step%400/100, 1))
-		result, _ := writer.ApplyOperation(drawLegacyOperation(random, step))
-		outcomes[result.Outcome] = true
-		require.NoError(t, addMessage(result))
-	}
-	require.Len(t, outcomes, 5)
-	require.NoError(t, writer.ScanDocuments(keyspace.FullRange, func(document store.Document) error { return addMessage(document) }))
-	require.NoError(t, writer.ScanMemberships(keyspace.FullRange, func(membership store.Membership) { require.NoError(t, addMessage(membership)) }))
-	for _, change := range readPartitionChanges(t, writer.Store, storetest.Partition) {
-		digest.Write(fmt.Append(nil, change.Timestamp, change.Operation.Kind, change.Operation.Version))
-	}
-	require.Equal(t, "clock=25204 digest=d50f38f016ec02708c54ddc7e1a57146", fmt.Sprintf("clock=%d digest=%.16x", writer.State.Clock, digest.Sum(nil)))
+	require.Equal(t, "clock=25204 digest=d50f38f016ec02708c54ddc7e1a57146", digestRecords(t, 5, func(random *rand.Rand, step int64) (uint32, *pb.Operation) {
+		return uint32(min(step%400/100, 1)), drawLegacyOperation(random, step)
+	}))
 }
