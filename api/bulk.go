@@ -41,9 +41,22 @@ type Operation struct {
 	// Repair is set if the operation's register has been repaired, and ACLRepair if that of a put's ACL has.
 	Repair    *Repair `json:"repair,omitempty"`
 	ACLRepair *Repair `json:"acl_repair,omitempty"`
-	// DeletedVersion and EmptyACLVersion are those of a delete and an empty ACL that a possibly mistaken version supersedes.
+	// PastWrites is the writes that a possibly mistaken version supersedes, and ACLPastWrites those of a put's ACL.
+	PastWrites    []PastWrite `json:"past_writes,omitempty"`
+	ACLPastWrites []PastWrite `json:"acl_past_writes,omitempty"`
+	// Older backups have DeletedVersion and EmptyACLVersion instead: the highest delete and empty ACL among those.
 	DeletedVersion  int64 `json:"deleted_version,omitzero"`
 	EmptyACLVersion int64 `json:"empty_acl_version,omitzero"`
+}
+
+// PastWrite is an acknowledged write that a register remembers without its payload.
+type PastWrite struct {
+	Version int64 `json:"version"`
+	// MinVersion, if nonzero, means that the register has had other writes from it to Version.
+	MinVersion int64 `json:"min_version,omitzero"`
+	// IsRemoval is set for a delete, an empty ACL and the removal of a member.
+	IsRemoval         bool `json:"is_removal,omitzero"`
+	IsAttributeUpdate bool `json:"is_attribute_update,omitzero"`
 }
 
 // Repair describes the repairs that a register has had.
@@ -55,6 +68,10 @@ type Repair struct {
 	Intervals []RepairInterval `json:"intervals,omitempty"`
 	// HasValue is set in the reset of a register that has a value. The line of that value applies the repairs.
 	HasValue bool `json:"has_value,omitzero"`
+	// DiscardedHashes is opaque. It identifies the last writes that they discarded.
+	DiscardedHashes string `json:"discarded_hashes,omitempty"`
+	// OriginalPosition is set if the write was replayed from before them, and may be a mistake that they omit.
+	OriginalPosition string `json:"original_position,omitempty"`
 }
 
 // RepairInterval is the inclusive range of versions that a register's repair number Count discarded.

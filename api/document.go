@@ -48,7 +48,7 @@ type WriteResult struct {
 	Position string `json:"position,omitempty"`
 	// ACLResult is set for a put with an ACL.
 	ACLResult string `json:"acl_result,omitempty"`
-	// LostVersion is set for a line of the feed if a write of this version may be correct, but is not in effect
+	// LostVersion is set for a repair or a line of the feed if a write of this version may be correct, but is not in effect
 	// because of a repair. The source must send the current value again.
 	LostVersion int64 `json:"lost_version,omitzero"`
 }

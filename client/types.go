@@ -42,6 +42,7 @@ type (
 	OrgChange               = api.OrgChange
 	OrgPartitions           = api.OrgPartitions
 	Partition               = api.Partition
+	PastWrite               = api.PastWrite
 	Progress                = api.Progress
 	QueryChange             = api.QueryChange
 	Range                   = api.Range

@@ -57,6 +57,10 @@ ACL or membership is at the stuck version. A repair that could undo another writ
 		if err != nil {
 			return err
 		}
-		return call.printResult(result, table{{"RESULT", "VERSION", "POSITION"}, {result.Result, strconv.FormatInt(result.Version, 10), result.Position}})
+		header, row := []string{"RESULT", "VERSION", "POSITION"}, []string{result.Result, strconv.FormatInt(result.Version, 10), result.Position}
+		if result.LostVersion != 0 {
+			header, row = append(header, "LOST VERSION"), append(row, strconv.FormatInt(result.LostVersion, 10))
+		}
+		return call.printResult(result, table{header, row})
 	})
 }

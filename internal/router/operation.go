@@ -61,6 +61,9 @@ type lineJSON struct {
 	Repair    *api.Repair    `json:"repair,omitzero"`
 	ACLRepair *api.Repair    `json:"acl_repair,omitzero"`
 
+	PastWrites    pastWriteList `json:"past_writes,omitzero"`
+	ACLPastWrites pastWriteList `json:"acl_past_writes,omitzero"`
+	// Backups of record version 2 have these instead: the highest removal among each register's past writes.
 	DeletedVersion  version `json:"deleted_version,omitzero"`
 	EmptyACLVersion version `json:"empty_acl_version,omitzero"`
 }
@@ -209,7 +212,7 @@ func formatPut(operation *pb.Operation) (putJSON, error) {
 func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 	line = lineJSON{Op: operationNames[operation.Kind], Org: operation.Org, ID: new(operation.Id)}
 	line.Version, line.Repair, line.ACLRepair = version(operation.Version), formatRepair(operation.Repair), formatRepair(operation.AclRepair)
-	line.DeletedVersion, line.EmptyACLVersion = version(operation.DeletedVersion), version(operation.EmptyAclVersion)
+	line.PastWrites, line.ACLPastWrites = formatPastWrites(operation.PastWrites), formatPastWrites(operation.AclPastWrites)
 	switch operation.Kind {
 	case kindPut:
 		line.putJSON, err = formatPut(operation)

@@ -117,7 +117,7 @@ func (l *lineJSON) setReplayFields(operation *pb.Operation) error {
 	var err, aclErr error
 	operation.Repair, err = buildRepair("repair", l.Repair)
 	operation.AclRepair, aclErr = buildRepair("acl_repair", l.ACLRepair)
-	return cmp.Or(err, aclErr)
+	return cmp.Or(err, aclErr, l.setPastWrites(operation))
 }
 
 func buildRepair(field string, repair *api.Repair) (*pb.Repair, error) {
@@ -130,7 +130,18 @@ func buildRepair(field string, repair *api.Repair) (*pb.Repair, error) {
 	if len(repair.Intervals) > document.MaxRepairIntervals {
 		return nil, newInvalidError("%s has %d intervals, the limit is %d", field, len(repair.Intervals), document.MaxRepairIntervals)
 	}
-	built := &pb.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion, HasValue: repair.HasValue}
+	hashes, err := decodeHashes(field, repair.DiscardedHashes)
+	if err != nil {
+		return nil, err
+	}
+	built := &pb.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion, HasValue: repair.HasValue, DiscardedHashes: hashes}
+	if repair.OriginalPosition != "" {
+		position, err := keyspace.ParsePosition(repair.OriginalPosition)
+		if err != nil {
+			return nil, newInvalidError("%s.original_position: %v", field, err)
+		}
+		built.OriginalTimestamp = uint64(position.Timestamp)
+	}
 	var maxCount int64
 	for i, interval := range repair.Intervals {
 		if interval.Count < 1 || interval.MinStuckVersion < 1 || interval.StuckVersion != 0 && interval.StuckVersion < interval.MinStuckVersion {
@@ -155,7 +166,10 @@ func formatRepair(repair *pb.Repair) *api.Repair {
 	if repair == nil {
 		return nil
 	}
-	formatted := &api.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion, HasValue: repair.HasValue}
+	formatted := &api.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion, HasValue: repair.HasValue, DiscardedHashes: encodeHashes(repair.DiscardedHashes)}
+	if repair.OriginalTimestamp != 0 {
+		formatted.OriginalPosition = keyspace.Position{Timestamp: keyspace.Timestamp(repair.OriginalTimestamp)}.String()
+	}
 	for _, interval := range repair.Intervals {
 		formatted.Intervals = append(formatted.Intervals, api.RepairInterval{
 			Count: interval.Count, MinStuckVersion: interval.MinStuckVersion, StuckVersion: interval.StuckVersion, MinUnknownVersion: interval.MinUnknownVersion,

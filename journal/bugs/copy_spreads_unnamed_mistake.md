@@ -1,20 +1,32 @@
-# A copy's backup spreads a mistake that a repair has not named
+# A copy's backup spread a mistake that a repair had not named
 
 **Found by** the model of random histories across upgrades, and a review of [the fix for standbys](standby_repair_after_upgrade_voids_revocations.md), which caused the first case.
-This entry also covers `backup_of_copy_spreads_mistake_below_midpoint`.
+This entry also covers `copy_spreads_nearby_mistake` and `backup_of_copy_spreads_mistake_below_midpoint`.
 
-**Symptom** A register had mistakes at 1,000 and at a timestamp, and its repair to version 7 named only the second. The backup of an outdated copy then applied the first again.
+**Symptom** A register had mistakes at 1,000 (or 20) and at a timestamp. After a restore, its repair to version 7 named only the second, and the backup of an outdated copy applied the first again.
 A copy that imported such a repair kept its mistake, and exported it as a write that followed the repair.
 
-**Cause** Such a line was doubted only if its position preceded the repair, but a copy assigns new positions.
+**Cause** A line omitted what its cluster knew: the versions below a stuck write, and that a write had only survived a repair.
 
-**Fix** None. Take a restored register, repaired from a timestamp to 7, and a later line `put` at 1,000 without `repair`. In one history an outdated copy has just imported that mistake, and the line must lose.
-In the other a primary that never had the timestamp has reached 1,000 by correct edits, and the line must win. In today's feed format, the register and the line are the same in both.
-Refusing both would end a standby's replication of that register. An operator who knows the mistake names it with `min_stuck_version`.
+**Fix** The line of a register with an implausible version has `past_writes`. A restored register then refuses the same repairs as its source, and its 409 names the lowest mistake.
+A write that may be a mistake which its repairs omit is exported with its `original_position`, so the importer decides it as it would the original line: `superseded`, with `lost_version`.
+Plausibility only selects the lines that have `past_writes`. It discards nothing.
 
-This proves nothing about other formats. Exporting each replayed write's original position would separate the two, for copies that run this version. It was not built: it changes the public feed, earlier releases
-would refuse its lines, and the feed of a restored cluster would no longer equal its source's apart from positions, which the conformance check requires.
+**Test** `TestRepairOfARestoredRegisterNamesTheEarlierMistakesOfItsSource`, `TestCopySpreadsNoMistakeThatHasSurvivedARepair`, and `checkRestores` in `TestRandomHistoriesOfRepairsAndReplays`.
 
-**Test** Both cases are expected failures.
+**Cost** Earlier releases refuse those lines, so a standby is upgraded before its primary. That includes every register that has passed from counters to timestamps.
+A copy still counts its history as unknown, and keeps the rules for that: a write that is superseded later does not move its register in the feed.
 
-**Failed attempts** Doubting a version that more than doubles the register's, and is over 50 above it, made both cases pass. It was undone, because it [discarded correct writes](standby_backup_undoes_revocation.md).
+**Open** A plausible stuck version has no `past_writes`, nor has a line or register of an earlier release (`copy_spreads_unnamed_mistake`, an expected failure). Take a register that was restored from the line `put` at 5,000,
+and repaired with a delete at 7 and `min_stuck_version` 5,000. It then gets the line `put` at 20, without `repair`, at a later position:
+
+| | The register's source had | The line comes from | It must |
+| --- | --- | --- | --- |
+| A | Mistakes at 20 and 5,000 | A copy that has just imported the first | Lose |
+| B | A mistake at 5,000 | A primary that never had it, and has reached 20 by correct edits | Win |
+
+All requests are equal in both. Refusing both would end a standby's replication of that register. In A the operator has confirmed, wrongly, that no lower version was a mistake.
+For data of this version, `past_writes` on every line would separate them. That was not built: the line of every edited document would change, and no earlier release could import an ordinary backup.
+
+**Failed attempts** Doubting a version that more than doubles the register's, and is over 50 above it, [discarded correct writes](standby_backup_undoes_revocation.md).
+Listing only the writes below a line's version lost the range of its own write, which the model showed with 500 seeds.

@@ -13,8 +13,11 @@
 | This case | | Mistaken delete at 9, backup B | Repair to 8, backup A | Lose |
 | [The upgraded standby](k16_replay_without_repair_counts.md) | Repair to 8, backup A | Correct delete at 9, backup B | | Win |
 
-The standby imports A, is upgraded, and imports B. Its register is the same in both, and so is B's line, position included. The second history is an ordinary increment and the first needs a mistake that skips no version,
+A is a full backup, and B an increment from a position between times 1 and 2. The standby imports A, is upgraded, and imports B. It stores neither A's positions nor its trailer, so its state is the same in both, and so is the file B.
+A refusal or a report in the first history is therefore also one in the second. The second history is an ordinary increment and the first needs a mistake that skips no version,
 so the delete applies. That can hide a document, but never revives one. Importing A again before B supplies the reset's position, and decides it.
+
+**Open** If B is a full backup, its lack of a `reset_content` line would decide it. That is not used: `import` would have to mark every delete of every full backup.
 
 **Test** `old_backup_repeats_delete_at_next_version`, an expected failure. `TestUpgradedStandbyFollowsUnmarkedIncrements` has the second history.
 

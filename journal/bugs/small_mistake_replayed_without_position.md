@@ -8,11 +8,18 @@
 
 **Fix** A register keeps hashes of the last eight writes that replayed repairs have discarded, with their payloads where it has them. A direct write that equals one is a `version_conflict` that names the cause.
 An implausible one is `superseded`, as before. Another payload applies.
+A repair also records the hashes of the writes that it discards, and its lines carry them as `discarded_hashes`, so a copy that never held the mistake refuses it too.
 
-**Test** `TestImportedMistakeStaysRepairedWithoutItsPosition`, `TestRelayWithoutPositionsRepeatsNoneOfSeveralMistakes`, `TestSourceCanReachADiscardedVersion`.
+**Test** `TestImportedMistakeStaysRepairedWithoutItsPosition`, `TestRelayWithoutPositionsRepeatsNoneOfSeveralMistakes`, `TestMistakeThatACopyNeverHeldStaysRepairedWithoutItsPosition`, `TestSourceCanReachADiscardedVersion`.
 
-**Cost** Up to 66 bytes for each such register. A source that jumps to a discarded version with the same payload is refused, and has to use the next one.
+**Cost** Up to 132 bytes for each such register. A source that jumps to a discarded version with the same payload, or with any if that mistake was overwritten, is refused by a copy, and has to use the next one.
 A write at the register's very next version always applies: it is byte for byte what a source that counts has to send.
 
-**Open** A cluster that imported the repair, but never held the mistake, has no hash of it, and applies the line (`unseen_mistake_replayed_without_position`). The feed carries only the repair's versions,
-so the line equals a correct write of the source at that version. Carrying the hashes in the feed would decide it, and was not built.
+**Open** A cluster that never held a mistake applies its line if no hash of it has arrived (`unseen_mistake_replayed_without_position`, an expected failure). That is so if an earlier release made the repair, or if the register had merged the mistake into a range:
+
+| | The source had mistakes at | The direct put at 1,010 is | It must |
+| --- | --- | --- | --- |
+| A | 1,000, 1,010, 1,020, 2,000, 3,000 and 4,000 | The second mistake without its position | Lose |
+| B | The same without 1,010 | A correct write, made after the repair | Win |
+
+Both registers hold the range from 1,000 to 1,020 and three writes, so their repairs and feeds are equal. Only a history without a bound could separate all such pairs.

@@ -1,13 +1,14 @@
-"""A restored register is repaired as its 409 suggests. An outdated copy's later backup has an earlier mistake, far below the stuck version.
+"""A restored register is repaired as its 409 suggests. An outdated copy's later backup has an earlier mistake.
 
---control names the whole interval in min_stuck_version.
+The stuck version is plausible, so its line has no `past_writes`. --control names the whole interval in min_stuck_version.
 """
+import re
 import sys
 import traceback
 
 from local_cluster import start_cluster
 
-STUCK_VERSION = 1767225600000
+STUCK_VERSION = 5000
 
 
 def copy_backup(source, target) -> int:
@@ -18,13 +19,14 @@ def copy_backup(source, target) -> int:
 
 def run_scenario(is_control: bool) -> bool:
     with start_cluster("--partitions", "1") as source, start_cluster("--partitions", "1") as restored, start_cluster("--partitions", "1") as outdated:
-        source.put_document("t-1", 1000, "ticket")
+        source.put_document("t-1", 20, "ticket")
         old_path = f"{source.directory}/old.ndjson"
         assert source.run_command("export", old_path)[0] == 0
         source.write_bulk([{"op": "put", "org": "acme", "id": "t-1", "version": STUCK_VERSION, "body": "ticket"}])
         assert copy_backup(source, restored) == 0
-        restored.require_success("POST", "/v1/orgs/acme/repair", {
-            "stuck_version": STUCK_VERSION, "min_stuck_version": 7 if is_control else STUCK_VERSION, "write": {"op": "delete", "id": "t-1", "version": 7}})
+        repair = {"stuck_version": STUCK_VERSION, "write": {"op": "delete", "id": "t-1", "version": 7}}
+        [suggestion] = re.findall(r"with min_stuck_version (\d+)", restored.send_request("POST", "/v1/orgs/acme/repair", repair)[1]["detail"])
+        restored.require_success("POST", "/v1/orgs/acme/repair", repair | {"min_stuck_version": 7 if is_control else int(suggestion)})
         assert outdated.run_command("import", old_path)[0] == 0
         exit_code = copy_backup(outdated, restored)
         status = restored.send_request("GET", "/v1/orgs/acme/documents/t-1?user=ann")[0]

@@ -1,4 +1,4 @@
-"""On a standby that imported a repair under 0.1.0 (GENSWITCH_OLD_BINARY), an older backup must not repeat the mistaken delete.
+"""On a standby that imported a repair under 0.1.0 (GENSWITCH_OLD_BINARY), an older increment must not repeat the mistaken delete.
 
 The delete's version is one above the repaired document's. With --control it is two above.
 """
@@ -31,8 +31,9 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
     with start_cluster(*FLAGS, binary=old_binary) as primary, start_cluster(*FLAGS, binary=old_binary) as standby:
         old_path, new_path = f"{primary.directory}/old.ndjson", f"{primary.directory}/new.ndjson"
         primary.put_document("t-1", CORRECT_VERSION - 1, "ticket")
+        position = primary.require_success("GET", "/v1/changes")["next"]
         primary.require_success("DELETE", f"{DOCUMENT_PATH}?version={stuck_version}")
-        assert primary.run_command("export", old_path)[0] == 0
+        assert primary.run_command("export", old_path, "--after", position)[0] == 0
         primary.require_success("POST", "/v1/orgs/acme/repair", {
             "stuck_version": stuck_version, "write": {"op": "put", "org": "acme", "id": "t-1", "version": CORRECT_VERSION, "body": "ticket"}})
         assert primary.run_command("export", new_path)[0] == 0 and standby.run_command("import", new_path)[0] == 0

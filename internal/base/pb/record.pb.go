@@ -378,11 +378,15 @@ type Operation struct {
 	FeedTimestamp uint64  `protobuf:"fixed64,12,opt,name=feed_timestamp,json=feedTimestamp,proto3" json:"feed_timestamp,omitempty"`
 	// The lowest version that a repair may discard. 0 allows only a single write, at stuck_version.
 	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
-	// In a change of the feed, the highest known delete and empty ACL below an implausible version of the content and the ACL.
+	// A feed of record version 2 has these instead of the next two: the highest delete and empty ACL among them.
 	DeletedVersion  int64 `protobuf:"varint,14,opt,name=deleted_version,json=deletedVersion,proto3" json:"deleted_version,omitempty"`
 	EmptyAclVersion int64 `protobuf:"varint,15,opt,name=empty_acl_version,json=emptyAclVersion,proto3" json:"empty_acl_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a change of the feed, the writes below an implausible version of its register, and of a put's ACL.
+	// In a repair, the writes that the leader has found in the legacy records of its log.
+	PastWrites    []*PastWrite `protobuf:"bytes,16,rep,name=past_writes,json=pastWrites,proto3" json:"past_writes,omitempty"`
+	AclPastWrites []*PastWrite `protobuf:"bytes,17,rep,name=acl_past_writes,json=aclPastWrites,proto3" json:"acl_past_writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -520,6 +524,90 @@ func (x *Operation) GetEmptyAclVersion() int64 {
 	return 0
 }
 
+func (x *Operation) GetPastWrites() []*PastWrite {
+	if x != nil {
+		return x.PastWrites
+	}
+	return nil
+}
+
+func (x *Operation) GetAclPastWrites() []*PastWrite {
+	if x != nil {
+		return x.AclPastWrites
+	}
+	return nil
+}
+
+// An acknowledged write without its payload.
+type PastWrite struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The register may have had other writes from this version to version.
+	MinVersion        int64 `protobuf:"varint,2,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	IsRemoval         bool  `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	IsAttributeUpdate bool  `protobuf:"varint,4,opt,name=is_attribute_update,json=isAttributeUpdate,proto3" json:"is_attribute_update,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PastWrite) Reset() {
+	*x = PastWrite{}
+	mi := &file_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastWrite) ProtoMessage() {}
+
+func (x *PastWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastWrite.ProtoReflect.Descriptor instead.
+func (*PastWrite) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PastWrite) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PastWrite) GetMinVersion() int64 {
+	if x != nil {
+		return x.MinVersion
+	}
+	return 0
+}
+
+func (x *PastWrite) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
+}
+
+func (x *PastWrite) GetIsAttributeUpdate() bool {
+	if x != nil {
+		return x.IsAttributeUpdate
+	}
+	return false
+}
+
 // The repairs that a register has had.
 type Repair struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -529,14 +617,18 @@ type Repair struct {
 	// Empty for the single interval of all versions above max_version.
 	Intervals []*RepairInterval `protobuf:"bytes,3,rep,name=intervals,proto3" json:"intervals,omitempty"`
 	// Only in a reset of the feed: the register has a value, whose change carries the repairs too.
-	HasValue      bool `protobuf:"varint,4,opt,name=has_value,json=hasValue,proto3" json:"has_value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasValue bool `protobuf:"varint,4,opt,name=has_value,json=hasValue,proto3" json:"has_value,omitempty"`
+	// Hashes of the last writes that the repairs discarded in the clusters that made them.
+	DiscardedHashes []uint64 `protobuf:"fixed64,5,rep,packed,name=discarded_hashes,json=discardedHashes,proto3" json:"discarded_hashes,omitempty"`
+	// Only in a change of the feed whose write may be a mistake that the repairs omit: the timestamp with which it was replayed.
+	OriginalTimestamp uint64 `protobuf:"fixed64,6,opt,name=original_timestamp,json=originalTimestamp,proto3" json:"original_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +640,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +653,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Repair) GetCount() int64 {
@@ -592,6 +684,20 @@ func (x *Repair) GetHasValue() bool {
 	return false
 }
 
+func (x *Repair) GetDiscardedHashes() []uint64 {
+	if x != nil {
+		return x.DiscardedHashes
+	}
+	return nil
+}
+
+func (x *Repair) GetOriginalTimestamp() uint64 {
+	if x != nil {
+		return x.OriginalTimestamp
+	}
+	return 0
+}
+
 // The inclusive range of versions that a register's repair number count discarded.
 type RepairInterval struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -607,7 +713,7 @@ type RepairInterval struct {
 
 func (x *RepairInterval) Reset() {
 	*x = RepairInterval{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +725,7 @@ func (x *RepairInterval) String() string {
 func (*RepairInterval) ProtoMessage() {}
 
 func (x *RepairInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +738,7 @@ func (x *RepairInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairInterval.ProtoReflect.Descriptor instead.
 func (*RepairInterval) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RepairInterval) GetCount() int64 {
@@ -684,7 +790,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +802,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +815,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -776,7 +882,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +894,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +907,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -853,7 +959,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +971,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +984,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -930,7 +1036,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1048,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1061,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -1018,7 +1124,7 @@ type MapOrigin struct {
 
 func (x *MapOrigin) Reset() {
 	*x = MapOrigin{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1136,7 @@ func (x *MapOrigin) String() string {
 func (*MapOrigin) ProtoMessage() {}
 
 func (x *MapOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1149,7 @@ func (x *MapOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOrigin.ProtoReflect.Descriptor instead.
 func (*MapOrigin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MapOrigin) GetVersion() uint64 {
@@ -1072,7 +1178,7 @@ type MapBranch struct {
 
 func (x *MapBranch) Reset() {
 	*x = MapBranch{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1190,7 @@ func (x *MapBranch) String() string {
 func (*MapBranch) ProtoMessage() {}
 
 func (x *MapBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1203,7 @@ func (x *MapBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapBranch.ProtoReflect.Descriptor instead.
 func (*MapBranch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MapBranch) GetFirstVersion() uint64 {
@@ -1126,7 +1232,7 @@ type RecentRevocations struct {
 
 func (x *RecentRevocations) Reset() {
 	*x = RecentRevocations{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1244,7 @@ func (x *RecentRevocations) String() string {
 func (*RecentRevocations) ProtoMessage() {}
 
 func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1257,7 @@ func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
 func (*RecentRevocations) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecentRevocations) GetBaseRevision() uint64 {
@@ -1178,7 +1284,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1296,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1309,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Revocation) GetTokenId() string {
@@ -1232,7 +1338,7 @@ type Record struct {
 	VerificationId uint64 `protobuf:"fixed64,4,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// The first record of a partition carries its range.
 	InitialRange *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
-	// 2. A record of version 0 or 1 is applied by the rules of that version, as other replicas have applied it.
+	// 3. A record of a lower version is applied by the rules of that version, as other replicas have applied it.
 	// Release 0.1.0 wrote 0: such a record adds nothing to a register's past writes or to the digest.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// WriteRequest.fence_timestamp.
@@ -1245,7 +1351,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1363,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1376,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetTimestamp() uint64 {
@@ -1348,7 +1454,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1466,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1479,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -1429,7 +1535,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1547,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1560,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -1484,7 +1590,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1602,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1615,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -1559,7 +1665,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\xca\x04\n" +
+	"listsBytes\"\xc5\x05\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -1577,13 +1683,25 @@ const file_record_proto_rawDesc = "" +
 	"\x0efeed_timestamp\x18\f \x01(\x06R\rfeedTimestamp\x12*\n" +
 	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12'\n" +
 	"\x0fdeleted_version\x18\x0e \x01(\x03R\x0edeletedVersion\x12*\n" +
-	"\x11empty_acl_version\x18\x0f \x01(\x03R\x0femptyAclVersion\"\x98\x01\n" +
+	"\x11empty_acl_version\x18\x0f \x01(\x03R\x0femptyAclVersion\x128\n" +
+	"\vpast_writes\x18\x10 \x03(\v2\x17.genswitch.v1.PastWriteR\n" +
+	"pastWrites\x12?\n" +
+	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"\x95\x01\n" +
+	"\tPastWrite\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1f\n" +
+	"\vmin_version\x18\x02 \x01(\x03R\n" +
+	"minVersion\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x03 \x01(\bR\tisRemoval\x12.\n" +
+	"\x13is_attribute_update\x18\x04 \x01(\bR\x11isAttributeUpdate\"\xf2\x01\n" +
 	"\x06Repair\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x1f\n" +
 	"\vmax_version\x18\x02 \x01(\x03R\n" +
 	"maxVersion\x12:\n" +
 	"\tintervals\x18\x03 \x03(\v2\x1c.genswitch.v1.RepairIntervalR\tintervals\x12\x1b\n" +
-	"\thas_value\x18\x04 \x01(\bR\bhasValue\"\xa7\x01\n" +
+	"\thas_value\x18\x04 \x01(\bR\bhasValue\x12)\n" +
+	"\x10discarded_hashes\x18\x05 \x03(\x06R\x0fdiscardedHashes\x12-\n" +
+	"\x12original_timestamp\x18\x06 \x01(\x06R\x11originalTimestamp\"\xa7\x01\n" +
 	"\x0eRepairInterval\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12*\n" +
 	"\x11min_stuck_version\x18\x02 \x01(\x03R\x0fminStuckVersion\x12#\n" +
@@ -1684,7 +1802,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
 	(*Key)(nil),               // 1: genswitch.v1.Key
@@ -1692,20 +1810,21 @@ var file_record_proto_goTypes = []any{
 	(*Content)(nil),           // 3: genswitch.v1.Content
 	(*ACL)(nil),               // 4: genswitch.v1.ACL
 	(*Operation)(nil),         // 5: genswitch.v1.Operation
-	(*Repair)(nil),            // 6: genswitch.v1.Repair
-	(*RepairInterval)(nil),    // 7: genswitch.v1.RepairInterval
-	(*Generation)(nil),        // 8: genswitch.v1.Generation
-	(*Route)(nil),             // 9: genswitch.v1.Route
-	(*Rollout)(nil),           // 10: genswitch.v1.Rollout
-	(*Configuration)(nil),     // 11: genswitch.v1.Configuration
-	(*MapOrigin)(nil),         // 12: genswitch.v1.MapOrigin
-	(*MapBranch)(nil),         // 13: genswitch.v1.MapBranch
-	(*RecentRevocations)(nil), // 14: genswitch.v1.RecentRevocations
-	(*Revocation)(nil),        // 15: genswitch.v1.Revocation
-	(*Record)(nil),            // 16: genswitch.v1.Record
-	(*Split)(nil),             // 17: genswitch.v1.Split
-	(*Ancestor)(nil),          // 18: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),       // 19: genswitch.v1.SplitLimits
+	(*PastWrite)(nil),         // 6: genswitch.v1.PastWrite
+	(*Repair)(nil),            // 7: genswitch.v1.Repair
+	(*RepairInterval)(nil),    // 8: genswitch.v1.RepairInterval
+	(*Generation)(nil),        // 9: genswitch.v1.Generation
+	(*Route)(nil),             // 10: genswitch.v1.Route
+	(*Rollout)(nil),           // 11: genswitch.v1.Rollout
+	(*Configuration)(nil),     // 12: genswitch.v1.Configuration
+	(*MapOrigin)(nil),         // 13: genswitch.v1.MapOrigin
+	(*MapBranch)(nil),         // 14: genswitch.v1.MapBranch
+	(*RecentRevocations)(nil), // 15: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 16: genswitch.v1.Revocation
+	(*Record)(nil),            // 17: genswitch.v1.Record
+	(*Split)(nil),             // 18: genswitch.v1.Split
+	(*Ancestor)(nil),          // 19: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 20: genswitch.v1.SplitLimits
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: genswitch.v1.KeyRange.first:type_name -> genswitch.v1.Key
@@ -1714,26 +1833,28 @@ var file_record_proto_depIdxs = []int32{
 	3,  // 3: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	4,  // 4: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
 	2,  // 5: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
-	6,  // 6: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
-	6,  // 7: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
-	7,  // 8: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
-	10, // 9: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	8,  // 10: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	9,  // 11: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	14, // 12: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	12, // 13: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	13, // 14: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	15, // 15: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	5,  // 16: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	11, // 17: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	2,  // 18: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	17, // 19: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	2,  // 20: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 6: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
+	7,  // 7: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
+	6,  // 8: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
+	6,  // 9: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
+	8,  // 10: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
+	11, // 11: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	9,  // 12: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	10, // 13: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	15, // 14: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	13, // 15: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	14, // 16: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	16, // 17: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	5,  // 18: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	12, // 19: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	2,  // 20: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	18, // 21: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	2,  // 22: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1747,7 +1868,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

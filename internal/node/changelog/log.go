@@ -34,6 +34,17 @@ func newLogSlot(entry *raftpb.Entry) logSlot {
 	}
 }
 
+func (s *logSlot) loadEntry(log *wal.Log) (*raftpb.Entry, error) {
+	if s.entry != nil {
+		return s.entry, nil
+	}
+	payload, err := log.ReadRecord(s.location)
+	if err != nil {
+		return nil, err
+	}
+	return decodeEntryRecord(payload)
+}
+
 // entryID names a log entry. Raft orders logs by the ID of their last entry.
 type entryID struct{ term, index uint64 }
 
@@ -130,15 +141,7 @@ func (l *groupLog) resetToSnapshot(last entryID) {
 
 // readEntry panics with a logFailure if the entry cannot be read.
 func (l *groupLog) readEntry(index uint64) *raftpb.Entry {
-	slot := l.getSlot(index)
-	if slot.entry != nil {
-		return slot.entry
-	}
-	var entry *raftpb.Entry
-	payload, err := l.wal.ReadRecord(slot.location)
-	if err == nil {
-		entry, err = decodeEntryRecord(payload)
-	}
+	entry, err := l.getSlot(index).loadEntry(l.wal)
 	if err != nil {
 		panic(logFailure{fmt.Errorf("read entry %d: %w", index, err)})
 	}

@@ -69,6 +69,7 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 				return nil, err
 			}
 		}
+		s.addLoggedWrites(ctx, group, request.Operations)
 		aclRevision := s.store.PendingACLs.GetRevision()
 		operationCount, aclBytes, err := s.store.MeasureACLWork(request.Operations, maxRecordACLBytes)
 		if err != nil {

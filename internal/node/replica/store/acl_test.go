@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -113,7 +114,13 @@ func TestDetachedACLsBehaveLikeEmbeddedOnes(t *testing.T) {
 					acl.Deny = nil
 				}
 			}
-			require.True(t, feed.EqualVT(embedded.readFeed(&pb.ReadChangesRequest{MaxBytes: 1 << 20})), "step %d", step)
+			expectedFeed := embedded.readFeed(&pb.ReadChangesRequest{MaxBytes: 1 << 20})
+			// The hashes cover the padding, so only their number is equal.
+			for _, change := range slices.Concat(feed.Changes, expectedFeed.Changes) {
+				clear(change.Operation.Repair.GetDiscardedHashes())
+				clear(change.Operation.AclRepair.GetDiscardedHashes())
+			}
+			require.True(t, feed.EqualVT(expectedFeed), "step %d", step)
 		}
 	}
 }

@@ -55,8 +55,9 @@ func (b *Batch) updateRegisters(operation *pb.Operation, timestamp keyspace.Time
 // decideChange is registerState.decideChange. A change with one of the register's own positions tells of no unknown writes.
 func (b *Batch) decideChange(state *registerState, operation *pb.Operation, change registerChange, positions [3]uint64) *pb.WriteResult {
 	if change.feedTimestamp != 0 && slices.Contains(positions[:], change.feedTimestamp) {
-		change.hasUnknownHistory = false
+		change.hasUnknownHistory, change.pastWrites = false, nil
 	}
+	state.recordVersion = b.RecordVersion
 	state.detectOwnRepair(operation, positions)
 	return state.decideChange(operation, change, b.FenceTimestamp)
 }
@@ -72,12 +73,13 @@ func (b *Batch) updateContent(operation *pb.Operation, timestamp keyspace.Timest
 	}
 	change := newChange(operation, write{version: operation.Version, isRemoval: operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE},
 		operation.Repair, &pb.RegisterValue{Version: operation.Version, Content: operation.Content})
-	change.isUpdate, change.removedVersion = operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, operation.DeletedVersion
+	change.isUpdate = operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES
+	change.pastWrites, change.removedVersion = operation.PastWrites, operation.DeletedVersion
 	result := b.decideChange(content, operation, change, document.getPositions())
 	var acl *registerState
 	if operation.Acl != nil && !isRefusal(result.Outcome) {
 		var aclResult *pb.WriteResult
-		if acl, aclResult, err = b.decideACL(document, operation, operation.AclRepair); err != nil {
+		if acl, aclResult, err = b.decideACL(document, operation, operation.AclRepair, operation.AclPastWrites); err != nil {
 			return nil, err
 		}
 		if isRefusal(aclResult.Outcome) {
@@ -102,7 +104,7 @@ func (b *Batch) updateACL(operation *pb.Operation, timestamp keyspace.Timestamp)
 	if err != nil {
 		return nil, err
 	}
-	acl, result, err := b.decideACL(document, operation, operation.Repair)
+	acl, result, err := b.decideACL(document, operation, operation.Repair, operation.PastWrites)
 	if err != nil {
 		return nil, err
 	}
@@ -113,13 +115,13 @@ func (b *Batch) updateACL(operation *pb.Operation, timestamp keyspace.Timestamp)
 	return result, err
 }
 
-func (b *Batch) decideACL(document Document, operation *pb.Operation, repair *pb.Repair) (*registerState, *pb.WriteResult, error) {
+func (b *Batch) decideACL(document Document, operation *pb.Operation, repair *pb.Repair, pastWrites []*pb.PastWrite) (*registerState, *pb.WriteResult, error) {
 	acl, err := b.loadACL(document)
 	if err != nil {
 		return nil, nil, err
 	}
 	change := newChange(operation, newACLWrite(operation.Acl), repair, newACLValue(operation.Acl))
-	change.removedVersion = operation.EmptyAclVersion
+	change.pastWrites, change.removedVersion = pastWrites, operation.EmptyAclVersion
 	return acl, b.decideChange(acl, operation, change, document.getPositions()), nil
 }
 
@@ -133,7 +135,9 @@ func (b *Batch) updateMembership(operation *pb.Operation, timestamp keyspace.Tim
 		return nil, err
 	}
 	summary := write{version: operation.Version, isRemoval: operation.Kind == pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER}
-	result := b.decideChange(state, operation, newChange(operation, summary, operation.Repair, nil), [3]uint64{membership.Timestamp})
+	change := newChange(operation, summary, operation.Repair, nil)
+	change.pastWrites = operation.PastWrites
+	result := b.decideChange(state, operation, change, [3]uint64{membership.Timestamp})
 	if state.needsWrite(result) {
 		previous, current := membership.History, state.writes.getHighest()
 		// A legacy record may have stored a placeholder for the highest write.

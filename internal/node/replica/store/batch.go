@@ -11,7 +11,11 @@ import (
 )
 
 // RecordFormatVersion is the format version of new log records.
-const RecordFormatVersion = 2
+const RecordFormatVersion = 3
+
+// minPastWritesRecordVersion is the first record version whose repairs keep hashes and apply a removal without
+// min_stuck_version, and whose ranges of past writes avoid spanning units.
+const minPastWritesRecordVersion = 3
 
 // Batch applies one log record of one partition atomically. It reads its own writes.
 type Batch struct {

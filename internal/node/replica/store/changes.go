@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -88,7 +89,13 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64, admit func(byt
 			return nil, err
 		}
 		membership, err := r.getMembership(string(org), string(id), string(principal))
-		return membership.buildChange(), err
+		if err != nil {
+			return nil, err
+		}
+		change := membership.buildChange()
+		state, err := r.loadRegister(getRegisterID(change), membership.getRegister(), nil)
+		change.PastWrites = state.describeHistory(change.Repair, false)
+		return change, err
 	}
 	if err := decodeRegisterKey(registerKey, &org, &id); err != nil {
 		return nil, err
@@ -98,13 +105,17 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64, admit func(byt
 		return nil, err
 	}
 	change, err := r.buildDocumentChange(document, timestamp, admit)
-	if err == nil && document.ContentTimestamp == timestamp {
-		change.DeletedVersion, err = document.getContentRegister().findRemovedVersion()
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && change.Acl != nil {
-		change.EmptyAclVersion, err = document.getACLRegister().findRemovedVersion()
+	content, contentErr := r.loadContent(document)
+	acl, aclErr := r.loadACL(document)
+	if change.Kind == pb.OperationKind_OPERATION_KIND_SET_ACL {
+		change.PastWrites = acl.describeHistory(change.Repair, false)
+	} else if change.PastWrites = content.describeHistory(change.Repair, change.Kind == pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES); change.Acl != nil {
+		change.AclPastWrites = acl.describeHistory(change.AclRepair, false)
 	}
-	return change, err
+	return change, errors.Join(contentErr, aclErr)
 }
 
 func (m Membership) buildChange() *pb.Operation {

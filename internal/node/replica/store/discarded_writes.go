@@ -6,13 +6,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // A line of the feed without its position is a direct write. So that it undoes no replayed repair, a register
-// remembers the writes that those have discarded.
-
-const maxDiscardedHashCount = 8
+// remembers the writes that those have discarded, here or in the cluster that made them.
 
 // hashWrite is a part of the store's format. value is nil if the payload is unknown, or if there is none.
 func hashWrite(summary write, value *pb.RegisterValue) uint64 {
@@ -22,8 +21,26 @@ func hashWrite(summary write, value *pb.RegisterValue) uint64 {
 }
 
 func (r *registerState) addDiscardedWrite(discarded knownWrite) {
-	hashes := append(slices.Clip(r.discardedHashes), hashWrite(discarded.write, discarded.value))
-	r.discardedHashes = hashes[max(0, len(hashes)-maxDiscardedHashCount):]
+	r.discardedHashes = appendHash(r.discardedHashes, hashWrite(discarded.write, discarded.value))
+}
+
+// addReplayedHashes is for a repair that is new to the register.
+func (r *registerState) addReplayedHashes(repair *pb.Repair) {
+	r.repairHashes, r.discardedHashes = mergeHashes(r.repairHashes, repair.GetDiscardedHashes()), mergeHashes(r.discardedHashes, repair.GetDiscardedHashes())
+}
+
+// appendHash returns a copy with the last MaxDiscardedHashes hashes.
+func appendHash(hashes []uint64, added uint64) []uint64 {
+	hashes = append(slices.Clip(hashes), added)
+	return hashes[max(0, len(hashes)-document.MaxDiscardedHashes):]
+}
+
+// mergeHashes is appendHash for each of added, without duplicates.
+func mergeHashes(hashes, added []uint64) []uint64 {
+	for _, hash := range added {
+		hashes = appendHash(slices.DeleteFunc(slices.Clone(hashes), func(other uint64) bool { return other == hash }), hash)
+	}
+	return hashes
 }
 
 // repeatsDiscardedWrite is false for the register's next version, which a source that counts has to use, and

@@ -116,7 +116,7 @@ func (d Document) setAttributeUpdate(content *registerState, timestamp keyspace.
 	}
 	visible, direct := content.getVisibleUpdate(), content.updates.getHighestDirect()
 	d.AttributeUpdate = &pb.AttributeUpdate{Version: content.updates.getHighest().version}
-	content.updates = content.updates.compactWrites()
+	content.updates = content.updates.compactWrites(content.recordVersion)
 	d.AttributeUpdate.History = &pb.RegisterHistory{Writes: content.updates.encodeWrites()}
 	if direct.value != visible && (d.IsLive() || d.ContentHistory.DirectValue != nil) && direct.version > content.writes.getHighestDirect().version {
 		d.AttributeUpdate.History.DirectValue = direct.value

@@ -21,6 +21,10 @@ type registerState struct {
 	precedesRepair                        bool
 	pendingReset                          *pb.StoredReset
 	discardedHashes                       []uint64
+	// repairHashes is pb.Repair.DiscardedHashes.
+	repairHashes []uint64
+	// recordVersion is the format version of the record that changes the register.
+	recordVersion uint32
 
 	// These tell what needs a new position: the value, the attribute update, and the reset.
 	hasNewValue, hasNewUpdate, hasNewRepairs bool
@@ -31,7 +35,9 @@ type registerChange struct {
 	knownWrite
 	isUpdate bool
 	repair   *pb.Repair
-	// removedVersion is that of a lower removal that the feed's register has had, or 0.
+	// pastWrites is the writes that this one supersedes in its feed, or those that the log has for a repair.
+	pastWrites []*pb.PastWrite
+	// removedVersion replaces pastWrites in a feed of record version 2. It is that of the highest removal among them, or 0.
 	removedVersion int64
 }
 
@@ -51,6 +57,7 @@ func (r Reader) loadRegister(id registerID, stored register, value *pb.RegisterV
 		id: id, repairs: decodeRepairs(stored.history.GetRepair()), repairFeedTimestamp: stored.history.GetRepairFeedTimestamp(),
 		minFeedTimestamp: stored.history.GetMinFeedTimestamp(), precedesRepair: stored.history.GetPrecedesRepair(),
 		pendingReset: stored.history.GetPendingReset(), discardedHashes: stored.history.GetDiscardedHashes(),
+		repairHashes: stored.history.GetRepair().GetDiscardedHashes(),
 	}
 	var err error
 	if state.writes, err = loadWrites(stored, value); err == nil && len(state.repairs) > 0 {
@@ -76,18 +83,6 @@ func loadWrites(stored register, value *pb.RegisterValue) (writes writeList, err
 	return writes, err
 }
 
-// findRemovedVersion returns that of the highest removal from which the current version is implausible, or 0. The feed
-// carries it, so that the repair of a copy can apply that removal too.
-func (r register) findRemovedVersion() (int64, error) {
-	writes, err := loadWrites(r, nil)
-	for _, known := range slices.Backward(writes) {
-		if known.isRemoval && isImplausibleVersion(r.version, known.version) {
-			return known.version, nil
-		}
-	}
-	return 0, err
-}
-
 // buildHistory keeps the payload of a direct write that a replayed one supersedes. A delete releases the text, unless
 // its version is implausible.
 func (r *registerState) buildHistory() *pb.RegisterHistory {
@@ -95,11 +90,14 @@ func (r *registerState) buildHistory() *pb.RegisterHistory {
 		Repair: r.repairs.encodeRepairs(), RepairFeedTimestamp: r.repairFeedTimestamp, MinFeedTimestamp: r.minFeedTimestamp, PrecedesRepair: r.precedesRepair,
 		PendingReset: r.pendingReset, DiscardedHashes: r.discardedHashes,
 	}
+	if history.Repair != nil {
+		history.Repair.DiscardedHashes = r.repairHashes
+	}
 	if current, direct := r.writes.getHighest(), r.writes.getHighestDirect(); current.isReplayed &&
 		(r.id.resetKind != resetContent || !r.getVisibleWrite().isRemoval || isImplausibleVersion(current.version, direct.version)) {
 		history.DirectValue = direct.value
 	}
-	r.writes = r.writes.compactWrites()
+	r.writes = r.writes.compactWrites(r.recordVersion)
 	history.Writes = r.writes.encodeWrites()
 	return history
 }

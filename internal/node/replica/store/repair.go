@@ -9,7 +9,7 @@ import (
 )
 
 // A repair replaces a register's value by one with a lower version. It discards only versions that its operator has named,
-// from min_stuck_version to stuck_version, and is refused if it could undo another acknowledged write.
+// from min_stuck_version to stuck_version, and is refused if it could undo another acknowledged write. planRemoval has the exception.
 
 func (r *registerState) repairRegister(operation *pb.Operation, change registerChange, fenceTimestamp uint64) *pb.WriteResult {
 	version, stuckVersion := r.getHighestVersion(), operation.StuckVersion
@@ -23,17 +23,24 @@ func (r *registerState) repairRegister(operation *pb.Operation, change registerC
 	case r.isFenced(stuckVersion, fenceTimestamp):
 		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_FENCED}
 	}
+	r.addPastWrites(change, nil)
 	plan := r.planRepair(change.knownWrite, operation.MinStuckVersion)
+	if plan.isRefused && operation.MinStuckVersion == 0 && r.recordVersion >= minPastWritesRecordVersion {
+		plan = r.planRemoval(change.knownWrite)
+	}
 	if plan.isRefused {
 		return r.describeRefusal(change.knownWrite)
 	}
-	result, winner := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED}, change.knownWrite
+	result, winner := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, LostVersion: plan.lostVersion}, change.knownWrite
 	if removal := plan.writes.getHighest(); compareWrites(removal, winner) > 0 {
 		removal.isReplayed = false
 		result.Outcome, winner = pb.Outcome_OUTCOME_SUPERSEDED, removal
 	}
 	r.writes, r.updates = plan.writes.addWrite(change.knownWrite).setHighest(winner), plan.updates
 	r.repairs = r.repairs.mergeRepairs(repairInterval{min(r.repairs.getCount(), math.MaxInt64-1) + 1, plan.minDiscardedVersion, stuckVersion, plan.minUnknownVersion})
+	if r.recordVersion >= minPastWritesRecordVersion {
+		r.repairHashes = mergeHashes(r.repairHashes, plan.discardedHashes)
+	}
 	r.hasNewValue, r.hasNewRepairs, r.precedesRepair, r.repairFeedTimestamp = true, true, false, 0
 	return result
 }
@@ -44,7 +51,10 @@ type repairPlan struct {
 	// minDiscardedVersion can be above min_stuck_version. The narrower the interval, the fewer replayed writes it voids.
 	minDiscardedVersion int64
 	minUnknownVersion   int64
-	isRefused           bool
+	discardedHashes     []uint64
+	// lostVersion is the highest discarded version that the request has not named, or 0.
+	lostVersion int64
+	isRefused   bool
 }
 
 // planRepair is for a repair of the highest version. minStuckVersion is 0 if the request has none.
@@ -63,6 +73,7 @@ func (r *registerState) planRepair(value knownWrite, minStuckVersion int64) repa
 				remaining = remaining.addWrite(known)
 				continue
 			}
+			plan.discardedHashes = append(plan.discardedHashes, hashWrite(known.write, known.value))
 			plan.minDiscardedVersion = min(plan.minDiscardedVersion, max(known.minVersion, minVersion))
 			if known.hasUnknownHistory {
 				// Older backups may have the unknown writes. A plausible one below minVersion may be a correct write of another cluster.
@@ -84,6 +95,34 @@ func (r *registerState) planRepair(value knownWrite, minStuckVersion int64) repa
 	highest := plan.writes.getHighest()
 	plan.isRefused = plan.isRefused || minStuckVersion == 0 && hasStuckRemoval && hasOtherStuckWrite ||
 		compareWrites(highest, value) > 0 && !r.isSafeRemoval(highest) || plan.updates.getHighest().version > max(highest.version, value.version)
+	return plan
+}
+
+// planRemoval is for a repair without min_stuck_version whose value a known removal supersedes. Every interval ends in that
+// removal, and a refusal would leave the document readable, so it is refused only if a plausible write may follow the removal.
+func (r *registerState) planRemoval(value knownWrite) repairPlan {
+	var removal knownWrite
+	for _, known := range r.writes {
+		if r.isSafeRemoval(known) {
+			removal = known
+		}
+	}
+	stuckVersion := r.getHighestVersion()
+	if compareWrites(removal, value) <= 0 || removal.version == stuckVersion {
+		return repairPlan{isRefused: true}
+	}
+	minStuckVersion, lostVersion := stuckVersion, int64(0)
+	for _, known := range slices.Concat(r.writes, r.updates) {
+		if known.version <= removal.version || known.minVersion == stuckVersion {
+			continue
+		}
+		if !isImplausibleVersion(known.minVersion, removal.version) {
+			return repairPlan{isRefused: true}
+		}
+		minStuckVersion, lostVersion = min(minStuckVersion, known.minVersion), max(lostVersion, known.version)
+	}
+	plan := r.planRepair(value, minStuckVersion)
+	plan.lostVersion = lostVersion
 	return plan
 }
 

@@ -15,6 +15,9 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
+// intervalRecordVersion is the first record version whose repairs name their intervals.
+const intervalRecordVersion = 2
+
 const (
 	hugeVersion       = 1767225600000
 	outcomeApplied    = pb.Outcome_OUTCOME_APPLIED
@@ -125,7 +128,7 @@ func TestRepairOfUnknownHistoryNeedsMinStuckVersion(t *testing.T) {
 	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
 		targets := []registerCopy{newCopy()}
 		targets[0].applyOperations(newCopy().writeVersions(hugeVersion, 9).exportLines()...)
-		for recordVersion := range uint32(store.RecordFormatVersion) {
+		for recordVersion := range uint32(intervalRecordVersion) {
 			targets[0].writer.RecordVersion = recordVersion
 			targets = append(targets, newCopy().writeVersions(hugeVersion))
 		}

@@ -194,6 +194,10 @@ func (h *repairHistory) sendRepair() {
 		result = h.applyStep(cluster.registerCopy, repair)
 		h.requireProperty(result.Version < repair.StuckVersion, "the suggested min_stuck_version fails")
 	}
+	if result.LostVersion != 0 {
+		h.requireProperty(isRemoval(cluster.readHighestValue()), "a repair discards unnamed writes for another reason than a removal")
+		cluster.directWrites = slices.DeleteFunc(cluster.directWrites, func(write *pb.Operation) bool { return write.Version > 1e9 })
+	}
 	if result.Version < repair.StuckVersion {
 		cluster.directWrites = append(slices.DeleteFunc(cluster.directWrites, func(write *pb.Operation) bool {
 			return write.Version >= cmp.Or(repair.MinStuckVersion, repair.StuckVersion) && write.Version <= repair.StuckVersion
@@ -245,6 +249,24 @@ func (h *repairHistory) checkConvergence() {
 	}
 }
 
+// checkRestores requires that a copy of each cluster has the same repairs, and that its repair undoes no write that the cluster has acknowledged.
+func (h *repairHistory) checkRestores() {
+	for _, cluster := range h.clusters {
+		restored, stuck := cluster.restoreCopy(), cluster.readHighestValue()
+		h.requireProperty(restored.readHighestValue().GetRepair().EqualVT(stuck.GetRepair()), "a restored copy has other repairs")
+		if getVersion(stuck) < 1e9 || !slices.ContainsFunc(cluster.directWrites, func(write *pb.Operation) bool { return write.Version < 1e7 }) {
+			continue
+		}
+		repair := cluster.newValue(h.sourceVersion-h.random.Int64N(min(h.sourceVersion, 10)), "restored")
+		repair.MinStuckVersion, repair.StuckVersion = getVersion(stuck), getVersion(stuck)
+		h.applyStep(restored, repair)
+		rank := getRank(restored.readHighestValue())
+		for _, write := range cluster.directWrites {
+			h.requireProperty(write.Version >= repair.StuckVersion || getRank(write) <= rank, "the repair of a restored copy undoes a write of its source")
+		}
+	}
+}
+
 func (h *repairHistory) checkRepairability() {
 	for _, cluster := range h.clusters {
 		repair := cluster.newValue(h.sourceVersion+1, "final")
@@ -281,6 +303,7 @@ func TestRandomHistoriesOfRepairsAndReplays(t *testing.T) {
 			if h.hasOneWriter {
 				h.checkConvergence()
 			}
+			h.checkRestores()
 			h.checkRepairability()
 		}
 	})

@@ -14,7 +14,7 @@ import (
 func newRepairedStandbys(t *testing.T, newCopy func() registerCopy, stuckVersion int64) (standbys []registerCopy) {
 	for recordVersion := range uint32(store.RecordFormatVersion + 1) {
 		standby, restored := newCopy(), newCopy()
-		if recordVersion == store.RecordFormatVersion {
+		if recordVersion >= intervalRecordVersion {
 			standby.applyOperations(newCopy().writeVersions(stuckVersion).exportLines()...)
 		} else {
 			standby.runWithRecordVersion(recordVersion, func() { standby.writeVersions(stuckVersion) })

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -28,8 +27,14 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 			}
 		}
 		result.LostVersion = max(result.LostVersion, r.addRepairs(repairs, change.knownWrite, math.MaxUint64))
+		r.addReplayedHashes(change.repair)
 	}
-	repairTimestamp := cmp.Or(r.repairFeedTimestamp, r.resetTimestamp)
+	if originalTimestamp := change.repair.GetOriginalTimestamp(); originalTimestamp != 0 {
+		// The write has only survived the repairs that may omit it.
+		change.feedTimestamp = originalTimestamp
+		lacked = append(lacked, slices.DeleteFunc(repairs, func(repair repairInterval) bool { return !repair.mayOmitMistake(change.version) })...)
+	}
+	repairTimestamp := r.getRepairTimestamp()
 	competingVersion := r.writes.getHighest().version
 	if change.isUpdate {
 		competingVersion = r.getHighestVersion()
@@ -37,6 +42,8 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	isNearStuck := lacked.isNearStuckVersion(change.version, competingVersion)
 	canWin := change.version > competingVersion || change.isRemoval && compareWrites(change.knownWrite, r.writes.getHighest()) > 0
 	mayBeMistake := isNearStuck || competingVersion != 0 && canWin && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
+	// A value that precedes the repair too is no better founded than such a survivor.
+	mayBeMistake = mayBeMistake && (change.repair.GetOriginalTimestamp() == 0 || !r.precedesRepair)
 	if mayBeMistake && !lacked.containsVersion(change.version) {
 		doubtfulVersion = competingVersion
 	}
@@ -62,6 +69,7 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 			r.writes = r.writes.addWrite(knownWrite{write: removal, minVersion: version, feedTimestamp: change.feedTimestamp, hasUnknownHistory: change.hasUnknownHistory})
 		}
 	}
+	r.addPastWrites(change, lacked)
 	// A higher attribute update does not replace the text of a lost put.
 	if result.LostVersion <= r.writes.getHighest().version {
 		result.LostVersion = 0
@@ -134,6 +142,7 @@ func (r *registerState) replayReset(operation *pb.Operation) *pb.WriteResult {
 		result.LostVersion = r.replayUnmarkedReset(operation)
 	default:
 		result.LostVersion = r.addRepairs(repairs, reset, math.MaxUint64)
+		r.addReplayedHashes(operation.Repair)
 	}
 	result.LostVersion = max(result.LostVersion, r.getLostWrite().version)
 	return result

@@ -32,7 +32,7 @@ func TestReplayedRepairKeepsNewerDirectWrites(t *testing.T) {
 			for _, version := range []int64{9, -9, 99, 101, -101} {
 				target := newCopy().writeVersions(version)
 				// A legacy repair does not name its stuck version.
-				mayBeStuck := version > repaired[1].Repair.MaxVersion && recordVersion < store.RecordFormatVersion || version == -101 && recordVersion == 1
+				mayBeStuck := version > repaired[1].Repair.MaxVersion && recordVersion < intervalRecordVersion || version == -101 && recordVersion == 1
 				require.Equal(t, mayBeStuck, target.applyOperations(repaired...).LostVersion == 8)
 				target.requireValue(version)
 			}
@@ -52,7 +52,7 @@ func TestRepairReachesAMistakeThatWasImportedBeforeTheUpgrade(t *testing.T) {
 			newer.writeVersions(-9)
 			source.writer.RecordVersion = store.RecordFormatVersion
 			// A legacy repair does not name its stuck version.
-			require.Equal(t, recordVersion < store.RecordFormatVersion, standby.writeVersions(7).applyOperations(repaired...).LostVersion != 0)
+			require.Equal(t, recordVersion < intervalRecordVersion, standby.writeVersions(7).applyOperations(repaired...).LostVersion != 0)
 			require.Zero(t, standby.applyOperations(repaired...).LostVersion)
 			standby.requireValue(8)
 			newer.applyOperations(repaired...)

@@ -34,7 +34,7 @@ func removePositions(lines []*pb.Operation) (direct []*pb.Operation) {
 
 func TestLegacyRepairKeepsAPlausibleWriteFromBeforeTheUpgrade(t *testing.T) {
 	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
-		for recordVersion := range uint32(store.RecordFormatVersion) {
+		for recordVersion := range uint32(intervalRecordVersion) {
 			source, target := newCopy(), newCopy()
 			source.runWithRecordVersion(recordVersion, func() {
 				source.writeVersions(hugeVersion+8).sendRepair(hugeVersion+1, 0, hugeVersion+8)

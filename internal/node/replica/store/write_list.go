@@ -103,14 +103,24 @@ func (w knownWrite) canMergeInto(upper knownWrite) bool {
 	return w.isReplayed == upper.isReplayed && (!w.isRemoval || upper.isRemoval)
 }
 
+// measureDistance returns the ratio of upper to lower if they have different units, or else 0, and then their difference.
+func measureDistance(lower, upper knownWrite, recordVersion uint32) []int64 {
+	var unitRatio int64
+	if recordVersion >= minPastWritesRecordVersion && isImplausibleVersion(upper.version, lower.version) {
+		unitRatio = upper.version / lower.version
+	}
+	return []int64{unitRatio, upper.version - lower.version}
+}
+
 // compactWrites modifies l to have maxPastWrites besides the highest write, by merging the nearest two into a range.
 // One more remains if no two can merge.
-func (l writeList) compactWrites() writeList {
+func (l writeList) compactWrites(recordVersion uint32) writeList {
 	for len(l) > maxPastWrites+1 {
 		var lower, upper int
 		for j := range len(l) - 1 {
 			for i := j - 1; i >= 0; i-- {
-				if l[i].canMergeInto(l[j]) && (upper == 0 || l[j].version-l[i].version < l[upper].version-l[lower].version) {
+				if l[i].canMergeInto(l[j]) && (upper == 0 ||
+					slices.Compare(measureDistance(l[i], l[j], recordVersion), measureDistance(l[lower], l[upper], recordVersion)) < 0) {
 					lower, upper = i, j
 				}
 			}
