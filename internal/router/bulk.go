@@ -29,9 +29,10 @@ var byteOrderMark, newline = []byte("\uFEFF"), []byte("\n")
 type bulkItem struct {
 	api.BulkItem
 
-	// operation is nil if the line is invalid or has been written. kind outlives it.
+	// operation is nil if the line is invalid or has been written. kind and key outlive it.
 	operation *pb.Operation
 	kind      pb.OperationKind
+	key       keyspace.Key
 	// adminLine is nil unless the line is valid and needs the admin role.
 	adminLine *adminLine
 	// partitionID is from the map with which the request began. Only a request of several windows sets it.
@@ -99,8 +100,10 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 		s.admitPuts(ctx, x, items, bodyBytes)
 		erasures, others := takeErasures(items)
 		startTime := time.Now()
-		s.writeItems(ctx, s.getMap(), others)
+		x.refusedEdits.addItems(items)
+		s.writeItems(ctx, s.getMap(), s.refuseGrants(ctx, &x.refusedEdits, others))
 		s.retryRevokingItems(ctx, x, aclPuts)
+		x.refusedEdits.addItems(items)
 		if slices.ContainsFunc(items, func(item bulkItem) bool { return item.Status == http.StatusServiceUnavailable }) {
 			// Unavailable partitions cost the request one timeout in all.
 			erasureTimeout = max(erasureTimeout-time.Since(startTime), minErasureTimeout)
@@ -192,6 +195,6 @@ func (i *bulkItem) parseText(x *exchange, text []byte) {
 	if err != nil {
 		i.setOutcome(api.WriteResult{}, err)
 	} else {
-		i.operation, i.kind = operation, operation.Kind
+		i.operation, i.kind, i.key = operation, operation.Kind, keyspace.GetOperationKey(operation)
 	}
 }

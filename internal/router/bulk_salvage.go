@@ -100,6 +100,9 @@ func (f *permissionFilter) readLines(lines *bufio.Reader) error {
 				f.droppedLines = append(f.droppedLines, '\n')
 			case !isBlank(text) || readErr != io.EOF:
 				f.droppedLines = append(f.droppedLines, refusedLine...)
+				if len(text) >= minLineBytes {
+					f.x.refusedEdits.addLine(findDocumentKey(text), f.puts.lineNumber)
+				}
 			}
 		}
 		if !isKept {

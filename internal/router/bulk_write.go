@@ -101,8 +101,11 @@ func (s *server) writeStream(ctx context.Context, partition keyspace.PartitionID
 	}
 	isEditItem := func(item *bulkItem) bool { return isEdit(item.operation.Kind) }
 	if class != pb.WriteClass_WRITE_CLASS_PERMISSION || slices.ContainsFunc(refused, isEditItem) {
-		// The puts that these lines had to follow were refused, so nothing holds them back now.
-		_, _ = s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_PERMISSION, slices.DeleteFunc(refused, isEditItem))
+		var edits refusedEdits
+		for _, item := range refused {
+			edits.addItem(item)
+		}
+		_, _ = s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_PERMISSION, s.refuseGrants(ctx, &edits, slices.DeleteFunc(refused, isEditItem)))
 	}
 	return err
 }

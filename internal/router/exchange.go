@@ -43,6 +43,7 @@ type exchange struct {
 	refusal error
 	// revokingLines has the salvaged puts by their line numbers.
 	revokingLines map[int][]byte
+	refusedEdits  refusedEdits
 }
 
 func newExchange(writer http.ResponseWriter, request *http.Request) *exchange {

@@ -25,12 +25,17 @@ const (
 
 // findRevokingPuts reports for each of puts whether it revokes access. A put that cannot be checked counts as not revoking.
 func (s *server) findRevokingPuts(ctx context.Context, puts []*pb.Operation) []bool {
-	isRevoking := make([]bool, len(puts))
+	return s.compareACLs(ctx, puts, false)
+}
+
+// compareACLs reports for each of puts whether its partition selects it, as in pb.FindRevokingPutsRequest.
+func (s *server) compareACLs(ctx context.Context, puts []*pb.Operation, findsNonGranting bool) []bool {
+	isSelected := make([]bool, len(puts))
 	ctx, cancel := context.WithTimeout(dispatch.WithWaitLimit(ctx, func() bool { return false }), revocationCheckTimeout)
 	defer cancel()
 	current, err := s.waitForMap(ctx)
 	if err != nil {
-		return isRevoking
+		return isSelected
 	}
 	indexesByPartition := map[keyspace.PartitionID][]int{}
 	for index, put := range puts {
@@ -41,7 +46,7 @@ func (s *server) findRevokingPuts(ctx context.Context, puts []*pb.Operation) []b
 	for partition, allIndexes := range indexesByPartition {
 		calls.Go(func() {
 			for indexes := range slices.Chunk(allIndexes, maxRecordOperations) {
-				request := &pb.FindRevokingPutsRequest{PartitionId: uint32(partition)}
+				request := &pb.FindRevokingPutsRequest{PartitionId: uint32(partition), FindsNonGranting: findsNonGranting}
 				for _, index := range indexes {
 					request.Puts = append(request.Puts, &pb.Operation{Org: puts[index].Org, Id: puts[index].Id, Acl: puts[index].Acl})
 				}
@@ -49,13 +54,13 @@ func (s *server) findRevokingPuts(ctx context.Context, puts []*pb.Operation) []b
 					return client.FindRevokingPuts(ctx, request)
 				})
 				for i, index := range indexes {
-					isRevoking[index] = slices.Contains(reply.GetIndexes(), uint32(i))
+					isSelected[index] = slices.Contains(reply.GetIndexes(), uint32(i))
 				}
 			}
 		})
 	}
 	calls.Wait()
-	return isRevoking
+	return isSelected
 }
 
 func (s *server) writeIfRevoking(ctx context.Context, x *exchange, put *pb.Operation, refusal error) (response, error) {

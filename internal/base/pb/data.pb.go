@@ -791,9 +791,11 @@ type FindRevokingPutsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// Only org, id and acl are set.
-	Puts          []*Operation `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Puts []*Operation `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
+	// Instead, find the ACLs that certainly admit no new reader, behind a read barrier.
+	FindsNonGranting bool `protobuf:"varint,3,opt,name=finds_non_granting,json=findsNonGranting,proto3" json:"finds_non_granting,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FindRevokingPutsRequest) Reset() {
@@ -838,6 +840,13 @@ func (x *FindRevokingPutsRequest) GetPuts() []*Operation {
 		return x.Puts
 	}
 	return nil
+}
+
+func (x *FindRevokingPutsRequest) GetFindsNonGranting() bool {
+	if x != nil {
+		return x.FindsNonGranting
+	}
+	return false
 }
 
 type FindRevokingPutsResponse struct {
@@ -2318,10 +2327,11 @@ const file_data_proto_rawDesc = "" +
 	"\bdocument\x18\x01 \x01(\v2\x17.genswitch.v1.OperationR\bdocument\x12'\n" +
 	"\x0fwrite_timestamp\x18\x02 \x01(\x06R\x0ewriteTimestamp\x12#\n" +
 	"\racl_timestamp\x18\x03 \x01(\x06R\faclTimestamp\x128\n" +
-	"\x0eunreadable_acl\x18\x04 \x01(\v2\x11.genswitch.v1.ACLR\runreadableAcl\"i\n" +
+	"\x0eunreadable_acl\x18\x04 \x01(\v2\x11.genswitch.v1.ACLR\runreadableAcl\"\x97\x01\n" +
 	"\x17FindRevokingPutsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12+\n" +
-	"\x04puts\x18\x02 \x03(\v2\x17.genswitch.v1.OperationR\x04puts\"4\n" +
+	"\x04puts\x18\x02 \x03(\v2\x17.genswitch.v1.OperationR\x04puts\x12,\n" +
+	"\x12finds_non_granting\x18\x03 \x01(\bR\x10findsNonGranting\"4\n" +
 	"\x18FindRevokingPutsResponse\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\"\xb6\x01\n" +
 	"\x12ResolveUserRequest\x12!\n" +

@@ -209,6 +209,7 @@ func (m *FindRevokingPutsRequest) CloneVT() *FindRevokingPutsRequest {
 	}
 	r := new(FindRevokingPutsRequest)
 	r.PartitionId = m.PartitionId
+	r.FindsNonGranting = m.FindsNonGranting
 	if rhs := m.Puts; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -988,6 +989,9 @@ func (this *FindRevokingPutsRequest) EqualVT(that *FindRevokingPutsRequest) bool
 				return false
 			}
 		}
+	}
+	if this.FindsNonGranting != that.FindsNonGranting {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2222,6 +2226,16 @@ func (m *FindRevokingPutsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FindsNonGranting {
+		i--
+		if m.FindsNonGranting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Puts) > 0 {
 		for iNdEx := len(m.Puts) - 1; iNdEx >= 0; iNdEx-- {
@@ -3749,6 +3763,9 @@ func (m *FindRevokingPutsRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FindsNonGranting {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5559,6 +5576,26 @@ func (m *FindRevokingPutsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FindsNonGranting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FindsNonGranting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

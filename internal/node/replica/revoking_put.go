@@ -12,7 +12,12 @@ import (
 const maxComparedACLBytes = 4 << 20
 
 // FindRevokingPuts implements pb.DataServer.
-func (s *Service) FindRevokingPuts(_ context.Context, request *pb.FindRevokingPutsRequest) (*pb.FindRevokingPutsResponse, error) {
+func (s *Service) FindRevokingPuts(ctx context.Context, request *pb.FindRevokingPutsRequest) (*pb.FindRevokingPutsResponse, error) {
+	if request.FindsNonGranting {
+		return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.FindRevokingPutsResponse, error) {
+			return &pb.FindRevokingPutsResponse{Indexes: s.findNonGrantingACLs(current, request.Puts)}, nil
+		})
+	}
 	return serveRequest(s, request.PartitionId, func(*replica, *changelog.Group) (*pb.FindRevokingPutsResponse, error) {
 		indexes, err := s.findRevokingPuts(request.Puts)
 		return &pb.FindRevokingPutsResponse{Indexes: indexes}, err
@@ -38,6 +43,25 @@ func (s *Service) findRevokingPuts(puts []*pb.Operation) (indexes []uint32, err 
 		indexes = append(indexes, uint32(index))
 	}
 	return indexes, nil
+}
+
+// findNonGrantingACLs omits the writes that it cannot compare.
+func (s *Service) findNonGrantingACLs(current *state, writes []*pb.Operation) (indexes []uint32) {
+	comparedBytes := 0
+	for index, write := range writes {
+		document, err := s.store.GetDocument(write.Org, write.Id)
+		if err != nil || current.checkKey(document.Key) != nil || document.Acl == nil {
+			continue
+		}
+		if comparedBytes += document.GetACLBytes(); comparedBytes > maxComparedACLBytes {
+			break
+		}
+		acl, err := s.store.ReadACL(document)
+		if err == nil && (slices.Contains(acl.Allow, "everyone") || isSubset(write.Acl.GetAllow(), acl.Allow)) && isSubset(acl.Deny, write.Acl.GetDeny()) {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes
 }
 
 func isSubset(subset, sortedSet []string) bool {

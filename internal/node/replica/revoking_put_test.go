@@ -19,3 +19,14 @@ func TestOnlyAHigherNarrowerACLIsRevoking(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint32{3, 4}, indexes)
 }
+
+func TestACLGrantsNothingOnlyIfEachReaderAlreadyHasAccess(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(1)
+	public, restricted := newACLWrite("1", 5, "everyone"), newACLWrite("1", 6, "user:b")
+	public.Acl.Deny, restricted.Acl.Deny = []string{"group:a"}, []string{"group:a"}
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{newACLWrite("0", 5, "user:a", "user:b"), public}})
+	require.Equal(t, []uint32{0, 1}, n.findNonGrantingACLs(r.state.Load(), []*pb.Operation{
+		newACLWrite("0", 6, "user:a"), restricted, newACLWrite("0", 6, "user:c"), newACLWrite("0", 6, "everyone"), newACLWrite("1", 6, "user:b"), newACLWrite("absent", 6, "user:a"),
+	}))
+}
