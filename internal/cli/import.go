@@ -143,7 +143,7 @@ func runImport(ctx context.Context, call clientCall, options transfer.ImportOpti
 	}
 	summary, err := transfer.Import(ctx, call.client, input, options)
 	display.endLine()
-	if err != nil && summary.RecordCount > 0 {
+	if err != nil && summary.RecordCount > 0 && !errors.Is(err, transfer.ErrClusterRecovered) {
 		resumeFlags := "--resume"
 		if stateSuffix != "" {
 			resumeFlags += fmt.Sprintf(" --checkpoint %q --refused %q", options.CheckpointPath, options.RefusedPath)

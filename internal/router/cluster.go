@@ -39,5 +39,5 @@ func (s *server) handleReadiness(ctx context.Context, _ *exchange) (response, er
 	if !s.lease.WaitUntilValid(ctx, leaseTimeout) {
 		return response{}, s.addRefusal(errNoPartition)
 	}
-	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId)}}, nil
+	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId), "history_id": formatHistoryID(current)}}, nil
 }

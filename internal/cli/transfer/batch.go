@@ -7,6 +7,10 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/zeebo/xxh3"
+
 	"github.com/genswitch/genswitch/client"
 )
 
@@ -32,6 +36,8 @@ type batch struct {
 	checksum string
 	// isOrdered means that no other batch is in flight with this one. Only its first record is ordered.
 	isOrdered bool
+	// documentHashes are those of records. They do not change once the batch is in flight.
+	documentHashes map[uint64]bool
 	// mayBeWritten is set once a request has, or may have, applied a record.
 	mayBeWritten bool
 	// written receives the result of writeRecords, and committed is closed once it is counted.
@@ -39,17 +45,70 @@ type batch struct {
 	committed chan struct{}
 }
 
-func newBatch() *batch { return &batch{written: make(chan error, 1), committed: make(chan struct{})} }
+func newBatch() *batch {
+	return &batch{documentHashes: map[uint64]bool{}, written: make(chan error, 1), committed: make(chan struct{})}
+}
+
+func (b *batch) isCommitted() bool {
+	select {
+	case <-b.committed:
+		return true
+	default:
+		return false
+	}
+}
+
+// mustFollow reports whether b may not be in flight with previous. The lines of a document give the same final state in any
+// order, but a grant that passes a redaction exposes the old text meanwhile.
+func (b *batch) mustFollow(previous *batch) bool {
+	for hash := range b.documentHashes {
+		if previous.documentHashes[hash] {
+			return true
+		}
+	}
+	return b.isOrdered || previous.isOrdered
+}
+
+// hashDocument returns a hash of the org and id of a bulk line, or 0 if it lacks one. It does not read the text after them.
+func hashDocument(decoder *jsontext.Decoder, line []byte) uint64 {
+	decoder.Reset(bytes.NewBuffer(line), verbatimStrings)
+	var org, id string
+	for _, err := decoder.ReadToken(); err == nil && (org == "" || id == ""); {
+		var name jsontext.Token
+		switch name, err = decoder.ReadToken(); {
+		case err != nil:
+		case name.String() == "org":
+			err = json.UnmarshalDecode(decoder, &org)
+		case name.String() == "id":
+			err = json.UnmarshalDecode(decoder, &id)
+		default:
+			err = decoder.SkipValue()
+		}
+	}
+	if org == "" || id == "" {
+		return 0
+	}
+	return xxh3.HashStringSeed(id, xxh3.HashString(org))
+}
 
 func (b *batch) canAppend(next *record) bool {
 	// In a backup of release 0.1.0, the reset of a member lifts its denial until the next line restores it.
 	isOpen := !b.isOrdered || len(b.records) == 1 && bytes.HasPrefix(b.records[0].line, []byte(opPrefix+client.OpResetMember))
-	return len(b.records) == 0 || isOpen && !next.isOrdered && len(b.records) < maxBatchRecords && b.byteCount+next.getSize() <= maxBatchBytes
+	if len(b.records) == 0 {
+		return true
+	}
+	// In the next batch, the ACL of the last document would have to wait for this one.
+	last := &b.records[len(b.records)-1]
+	isACLOfLast := next.isACL && !last.isACL && next.documentHash == last.documentHash
+	return isOpen && !next.isOrdered && (isACLOfLast || len(b.records) < maxBatchRecords && b.byteCount+next.getSize() <= maxBatchBytes)
 }
 
 func (r *record) getSize() int { return max(len(r.text), len(r.line)+1) }
 
 func (b *batch) appendRecord(next record) {
+	if next.documentHash != 0 {
+		b.documentHashes[next.documentHash] = true
+	}
 	b.records, b.isOrdered, b.byteCount = append(b.records, next), b.isOrdered || next.isOrdered, b.byteCount+next.getSize()
 }
 

@@ -16,10 +16,15 @@ import (
 
 const checkpointMagic statefile.Magic = "GSIC"
 
+// ErrClusterRecovered means that an import cannot be resumed.
+var ErrClusterRecovered = errors.New("the cluster has been recovered since the import began, which can undo its records; run it again without --resume")
+
 // checkpoint describes the prefix of the input whose records are all written or refused.
 type checkpoint struct {
 	// ClusterID identifies the cluster that has the records.
-	ClusterID string        `json:"cluster_id"`
+	ClusterID string `json:"cluster_id"`
+	// HistoryID is that cluster's when the import began.
+	HistoryID string        `json:"history_id"`
 	Summary   ImportSummary `json:"summary"`
 	// Checksum covers the records of the prefix as they were sent.
 	Checksum string `json:"xxh3"`
@@ -33,19 +38,23 @@ type checkpoint struct {
 func (c *checkpoint) MarshalVT() ([]byte, error)    { return json.Marshal(c) }
 func (c *checkpoint) UnmarshalVT(data []byte) error { return json.Unmarshal(data, c) }
 
-// readCheckpoint returns the empty prefix if path does not exist, or if the checkpoint names no cluster.
-func readCheckpoint(path, clusterID string) (saved checkpoint, err error) {
+// readCheckpoint returns empty if path does not exist, or if the checkpoint names no history.
+func readCheckpoint(path string, empty checkpoint) (saved checkpoint, err error) {
 	if err := statefile.Read(vfs.Default, path, checkpointMagic, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return saved, fmt.Errorf("%w; run without --resume to start again", err)
 	}
-	switch saved.ClusterID {
-	case clusterID:
+	switch {
+	case saved.ClusterID == "":
+		return empty, nil
+	case saved.ClusterID != empty.ClusterID:
+		return saved, fmt.Errorf("the checkpoint %s belongs to cluster %s, but this is cluster %s; run without --resume to import every record",
+			path, saved.ClusterID, empty.ClusterID)
+	case saved.HistoryID == empty.HistoryID:
 		return saved, nil
-	case "":
-		return checkpoint{ClusterID: clusterID}, nil
+	case saved.HistoryID == "":
+		return empty, nil
 	}
-	return saved, fmt.Errorf("the checkpoint %s belongs to cluster %s, but this is cluster %s; run without --resume to import every record",
-		path, saved.ClusterID, clusterID)
+	return saved, ErrClusterRecovered
 }
 
 // bindOptions fails if the checkpoint was saved with other options.

@@ -34,6 +34,7 @@ type mockBulk struct {
 	api       *client.Client
 	clusterID string
 	mutex     sync.Mutex
+	historyID string
 	lines     []string
 	// getStatus, if not nil, chooses the status of a line under mutex. 401 fails the whole request.
 	getStatus func(line string) int
@@ -43,7 +44,9 @@ func startMockBulk(t *testing.T) *mockBulk {
 	mock := &mockBulk{clusterID: "1"}
 	mock.api = startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/readyz" {
-			_ = json.NewEncoder(writer).Encode(map[string]string{"cluster_id": mock.clusterID})
+			mock.mutex.Lock()
+			defer mock.mutex.Unlock()
+			_ = json.NewEncoder(writer).Encode(map[string]string{"cluster_id": mock.clusterID, "history_id": mock.historyID})
 			return
 		}
 		body, err := io.ReadAll(request.Body)

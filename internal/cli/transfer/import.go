@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -99,13 +100,15 @@ func Import(ctx context.Context, api *client.Client, input io.Reader, options Im
 		return ImportSummary{}, fmt.Errorf("%w (nothing was imported)", err)
 	}
 	if err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {
-		m.committed.ClusterID, err = api.GetClusterID(ctx)
+		if m.committed.ClusterID, err = api.GetClusterID(ctx); err == nil {
+			m.committed.HistoryID, err = api.GetHistoryID(ctx)
+		}
 		return err
 	}); err != nil {
 		return ImportSummary{}, err
 	}
 	if options.Resume {
-		m.committed, err = readCheckpoint(options.CheckpointPath, m.committed.ClusterID)
+		m.committed, err = readCheckpoint(options.CheckpointPath, m.committed)
 		m.committed.Summary.ResumedCount = m.committed.Summary.RecordCount
 		m.committed.Summary.MayHaveWritten = m.committed.Summary.RecordCount > m.committed.Summary.RefusedCount-m.committed.Summary.LostCount
 	} else {
@@ -117,13 +120,28 @@ func Import(ctx context.Context, api *client.Client, input io.Reader, options Im
 	if err := m.refusals.truncate(m.committed.RefusedBytes); err != nil {
 		return ImportSummary{}, err
 	}
-	if err = m.runPipeline(ctx); err != nil {
+	if err = m.runPipeline(ctx); err == nil {
+		err = m.checkHistoryID(ctx)
+	}
+	if err != nil {
 		return m.committed.Summary, errors.Join(err, m.saveCheckpoint(), m.refusals.Close())
 	}
 	if err := m.refusals.Close(); err != nil {
 		return m.committed.Summary, err
 	}
 	return m.committed.Summary, removeFile(options.CheckpointPath)
+}
+
+func (m *importer) checkHistoryID(ctx context.Context) error {
+	var historyID string
+	err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {
+		historyID, err = m.api.GetHistoryID(ctx)
+		return err
+	})
+	if err == nil && historyID != m.committed.HistoryID {
+		return ErrClusterRecovered
+	}
+	return err
 }
 
 func verifySeekableBackup(input io.Reader, options *SourceOptions) (isPipe bool, err error) {
@@ -154,10 +172,10 @@ func (m *importer) runPipeline(ctx context.Context) (err error) {
 	resumed := m.committed
 	go func() {
 		defer close(batches)
-		var previous *batch
+		var recent []*batch // include all that are in flight
 		readErr = m.formBatches(inputContext, resumed, func(current *batch) error {
-			err := enqueueBatch(inputContext, previous, current, batches)
-			if previous = current; err == nil {
+			err := enqueueBatch(inputContext, recent, current, batches)
+			if recent = append(slices.DeleteFunc(recent, (*batch).isCommitted), current); err == nil {
 				go func() { current.written <- current.writeRecords(ctx, m.api) }()
 			}
 			return err
@@ -181,9 +199,12 @@ func (m *importer) runPipeline(ctx context.Context) (err error) {
 	return cmp.Or(err, readErr)
 }
 
-// enqueueBatch returns once current may be written. An ordered batch overlaps with no other.
-func enqueueBatch(ctx context.Context, previous, current *batch, batches chan<- *batch) error {
-	if previous != nil && (previous.isOrdered || current.isOrdered) {
+// enqueueBatch returns once current may be written.
+func enqueueBatch(ctx context.Context, recent []*batch, current *batch, batches chan<- *batch) error {
+	for _, previous := range recent {
+		if !current.mustFollow(previous) {
+			continue
+		}
 		select {
 		case <-previous.committed:
 		case <-ctx.Done():

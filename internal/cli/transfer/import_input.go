@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // maxBatchDelay limits the time for which the records of a pipe wait for further ones.
@@ -33,11 +35,13 @@ func (m *importer) readInput(ctx context.Context, resumed checkpoint, digest *li
 	if err := skipRecords(records, digest, resumed); err != nil {
 		return readResult{err: err}
 	}
+	var decoder jsontext.Decoder
 	for {
 		next, err := records.readRecord()
 		if err != nil {
 			return readResult{next, err}
 		}
+		next.documentHash = hashDocument(&decoder, next.line)
 		select {
 		case results <- readResult{record: next}:
 		case <-ctx.Done():

@@ -1,0 +1,50 @@
+package transfer
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
+)
+
+func TestLineWaitsForAnEarlierBatchWithItsDocument(t *testing.T) {
+	const redaction = `{"body":"redacted","attributes":{"id":"a"},"op":"put","id":"\u0074","version":2}` + "\n"
+	for id, expectedDelay := range map[string]time.Duration{"t": time.Second, "other": 0} {
+		fakeclock.RunTest(t, func(t *testing.T) {
+			startTime, grantDelay := time.Now(), time.Duration(-1)
+			api := bulkTransport(func(body []byte) (string, time.Duration) {
+				if bytes.Contains(body, []byte("set_acl")) {
+					grantDelay = time.Since(startTime)
+				} else if bytes.Contains(body, []byte("redacted")) {
+					return appliedItem, time.Second
+				}
+				return appliedItem, 0
+			}).newClient()
+			input := redaction + formatDocuments(0, 2*maxBatchRecords) + `{"op":"set_acl","id":"` + id + `","version":2,"allow":["everyone"]}`
+			_, err := Import(t.Context(), api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+			require.NoError(t, err)
+			require.Equal(t, expectedDelay, grantDelay, id)
+		})
+	}
+}
+
+func TestImportFailsAcrossARecovery(t *testing.T) {
+	mock, options := startMockBulk(t), newImportOptions(t, FormatNDJSON)
+	mock.historyID, mock.getStatus = "1-0", func(string) int {
+		mock.historyID = "1-1"
+		return http.StatusOK
+	}
+	for _, options.Resume = range []bool{false, true} {
+		_, err := Import(t.Context(), mock.api, strings.NewReader(formatDocuments(0, 1)), options)
+		require.ErrorIs(t, err, ErrClusterRecovered)
+	}
+	options.Resume = false
+	_, err := Import(t.Context(), mock.api, strings.NewReader(formatDocuments(0, 1)), options)
+	require.NoError(t, err)
+	require.Len(t, mock.lines, 2)
+}
