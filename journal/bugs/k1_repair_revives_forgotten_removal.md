@@ -19,7 +19,8 @@ If such a removal supersedes the repair's write, every interval ends in it. So i
 `TestRepairAppliesARemovalThatOnlyTheLogHas`, `TestRepairAppliesTheRemovalsThatAnEarlierReleaseSuperseded`.
 
 **Cost** Several mistakes, and restored or upgraded registers, need the new parameter. Every register stores its current write in its history too. Log records have version 3.
-Until the log has dropped its legacy records, repairing a register with an unknown history reads them, for at most 2 s. [After that the delete is lost](k1_delete_superseded_under_old_release.md).
+Until the log has dropped its legacy records, repairing a register with an unknown history reads them. That took 0.23 s for 500 MiB of bulk requests in one run.
+After the truncation, or if the search exceeds 2 s, [the delete is unknown](k1_delete_superseded_under_old_release.md).
 If an unknown put followed the removal, the document stays deleted until the source sends it again; the result `superseded` tells that the repair's value was outdated.
 
 **Failed attempts** At first all three cases were refused. That revived nothing, but left the deleted document readable at its stuck version.

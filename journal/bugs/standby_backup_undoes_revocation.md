@@ -12,5 +12,5 @@ Every discarded write was [refused when repeated](small_mistake_replayed_without
 
 **Test** `TestStandbyRepairDiscardsNoLaterWriteOfThePrimary`, `TestWriteThatIsReportedAsLostCanBeSentAgain`, `TestLostPutIsReportedBelowAnAttributeUpdate`.
 
-**Cost** `copy_spreads_unnamed_mistake` and `backup_of_copy_spreads_mistake_below_midpoint` are open again. They need a repair that omits a mistake; this bug needed only correct edits.
+**Cost** `copy_spreads_unnamed_mistake` and `backup_of_copy_spreads_mistake_below_midpoint` were open again until [the feed carried past writes](copy_spreads_unnamed_mistake.md). They need a repair that omits a mistake; this bug needed only correct edits.
 A discarded attribute update can be reported although a higher one supersedes it.

@@ -18,15 +18,15 @@ func (s *Service) addLoggedWrites(ctx context.Context, group *changelog.Group, o
 		if operation.StuckVersion == 0 {
 			continue
 		}
-		scanContext, cancel := context.WithTimeout(ctx, logScanTimeout)
 		// A new leader may not have applied the stuck write or the removal yet.
-		err := group.WaitForReadBarrier(scanContext)
+		err := group.WaitForReadBarrier(ctx)
 		if err == nil && group.GetStatus().IsLeader {
+			scanContext, cancel := context.WithTimeout(ctx, logScanTimeout)
 			err = s.store.AddLoggedWrites(operation, group.ScanAppliedEntries(scanContext))
+			cancel()
 		}
 		if err != nil {
 			s.config.Logger.Warn("cannot search the log for the superseded writes of a repaired register", "org", operation.Org, "id", operation.Id, "error", err)
 		}
-		cancel()
 	}
 }

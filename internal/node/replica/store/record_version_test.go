@@ -73,3 +73,11 @@ func TestRecordsOfVersion2KeepTheirOutcomes(t *testing.T) {
 		return 2, drawIntervalOperation(random, step+drawElement[int64](random, 0, 20_000))
 	}))
 }
+
+func TestRecordsOfVersion2MergePastWritesAcrossUnits(t *testing.T) {
+	for recordVersion, expectedVersion := range map[uint32]int64{2: hugeVersion / 1000, store.RecordFormatVersion: 7} {
+		target := newCopyFactory(t, contentKind)()
+		target.runWithRecordVersion(recordVersion, func() { target.writeVersions(7, hugeVersion/1000, hugeVersion, hugeVersion*1000, hugeVersion*1e6) })
+		require.Equal(t, expectedVersion, target.readHighestValue().PastWrites[0].Version)
+	}
+}
