@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -37,7 +38,9 @@ its replicas without waiting for the dead node timeout.`,
 				}
 			})
 		}
-		if err != nil {
+		if errors.Is(err, client.ErrDrainPending) {
+			return &exitError{exitIncomplete, err}
+		} else if err != nil {
 			return err
 		}
 		return call.printResult(drain, table{{"NODE", "ID", "STATE", "REPLICAS"}, {drain.Address, drain.ID, drain.State, strconv.Itoa(drain.ReplicaCount)}})
