@@ -47,7 +47,7 @@ func waitUntilReady(ctx context.Context, call clientCall, generation *client.Gen
 		latest, err := getGeneration(ctx)
 		switch {
 		case err == nil && latest.ID != generation.ID:
-			return nil, &exitError{exitRefused, fmt.Errorf("generation %s with the ID %d was dropped, and its name now belongs to the ID %d", generation.Name, generation.ID, latest.ID)}
+			return nil, newSuccessorError(generation, latest)
 		case err == nil:
 			generation = latest
 		case client.HasCode(err, client.CodeEpochConflict):
@@ -59,6 +59,10 @@ func waitUntilReady(ctx context.Context, call clientCall, generation *client.Gen
 			call.command.PrintErrln("Retrying:", err)
 		}
 	}
+}
+
+func newSuccessorError(dropped, successor *client.Generation) error {
+	return &exitError{exitRefused, fmt.Errorf("generation %s with the ID %d was dropped, and its name now belongs to the ID %d", dropped.Name, dropped.ID, successor.ID)}
 }
 
 // buildDisplay redraws one line for each state on a terminal, and logs a line now and then elsewhere.

@@ -132,7 +132,7 @@ func isSameScheme(encoded json.RawMessage, scheme *analysis.Scheme) bool {
 // is ready before its slowest replica is. A mismatch of documents or permissions is reported at once.
 func runGate(ctx context.Context, call clientCall, result *rebuildResult, cutover *plannedCutover, timeout time.Duration) (err error) {
 	for deadline := time.Now().Add(timeout); ; {
-		if result.Gate, err = call.client.VerifyGeneration(ctx, result.Generation.Name); err != nil {
+		if result.Gate, err = verifySameGeneration(ctx, call, result.Generation); err != nil {
 			return err
 		}
 		if cutover != nil && result.Gate.Passed {
@@ -156,6 +156,19 @@ func runGate(ctx context.Context, call clientCall, result *rebuildResult, cutove
 			return err
 		}
 	}
+}
+
+// verifySameGeneration fails if the gate may have checked a successor with the name of generation.
+func verifySameGeneration(ctx context.Context, call clientCall, generation *client.Generation) (*client.Verification, error) {
+	gate, err := call.client.VerifyGeneration(ctx, generation.Name)
+	if err != nil {
+		return nil, err
+	}
+	latest, err := call.client.GetGeneration(ctx, generation.Name)
+	if err == nil && latest.ID != generation.ID {
+		err = newSuccessorError(generation, latest)
+	}
+	return gate, err
 }
 
 // attemptCutover stores in result either the new route, or the checks of the cutover's own gate if that fails.

@@ -77,3 +77,16 @@ func TestRebuildEndsOnceItsPendingCutoverIsCanceled(t *testing.T) {
 	require.Equal(t, exitRefused, code, errorOutput)
 	require.Contains(t, errorOutput, "the cutover to g2 is canceled")
 }
+
+func TestRebuildRefusesTheGateOfASuccessor(t *testing.T) {
+	var gateCount atomic.Int64
+	startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/verify") {
+			gateCount.Add(1)
+		}
+		_, _ = fmt.Fprintf(writer, `{"id": %d, "name": "g2", "state": "ready", "passed": true}`, 2+gateCount.Load())
+	})
+	code, _, errorOutput := runArguments(t, "rebuild --scheme english", "")
+	require.Equal(t, exitRefused, code, errorOutput)
+	require.Contains(t, errorOutput, "was dropped")
+}
