@@ -13,7 +13,14 @@ addresses. So a router still starts with one live node, also after `recover` or 
 
 **Cost** A new process waits while half of its seeds are silent and unknown to the cluster, such as nodes that have never started, or that left under an earlier version.
 
-**Limit** A router stores nothing, so its only inputs are its flags, its credentials and the seeds' answers. If the other cluster has, or had, most of those addresses, these inputs
-equal those of its own router with an outdated `--join`, or of one that the operator moves to a restored cluster. Any rule that admits those admits this one. Separate credentials tell them apart.
+**Limits** A router or empty node stores nothing, so its only inputs are its flags, its credentials and the seeds' answers. Cluster IDs are random. Each row has two runs with equal inputs
+and opposite correct results, so every rule fails one of them.
+
+| Inputs | It must join | It must not join | Expected failure |
+| --- | --- | --- | --- |
+| `--join a`; `a` answers for cluster Y | Y is the only cluster | The router was meant for X, whose address Y took | `other_cluster_has_most_join_addresses` |
+| `--join a,b`; `a` answers for Y, which never had `b`; `b` is silent | `b` is a mistake, or left under an earlier version | `b` is a stopped node of X, and Y took `a` | `router_waits_for_unknown_join_addresses` |
+
+The first row's inputs are those of every ordinary start, so it joins. The second is rare either way, so it waits and names the address, which loses nothing. Separate credentials tell the clusters apart.
 
 **Options not taken** Requiring a majority of answers would keep routers from starting during the loss of the control group, when the partitions still serve.
