@@ -7,13 +7,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/load/admission"
 )
+
+var replayedPosition = keyspace.Position{Timestamp: 9, Partition: 1}.String()
 
 func TestGrantIsRefusedWithTheEditBeforeIt(t *testing.T) {
 	t.Parallel()
 	formatACLLine := func(id, principal string) string {
-		return fmt.Sprintf(`{"op":"set_acl","org":"o","id":%q,"version":1,"allow":[%q]}`+"\n", id, principal)
+		return fmt.Sprintf(`{"op":"set_acl","org":"o","id":%q,"version":1,"allow":[%q],"position":%q}`+"\n", id, principal, replayedPosition)
 	}
 	put, grant := formatBulkLine("put", 1), formatACLLine("d", "everyone")
 	acls := grant + formatACLLine("other", "everyone") + formatBulkLine("set_acl", 1)
@@ -28,6 +31,7 @@ func TestGrantIsRefusedWithTheEditBeforeIt(t *testing.T) {
 		"later window":     {false, put + strings.Repeat("1\n", maxWindowLines) + acls, []int{429, 200, 200}},
 		"router":           {true, put + acls, []int{429, 429, 200, 200}},
 		"ACL first":        {true, grant + put + acls, []int{200, 429, 429, 200, 200}},
+		"direct ACL":       {true, put + `{"op":"set_acl","org":"o","id":"d","version":1,"allow":["user:bob"]}`, []int{429, 200}},
 		"unknown document": {true, longPut + acls, []int{429, 429, 429, 200}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -46,7 +50,7 @@ func TestGrantIsRefusedWithTheEditBeforeIt(t *testing.T) {
 
 func TestNarrowerACLPassesTheRefusedEditBeforeIt(t *testing.T) {
 	t.Parallel()
-	body := formatBulkLine("put", 1) + `{"op":"set_acl","org":"o","id":"d","version":6,"allow":["user:ann"]}`
+	body := formatBulkLine("put", 1) + `{"op":"set_acl","org":"o","id":"d","version":6,"allow":["user:ann"],"position":"` + replayedPosition + `"}`
 	reply, err := startFixture(t, newOverloadedNode()).client.WriteBulkLines(t.Context(), []byte(body))
 	require.NoError(t, err)
 	require.Equal(t, "1:429 2:200", summarizeItems(reply.Items))

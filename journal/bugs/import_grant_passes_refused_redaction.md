@@ -6,11 +6,13 @@
 
 **Cause.** Every line without text [passed the refused puts of its request](k15_revocation_refused_with_bulk_puts.md), although only revocations need to. Import also wrote a document's lines in concurrent batches.
 
-**Fix.** A router remembers the documents whose edits it or a node has refused. A later ACL of one passes only if it allows nobody, or if a replica confirms behind a read barrier that it admits no new reader.
+**Fix.** A router remembers the documents whose edits it or a node has refused. A later ACL of one that has a feed position passes only if it allows nobody, or if a replica confirms behind a read barrier that it admits no new reader.
 Import does not overlap batches that share a document.
 
 **Test.** `router.TestGrantIsRefusedWithTheEditBeforeIt`, `router.TestNarrowerACLPassesTheRefusedEditBeforeIt` and `replica.TestACLGrantsNothingOnlyIfEachReaderAlreadyHasAccess`.
 
-**Cost.** An ACL that both revokes and grants is refused with its edit. As the put's own `acl`, it still has priority. A router parses the start of each refused line.
+**Cost.** A replayed ACL that both revokes and grants is refused with its edit. As the put's own `acl`, it still has priority. A router parses the start of each refused line.
+
+**Failed attempts.** The rule first covered direct writes too. A ticket's reassignment then got 429 with its edit, although the API promises that it applies.
 
 **Limit.** Memberships are not ordered with documents, so a new member can read a group's old text until the refused put is repeated.

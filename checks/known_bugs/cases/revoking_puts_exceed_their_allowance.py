@@ -32,7 +32,6 @@ def run_scenario(is_control: bool) -> int:
             put = {"op": "put", "version": version, "acl": acl}
             lines = [{**put, "id": "t2", "body": "ticket " * (1 if is_control and version % 2 else 160_000)}, {**put, "id": "t1"}]
             if is_control and not version % 2:
-                acl |= {"allow": [f"user:u{version - 1}"], "deny": [f"user:u{version - 1}"]}
                 lines[1:] = [{"op": "put", "id": "t1", "version": version, "body": "ticket"}, {"op": "set_acl", "id": "t1", **acl}]
             status, response = cluster.send_request("POST", "/v1/bulk", encode_lines(lines))
             statuses[response["items"][-1]["status"] if status == 200 else status] += 1
