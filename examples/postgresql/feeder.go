@@ -176,6 +176,7 @@ func (f feeder) sendChanges(ctx context.Context, changes []change) error {
 			if item.Result == client.ResultSuperseded || item.ACLResult == client.ResultSuperseded {
 				sent.WinningVersion = max(item.Version, sent.Version+1)
 			}
+			sent.isTextSuperseded = sent.Op == client.OpPut && item.Result == client.ResultSuperseded
 			acknowledged = append(acknowledged, sent)
 		default:
 			log.Printf("outbox entry %d will be retried: %v", sent.EntryIDs[0], item.GetError())
@@ -185,12 +186,4 @@ func (f feeder) sendChanges(ctx context.Context, changes []change) error {
 		}
 	}
 	return errors.Join(f.completeChanges(ctx, acknowledged), f.outbox.scheduleEditRevocations(ctx, refusedIDs), f.sendChanges(ctx, deletes))
-}
-
-func (f feeder) completeChanges(ctx context.Context, acknowledged []change) error {
-	supersededIDs, err := f.outbox.deleteEntries(ctx, acknowledged)
-	for _, id := range supersededIDs {
-		log.Printf("outbox entry %d will be retried: it is superseded, although its version is the database's latest; repair the register", id)
-	}
-	return errors.Join(err, f.outbox.scheduleEditRevocations(ctx, supersededIDs))
 }

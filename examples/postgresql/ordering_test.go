@@ -29,7 +29,7 @@ func TestGrantWaitsForNoLaterRevocation(t *testing.T) {
 				f.drainOutbox()
 				waitUntilPostponed := func() {
 					f.waitUntil("the grant waits", func() bool {
-						return f.countEntries(test.grantCondition+" AND (key, waiting_version) IN (TABLE search_versions)") > 0
+						return f.countEntries(test.grantCondition+" AND (key, waiting_version) IN (SELECT key, version FROM search_versions)") > 0
 					})
 				}
 				f.executeSQL(test.grant + "; " + test.earlierRevocation)

@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/genswitch/genswitch/client"
 )
 
 const (
@@ -28,13 +30,17 @@ type change struct {
 	// EntryIDs has the newest entry first.
 	EntryIDs []int64 `json:"entry_ids,omitempty"`
 	// WinningVersion is 0 unless the line was superseded, and then the least version that the cluster can hold.
-	WinningVersion int64 `json:"winning_version,omitempty"`
+	WinningVersion   int64 `json:"winning_version,omitempty"`
+	isTextSuperseded bool
 	// The next fields are those of line.
-	Op      string `json:"op"`
-	Org     string `json:"org"`
-	ID      string `json:"id"`
-	Version int64  `json:"version"`
-	line    []byte
+	Op        string     `json:"op"`
+	Org       string     `json:"org"`
+	ID        string     `json:"id"`
+	Version   int64      `json:"version"`
+	Group     string     `json:"group,omitempty"`
+	Principal string     `json:"principal,omitempty"`
+	ACL       client.ACL `json:"acl,omitzero"`
+	line      []byte
 }
 
 func openOutbox(ctx context.Context, databaseURL string) (outbox, error) {
