@@ -1,6 +1,6 @@
 # An import's later batch passed an earlier line of the same document
 
-**Found by** a model's reading of the import, during an independent model-run test of overload.
+**Found by** an independent model-run test of a standby that was searched during an import.
 
 **Symptom** While a put that removed a secret was refused or slow, a `set_acl` of the next batch gave everyone the old text.
 
@@ -11,3 +11,7 @@
 **Test** `TestLineWaitsForAnEarlierBatchWithItsDocument`.
 
 **Cost** A file that repeats documents within a few thousand lines is written one batch at a time.
+
+**Open** An increment has only a register's last write. After a redaction, a grant and another edit, the grant precedes the only put in the file, so keeping the order does not help
+(`import_exposes_old_text_until_its_end`). A fix would read the input three times, for revocations, for documents joined with their ACLs, and for grants. That needs a copy of a pipe, and cannot classify
+a change to a group that is both allowed and denied. It was not built.
