@@ -185,6 +185,7 @@ func (b *readBarrier) confirmRound(readState raft.ReadState) {
 func (g *Group) releaseRounds() {
 	b, count := &g.barrier, 0
 	for ; count < len(b.confirmed) && b.confirmed[count].readIndex <= g.appliedIndex && g.confirmDigest(b.confirmed[count].readIndex, 0); count++ {
+		g.divergence.confirmedIndex.Store(max(g.divergence.confirmedIndex.Load(), b.confirmed[count].readIndex))
 		b.confirmed[count].finishRound(nil)
 	}
 	b.confirmed = slices.Delete(b.confirmed, 0, count)

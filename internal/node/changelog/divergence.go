@@ -1,15 +1,18 @@
 package changelog
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // Raft assumes that equal log indexes hold equal entries, and that applying them gives equal states. Every message
-// tests that: it carries its sender's applied index and digest. A read or a snapshot waits until a second voter has
+// tests that: it carries its sender's applied index and digest. An answer or a snapshot waits until a second voter has
 // had the same digest, unless none answers within digestTimeoutTicks.
 //
 // A replica that differs from a voter is diverged until a majority equals it. It then serves no read, proposal or
@@ -36,6 +39,8 @@ type divergenceCheck struct {
 	// The applied index and tick of the last request for the voters' digests.
 	requestIndex uint64
 	requestTick  int64
+	// confirmedIndex is the greatest index that a read round has passed. It is read without mutex.
+	confirmedIndex atomic.Uint64
 }
 
 // loadDigest returns a function that starts the history at the state machine's present state. loadDigest must be
@@ -193,6 +198,35 @@ func (g *Group) confirmDigest(index uint64, ignored memberID) bool {
 		g.requestDigests(index)
 	}
 	return !isAwaited
+}
+
+// ConfirmState must precede an answer that may reflect the committed entry at index. It waits for confirmDigest, and
+// fails if the replica has diverged or ctx ends.
+func (g *Group) ConfirmState(ctx context.Context, index uint64) error {
+	if index <= g.divergence.confirmedIndex.Load() {
+		return nil
+	}
+	var round *readRound
+	g.update(func() {
+		if !g.state.Diverged {
+			round = &readRound{creationTick: g.tick, readIndex: index, done: make(chan struct{})}
+			g.barrier.confirmed = append(g.barrier.confirmed, round)
+		}
+	})
+	if round != nil {
+		select {
+		case <-round.done:
+		case <-ctx.Done():
+			return apierror.New(apierror.Unavailable, "confirm entry %d of group %d: %v", index, g.id, ctx.Err())
+		}
+	}
+	// The round's other errors, such as a lost leader, equal a timeout of the voters.
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.state.Diverged {
+		return g.newNotReadyError(g.findUnreadableReason())
+	}
+	return nil
 }
 
 // waitForConfirmedDigest keeps a snapshot from making its recipient the equal of a leader that has diverged unnoticed.

@@ -1,6 +1,8 @@
 package changelog
 
 import (
+	"context"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -119,4 +121,16 @@ func TestRecoveryEndsTie(t *testing.T) {
 	c.startNode(nodeB, nodeC)
 	c.recoverGroup(1, nodeB, nodeC)
 	c.requireValues(1, c.appendValues(1, 3, 0), nodeB, nodeC)
+}
+
+func TestConfirmStateWaitsForItsEntryAndFailsAtDivergence(t *testing.T) {
+	c := startWithLeaderA(t, 3)
+	group, _ := c.findReplica(nodeB, 1)
+	require.NoError(t, group.ConfirmState(t.Context(), group.GetStatus().AppliedIndex))
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	c.waitUntil("a call waits for an unapplied entry", func() bool { return group.ConfirmState(canceled, math.MaxUint64) != nil })
+	c.divergeReplica(nodeB)
+	c.waitUntilOutvoted(group)
+	require.ErrorContains(t, group.ConfirmState(t.Context(), group.GetStatus().AppliedIndex), "has diverged")
 }

@@ -22,6 +22,7 @@ const recordFormatVersion = store.RecordFormatVersion
 type applyResult struct {
 	// refusal is set if the record changed nothing because the partition cannot take it.
 	refusal error
+	index   uint64
 	writes  []*pb.WriteResult
 	// state is the state after the record.
 	state        *state
@@ -87,7 +88,8 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	}
 
 	next := *previous
-	result = &applyResult{state: &next}
+	r.visibleIndex.Store(entry.Index)
+	result = &applyResult{index: entry.Index, state: &next}
 	if err := r.writeRecord(batch, record, result); err != nil {
 		return nil, err
 	}

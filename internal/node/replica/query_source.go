@@ -24,19 +24,24 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, r
 	}
 	_, err := serveRequest(s, reads[0].PartitionId, func(*replica, *changelog.Group) (*struct{}, error) {
 		replicas, barriers := make([]query.Replica, len(reads)), make([]*changelog.Group, 0, len(reads))
+		groups := make([]*changelog.Group, len(reads))
 		for i, read := range reads {
 			r, group := s.getReplica(keyspace.PartitionID(read.PartitionId)), s.config.GetGroup(changelog.GroupID(read.PartitionId))
 			if r == nil || group == nil {
 				return nil, newNoReplicaError(read.PartitionId)
 			}
-			if replicas[i] = r; !r.hasApplied(keyspace.Timestamp(read.MinTimestamp)) {
+			if replicas[i], groups[i] = r, group; !r.hasApplied(keyspace.Timestamp(read.MinTimestamp)) {
 				barriers = append(barriers, group)
 			}
 		}
 		if err := s.waitForReadBarriers(ctx, barriers...); err != nil {
 			return nil, err
 		}
-		return nil, read(replicas)
+		err := read(replicas)
+		for i, r := range replicas {
+			err = r.(*replica).confirmRead(ctx, groups[i], err)
+		}
+		return nil, err
 	})
 	return err
 }

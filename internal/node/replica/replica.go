@@ -35,6 +35,8 @@ type replica struct {
 	feedState
 	isDiverged atomic.Bool
 	lags       lagReports
+	// visibleIndex is that of the last record whose changes a read may have seen.
+	visibleIndex atomic.Uint64
 	// hasFailedErasure is set by a failed write with an erasure, and cleared by announceFailedErasures.
 	hasFailedErasure atomic.Bool
 }

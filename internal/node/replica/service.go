@@ -175,8 +175,17 @@ func serveRead[Response any](ctx context.Context, s *Service, partition uint32, 
 		if err := s.waitForReadBarriers(ctx, group); err != nil {
 			return nil, err
 		}
-		return readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
+		response, err := readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
+		return response, r.confirmRead(ctx, group, err)
 	})
+}
+
+// confirmRead returns readErr if that is not nil. It follows a read, which may have seen records that are later than its barrier.
+func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, readErr error) error {
+	if readErr != nil || fault.IsPlanted(fault.SkipReadBarrier) {
+		return readErr
+	}
+	return group.ConfirmState(ctx, r.visibleIndex.Load())
 }
 
 func (s *Service) waitForReadBarriers(ctx context.Context, groups ...*changelog.Group) error {
