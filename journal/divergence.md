@@ -24,7 +24,7 @@ At first each node polled its peers once a second, outside the change log. [That
 | The leader's digest in each record | An idle partition's last record would never be checked. |
 | Polling once a second | A diverged replica answered meanwhile, and Raft did not know of it. |
 | **A digest in every message, and a second voter's before each read** | Each replica keeps its last 128 digests, and holds a later one until it has applied that index. |
-| A second voter's digest before each acknowledgement, and after each read | Not built. It adds a round trip and a remote apply to every write. |
+| **A second voter's digest before each acknowledgement, and after each read** | [Added later](bugs/diverging_replica_answers_write.md). It adds a round trip and a remote apply to every write. |
 
 ## What follows
 

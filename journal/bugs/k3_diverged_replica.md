@@ -10,6 +10,6 @@
 
 **Test.** `changelog.TestDivergedReplicaNeitherAnswersNorVotes`, `TestLeaderAnswersNoReadBeforeSecondVoterHasItsDigest`, `TestTiedReplicasSendNoSnapshotUntilThirdVoterDecides` and `TestReplicaThatStaysFarBehindIsCompared`.
 
-**Cost.** About 20 bytes in each message. A read right after a write takes one more round trip, and waits for the faster of the other voters to apply; this was not measured. The write at which a leader diverges is still acknowledged, and reads that overlap it can see its result.
+**Cost.** About 20 bytes in each message. A read right after a write takes one more round trip, and waits for the faster of the other voters to apply; this was not measured. The write at which a leader diverges [needed a further fix](diverging_replica_answers_write.md).
 
 **Failed attempts.** Waiting for every voter that called itself able to apply deadlocked twice: two followers that both needed a snapshot waited for each other, and one with a stuck apply never said so. A voter that takes over 0.8 s is now not waited for until it has caught up.

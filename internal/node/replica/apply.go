@@ -78,6 +78,9 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 		return &applyResult{state: r.state.Load()}, err
 	}
 	if refusal := r.checkRecord(previous, record); refusal != nil {
+		if slices.ContainsFunc(record.Operations, r.registry.mayMissErasure) {
+			return &applyResult{refusal: refusal}, batch.CommitWithScrub(r.stored)
+		}
 		return &applyResult{refusal: refusal}, batch.Commit(r.stored)
 	}
 	if record.Split != nil || slices.ContainsFunc(record.Operations, isErasure) {

@@ -103,6 +103,15 @@ func (s *registry) getReplicas() []*replica {
 	return slices.Collect(maps.Values(s.replicas))
 }
 
+// mayMissErasure is false if a local replica will request a scrub when the organization of operation is erased.
+func (s *registry) mayMissErasure(operation *pb.Operation) bool {
+	key := keyspace.GetOperationKey(operation)
+	return s.store.IsErased(operation.Org, key) || !slices.ContainsFunc(s.getReplicas(), func(r *replica) bool {
+		current := r.state.Load()
+		return current != nil && current.keys.Contains(key)
+	})
+}
+
 // addReplica requires rangeMutex.
 func (s *registry) addReplica(added *replica) {
 	added.ownedRange = added.stored.Range

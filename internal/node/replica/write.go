@@ -101,6 +101,12 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 			}
 			request.Operations = request.Operations[:operationCount]
 		}
+		// A node that lacks the keys would not learn of their erasure.
+		if current := r.state.Load(); current != nil && group.GetStatus().IsLeader {
+			if err := r.checkRecord(current, &pb.Record{Operations: request.Operations}); err != nil {
+				return nil, err
+			}
+		}
 		result, err := s.proposeWrite(ctx, group, request, class, cost)
 		if err != nil {
 			return nil, err

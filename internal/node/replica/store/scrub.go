@@ -121,6 +121,16 @@ func (s *Store) requestScrub(batch *pebble.Batch) error {
 	return batch.Set([]byte{tableScrub}, binary.AppendVarint(nil, time.Now().UnixNano()), nil)
 }
 
+// CommitWithScrub is Commit for a record that must leave the files of the change log.
+func (b *Batch) CommitWithScrub(state *pb.StoredPartition) error {
+	b.store.garbage.sweepMutex.Lock()
+	defer b.store.garbage.sweepMutex.Unlock()
+	if err := b.store.requestScrub(b.batch); err != nil {
+		return err
+	}
+	return b.Commit(state)
+}
+
 // readScrubRequest returns the zero time if there is no request.
 func (s *Store) readScrubRequest() (requestedAt time.Time, err error) {
 	_, err = s.readValue([]byte{tableScrub}, func(value []byte) error {
