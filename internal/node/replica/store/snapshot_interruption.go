@@ -16,6 +16,8 @@ var errSnapshotInterrupted = errors.New("the snapshot retains deleted data that 
 type transferState struct {
 	// lastAwaitedNumber is the last snapshot that a scrub has had to wait for.
 	lastNumber, lastAwaitedNumber, lastInterruptedNumber atomic.Uint64
+	// lastOverdueNumber is the last that it has waited for during half of its timeout.
+	lastOverdueNumber atomic.Uint64
 	// interruptedPartitions is the set of each keyspace.PartitionID with no complete transfer since an interrupted one.
 	interruptedPartitions sync.Map
 	// tableDamage is set once findTableDamage has failed.
@@ -27,6 +29,9 @@ func (s *Store) watchSnapshots(timeout time.Duration) (areClosed func() bool) {
 	areReleased, lastNumber, start := s.texts.WatchPins(), s.transfers.lastNumber.Load(), time.Now()
 	s.transfers.lastAwaitedNumber.Store(lastNumber)
 	return func() bool {
+		if time.Since(start) >= timeout/2 {
+			s.transfers.lastOverdueNumber.Store(lastNumber)
+		}
 		if time.Since(start) >= timeout {
 			s.transfers.lastInterruptedNumber.Store(lastNumber)
 		}
@@ -34,9 +39,10 @@ func (s *Store) watchSnapshots(timeout time.Duration) (areClosed func() bool) {
 	}
 }
 
-// IsBlockingScrub reports whether a scrub has waited for the snapshot for snapshotTimeout.
+// IsBlockingScrub reports whether a scrub has waited for the snapshot for half of snapshotTimeout. An erasure
+// can wait for two scrubs, and must still leave the files within a minute.
 func (s *Snapshot) IsBlockingScrub() bool {
-	return s.number <= s.store.transfers.lastInterruptedNumber.Load()
+	return s.number <= s.store.transfers.lastOverdueNumber.Load()
 }
 
 // IsUrgent implements changelog.UrgentSnapshot. It holds for a repeated transfer that a scrub is about to interrupt
@@ -46,7 +52,7 @@ func (s *Snapshot) IsUrgent() bool {
 }
 
 func (s *Snapshot) checkInterruption() error {
-	if !s.IsBlockingScrub() {
+	if s.number > s.store.transfers.lastInterruptedNumber.Load() {
 		return nil
 	}
 	s.store.transfers.interruptedPartitions.Store(s.partition, true)
