@@ -30,6 +30,8 @@ type readRound struct {
 	requestTerm   uint64
 	requestLeader memberID
 	readIndex     uint64
+	// minReadIndex is this replica's commit index before the first transmission.
+	minReadIndex uint64
 	// done is closed once err is set.
 	done chan struct{}
 	err  error
@@ -134,6 +136,7 @@ func (g *Group) requestReadIndex() {
 	}
 	if b.requested == nil {
 		b.requested, b.collecting = b.collecting, nil
+		b.requested.minReadIndex = g.state.CommitIndex
 		b.roundCount++
 		requestContext := binary.LittleEndian.AppendUint64(make([]byte, 0, 16), b.nonce)
 		b.requested.requestContext = binary.LittleEndian.AppendUint64(requestContext, b.roundCount)
@@ -175,8 +178,13 @@ func (g *Group) answerReadIndex(sender memberID, request *pb.RaftProtocolMessage
 	return true
 }
 
-func (b *readBarrier) confirmRound(readState raft.ReadState) {
-	if b.requested != nil && bytes.Equal(readState.RequestCtx, b.requested.requestContext) {
+func (g *Group) confirmRound(readState raft.ReadState) {
+	switch b := &g.barrier; {
+	case b.requested == nil || !bytes.Equal(readState.RequestCtx, b.requested.requestContext):
+	case readState.Index < b.requested.minReadIndex:
+		b.failRounds(g.newNotReadyError("has committed entries that its leader has lost"))
+		g.recordLostHistory()
+	default:
 		b.requested.readIndex, b.fastestFollower = readState.Index, b.lastResponder
 		b.confirmed, b.requested = append(b.confirmed, b.requested), nil
 	}

@@ -119,6 +119,17 @@ func (g *Group) compareDigests(member memberID, peer *peerState) {
 	}
 }
 
+// recordLostHistory is for a replica whose voters have continued from old disks. They have no recent index in common with it.
+func (g *Group) recordLostHistory() {
+	if g.divergence.machine == nil {
+		return
+	}
+	for _, voter := range subtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
+		g.getPeer(memberID(voter)).comparison = digestComparison{index: g.state.CommitIndex, isDifferent: true}
+	}
+	g.updateDivergence()
+}
+
 // updateDivergence stores the result, so that a restart does not make a diverged replica answer.
 func (g *Group) updateDivergence() {
 	membership, differenceIndex := g.state.Membership, uint64(0)

@@ -49,7 +49,7 @@ func (g *Group) processReady() {
 		// candidate to remember every term in which it may have voted.
 		g.deliverWhenDurable(voteRequests)
 		for _, readState := range ready.ReadStates {
-			g.barrier.confirmRound(readState)
+			g.confirmRound(readState)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (r *replica) getState() (*state, error) {
 // hasApplied reports whether the log is applied up to a position. It is false for 0, which stands for none.
 func (r *replica) hasApplied(timestamp keyspace.Timestamp) bool {
 	current := r.state.Load()
-	return timestamp != 0 && current != nil && current.clock >= timestamp
+	return timestamp != 0 && current != nil && current.clock >= timestamp && !r.isDiverged.Load()
 }
 
 // checkKey returns WrongRange unless the partition holds key.

@@ -117,3 +117,10 @@ func TestRefusedRecordRequestsScrubUnlessALocalReplicaHasItsKeys(t *testing.T) {
 		require.Equal(t, expectsScrub, isScrubPending)
 	}
 }
+
+func TestDivergedReplicaAcceptsNoReadToken(t *testing.T) {
+	r := openSplitNode(t, t.TempDir()).loadParent(1)
+	require.True(t, r.hasApplied(1))
+	r.SetDiverged(true)
+	require.False(t, r.hasApplied(1))
+}
