@@ -102,10 +102,10 @@ short documents, and took 596 s. There was no violation, and none of 1.6 million
 
 Counted in events the catch-up is ten times faster still, but only because each document was edited ten times.
 
-**Open:** a node's anonymous memory rose from 1.3 GB, when all documents existed, to 1.8 GB at the end, more slowly as it went. The run
+A node's anonymous memory rose from 1.3 GB, when all documents existed, to 1.8 GB at the end, more slowly as it went. The run
 was too short to show a plateau. Two earlier attempts on one machine were stopped at 7.1 and 3.4 million edits for lack of time.
 Later runs on 20,000 documents found no leak: the live heap stayed between 52 and 59 MB for 2.2 million edits. Anonymous memory still rose from
-160 to 250 MiB over 6.7 million, so they show no plateau either.
+160 to 250 MiB over 6.7 million, so they show no plateau either. That growth was [in the arenas of malloc](bugs/memory_has_no_plateau.md).
 
 ## Each scenario in 0.1.0
 

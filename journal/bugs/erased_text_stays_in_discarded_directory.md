@@ -11,4 +11,10 @@ the store's tables say which bytes are whose. If those tables are the damaged pa
 erased text. Losing a write is worse and cannot be undone. Where the tables are intact, the node could scrub them, but it would also have to rewrite the entries of
 a damaged log, which are the likeliest last copies. That was not attempted. The data goes once the majority returns, or after `recover`.
 
+**No complete fix exists.** Take two runs that differ only in the organization of one put, which this node has acknowledged. In the first, another partition has since erased that
+organization. In the second, it is not erased, and the only other copy is on the lost node. Damage overwrites, with equal bytes, every copy of its name and hash on this disk. The directories are then equal, but the text must go in the first run, and is a last copy in the second.
+
+**Options not taken.** The node could delete the directory once one running replica of each group has a log as long as the salvaged one. That would end this case, but would delete one of two
+copies while a majority is lost, and a log whose end is damaged has no such bound.
+
 **Test.** `checks/known_bugs/cases/erased_text_stays_in_discarded_directory.py`, which is expected to fail.

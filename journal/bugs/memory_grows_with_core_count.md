@@ -11,3 +11,6 @@
 **Test.** `TestMemoryLimitBoundsTheBudgetCoreCount`.
 
 **Cost.** Under a low limit, builds use fewer cores. With 8 GiB or more, 32 cores still take 1.5 GiB. The catalog and running requests are not budgeted by the limit.
+
+**Failed attempts.** Counting at most 16 cores lowered the peak only from 1,530 to 1,406 MiB, in one run each, against the case's 1,066 MiB. A lower limit would leave most cores of such a node idle
+in a build, to save memory that it has.
