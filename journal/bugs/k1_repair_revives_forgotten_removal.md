@@ -11,7 +11,7 @@ The register has the delete in all three cases:
 
 - It merges the writes that it forgets into ranges, but never hides a removal behind another write, and merges versions of different units last.
 - The line of a register with an implausible version has its `past_writes`, which a copy adds to its own.
-- For a register from before the upgrade, the leader searches the legacy records that its log retains, and adds the removal to the repair's record.
+- For a register from before the upgrade, the leader searches the legacy records that its log retains, and adds [their writes](repair_ignores_logged_revocations.md) to the repair's record.
 
 If such a removal supersedes the repair's write, every interval ends in it. So it is applied without `min_stuck_version`, unless a plausible write may follow it. The highest implausible write that this discards is the result's `lost_version`.
 

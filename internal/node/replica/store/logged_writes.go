@@ -7,17 +7,18 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// Legacy records left no trace in the store of some deletes and empty ACLs that a stuck write superseded. While the log
-// retains those records, the leader adds such a removal to the repair's operation, so that every replica decides it alike.
+// Legacy records left no trace in the store of some writes below a stuck one. While the log retains those
+// records, the leader adds their writes to the repair's operation, so that every replica decides it alike.
 
-// AddLoggedWrites sets repair.PastWrites to the highest removal in the legacy records that supersedes the repair's
-// write, and the writes above it. records is the applied log in order. It is read only if the register has an unknown history.
+// AddLoggedWrites sets repair.PastWrites to the writes in the legacy records from the repair's version to below the stuck one.
+// records is the applied log in order. It is read only if the register has the stuck version and an unknown history.
 func (r Reader) AddLoggedWrites(repair *pb.Operation, records iter.Seq2[[]byte, error]) error {
-	state, err := r.loadStuckRegister(repair)
-	if state == nil || err != nil {
+	state, err := r.loadRegisterByID(getRegisterID(repair))
+	if err != nil || state.getHighestVersion() != repair.StuckVersion ||
+		!slices.ContainsFunc(slices.Concat(state.writes, state.updates), func(known knownWrite) bool { return known.hasUnknownHistory }) {
 		return err
 	}
-	logged := &registerState{id: state.id}
+	logged := &loggedWrites{registerState: registerState{id: state.id}}
 	for data, err := range records {
 		record := &pb.Record{}
 		if err == nil {
@@ -36,45 +37,52 @@ func (r Reader) AddLoggedWrites(repair *pb.Operation, records iter.Seq2[[]byte, 
 			}
 		}
 	}
-	for _, known := range slices.Backward(logged.writes) {
-		if known.isRemoval {
-			repair.PastWrites = slices.DeleteFunc(logged.describeWrites(), func(past *pb.PastWrite) bool { return past.Version < known.version })
-			break
-		}
-	}
+	repair.PastWrites = logged.describeWrites()
 	return nil
 }
 
-// loadStuckRegister returns nil unless repair names the version of a content or an ACL with an unknown history.
-func (r Reader) loadStuckRegister(repair *pb.Operation) (*registerState, error) {
-	loadState := r.loadContent
-	if resetKind := getResetKind(repair.Kind); resetKind == resetMember {
-		return nil, nil
-	} else if resetKind == resetACL {
-		loadState = r.loadACL
+func (r Reader) loadRegisterByID(id registerID) (*registerState, error) {
+	if id.resetKind == resetMember {
+		stored, err := r.readRegister(id)
+		if err != nil {
+			return nil, err
+		}
+		return r.loadRegister(id, stored, nil)
 	}
-	document, err := r.readDocument(repair.Org, repair.Id)
+	document, err := r.readDocument(id.org, id.id)
 	if err != nil {
 		return nil, err
+	} else if id.resetKind == resetACL {
+		return r.loadACL(document)
 	}
-	state, err := loadState(document)
-	if err != nil || state.getHighestVersion() != repair.StuckVersion ||
-		!slices.ContainsFunc(slices.Concat(state.writes, state.updates), func(known knownWrite) bool { return known.hasUnknownHistory }) {
-		return nil, err
-	}
-	return state, nil
+	return r.loadContent(document)
 }
 
-// addLoggedWrite ignores operation unless it is a direct write of the register, from the version of repair to below the stuck one.
-func (r *registerState) addLoggedWrite(operation, repair *pb.Operation) {
-	id, summary := getRegisterID(operation), write{version: operation.Version, isRemoval: operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE}
+// loggedWrites is the writes of a register in the log, which has refused and void ones too. Such a write may refuse a repair
+// but must not take effect, so only a direct write that was certainly acknowledged counts as a removal.
+type loggedWrites struct {
+	registerState
+	// maxACLVersion is that of the direct set_acl operations so far. An ACL below it was superseded, so it had no conflict.
+	maxACLVersion int64
+}
+
+// addLoggedWrite adds operation if it writes the register, from the version of repair to below the stuck one.
+func (r *loggedWrites) addLoggedWrite(operation, repair *pb.Operation) {
+	id, summary := getRegisterID(operation), write{version: operation.Version}
 	if r.id.resetKind == resetACL && operation.Acl != nil {
-		// A put may have been refused for its content, so its empty ACL must not take effect.
-		summary = write{version: operation.Acl.Version, isRemoval: id.resetKind == resetACL && newACLWrite(operation.Acl).isRemoval}
-		id.resetKind = resetACL
+		id.resetKind, summary.version = resetACL, operation.Acl.Version
 	}
-	isDirect := !isReset(operation) && operation.StuckVersion == 0 && operation.FeedTimestamp == 0 && operation.Repair == nil
-	if id != r.id || !isDirect || summary.version < repair.Version || summary.version >= repair.StuckVersion {
+	if id != r.id || isReset(operation) || operation.StuckVersion != 0 {
+		return
+	}
+	if isDirect := operation.FeedTimestamp == 0 && operation.Repair == nil; isDirect && operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ACL {
+		r.maxACLVersion = max(r.maxACLVersion, summary.version)
+		summary.isRemoval = newACLWrite(operation.Acl).isRemoval && summary.version < r.maxACLVersion
+	} else if isDirect {
+		// A put with an empty ACL may have been refused for its content.
+		summary.isRemoval = operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE || operation.Kind == pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
+	}
+	if summary.version < repair.Version || summary.version >= repair.StuckVersion {
 		return
 	}
 	writes := &r.writes

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
 // loggedRegister keeps the records of release 0.1.0 that it has applied.
@@ -50,7 +51,8 @@ func TestRepairAppliesARemovalThatOnlyTheLogHas(t *testing.T) {
 			minStuckVersion, expectedVersion int64
 		}{
 			{[]int64{7, hugeVersion, -9}, 0, -9},
-			{[]int64{7, -9, hugeVersion}, hugeVersion, -9},
+			// An empty ACL before the stuck one may have been refused.
+			{[]int64{7, -9, hugeVersion}, hugeVersion, map[int]int64{contentKind: -9, aclKind: hugeVersion}[kind]},
 			{[]int64{hugeVersion, -9, 10}, 0, hugeVersion},
 			{[]int64{hugeVersion, -7}, 0, hugeVersion},
 			{[]int64{hugeVersion, -7}, hugeVersion, 8},
@@ -80,4 +82,32 @@ func TestLoggedRemovalDoesNotUndoALoggedAttributeUpdate(t *testing.T) {
 	target.writeLogged(hugeVersion, -9)
 	target.applyLogged(newAttributeUpdate("", "d", 10))
 	require.Equal(t, outcomeOutdated, target.repairFromLog(0))
+}
+
+func TestRepairUndoesNoLoggedWrite(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		register := newCopy().testRegister
+		otherWrites := map[int]*pb.Operation{
+			contentKind: newAttributeUpdate("", "d", 9), aclKind: storetest.NewPut("", "d", 1, "text", &pb.ACL{Version: 9}), memberKind: register.newSignedWrite(-9),
+		}
+		for _, superseded := range []*pb.Operation{register.newSignedWrite(9), otherWrites[register.kind]} {
+			target := loggedRegister{registerCopy: newCopy()}
+			target.applyLogged(target.newSignedWrite(hugeVersion), superseded)
+			require.Equal(t, outcomeOutdated, target.repairFromLog(hugeVersion), superseded)
+			require.Equal(t, outcomeApplied, target.repairFromLog(9), superseded)
+			require.EqualValues(t, 8, getVersion(target.readHighestValue()))
+		}
+	})
+}
+
+func TestRepairAppliesNoRefusedEmptyACL(t *testing.T) {
+	newCopy := newCopyFactory(t, aclKind)
+	for refusedVersion, expectedVersion := range map[int64]int64{8: 8, 9: hugeVersion} {
+		target := loggedRegister{registerCopy: newCopy()}
+		target.writeLogged(refusedVersion, -refusedVersion, hugeVersion)
+		// The log has dropped the ACL with which the empty one conflicted.
+		target.records = target.records[1:]
+		target.repairFromLog(hugeVersion)
+		target.requireValue(expectedVersion)
+	}
 }

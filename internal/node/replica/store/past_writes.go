@@ -22,7 +22,9 @@ func (r *registerState) listPastWrites(current knownWrite, isUpdate bool) []*pb.
 
 func (r *registerState) describeWrites() (pastWrites []*pb.PastWrite) {
 	for index, known := range slices.Concat(r.writes, r.updates) {
-		pastWrites = append(pastWrites, &pb.PastWrite{Version: known.version, MinVersion: known.minVersion, IsRemoval: known.isRemoval, IsAttributeUpdate: index >= len(r.writes)})
+		// A repair stores its own write, which may be a delete, in place of the attribute updates that it may not know.
+		isUpdate := index >= len(r.writes)
+		pastWrites = append(pastWrites, &pb.PastWrite{Version: known.version, MinVersion: known.minVersion, IsRemoval: known.isRemoval && !isUpdate, IsAttributeUpdate: isUpdate})
 	}
 	return pastWrites
 }

@@ -123,3 +123,27 @@ func TestCopySpreadsNoMistakeThatHasSurvivedARepair(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoreKeepsASurvivorNearTheStuckVersion(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		for _, signedVersion := range []int64{4000, -4000} {
+			source := newCopy().writeVersions(signedVersion)
+			standby := source.restoreCopy()
+			primary := source.writeVersions(5000).restoreCopy()
+			primary.sendRepair(7, 5000, 5000)
+			standby.applyOperations(primary.exportLines()...)
+			standby.restoreCopy().requireValue(signedVersion)
+		}
+	})
+}
+
+func TestRemovalThatAnUnconfirmedRepairAppliesKeepsTheUnknownHistory(t *testing.T) {
+	for _, kind := range []int{contentKind, aclKind} {
+		target := newCopyFactory(t, kind)()
+		target.runWithRecordVersion(0, func() { target.writeVersions(hugeVersion+2, -9) })
+		target.writeVersions(-hugeVersion)
+		require.Equal(t, outcomeSuperseded, target.sendRepair(8, 0, hugeVersion+2).Outcome)
+		require.Equal(t, outcomeOutdated, target.sendRepair(8, 0, hugeVersion).Outcome)
+		require.Equal(t, outcomeApplied, target.sendRepair(10, hugeVersion, hugeVersion).Outcome)
+	}
+}

@@ -122,7 +122,11 @@ func (r *registerState) planRemoval(value knownWrite) repairPlan {
 		minStuckVersion, lostVersion = min(minStuckVersion, known.minVersion), max(lostVersion, known.version)
 	}
 	plan := r.planRepair(value, minStuckVersion)
-	plan.lostVersion = lostVersion
+	if plan.lostVersion = lostVersion; plan.minUnknownVersion != 0 {
+		// No operator has accepted the unknown history, so a repair of the removal must ask for that.
+		removal.hasUnknownHistory = true
+		plan.writes = plan.writes.addWrite(removal)
+	}
 	return plan
 }
 

@@ -39,11 +39,11 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	if change.isUpdate {
 		competingVersion = r.getHighestVersion()
 	}
-	isNearStuck := lacked.isNearStuckVersion(change.version, competingVersion)
-	canWin := change.version > competingVersion || change.isRemoval && compareWrites(change.knownWrite, r.writes.getHighest()) > 0
-	mayBeMistake := isNearStuck || competingVersion != 0 && canWin && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
 	// A value that precedes the repair too is no better founded than such a survivor.
-	mayBeMistake = mayBeMistake && (change.repair.GetOriginalTimestamp() == 0 || !r.precedesRepair)
+	isDoubted := change.repair.GetOriginalTimestamp() == 0 || !r.precedesRepair
+	isNearStuck := isDoubted && lacked.isNearStuckVersion(change.version, competingVersion)
+	canWin := change.version > competingVersion || change.isRemoval && compareWrites(change.knownWrite, r.writes.getHighest()) > 0
+	mayBeMistake := isNearStuck || isDoubted && competingVersion != 0 && canWin && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
 	if mayBeMistake && !lacked.containsVersion(change.version) {
 		doubtfulVersion = competingVersion
 	}
