@@ -17,4 +17,6 @@ after 4 million edits is the analyzer's table of words reaching its limit.
 | Before | 194 | 228 | 284 | 349 | 382 | |
 | After | 199 | 202 | 244 | 256 | 256 | 263 |
 
+The second run ended after 18 million edits at 266 MiB.
+
 **Cost.** Threads share two arenas; not measured.

@@ -84,8 +84,15 @@ func (p *planner) isDiskFull(nodeID uint64) bool { return p.nodesByID[nodeID].is
 // leaveFullDisk moves a voter whose node has no space for builds. A node stops giving up replicas once it
 // has space again, and balancing returns only those that fit.
 func (p *planner) leaveFullDisk(group *plannedGroup) {
-	source := p.nodesByID[group.NodeIds[slices.IndexFunc(group.NodeIds, p.isDiskFull)]]
-	if !p.isMovable(group) || source.outgoingCount >= p.movesPerNode {
+	// A node that has yet to vote may refuse its snapshot, so its group may never settle.
+	index := slices.IndexFunc(group.NodeIds, func(id uint64) bool {
+		return p.isDiskFull(id) && (p.isMovable(group) || !slices.Contains(group.voters, id))
+	})
+	if index < 0 {
+		return
+	}
+	source := p.nodesByID[group.NodeIds[index]]
+	if source.outgoingCount >= p.movesPerNode {
 		return
 	}
 	if target, _ := p.findTarget(group, source, true); target != nil {
