@@ -7,7 +7,7 @@
 **Cause** A line was a header if its digits and capitals differed from those of all earlier rows. One row changed the outcome for the rest of the file, and each correction moved the error to other files.
 
 **Fix** `isHeader` sees only the line and the index of the ID column. Beyond the rule of 6ac343d, it needs a column name as the line's ID: an accepted one, or one made of `columnWords`.
-So a row whose ID is a number, a UUID or any other word is a header only if it was one in 6ac343d. The four flags about earlier rows and the tests of capitals and digits are gone.
+So a row whose ID is a number, a UUID or any other word is a header only if it was one in 6ac343d, with [later exceptions](import_misses_header_with_other_id_name.md). The four flags about earlier rows and the tests of capitals and digits are gone.
 
 **Test** `TestHeaderDetectionDoesNotDependOnEarlierRows`. The earlier tests of headers pass unchanged.
 

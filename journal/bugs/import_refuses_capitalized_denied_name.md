@@ -6,7 +6,7 @@
 
 **Cause** [The check for principals without a separator](import_merges_groups_without_separator.md) ignored case, but `Everyone` and `Group:Sales` are no principals.
 
-**Fix** Inside a group, only the valid, lower-case spelling starts another principal. That also accepts `group:Security Group:Sales`, in `allow` too.
+**Fix** Inside a group, only the valid, lower-case spelling starts another principal. That also accepts `group:Security Group:Sales`, [but only in `allow`](import_accepts_capitalized_second_principal.md).
 
 **Test** `TestDeniedNameThatIsNotTwoPrincipalsIsAccepted`.
 

@@ -83,7 +83,15 @@ func TestSingleByteWordThatIsOneUTF8SequenceIsAccepted(t *testing.T) {
 }
 
 func TestDeniedNameThatIsNotTwoPrincipalsIsAccepted(t *testing.T) {
-	for _, principal := range []string{"group:NotEveryone", "group:SecurityGroup:Sales", "group:PowerUSER:eu", "group:Not Everyone", "group:Security Group:Sales"} {
+	for _, principal := range []string{"group:NotEveryone", "group:SecurityGroup:Sales", "group:PowerUSER:eu", "group:Not Everyone"} {
 		requireLines(t, newImportOptions(t, FormatCSV), "id,deny\n1,"+principal+"\n", formatPutLine("1", `"acl":{"version":1,"deny":["`+principal+`"]}`))
 	}
+}
+
+func TestCapitalizedSecondPrincipalIsRefused(t *testing.T) {
+	for _, cell := range []string{"group:interns User:bob", "group:interns/GROUP:vendors", "group:interns & User:bob"} {
+		requireRefusals(t, newImportOptions(t, FormatCSV), "id,deny\n1,"+cell+"\n", "JSON array", 2)
+	}
+	requireRefusals(t, newImportOptions(t, FormatCSV), "id,allow\n1,group:interns & User:bob\n", "several principals", 2)
+	requireLines(t, newImportOptions(t, FormatCSV), "id,allow\n1,group:Security Group:Sales\n", formatPutLine("1", `"acl":{"version":1,"allow":["group:Security Group:Sales"]}`))
 }

@@ -23,24 +23,34 @@ const columnWords = `
 var (
 	usualColumnName = regexp.MustCompile(`^((` + strings.Join(strings.Fields(columnWords), "|") + `)s?)+(no)?$`)
 	wordSeparators  = strings.NewReplacer(" ", "", "_", "", "-", "", ".", "", "#", "")
+	// idColumnName matches names such as kb_id and ThreadNumber, but no slug with hyphens.
+	idColumnName = regexp.MustCompile(`^\s*\pL[\pL_. ]*((?i:[_. ](id|uuid|key|number|no\.?))|\p{Ll}(Id|ID|Number))\s*$`)
+	// proseCell matches a sentence, markup, several paragraphs, or five words.
+	proseCell = regexp.MustCompile(`\S\s.*\pL{2}[.!?]\s*$|[。！？<]|\n\s*\n|(\S+\s+){4}\S`)
 )
 
 func normalizeColumnName(cell string) string {
 	return wordSeparators.Replace(strings.ToLower(strings.TrimSpace(cell)))
 }
 
-// isColumnName reports whether cell is a name that a header may have, or consists of columnWords.
+// isColumnName reports whether cell is a name that a header may have, consists of columnWords, or names an ID.
 func (o *SourceOptions) isColumnName(cell string) bool {
 	name := o.renameColumn(cell)
-	return name != strings.TrimSpace(cell) || isFieldColumn(strings.ToLower(name)) || usualColumnName.MatchString(normalizeColumnName(cell))
+	return name != strings.TrimSpace(cell) || isFieldColumn(strings.ToLower(name)) ||
+		usualColumnName.MatchString(normalizeColumnName(cell)) || idColumnName.MatchString(cell)
 }
 
 // isHeader reports whether cells are the header of a further export. The result does not depend on earlier rows.
 func (s *csvSource) isHeader(cells []string) bool {
 	options := s.layout.options
-	if slices.ContainsFunc(cells, options.isIDColumn) && options.areMostlyColumnNames(cells) {
+	if options.areMostlyColumnNames(cells) && (slices.ContainsFunc(cells, options.isIDColumn) || s.layout.hasNameAsPrincipal(cells)) {
 		return true
-	} else if len(cells) <= s.rows.idIndex || !options.isColumnName(cells[s.rows.idIndex]) {
+	} else if len(cells) <= s.rows.idIndex {
+		return false
+	}
+	// A data frame leaves the column of its index unnamed.
+	id := cells[s.rows.idIndex]
+	if !isBlank(id) && !options.isColumnName(id) {
 		return false
 	}
 	countsByName, valueCount := map[string]int{}, 0
@@ -49,15 +59,21 @@ func (s *csvSource) isHeader(cells []string) bool {
 		case isBlank(cell):
 		case options.isColumnName(cell):
 			countsByName[normalizeColumnName(cell)]++
-		case principalList.MatchString(cell):
+		case principalList.MatchString(cell), proseCell.MatchString(cell) && !options.isIDColumn(id):
 			return false
 		default:
 			valueCount++
 		}
 	}
 	// An ID that another cell repeats is the slug of a title.
-	id := cells[s.rows.idIndex]
-	return options.isIDColumn(id) || countsByName[normalizeColumnName(id)] == 1 && len(countsByName) > max(valueCount, 1)
+	return options.isIDColumn(id) || countsByName[normalizeColumnName(id)] <= 1 && len(countsByName) > max(valueCount, 1)
+}
+
+// hasNameAsPrincipal reports whether an ACL cell is a column name, which no valid row has.
+func (l *rowLayout) hasNameAsPrincipal(cells []string) bool {
+	return slices.ContainsFunc(slices.Concat(l.indexesByField[columnAllow], l.indexesByField[columnDeny]), func(index int) bool {
+		return index < len(cells) && l.options.isColumnName(cells[index])
+	})
 }
 
 func (s *csvSource) isHeaderWithOtherDelimiter(candidate row) bool {

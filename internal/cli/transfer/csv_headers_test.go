@@ -11,6 +11,9 @@ func TestHeaderDetectionDoesNotDependOnEarlierRows(t *testing.T) {
 	for line, isHeader := range map[string]bool{
 		"CaseNumber,Subject,InternalComments": true, "Ticket No.,subject,Notes for level 2": true, "Issue key,Comment,Comment": true,
 		"Team,ID,Work notes": true, "id,Aihe,Muistiinpano": true, "Tunnus,Aihe,Muistiinpano": true, "Otsikko,Tunnus,Muistiinpano": true,
+		"sys_id,short_description,work_notes": true, "Conversation ID,Subject,Internal notes": true, "ThreadId,body,title": true, ",Subject,Notes": true,
+		"api_key,Account,Rotate it.": false, "apple-id,Account,Question": false,
+		"status-page,Incidents,We post updates every hour": false, "internal_notes,Tickets,<p>Yellow</p>": false,
 		"FAQ,Questions,None": false, "a,Title,Body": false, "17,Email,id": false, "ticket-17,Subject,Description": false,
 		"ticket-status,Ticket status,Summary": false, "email,Mail setup,Coming soon": false, "notes,,": false, "boise,Boise office,ID": false,
 	} {
@@ -26,5 +29,14 @@ func TestHeaderDetectionDoesNotDependOnEarlierRows(t *testing.T) {
 			}
 			require.Len(t, mock.lines, expectedCount, input)
 		}
+	}
+}
+
+func TestInvalidRowOfFieldNamesEndsTheImport(t *testing.T) {
+	for _, idName := range []string{"", "kb_id", "Unnamed: 0", "Tunnus"} {
+		mock, input := startMockBulk(t), "id,title,allow,deny\n"+idName+",title,deny,allow\n2,Refund,user:bob,everyone\n"
+		_, err := Import(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatCSV))
+		require.ErrorContains(t, err, "not a header", input)
+		require.Empty(t, mock.lines)
 	}
 }

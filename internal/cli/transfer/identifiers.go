@@ -10,10 +10,12 @@ var (
 	// joinedPrincipals matches two principals with an unsupported separator, such as a comma or semicolon outside ASCII.
 	// Read as one, they would deny nobody.
 	joinedPrincipals = regexp.MustCompile(`(?i:^user:.*((user|group)\s*[:：]|\severyone$))|([^a-zA-Z_-]|\\[a-z])(user|group)\s*[:：]|` +
-		`[^\pL\pM\pN:_.@-]everyone$|[，、､﹐﹑；﹔｜،؛\x{37E}]`)
+		`(?i:\s[\pP\pS]+\s*(user|group):)|[^\pL\pM\pN:_.@-]everyone$|[，、､﹐﹑；﹔｜،؛\x{37E}]`)
 	// adjacentPrincipals matches two valid principals with no separator, and compoundKind the usual words that look so.
 	adjacentPrincipals = regexp.MustCompile(`:.+(user|group):.|[\pL\pN]everyone$`)
 	compoundKind       = regexp.MustCompile(`(?i)\b((work|sub|news)group|superuser):|[_-](user|group):`)
+	// capitalizedKind matches both "group:interns User:bob" and "group:Power User:eu".
+	capitalizedKind = regexp.MustCompile(`(?i)([^a-z_-]|\\[a-z])(user|group)\s*[:：]`)
 	// escapedPrincipal matches an escaped backslash, and the spaces that look like U+0020. Japanese names have U+3000.
 	escapedPrincipal = regexp.MustCompile(`\\\\|[^\PZ \x{3000}]|\p{Cf}`)
 	// escapedID matches control characters, Excel's escapes of them, and spaces without width.
@@ -50,9 +52,9 @@ func CheckPrincipal(principal string) error {
 	return checkIdentifier(id)
 }
 
-// checkDeniedPrincipal is CheckPrincipal without the exception for compoundKind, since a misread denial is a leak.
+// checkDeniedPrincipal is CheckPrincipal without the exceptions for compoundKind and capitalizedKind, since a misread denial is a leak.
 func checkDeniedPrincipal(principal string) error {
-	if adjacentPrincipals.MatchString(principal) {
+	if adjacentPrincipals.MatchString(principal) || capitalizedKind.MatchString(principal) {
 		return newJoinedPrincipalsError(principal)
 	}
 	return CheckPrincipal(principal)
