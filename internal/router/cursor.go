@@ -17,7 +17,7 @@ import (
 
 const (
 	// cursorVersion must rise whenever the bits of a score or the terms of a query change.
-	cursorVersion  = 3
+	cursorVersion  = 4
 	cursorMACBytes = aes.BlockSize
 )
 

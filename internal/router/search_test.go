@@ -275,11 +275,13 @@ func TestGetDocumentRechecksMemberships(t *testing.T) {
 	}
 }
 
-// Release 0.1.0 computed other last digits of scores, so its cursor would repeat or skip tied hits.
+// Earlier releases computed other scores, so their cursors would repeat or skip hits.
 func TestCursorOfAnEarlierVersionIsGone(t *testing.T) {
-	encoded := cursorEncoding.EncodeToString(append([]byte{1}, make([]byte, 2*cursorMACBytes)...))
-	body := strings.NewReader(`{"query":"q","user":"u","cursor":"` + encoded + `"}`)
-	startFixture(t, &fakeNode{}).expectProblem("POST /v1/orgs/o/search", body, 410, "first page")
+	for _, version := range []byte{1, 2, 3} {
+		encoded := cursorEncoding.EncodeToString(append([]byte{version}, make([]byte, 2*cursorMACBytes)...))
+		body := strings.NewReader(`{"query":"q","user":"u","cursor":"` + encoded + `"}`)
+		startFixture(t, &fakeNode{}).expectProblem("POST /v1/orgs/o/search", body, 410, "first page")
+	}
 }
 
 func FuzzDecodeCursor(f *testing.F) {
