@@ -46,8 +46,11 @@ func planCursors(ctx context.Context, api *client.Client, options ExportOptions)
 	if options.Org != "" || options.Concurrency < 2 {
 		return []client.ChangesRequest{cursor}, nil
 	}
-	cluster, err := api.GetCluster(ctx)
-	if err != nil {
+	var cluster *client.Cluster
+	if err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {
+		cluster, err = api.GetCluster(ctx)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	cursors := make([]client.ChangesRequest, max(min(options.Concurrency, len(cluster.Partitions)), 1))

@@ -63,3 +63,16 @@ func TestCatchUpTimeoutAppliesOnlyToNewWrites(t *testing.T) {
 		t.Error("the incomplete backup has a trailer")
 	}
 }
+
+func TestExportRetriesItsFirstRequest(t *testing.T) {
+	var requestCount atomic.Int64
+	api := startMockRouter(t, func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) <= 2 {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = fmt.Fprint(writer, `{"changes":[{}],"next":"1","caught_up":true}`)
+	})
+	summary, err := Export(t.Context(), api, new(strings.Builder), ExportOptions{Concurrency: 8})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, summary.ChangeCount)
+}
