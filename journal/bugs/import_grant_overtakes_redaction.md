@@ -12,6 +12,4 @@
 
 **Cost** A file that repeats documents within a few thousand lines is written one batch at a time.
 
-**Open** An increment has only a register's last write. After a redaction, a grant and another edit, the grant precedes the only put in the file, so keeping the order does not help
-(`import_exposes_old_text_until_its_end`). A fix would read the input three times, for revocations, for documents joined with their ACLs, and for grants. That needs a copy of a pipe, and cannot classify
-a change to a group that is both allowed and denied. It was not built.
+**Open** An increment has only a register's last write. After a redaction, a grant and another edit, the grant precedes the only put in the file, so [keeping the order does not help](import_exposes_old_text_until_its_end.md).
