@@ -24,7 +24,7 @@ import (
 // A split organization's memberships are read before its other partitions. If both change meanwhile,
 // nothing tells in which order. The cut then includes the membership writes of that interval that
 // take access away, and not those that grant it. A write to a group that is both allowed and denied fails the attempt.
-// If all attempts for a snapshot fail so, the organization's membership writes are held for one more.
+// If all attempts fail so, the organization's membership writes are held for one more.
 const (
 	maxCutAttempts = 8
 	// A cut without such an interval is preferred for this many attempts, or this long.
@@ -132,7 +132,7 @@ func (p *feedPage) retryChain(ctx context.Context, chain []*feedSource) error {
 		}
 	}
 	attemptDuration := time.Since(startTime) / time.Duration(max(attemptCount, 1))
-	if p.snapshotAction != keepSnapshot || attemptDuration > maxMembershipHold {
+	if attemptDuration > maxMembershipHold {
 		return errNoCut
 	}
 	holdDuration := min(minMembershipHold+2*attemptDuration, maxMembershipHold)

@@ -10,8 +10,14 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
+func TestFeedHoldsMembershipsAfterFindingNoCut(t *testing.T) {
+	for _, snapshot := range []string{"", client.NewSnapshot} {
+		t.Run("snapshot="+snapshot, func(t *testing.T) { checkMembershipHold(t, snapshot) })
+	}
+}
+
 // Documents change during every call. So does a group that they allow and deny, unless memberships are held.
-func TestOnlyASnapshotHoldsMembershipsAfterFindingNoCut(t *testing.T) {
+func checkMembershipHold(t *testing.T, snapshot string) {
 	m := newFeedModel(1)
 	m.org, m.firstPartition = splitOrg, 2
 	var holds []*pb.AppendRequest
@@ -32,12 +38,7 @@ func TestOnlyASnapshotHoldsMembershipsAfterFindingNoCut(t *testing.T) {
 		return &pb.ReadRevocationsResponse{Range: getPartitionRange(request.PartitionId), HasChanged: len(holds) == 0, IsSufficient: len(holds) > 0}, nil
 	}
 	f := startFixture(t, &m.fakeNode)
-	page, err := f.client.ReadChanges(t.Context(), client.ChangesRequest{})
-	require.NoError(t, err)
-	require.False(t, page.CaughtUp)
-	m.runLocked(func() { require.Empty(t, holds) })
-
-	page, err = f.client.ReadChanges(t.Context(), client.ChangesRequest{After: page.Next, Snapshot: client.NewSnapshot})
+	page, err := f.client.ReadChanges(t.Context(), client.ChangesRequest{Snapshot: snapshot})
 	require.NoError(t, err)
 	require.True(t, page.CaughtUp)
 	m.runLocked(func() {

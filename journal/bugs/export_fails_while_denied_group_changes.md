@@ -6,11 +6,11 @@
 
 **Cause.** Every attempt at a cut met both kinds of write. That entry shows that no reader can order them without delaying one.
 
-**Fix.** When all attempts for a snapshot have failed so, the router asks the home partition's leader to hold that organization's membership writes, and makes one more.
+**Fix.** When all attempts have failed so, the router asks the home partition's leader to hold that organization's membership writes, and makes one more.
 The hold lasts for twice the measured attempt, at most 3 s. Nobody ends or extends it, and none starts for twice as long afterwards. The attempt checks its cut as before, so a lost hold costs only time.
-Pages without a snapshot never hold a write.
+[Pages without a snapshot](previous_export_never_catches_up.md) do the same.
 
-**Test.** `e2e.TestExportFinishesWhileAnAllowedAndDeniedGroupChanges`, `router.TestOnlyASnapshotHoldsMembershipsAfterFindingNoCut` and `replica.TestHoldDelaysOnlyTheSplitOrganizationsMembershipsAndPauses`.
+**Test.** `e2e.TestExportFinishesWhileAnAllowedAndDeniedGroupChanges`, `router.TestFeedHoldsMembershipsAfterFindingNoCut` and `replica.TestHoldDelaysOnlyTheSplitOrganizationsMembershipsAndPauses`.
 On a loaded machine, the original case's export finished in 3 of 3 runs, and in one with 200 ms of delay. No write failed.
 
 **Cost.** In those runs, the slowest membership write took 3.0 to 4.1 s. A bulk record that has such a write waits as a whole. If an attempt takes over 3 s, there is no hold and no cut.

@@ -15,7 +15,7 @@ import (
 const holdPauseFactor = 2
 
 // membershipHold delays a leader's membership writes for the organization that continues in the next partition.
-// It only lets a snapshot of the feed find a cut. Its reader checks that cut, so a hold may be ignored or lost.
+// It only lets the feed find a cut. Its reader checks that cut, so a hold may be ignored or lost.
 type membershipHold struct{ last atomic.Pointer[holdPeriod] }
 
 type holdPeriod struct{ endTime, nextStartTime time.Time }
