@@ -11,4 +11,3 @@
 **Test** `TestPhraseSkipsEmoji`, `TestAnalyzerAttachesEmojiLikeAnalyze`.
 
 **Cost** Generations with `words` are indexed again at the upgrade, also from 954f6d7, and each text is scanned twice more. The snippet for an emoji is cut around the previous token, so it can lack a distant emoji.
-`split_identifiers` removes an emoji, which leaves a position gap like any removed token.

@@ -317,6 +317,7 @@ func (a *Analyzer) learnPiece(piece []byte, offset uint32, field *Field) TermID 
 func (a *Analyzer) runPipeline(p *pipeline, text []byte) {
 	p.tokenizeText(a.tokenize, text)
 	p.applyFilters(a.filters)
+	a.scheme.closeEmojiGaps(p)
 }
 
 // appendPipelineTokens appends the tokens of a.scratch.pipeline to field and, if isCached, to a.expansions.

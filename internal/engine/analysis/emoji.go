@@ -2,7 +2,7 @@ package analysis
 
 import (
 	"bytes"
-	"slices"
+	"cmp"
 )
 
 // An emoji is a token of the words tokenizer, so that a query can find it. A phrase must skip it like any other symbol,
@@ -70,20 +70,41 @@ func (f *Field) attachEmoji(text []byte) {
 	}
 }
 
-// removeEmoji returns a word or phrase of a query with spaces for its emoji. If it has no other token, the first one stays.
+// closeEmojiGaps deletes the positions of the emoji that a filter has removed from p.
+func (s *Scheme) closeEmojiGaps(p *pipeline) {
+	text := p.termBytes[:p.textBytes]
+	if !s.mayHaveEmoji(text) {
+		return
+	}
+	kept := p.tokens[:0]
+	for _, group := range p.iteratePositions {
+		if t := group[0]; t.termStart == t.termEnd {
+			wordSize, _ := measureWord(text[t.start:])
+			if _, isEmoji := measureSymbol(text[t.start:]); isEmoji && wordSize == 0 {
+				continue
+			}
+		}
+		kept = append(kept, group...)
+	}
+	p.tokens = kept
+}
+
+// removeEmoji returns a word or phrase of a query with spaces for its emoji, or its first emoji if it has no other term.
 func (a *queryAnalysis) removeEmoji(text string) string {
 	result := []byte(text)
 	if !a.scheme.mayHaveEmoji(result) {
 		return text
 	}
 	a.pipeline.tokenizeText(tokenizeWords, result)
-	hasWord := false
-	for i, t := range slices.Backward(a.pipeline.tokens) {
-		if tokenText := result[t.start:t.end]; !isEmoji(tokenText) {
-			hasWord = true
-		} else if i > 0 || hasWord {
+	var firstEmoji string
+	for _, t := range a.pipeline.tokens {
+		if tokenText := result[t.start:t.end]; isEmoji(tokenText) {
+			firstEmoji = cmp.Or(firstEmoji, text[t.start:t.end])
 			copy(tokenText, bytes.Repeat([]byte(" "), len(tokenText)))
 		}
+	}
+	if firstEmoji != "" && len(a.analyzeSequence(string(result), a.isPrefix).Terms) == 0 {
+		return firstEmoji
 	}
 	return string(result)
 }

@@ -39,6 +39,7 @@ func (s *Scheme) AnalyzeWithMarkers(text []byte) []Token {
 	var p pipeline
 	p.tokenizeText(tokenizers[s.Analyzer.Tokenizer], text)
 	p.applyFilters(getFilters(s.Analyzer.Filters))
+	s.closeEmojiGaps(&p)
 	tokens := make([]Token, 0, len(p.tokens))
 	for position, group := range p.iteratePositions {
 		t := group[0]

@@ -58,8 +58,12 @@ func (a *queryAnalysis) addPrefixSpellings(parts []QueryPart, wordText, pairText
 		return false
 	}
 	// The stem of the pair in file_se is a term of "files", so it does not prove the last part.
-	if !strings.HasPrefix(pair.Terms[0].Text, pair.Prefix) {
-		pair.Terms[0].Text, needsCompleteWord = "", len(word.Terms) > 0 && word.Terms[0].Text != ""
+	// A stop word has no term that could, so the stem stays if it extends into that word.
+	if stem := pair.Terms[0].Text; !strings.HasPrefix(stem, pair.Prefix) {
+		needsCompleteWord = len(word.Terms) > 0 && word.Terms[0].Text != ""
+		if needsCompleteWord || len(stem) <= len(pair.Prefix)-len(word.Prefix) {
+			pair.Terms[0].Text = ""
+		}
 	}
 	a.addAlternative(prependParts(parts, pair, 0))
 	return needsCompleteWord

@@ -31,3 +31,21 @@ func TestSnippetShowsAnEmojiAtAnyPosition(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovedEmojiLeavesNoGap(t *testing.T) {
+	for _, filters := range []string{`"split_identifiers"`, `"fold_accents"`, `"fold_unicode"`, `"fold_unicode","split_identifiers","cjk_bigrams"`, `"cjk_bigrams"`} {
+		scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"words","filters":[`+filters+`,"stop_english"]}}`)
+		for _, emoji := range []string{"\u26a0\ufe0f", "\u203c\ufe0f", "\u2122\ufe0f", "\u3297\ufe0f", " #\ufe0f\u20e3", " \ufe0f"} {
+			body := "warning" + emoji + " disk the" + emoji + " full"
+			checkMatch(t, scheme, `"`+body+`"`, body, true)
+			checkMatch(t, scheme, `"warning disk the full"`, body, true)
+			checkMatch(t, scheme, `"disk full"`, body, false)
+		}
+	}
+}
+
+func TestEmojiAmongStopWordsIsFound(t *testing.T) {
+	scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"words","filters":["stop_english"]}}`)
+	checkMatch(t, scheme, "\"the \u26a0\ufe0f\"", "see the \u26a0\ufe0f", true)
+	checkMatch(t, scheme, "\"the \u26a0\ufe0f\"", "see the \u2764\ufe0f", false)
+}
