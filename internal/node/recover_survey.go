@@ -188,8 +188,10 @@ func (s *recoverySurvey) findLostNodes(lostAddresses []string) (lost []clusterma
 		case !slices.Contains(lostAddresses, node.Address):
 		case answer == nil:
 			lost = append(lost, node)
-		case slices.ContainsFunc(s.clusterMap.Nodes, func(other clustermap.Node) bool { return other.Address == node.Address && s.nodes[other.ID] == nil }):
-			// This member has moved to the address of a lost one.
+		case slices.ContainsFunc(s.listCandidates(nil), func(other *pb.NodeInfo) bool {
+			return other.Address == node.Address && s.nodes[clustermap.NodeID(other.Id)] == nil
+		}):
+			// This member has moved to the address of a lost one, or has replaced it.
 		case answer.Node.Address != node.Address || !isResumed && answer.isVoterEverywhere(s.clusterMap):
 			return nil, newRefusalError("node %s is listed as lost, but it answers at %s and has its data", node.Address, answer.Address)
 		}
