@@ -5,7 +5,11 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 )
 
 const (
@@ -16,6 +20,8 @@ const (
 	auditTimeout = 5 * time.Second
 	// Entries are dropped while this many bytes are queued. Audit entries have a reserve.
 	maxQueuedLogBytes, maxQueuedAuditBytes = 4 << 20, 16 << 20
+
+	fullDiskRetryDelay = 100 * time.Millisecond
 )
 
 // logQueue keeps a log output that blocks, such as the pipe of a stalled collector, from blocking the process.
@@ -23,6 +29,7 @@ type logQueue struct {
 	output io.Writer
 	// reportDropped is called once the queue is empty again after it has dropped entries.
 	reportDropped func(entryCount int)
+	isDiskFull    atomic.Bool
 
 	mutex sync.Mutex
 	// entries starts with the one that is being written.
@@ -37,6 +44,7 @@ type logEntry struct {
 }
 
 // logWriter writes to a logQueue. Write returns os.ErrDeadlineExceeded once the oldest entry has waited for timeout.
+// While the disk is full, it queues the entry and returns ENOSPC, since the caller may be the erasure that frees space.
 type logWriter struct {
 	queue          *logQueue
 	timeout        time.Duration
@@ -46,15 +54,17 @@ type logWriter struct {
 func (w logWriter) Write(data []byte) (int, error) {
 	entry := logEntry{bytes.Clone(data), time.Now(), make(chan error, 1)}
 	oldestTime, isQueued := w.queue.addEntry(entry, w.maxQueuedBytes)
-	if !isQueued {
-		return 0, os.ErrDeadlineExceeded
+	if isQueued && !w.queue.isDiskFull.Load() {
+		select {
+		case err := <-entry.result:
+			return len(data), err
+		case <-time.After(w.timeout - time.Since(oldestTime)):
+		}
 	}
-	select {
-	case err := <-entry.result:
-		return len(data), err
-	case <-time.After(w.timeout - time.Since(oldestTime)):
-		return 0, os.ErrDeadlineExceeded
+	if w.queue.isDiskFull.Load() {
+		return 0, syscall.ENOSPC
 	}
+	return 0, os.ErrDeadlineExceeded
 }
 
 func (q *logQueue) addEntry(entry logEntry, maxQueuedBytes int) (oldestTime time.Time, isQueued bool) {
@@ -77,8 +87,14 @@ func (q *logQueue) writeEntries() {
 	for len(q.entries) > 0 {
 		entry := q.entries[0]
 		q.mutex.Unlock()
-		_, err := q.output.Write(entry.data)
+		count, err := q.output.Write(entry.data)
+		q.isDiskFull.Store(diskspace.IsFull(err))
 		entry.result <- err
+		for ; diskspace.IsFull(err); count, err = q.output.Write(entry.data) {
+			entry.data = entry.data[count:]
+			time.Sleep(fullDiskRetryDelay)
+		}
+		q.isDiskFull.Store(false)
 		q.mutex.Lock()
 		q.entries[0], q.entries, q.queuedBytes = logEntry{}, q.entries[1:], q.queuedBytes-len(entry.data)
 	}
