@@ -80,6 +80,9 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 				afterHistoryID, historyID)
 		}
 		caughtUp, err := page.fill(ctx, current)
+		if err == nil {
+			err = page.checkRecoveryNumbers(ctx, current)
+		}
 		body := &changesResponseJSON{Changes: page.changes, Next: formatResumePosition(page.getResumePosition(), historyID), CaughtUp: caughtUp, HistoryID: historyID}
 		if body.Latest = body.Next; !caughtUp {
 			body.Snapshot = page.formatSnapshot()
@@ -108,6 +111,8 @@ type feedSource struct {
 	buffer  []*pb.Change
 	// clock is the partition's clock at the last read.
 	clock uint64
+	// recoveryNumber is the highest that a read has returned.
+	recoveryNumber uint64
 	// isComplete means that a read reached the partition's clock. The changes up to there are its
 	// whole state at one instant: none is missing for having been superseded later.
 	isComplete bool
@@ -385,6 +390,7 @@ func (p *feedPage) readSource(ctx context.Context, source *feedSource, defersLar
 		source.buffer = source.buffer[1:]
 	}
 	source.recordDependencies(reply)
+	source.recoveryNumber = max(source.recoveryNumber, reply.RecoveryNumber)
 	source.isComplete, source.hasDeferredChange = source.isComplete || source.scanned >= source.clock, reply.HasDeferredChange
 	if source.groupFilter = reply.GroupFilter; source.isComplete && p.snapshotAction == readSnapshot {
 		source.scanned = math.MaxUint64

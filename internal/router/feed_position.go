@@ -3,8 +3,10 @@ package router
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -18,6 +20,21 @@ const maxClockSkew = 2 * time.Second
 // use the same positions for other changes, and so can this one once a recovery has discarded entries.
 func formatHistoryID(current *clustermap.Map) string {
 	return fmt.Sprintf("%016x-%x", current.Encoded.ClusterId, current.Configuration.GetRecoveryNumber())
+}
+
+// checkRecoveryNumbers refuses a page that has read a later history than that of current, whose history_id it would get.
+func (p *feedPage) checkRecoveryNumbers(ctx context.Context, current *clustermap.Map) error {
+	index := slices.IndexFunc(p.sources, func(source *feedSource) bool {
+		return source.recoveryNumber > current.Configuration.GetRecoveryNumber()
+	})
+	if index < 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	_, _ = p.server.watcher.FetchNewerMap(ctx, current) // Only the client's retry uses the map.
+	source := p.sources[index]
+	return apierror.New(apierror.Unavailable, "partition %d is from recovery %d, whose cluster map the router had not received", source.partition.ID, source.recoveryNumber)
 }
 
 func isInFuture(position keyspace.Position) bool {

@@ -1270,8 +1270,10 @@ type ReadChangesResponse struct {
 	// No later change is superseded, altered or completed by another, so the changes up to any later
 	// timestamp give each document and the memberships a state that existed. Not set for a kept snapshot.
 	DependentTimestamp uint64 `protobuf:"fixed64,9,opt,name=dependent_timestamp,json=dependentTimestamp,proto3" json:"dependent_timestamp,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// That of the partition's configuration. Not set for a kept snapshot.
+	RecoveryNumber uint64 `protobuf:"varint,10,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadChangesResponse) Reset() {
@@ -1356,6 +1358,13 @@ func (x *ReadChangesResponse) GetErasedOrg() string {
 func (x *ReadChangesResponse) GetDependentTimestamp() uint64 {
 	if x != nil {
 		return x.DependentTimestamp
+	}
+	return 0
+}
+
+func (x *ReadChangesResponse) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
 	}
 	return 0
 }
@@ -2365,7 +2374,7 @@ const file_data_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
 	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +
 	"\vancestor_id\x18\x03 \x01(\rR\n" +
-	"ancestorId\"\xd9\x02\n" +
+	"ancestorId\"\x82\x03\n" +
 	"\x13ReadChangesResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12.\n" +
@@ -2375,7 +2384,9 @@ const file_data_proto_rawDesc = "" +
 	"\fgroup_filter\x18\a \x01(\fR\vgroupFilter\x12\x1d\n" +
 	"\n" +
 	"erased_org\x18\b \x01(\tR\terasedOrg\x12/\n" +
-	"\x13dependent_timestamp\x18\t \x01(\x06R\x12dependentTimestamp\"\x89\x01\n" +
+	"\x13dependent_timestamp\x18\t \x01(\x06R\x12dependentTimestamp\x12'\n" +
+	"\x0frecovery_number\x18\n" +
+	" \x01(\x04R\x0erecoveryNumber\"\x89\x01\n" +
 	"\x16ReadRevocationsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fafter_timestamp\x18\x02 \x01(\x06R\x0eafterTimestamp\x12#\n" +

@@ -378,6 +378,7 @@ func (m *ReadChangesResponse) CloneVT() *ReadChangesResponse {
 	r.HasDeferredChange = m.HasDeferredChange
 	r.ErasedOrg = m.ErasedOrg
 	r.DependentTimestamp = m.DependentTimestamp
+	r.RecoveryNumber = m.RecoveryNumber
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -1239,6 +1240,9 @@ func (this *ReadChangesResponse) EqualVT(that *ReadChangesResponse) bool {
 		return false
 	}
 	if this.DependentTimestamp != that.DependentTimestamp {
+		return false
+	}
+	if this.RecoveryNumber != that.RecoveryNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2656,6 +2660,11 @@ func (m *ReadChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.DependentTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DependentTimestamp))
@@ -3951,6 +3960,9 @@ func (m *ReadChangesResponse) SizeVT() (n int) {
 	}
 	if m.DependentTimestamp != 0 {
 		n += 9
+	}
+	if m.RecoveryNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6702,6 +6714,25 @@ func (m *ReadChangesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DependentTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNumber", wireType)
+			}
+			m.RecoveryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

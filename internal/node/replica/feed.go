@@ -33,7 +33,7 @@ func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesReques
 		if err != nil {
 			return nil, err
 		}
-		response.DependentTimestamp = uint64(taken.dependentTimestamp)
+		response.DependentTimestamp, response.RecoveryNumber = uint64(taken.dependentTimestamp), current.configuration.GetRecoveryNumber()
 		if keepsSnapshot {
 			r.feedSnapshots.keepSnapshot(taken)
 		}
