@@ -11,12 +11,14 @@
 **Test.** `node.TestLeaderDoesNotAnswerTheWriteAtWhichItDiverges`, `TestReadConfirmsTheRecordsThatWereAppliedAfterItsBarrier` and `TestConfirmStateWaitsForItsEntryAndFailsAtDivergence`.
 
 **Cost.** A round trip and the faster follower's apply for every write, and for a read that overlaps one. These are medians in ms, from three alternating runs of a prototype on three
-nodes of one busy machine. Throughput was not measured.
+nodes of one busy machine. The last two rows are from `bench backlog` with the final code, with and without the wait.
 
 | | Before | After |
 | --- | --- | --- |
 | Revocation, idle | 4.7, 5.1, 6.1 | 5.4, 5.9, 5.9 |
 | Revocation during an import | 17.3, 15.9, 13.0 | 17.7, 19.9, 17.4 |
 | Search during an import | 16.2, 12.0, 11.3 | 16.0, 15.4, 14.7 |
+| Revocation during 400,000 edits | 10.4, 16.4, 14.6 | 13.9, 20.4, 18.3 |
+| Total seconds for those edits | 21, 54, 46 | 27, 47, 47 |
 
 **What remains.** As at a barrier, voters that take over 0.8 s are not waited for. Otherwise one lost node and one slow apply would stop revocations.
