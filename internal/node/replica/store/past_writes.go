@@ -52,12 +52,14 @@ func (r *registerState) getRepairTimestamp() uint64 {
 // describeHistory returns the past writes for the change of the register's value or attribute update. If that may be a
 // mistake which the repairs omit, it sets its original position in repair: without that, the change would seem to follow them.
 func (r *registerState) describeHistory(repair *pb.Repair, isUpdate bool) []*pb.PastWrite {
-	current := r.getVisibleWrite()
+	highest, visible := r.writes.getHighest(), r.getVisibleWrite()
 	if isUpdate {
-		current = r.updates.getHighest()
+		highest = r.updates.getHighest()
+		visible = highest
 	}
-	if r.precedesRepair && mayBeForgottenMistake(current, r.repairs, r.getRepairTimestamp()) {
-		repair.OriginalTimestamp = current.feedTimestamp
+	if r.precedesRepair && mayBeForgottenMistake(highest, r.repairs, r.getRepairTimestamp()) {
+		// A past write of a change has no position, and an OriginalTimestamp of 0 is absent.
+		repair.OriginalTimestamp = max(highest.feedTimestamp, 1)
 	}
-	return r.listPastWrites(current, isUpdate)
+	return r.listPastWrites(visible, isUpdate)
 }

@@ -147,3 +147,17 @@ func TestRemovalThatAnUnconfirmedRepairAppliesKeepsTheUnknownHistory(t *testing.
 		require.Equal(t, outcomeApplied, target.sendRepair(10, hugeVersion, hugeVersion).Outcome)
 	}
 }
+
+func TestPastWriteThatSurvivesARepairDoesNotSilentlyUndoIt(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		source := newCopy().writeVersions(7, hugeVersion)
+		primary := source.restoreCopy()
+		primary.sendRepair(8, hugeVersion, hugeVersion)
+		standby := source.writeVersions(1000).restoreCopy()
+		require.NotZero(t, standby.applyOperations(primary.exportLines()...).LostVersion)
+		require.NotZero(t, primary.applyOperations(standby.restoreCopy().exportLines()...).LostVersion)
+		if primary.kind == memberKind {
+			primary.requireValue(8)
+		}
+	})
+}
