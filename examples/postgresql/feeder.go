@@ -56,10 +56,11 @@ func (f feeder) feedQueue(ctx context.Context) {
 	defer batches.Wait()
 	// Entries are claimed only once a connection can read them, so that a more urgent one can still go first.
 	slots, readers := semaphore.NewWeighted(int64(f.maxBatchCount)), semaphore.NewWeighted(maxConnectionCount)
+	cursor := firstOrgCursor
 	for slots.Acquire(ctx, 1) == nil && readers.Acquire(ctx, 1) == nil {
 		releaseReader := sync.OnceFunc(func() { readers.Release(1) })
-		batch, err := f.outbox.claimEntries(ctx, f.queue)
-		if len(batch) > 0 {
+		batch, nextCursor, err := f.outbox.claimEntries(ctx, f.queue, cursor)
+		if cursor = nextCursor; len(batch) > 0 {
 			batches.Go(func() {
 				defer slots.Release(1)
 				f.feedBatch(ctx, batch, releaseReader)
@@ -105,10 +106,8 @@ func (f feeder) feedBatch(ctx context.Context, batch [][]int64, beforeSend func(
 		switch {
 		case err != nil:
 			f.logError(ctx, fmt.Sprint("read outbox entry ", entryIDs[0]), err)
-			if f.isRevocation && isEncodingError(err) {
-				f.logError(ctx, "delete the revocation of a key that cannot be sent", f.completeChanges(ctx, []change{next}))
-			} else if isEncodingError(err) {
-				f.logError(ctx, "hide a document whose edit cannot be sent", f.outbox.scheduleEditRevocations(ctx, entryIDs[:1]))
+			if isEncodingError(err) {
+				f.logError(ctx, "handle an entry that cannot be converted to UTF-8", f.handleEncodingError(ctx, entryIDs))
 			}
 		case next.line == nil:
 			waitingIDs = append(waitingIDs, entryIDs...)
@@ -127,6 +126,20 @@ func (f feeder) feedBatch(ctx context.Context, batch [][]int64, beforeSend func(
 		f.logError(ctx, "limit the awaited revocations", f.outbox.limitAwaitedRevocations(ctx, waitingIDs))
 		f.logError(ctx, "postpone outbox entries", f.outbox.postponeEntries(ctx, waitingIDs, retryDelay))
 	}
+}
+
+// isRemoval reports whether a line of op has only a key and a version. If it cannot be sent, then no earlier line of its key could.
+func isRemoval(op string) bool {
+	return op == client.OpDelete || op == client.OpRemoveMember || op == client.OpSetACL
+}
+
+// handleEncodingError completes a removal, and hides a document whose edit cannot be sent.
+func (f feeder) handleEncodingError(ctx context.Context, entryIDs []int64) error {
+	op, err := f.outbox.readOperation(ctx, entryIDs[0])
+	if isRemoval(op) {
+		return f.completeChanges(ctx, []change{{EntryIDs: entryIDs}})
+	}
+	return errors.Join(err, f.outbox.scheduleEditRevocations(ctx, entryIDs[:1]))
 }
 
 // writeLines does not repeat failed lines, which the queues of retries do.
@@ -166,13 +179,12 @@ func (f feeder) sendChanges(ctx context.Context, changes []change) error {
 		case isInvalid && sent.Op == client.OpPut:
 			// Skipping the put would leave the previous text in effect.
 			log.Printf("deleting document %q of %q, which cannot be indexed: %v", sent.ID, sent.Org, item.GetError())
-			sent.Op = client.OpDelete
+			sent.Op, sent.isInvalidPut = client.OpDelete, true
 			if sent.line, err = json.Marshal(client.Operation{Op: sent.Op, Org: sent.Org, ID: sent.ID, Version: sent.Version}); err != nil {
 				return err
 			}
 			deletes = append(deletes, sent)
-		// Nothing can have been granted under an invalid identifier.
-		case item.Status == http.StatusOK || item.Code == client.CodeOrgErased || isInvalid && f.isRevocation:
+		case item.Status == http.StatusOK || item.Code == client.CodeOrgErased || isInvalid && isRemoval(sent.Op) && !sent.isInvalidPut:
 			if item.Result == client.ResultSuperseded || item.ACLResult == client.ResultSuperseded {
 				sent.WinningVersion = max(item.Version, sent.Version+1)
 			}

@@ -5,6 +5,8 @@ import (
 	_ "embed"
 	"encoding/json"
 	"errors"
+	"math"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -17,6 +19,8 @@ import (
 const (
 	maxBatchEntries    = 500
 	maxConnectionCount = 4
+	// firstOrgCursor precedes the hash of every organization.
+	firstOrgCursor int64 = math.MinInt64
 )
 
 //go:embed changes.sql
@@ -32,6 +36,7 @@ type change struct {
 	// WinningVersion is 0 unless the line was superseded, and then the least version that the cluster can hold.
 	WinningVersion   int64 `json:"winning_version,omitempty"`
 	isTextSuperseded bool
+	isInvalidPut     bool
 	// The next fields are those of line.
 	Op        string     `json:"op"`
 	Org       string     `json:"org"`
@@ -62,12 +67,14 @@ func openOutbox(ctx context.Context, databaseURL string) (outbox, error) {
 
 // claimEntries leases the next due entries of source, with all others of their keys, and returns the IDs for each key.
 // They become retries, which are due if they still exist when the lease ends.
-func (o outbox) claimEntries(ctx context.Context, source queue) ([][]int64, error) {
-	// CollectRows returns the error.
+// It starts with the organization after cursor, in round-robin order. Only a claim at firstOrgCursor includes the backfill.
+func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64) (batch [][]int64, nextCursor int64, err error) {
+	// ForEachRow returns the error.
 	rows, _ := o.Query(ctx, `
 		WITH next AS (
-			SELECT key FROM search_outbox WHERE (is_revocation, attempt_count) = ($1, $2) AND due_time <= now()
-			ORDER BY is_backfill, due_time, id LIMIT $3
+			SELECT key, is_backfill FROM search_outbox WHERE (is_revocation, attempt_count) = ($1, $2) AND due_time <= now()
+				AND (is_backfill, hashtext(key[2])) > (false, $6::bigint) AND is_backfill <= ($6 = $7::bigint)
+			ORDER BY is_backfill, hashtext(key[2]), due_time, id LIMIT $3
 		), claimed AS (
 			UPDATE search_outbox SET attempt_count = $5, is_backfill = false, due_time = now() + $4 WHERE id = ANY(ARRAY(
 				SELECT id FROM (SELECT DISTINCT key FROM next) AS keys, LATERAL (
@@ -77,9 +84,22 @@ func (o outbox) claimEntries(ctx context.Context, source queue) ([][]int64, erro
 				) AS entries))
 			RETURNING id, key
 		)
-		SELECT array_agg(id ORDER BY id DESC) FROM claimed GROUP BY key ORDER BY min(id)`,
-		source.isRevocation, source.attemptCount, maxBatchEntries, leaseDuration, min(source.attemptCount+1, maxAttemptCount))
-	return pgx.CollectRows(rows, pgx.RowTo[[]int64])
+		SELECT array_agg(id ORDER BY id DESC), (SELECT coalesce(max(hashtext(key[2])), $7) FROM next WHERE NOT is_backfill)
+		FROM claimed GROUP BY key ORDER BY min(id)`,
+		source.isRevocation, source.attemptCount, maxBatchEntries, leaseDuration, min(source.attemptCount+1, maxAttemptCount), cursor, firstOrgCursor)
+	var entryIDs []int64
+	if _, err := pgx.ForEachRow(rows, []any{&entryIDs, &nextCursor}, func() error {
+		batch, entryIDs = append(batch, entryIDs), nil
+		return nil
+	}); err != nil {
+		return nil, cursor, err
+	}
+	if len(batch) > 0 {
+		return batch, nextCursor, nil
+	} else if cursor != firstOrgCursor {
+		return o.claimEntries(ctx, source, firstOrgCursor)
+	}
+	return nil, cursor, nil
 }
 
 func (o outbox) postponeEntries(ctx context.Context, entryIDs []int64, delay time.Duration) error {
@@ -125,6 +145,13 @@ func (o outbox) readChange(ctx context.Context, entryIDs []int64) (change, error
 		err = json.Unmarshal(result.line, &result)
 	}
 	return result, err
+}
+
+// readOperation returns the op of an entry's line, even if the line cannot be converted to UTF-8. It is empty if the entry must wait.
+func (o outbox) readOperation(ctx context.Context, entryID int64) (op string, err error) {
+	lineQuery := strings.TrimRight(changesQuery, ";\r\n")
+	err = o.QueryRow(ctx, "SELECT coalesce(("+lineQuery+") ->> 'op', '')", entryID).Scan(&op)
+	return op, err
 }
 
 // isEncodingError reports whether the database could not convert a value to UTF-8.

@@ -25,7 +25,7 @@ CREATE TABLE IF NOT EXISTS search_outbox (
     max_awaited_id  bigint,
     is_revocation   boolean GENERATED ALWAYS AS (revoked_version IS NOT NULL) STORED
 );
-CREATE INDEX IF NOT EXISTS search_outbox_queues ON search_outbox (is_revocation, attempt_count, is_backfill, due_time, id);
+CREATE INDEX IF NOT EXISTS search_outbox_queues ON search_outbox (is_revocation, attempt_count, is_backfill, hashtext(key[2]), due_time, id);
 CREATE INDEX IF NOT EXISTS search_outbox_keys ON search_outbox (key);
 CREATE INDEX IF NOT EXISTS search_outbox_teams ON search_outbox ((key[2]), revoked_team, (key[1] = 'member')) WHERE is_revocation;
 
