@@ -31,7 +31,7 @@ type Partition struct {
 	// Leader is the address of the leader, or empty.
 	Leader   string    `json:"leader"`
 	Replicas []Replica `json:"replicas"`
-	// Readers are the addresses of the read-only replicas of a hot partition.
+	// Readers are the addresses of the read-only replicas of a hot partition. One that has diverged is in Replicas instead.
 	Readers []string `json:"readers,omitempty"`
 	// MoveTarget is the address of a replica that is being created.
 	MoveTarget string `json:"move_target,omitempty"`

@@ -174,6 +174,13 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 		status.Replicas = append(status.Replicas, replica)
 	}
 	for _, node := range group.Readers {
+		if survey.GetReplica(node.ID, group.ID).GetIsDiverged() {
+			status.Replicas = append(status.Replicas, api.Replica{
+				NodeID: node.ID.String(), Address: node.Address, State: string(ReplicaDiverged), AppliedIndex: descriptions[node.ID][group.ID].GetAppliedIndex(),
+			})
+			status.Healthy = false
+			continue
+		}
 		status.Readers = append(status.Readers, node.Address)
 	}
 	if group.MoveTarget != nil {
