@@ -6,7 +6,7 @@
 
 **Cause** [The rule without earlier rows](import_misses_header_after_uuid.md) required a listed name above the IDs, even of a line that is no valid row, and counted a sentence like any other value.
 
-**Fix** A line of mostly field names is a header if one of them is in an ACL column, where it is no principal. The name above the IDs may be empty, or end with a separate word such as `id` or `Number`. Usual names make no header of a line with a sentence, markup or five words in a cell.
+**Fix** A line of mostly field names is a header if one of them is in an ACL column, where it is no principal. The name above the IDs may be empty, `#` or `Unnamed: 0`, or end with a separate word such as `id` or `Number`. Usual names make no header of a line with a sentence, markup, an address or five words in a cell.
 
 **Test** `TestInvalidRowOfFieldNamesEndsTheImport`, `TestHeaderDetectionDoesNotDependOnEarlierRows`.
 

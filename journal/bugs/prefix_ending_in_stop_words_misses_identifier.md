@@ -2,12 +2,12 @@
 
 **Found by** an independent model-run test of recent fixes.
 
-**Symptom** With `identifier_parts`, `stop_english` and a stemmer, an inner prefix that ends with a stop word found nothing. 6ac343d found it.
+**Symptom** With `identifier_parts`, `stop_english` and a stemmer, an inner prefix that ends with a stop word found nothing. 6ac343d found it. `Items.orde*` likewise missed `orderItems.order_item`.
 
-**Cause** [The stem of the last pair was replaced by the complete parts](stemmed_pair_matches_plural.md), but a stop word has no term.
+**Cause** [The stem of the last pair was replaced by the complete parts](stemmed_pair_matches_plural.md), but a stop word has no term, and a part can have another stem than its pair.
 
-**Fix** Such a pair keeps its stem if that is longer than the previous part.
+**Fix** Without `keep_unstemmed`, a pair keeps its stem if that is longer than the previous part.
 
-**Test** `TestPrefixMayEndWithAStopWord`.
+**Test** `TestPrefixMatchesAPairThatHasOnlyAStem`.
 
 **Cost** Under such a scheme, the stem can equal a word: `mon_the*` finds `month`, since the index has the same term for both.

@@ -24,9 +24,9 @@ var (
 	usualColumnName = regexp.MustCompile(`^((` + strings.Join(strings.Fields(columnWords), "|") + `)s?)+(no)?$`)
 	wordSeparators  = strings.NewReplacer(" ", "", "_", "", "-", "", ".", "", "#", "")
 	// idColumnName matches names such as kb_id and ThreadNumber, but no slug with hyphens.
-	idColumnName = regexp.MustCompile(`^\s*\pL[\pL_. ]*((?i:[_. ](id|uuid|key|number|no\.?))|\p{Ll}(Id|ID|Number))\s*$`)
-	// proseCell matches a sentence, markup, several paragraphs, or five words.
-	proseCell = regexp.MustCompile(`\S\s.*\pL{2}[.!?]\s*$|[。！？<]|\n\s*\n|(\S+\s+){4}\S`)
+	idColumnName = regexp.MustCompile(`^\s*(\pL[\pL_. ]*((?i:[_. ](id|uuid|key|number|no\.?|#))|\p{Ll}(Id|ID|Number))|[#№]|No\.|Unnamed: \d+)\s*$`)
+	// proseCell matches a sentence, markup, an address, several paragraphs, or five words.
+	proseCell = regexp.MustCompile(`\S\s.*\pL{2}[.!?]\s*$|[。！？<@]|://|\n\s*\n|(\S+\s+){4}\S`)
 )
 
 func normalizeColumnName(cell string) string {

@@ -14,6 +14,7 @@ func TestHeaderDetectionDoesNotDependOnEarlierRows(t *testing.T) {
 		"sys_id,short_description,work_notes": true, "Conversation ID,Subject,Internal notes": true, "ThreadId,body,title": true, ",Subject,Notes": true,
 		"api_key,Account,Rotate it.": false, "apple-id,Account,Question": false,
 		"status-page,Incidents,We post updates every hour": false, "internal_notes,Tickets,<p>Yellow</p>": false,
+		"#,Subject,Private notes": true, "Unnamed: 0,title,notes": true, "C#,Question,Answer": false, "status-page,Incidents,https://example.com/x": false,
 		"FAQ,Questions,None": false, "a,Title,Body": false, "17,Email,id": false, "ticket-17,Subject,Description": false,
 		"ticket-status,Ticket status,Summary": false, "email,Mail setup,Coming soon": false, "notes,,": false, "boise,Boise office,ID": false,
 	} {

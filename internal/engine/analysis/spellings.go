@@ -58,10 +58,10 @@ func (a *queryAnalysis) addPrefixSpellings(parts []QueryPart, wordText, pairText
 		return false
 	}
 	// The stem of the pair in file_se is a term of "files", so it does not prove the last part.
-	// A stop word has no term that could, so the stem stays if it extends into that word.
+	// Without keep_unstemmed, a pair has no other term, so its stem stays if it extends into the last part.
 	if stem := pair.Terms[0].Text; !strings.HasPrefix(stem, pair.Prefix) {
 		needsCompleteWord = len(word.Terms) > 0 && word.Terms[0].Text != ""
-		if needsCompleteWord || len(stem) <= len(pair.Prefix)-len(word.Prefix) {
+		if slices.Contains(a.scheme.Analyzer.Filters, filterKeepUnstemmed) || len(stem) <= len(pair.Prefix)-len(word.Prefix) {
 			pair.Terms[0].Text = ""
 		}
 	}

@@ -25,9 +25,11 @@ func TestPrefixMayEndWithAPartSeparator(t *testing.T) {
 	}
 }
 
-func TestPrefixMayEndWithAStopWord(t *testing.T) {
+func TestPrefixMatchesAPairThatHasOnlyAStem(t *testing.T) {
 	scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"unicode","filters":["identifier_parts","lowercase","stop_english","stem_english"]}}`)
-	for query, body := range map[string]string{"companies_by*": "get_companies_by_company", "UserInThe*": "isUserInTheGroup", "TheUserInThe*": "isTheUserInTheGroup"} {
+	for query, body := range map[string]string{
+		"Items.orde*": "orderItems.order_item", "companies_by*": "get_companies_by_company", "UserInThe*": "isUserInTheGroup", "TheUserInThe*": "isTheUserInTheGroup",
+	} {
 		checkMatch(t, scheme, query, body, true)
 		checkMatch(t, scheme, query, "get_companies isTheUserInGroup", false)
 	}
