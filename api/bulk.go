@@ -18,6 +18,9 @@ const (
 	OpResetMember  = "reset_member"
 )
 
+// OrderedHeader, if "true", makes a bulk request refuse a set_acl line that admits new readers with a refused earlier edit of its document.
+const OrderedHeader = "Genswitch-Ordered"
+
 // Operation is one line of a bulk request, or one change of the feed.
 type Operation struct {
 	Op      string `json:"op"`

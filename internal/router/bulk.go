@@ -41,6 +41,8 @@ type bulkItem struct {
 	isMisrouted, mayBeApplied bool
 	// isRevokingPut gives a put the priority of a permission change.
 	isRevokingPut bool
+	// isOrdered means that the request has api.OrderedHeader.
+	isOrdered bool
 }
 
 func (i *bulkItem) setOutcome(result api.WriteResult, err error) {
@@ -74,7 +76,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 	}
 	ctx = withBulkDeadline(ctx, time.Now(), bodyBytes)
 	result, failures := &bulkResponseJSON{}, partitionFailures{}
-	erasureTimeout := requestTimeout
+	erasureTimeout, isOrdered := requestTimeout, x.request.Header.Get(api.OrderedHeader) == "true"
 	for precedingCount := 0; len(x.body) > 0; {
 		if err := result.Items.compressWindow(); err != nil {
 			return response{}, err
@@ -88,6 +90,9 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 			return response{}, convertRefusalToUnavailable(err)
 		} else if err != nil {
 			return response{}, err
+		}
+		for i := range items {
+			items[i].isOrdered = isOrdered
 		}
 		x.body, precedingCount = rest, precedingCount+bytes.Count(window, newline)
 		if err := s.logAdminLineStarts(x, items); err != nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// refusedEdits records the puts and attribute updates of a bulk request that got 429 or 503. A later replayed ACL of
+// refusedEdits records the puts and attribute updates of a bulk request that got 429 or 503. A later replayed or ordered ACL of
 // their document must admit no new reader, who would see the content that the edit was to replace.
 type refusedEdits struct {
 	firstLines map[keyspace.Key]int
@@ -71,13 +71,13 @@ func findDocumentKey(prefix []byte) keyspace.Key {
 	return keyspace.GetDocumentKey(org, id)
 }
 
-// refuseGrants fails each replayed ACL of items that follows one of edits and may admit a new reader. It returns the other items.
-// A direct ACL is concurrent with the edits of its request and may also revoke access, so it passes.
+// refuseGrants fails each replayed or ordered ACL of items that follows one of edits and may admit a new reader. It returns the other items.
+// Any other ACL is concurrent with the edits of its request and may also revoke access, so it passes.
 func (s *server) refuseGrants(ctx context.Context, edits *refusedEdits, items []*bulkItem) []*bulkItem {
 	var indexes []int
 	var operations []*pb.Operation
 	for index, item := range items {
-		if item.kind == kindSetACL && item.operation.FeedTimestamp != 0 && len(item.operation.Acl.GetAllow()) > 0 && edits.precedesItem(item) {
+		if item.kind == kindSetACL && (item.isOrdered || item.operation.FeedTimestamp != 0) && len(item.operation.Acl.GetAllow()) > 0 && edits.precedesItem(item) {
 			indexes, operations = append(indexes, index), append(operations, item.operation)
 		}
 	}

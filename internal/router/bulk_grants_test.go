@@ -55,3 +55,12 @@ func TestNarrowerACLPassesTheRefusedEditBeforeIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "1:429 2:200", summarizeItems(reply.Items))
 }
+
+func TestOrderedRequestRefusesADirectGrantWithItsEdit(t *testing.T) {
+	t.Parallel()
+	body := formatBulkLine("put", 1) + `{"op":"set_acl","org":"o","id":"d","version":1,"allow":["everyone"]}
+{"op":"set_acl","org":"o","id":"d","version":6,"allow":["user:ann"]}`
+	reply, err := startFixture(t, newOverloadedNode()).client.WriteOrderedBulkLines(t.Context(), []byte(body))
+	require.NoError(t, err)
+	require.Equal(t, "1:429 2:429 3:200", summarizeItems(reply.Items))
+}

@@ -148,7 +148,7 @@ func (b *batch) writeRecords(ctx context.Context, api *client.Client) (err error
 				ctx, cancel = context.WithTimeout(ctx, divisibleRequestTimeout)
 				defer cancel()
 			}
-			response, err := api.WriteBulkLines(ctx, body)
+			response, err := api.WriteOrderedBulkLines(ctx, body)
 			if len(pending) == 1 && client.HasCode(err, client.CodeTooLarge) {
 				pending[0].outcome = client.BulkItem{Status: http.StatusRequestEntityTooLarge, Code: client.CodeTooLarge, Detail: err.Error()}
 				return nil

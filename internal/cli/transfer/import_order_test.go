@@ -48,3 +48,14 @@ func TestImportFailsAcrossARecovery(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, mock.lines, 2)
 }
+
+func TestImportRequestsAreOrdered(t *testing.T) {
+	router := startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost && request.Header.Get("Genswitch-Ordered") != "true" {
+			writer.WriteHeader(http.StatusBadRequest)
+		}
+		_, _ = writer.Write([]byte(`{"items":[{"status":200}]}`))
+	})
+	_, err := Import(t.Context(), router, strings.NewReader(formatDocuments(0, 1)), newImportOptions(t, FormatNDJSON))
+	require.NoError(t, err)
+}
