@@ -104,7 +104,19 @@ func (p *recoveryPlan) isAtRisk(group *groupPlan) bool {
 // the same disks have no evidence of such a loss.
 func (p *recoveryPlan) hasLostMaps() bool {
 	leader := p.nodes[clustermap.NodeID(p.groups[0].Leader)]
-	return leader != nil && leader.HasLostMaps && !p.isAtRisk(p.groups[0])
+	return (leader != nil && leader.HasLostMaps || p.hasLostConfiguration()) && !p.isAtRisk(p.groups[0])
+}
+
+// hasLostConfiguration reports whether a replica has a configuration from another history than the map.
+func (s *recoverySurvey) hasLostConfiguration() bool {
+	for _, node := range s.nodes {
+		for _, partition := range node.Partitions {
+			if clustermap.HasBypassed(s.clusterMap.Encoded, partition.Origin) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (p *recoveryPlan) hasNewID(group *groupPlan) bool {

@@ -19,8 +19,9 @@ func (m *member) WatchMap(ctx context.Context, request *pb.WatchMapRequest) (*pb
 // DescribeNode implements pb.NodeServer.
 func (m *member) DescribeNode(ctx context.Context, request *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
 	var groups []*changelog.Group
+	var partitions map[uint32]*pb.InspectedPartition
 	if request.AllGroups {
-		groups = m.host.Load().GetGroups()
+		groups, partitions = m.host.Load().GetGroups(), m.replicas.InspectPartitions()
 	}
 	for _, id := range request.GroupIds {
 		if group := m.getGroup(changelog.GroupID(id)); group != nil {
@@ -38,7 +39,8 @@ func (m *member) DescribeNode(ctx context.Context, request *pb.DescribeNodeReque
 	for _, group := range groups {
 		info := describeGroup(group)
 		// Lookups of a leader name their groups, and must not wait for a read barrier.
-		info.HasLostMaps = request.AllGroups && info.Id == uint32(clustermap.ControlGroupID) && m.control.HasLostMaps(ctx)
+		info.HasLostMaps = request.AllGroups && info.Id == uint32(clustermap.ControlGroupID) && m.control.HasLostMaps(ctx) ||
+			info.LeaderNodeId == uint64(m.id) && clustermap.HasBypassed(current, partitions[info.Id].GetOrigin())
 		response.Groups = append(response.Groups, info)
 	}
 	for _, id := range request.OrgPartitionIds {
@@ -53,7 +55,7 @@ func (m *member) DescribeNode(ctx context.Context, request *pb.DescribeNodeReque
 
 // Bootstrap implements pb.NodeServer. followMap creates the groups.
 func (m *member) Bootstrap(_ context.Context, request *pb.BootstrapRequest) (*pb.BootstrapResponse, error) {
-	if request.IsFromRouter && clustermap.UndoesRequest(request.Map, m.getEncodedMap()) {
+	if request.IsFromRouter && clustermap.IsRefusedFromRouter(request.Map, m.getEncodedMap(), m.id) {
 		return &pb.BootstrapResponse{IsRefused: true}, nil
 	}
 	if err := m.watcher.OfferMap(request.Map); err != nil {

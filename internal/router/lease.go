@@ -16,7 +16,7 @@ import (
 // revisionHedgeDelay is the wait before twice as many further partitions are asked.
 const revisionHedgeDelay = 100 * time.Millisecond
 
-var errLostMap = errors.New("its cluster map is from before a restore of the disks; if this persists, run `genswitch recover`")
+var errLostMap = errors.New("either its cluster map or a partition is from before a restore of other disks; if this persists, run `genswitch recover`")
 
 // confirmRegistry renews the lease. A revocation advances the configuration revision and waits until
 // every partition has it. So the map and the recent revocations of any one partition, read behind its barrier,

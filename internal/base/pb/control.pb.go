@@ -480,7 +480,7 @@ type ClusterMap struct {
 	FormerAddresses []string `protobuf:"bytes,61,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
 	// The latest branches of this map's history, oldest first.
 	Branches []*MapBranch `protobuf:"bytes,70,rep,name=branches,proto3" json:"branches,omitempty"`
-	// The last version that changed configuration, tokens or commands.
+	// The last version that changed tokens or commands.
 	LastRequestVersion uint64 `protobuf:"varint,71,opt,name=last_request_version,json=lastRequestVersion,proto3" json:"last_request_version,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1232,7 +1232,7 @@ type GroupInfo struct {
 	UnreachableVoters []uint64 `protobuf:"fixed64,71,rep,packed,name=unreachable_voters,json=unreachableVoters,proto3" json:"unreachable_voters,omitempty"`
 	// The last recovery that forced the group's membership, or 0.
 	RecoveryNumber uint64 `protobuf:"varint,45,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	// From the leader of the control group: its log lacks a map that was committed.
+	// From the leader of the control group: its log lacks a map that was committed. From that of a partition: the node's map lacks its configuration's origin.
 	HasLostMaps   bool `protobuf:"varint,46,opt,name=has_lost_maps,json=hasLostMaps,proto3" json:"has_lost_maps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1838,6 +1838,7 @@ type InspectedPartition struct {
 	Range                 *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	Splits                []*Split               `protobuf:"bytes,2,rep,name=splits,proto3" json:"splits,omitempty"`
 	ConfigurationRevision uint64                 `protobuf:"varint,3,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	Origin                *MapOrigin             `protobuf:"bytes,4,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1891,6 +1892,13 @@ func (x *InspectedPartition) GetConfigurationRevision() uint64 {
 		return x.ConfigurationRevision
 	}
 	return 0
+}
+
+func (x *InspectedPartition) GetOrigin() *MapOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 type RecoverNodeRequest struct {
@@ -4035,11 +4043,12 @@ const file_control_proto_rawDesc = "" +
 	"movedNodes\x1a_\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .genswitch.v1.InspectedPartitionR\x05value:\x028\x01\"\xa6\x01\n" +
+	"\x05value\x18\x02 \x01(\v2 .genswitch.v1.InspectedPartitionR\x05value:\x028\x01\"\xd7\x01\n" +
 	"\x12InspectedPartition\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12+\n" +
 	"\x06splits\x18\x02 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\x125\n" +
-	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\xdd\x03\n" +
+	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\x12/\n" +
+	"\x06origin\x18\x04 \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin\"\xdd\x03\n" +
 	"\x12RecoverNodeRequest\x12'\n" +
 	"\x0frecovery_number\x18\x02 \x01(\x04R\x0erecoveryNumber\x12S\n" +
 	"\vmemberships\x18\x03 \x03(\v21.genswitch.v1.RecoverNodeRequest.MembershipsEntryR\vmemberships\x12,\n" +
@@ -4305,20 +4314,21 @@ var file_control_proto_goTypes = []any{
 	(*MapBranch)(nil),                  // 65: genswitch.v1.MapBranch
 	(*RaftReplicaReport)(nil),          // 66: genswitch.v1.RaftReplicaReport
 	(*Split)(nil),                      // 67: genswitch.v1.Split
-	(*RaftMembership)(nil),             // 68: genswitch.v1.RaftMembership
-	(*CommandIdentity)(nil),            // 69: genswitch.v1.CommandIdentity
-	(*GateResult)(nil),                 // 70: genswitch.v1.GateResult
-	(*Rollout)(nil),                    // 71: genswitch.v1.Rollout
-	(*AppendRequest)(nil),              // 72: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 73: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 74: genswitch.v1.VerifyResponse
-	(*AppendResponse)(nil),             // 75: genswitch.v1.AppendResponse
-	(*GetSequenceRequest)(nil),         // 76: genswitch.v1.GetSequenceRequest
-	(*ListTokensRequest)(nil),          // 77: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),         // 78: genswitch.v1.RevokeTokenRequest
-	(*GetSequenceResponse)(nil),        // 79: genswitch.v1.GetSequenceResponse
-	(*ListTokensResponse)(nil),         // 80: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),        // 81: genswitch.v1.RevokeTokenResponse
+	(*MapOrigin)(nil),                  // 68: genswitch.v1.MapOrigin
+	(*RaftMembership)(nil),             // 69: genswitch.v1.RaftMembership
+	(*CommandIdentity)(nil),            // 70: genswitch.v1.CommandIdentity
+	(*GateResult)(nil),                 // 71: genswitch.v1.GateResult
+	(*Rollout)(nil),                    // 72: genswitch.v1.Rollout
+	(*AppendRequest)(nil),              // 73: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 74: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 75: genswitch.v1.VerifyResponse
+	(*AppendResponse)(nil),             // 76: genswitch.v1.AppendResponse
+	(*GetSequenceRequest)(nil),         // 77: genswitch.v1.GetSequenceRequest
+	(*ListTokensRequest)(nil),          // 78: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),         // 79: genswitch.v1.RevokeTokenRequest
+	(*GetSequenceResponse)(nil),        // 80: genswitch.v1.GetSequenceResponse
+	(*ListTokensResponse)(nil),         // 81: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),        // 82: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -4356,96 +4366,97 @@ var file_control_proto_depIdxs = []int32{
 	0,  // 32: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
 	60, // 33: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
 	67, // 34: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	58, // 35: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	6,  // 36: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
-	25, // 37: genswitch.v1.RecoverNodeRequest.superseded_replicas:type_name -> genswitch.v1.SupersededReplica
-	68, // 38: genswitch.v1.SupersededReplica.current_membership:type_name -> genswitch.v1.RaftMembership
-	27, // 39: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	69, // 40: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	28, // 41: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	28, // 42: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	69, // 43: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	69, // 44: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	39, // 45: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	69, // 46: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	45, // 47: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	70, // 48: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	69, // 49: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	71, // 50: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	72, // 51: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 52: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	59, // 53: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	73, // 54: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	74, // 55: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	49, // 56: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	69, // 57: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,  // 58: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 59: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 60: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 61: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
-	55, // 62: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	23, // 63: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	68, // 64: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	75, // 65: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 66: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 67: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 68: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	19, // 69: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	21, // 70: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	24, // 71: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	46, // 72: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	48, // 73: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	76, // 74: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	29, // 75: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	31, // 76: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	33, // 77: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	34, // 78: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	35, // 79: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	37, // 80: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	38, // 81: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	41, // 82: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	42, // 83: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	43, // 84: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	53, // 85: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	51, // 86: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	54, // 87: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	56, // 88: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,  // 89: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	63, // 90: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	77, // 91: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	78, // 92: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 93: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 94: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 95: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20, // 96: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22, // 97: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	26, // 98: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	47, // 99: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	50, // 100: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	79, // 101: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	30, // 102: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	32, // 103: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	28, // 104: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	28, // 105: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	36, // 106: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	70, // 107: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	40, // 108: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	45, // 109: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	45, // 110: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	44, // 111: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 112: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	52, // 113: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 114: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 115: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,  // 116: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	63, // 117: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	80, // 118: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	81, // 119: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	93, // [93:120] is the sub-list for method output_type
-	66, // [66:93] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	68, // 35: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
+	58, // 36: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	6,  // 37: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
+	25, // 38: genswitch.v1.RecoverNodeRequest.superseded_replicas:type_name -> genswitch.v1.SupersededReplica
+	69, // 39: genswitch.v1.SupersededReplica.current_membership:type_name -> genswitch.v1.RaftMembership
+	27, // 40: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	70, // 41: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	28, // 42: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	28, // 43: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	70, // 44: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	70, // 45: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	39, // 46: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	70, // 47: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	45, // 48: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	71, // 49: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	70, // 50: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	72, // 51: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	73, // 52: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 53: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	59, // 54: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	74, // 55: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	75, // 56: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	49, // 57: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	70, // 58: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,  // 59: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 60: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 61: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,  // 62: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
+	55, // 63: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	23, // 64: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	69, // 65: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	76, // 66: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 67: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 68: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 69: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	19, // 70: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	21, // 71: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	24, // 72: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	46, // 73: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	48, // 74: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	77, // 75: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	29, // 76: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	31, // 77: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	33, // 78: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	34, // 79: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	35, // 80: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	37, // 81: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	38, // 82: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	41, // 83: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	42, // 84: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	43, // 85: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	53, // 86: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	51, // 87: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	54, // 88: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	56, // 89: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,  // 90: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	63, // 91: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	78, // 92: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	79, // 93: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 94: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 95: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 96: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20, // 97: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22, // 98: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	26, // 99: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	47, // 100: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	50, // 101: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	80, // 102: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	30, // 103: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	32, // 104: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	28, // 105: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	28, // 106: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	36, // 107: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	71, // 108: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	40, // 109: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	45, // 110: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	45, // 111: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	44, // 112: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 113: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	52, // 114: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 115: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 116: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,  // 117: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	63, // 118: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	81, // 119: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	82, // 120: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	94, // [94:121] is the sub-list for method output_type
+	67, // [67:94] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -675,6 +675,7 @@ func (m *InspectedPartition) CloneVT() *InspectedPartition {
 	r := new(InspectedPartition)
 	r.Range = m.Range.CloneVT()
 	r.ConfigurationRevision = m.ConfigurationRevision
+	r.Origin = m.Origin.CloneVT()
 	if rhs := m.Splits; rhs != nil {
 		tmpContainer := make([]*Split, len(rhs))
 		for k, v := range rhs {
@@ -2467,6 +2468,9 @@ func (this *InspectedPartition) EqualVT(that *InspectedPartition) bool {
 		}
 	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
+	if !this.Origin.EqualVT(that.Origin) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5332,6 +5336,16 @@ func (m *InspectedPartition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Origin != nil {
+		size, err := m.Origin.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.ConfigurationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
 		i--
@@ -7979,6 +7993,10 @@ func (m *InspectedPartition) SizeVT() (n int) {
 	}
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
+	if m.Origin != nil {
+		l = m.Origin.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13503,6 +13521,42 @@ func (m *InspectedPartition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Origin == nil {
+				m.Origin = &MapOrigin{}
+			}
+			if err := m.Origin.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

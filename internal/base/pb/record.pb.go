@@ -1028,7 +1028,7 @@ type Configuration struct {
 	RecoveryNumber uint64 `protobuf:"varint,40,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// Unset until the first change by a version that records revocations.
 	RecentRevocations *RecentRevocations `protobuf:"bytes,70,opt,name=recent_revocations,json=recentRevocations,proto3" json:"recent_revocations,omitempty"`
-	// The cluster map that committed this revision, with its latest branches. Unset if that map has none.
+	// The last cluster map in which a request advanced the revision, with its latest branches. Unset if that map has none.
 	Origin        *MapOrigin `protobuf:"bytes,71,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -21,12 +21,13 @@ func RecordBranch(next, previous *pb.ClusterMap, branchID uint64) {
 	if next.Branches[len(next.Branches)-1].Id != branchID {
 		next.Branches = getLatestBranches(append(next.Branches, &pb.MapBranch{FirstVersion: next.Version, Id: branchID}), maxBranchCount)
 	}
-	hasNewRevision := next.Configuration.GetRevision() != previous.Configuration.GetRevision()
-	if hasNewRevision {
-		next.Configuration.Origin = &pb.MapOrigin{Version: next.Version, Branches: getLatestBranches(next.Branches, maxOriginBranchCount)}
+	// A change of the controller's own, such as the end of a build, does not show that the operator has chosen this history.
+	if next.Commands.EqualVT(previous.Commands) && slices.EqualFunc(next.Tokens, previous.Tokens, (*pb.TokenRecord).EqualVT) {
+		return
 	}
-	if hasNewRevision || !next.Commands.EqualVT(previous.Commands) || !slices.EqualFunc(next.Tokens, previous.Tokens, (*pb.TokenRecord).EqualVT) {
-		next.LastRequestVersion = next.Version
+	next.LastRequestVersion = next.Version
+	if next.Configuration.GetRevision() != previous.Configuration.GetRevision() {
+		next.Configuration.Origin = &pb.MapOrigin{Version: next.Version, Branches: getLatestBranches(next.Branches, maxOriginBranchCount)}
 	}
 }
 
@@ -67,4 +68,10 @@ func UndoesRequest(offered, current *pb.ClusterMap) bool {
 func MayUndoChanges(next, previous *pb.ClusterMap) bool {
 	return next.Configuration.GetRecoveryNumber() != previous.Configuration.GetRecoveryNumber() ||
 		HasBypassed(next, &pb.MapOrigin{Version: previous.Version, Branches: previous.Branches})
+}
+
+// IsRefusedFromRouter reports whether the node with nodeID keeps current. It does not if a later recovery has continued without it.
+func IsRefusedFromRouter(offered, current *pb.ClusterMap, nodeID NodeID) bool {
+	isRemoved := offered.GetConfiguration().GetRecoveryNumber() > current.GetConfiguration().GetRecoveryNumber() && slices.Contains(offered.RetiredNodeIds, uint64(nodeID))
+	return !isRemoved && UndoesRequest(offered, current)
 }

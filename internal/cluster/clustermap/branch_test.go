@@ -16,7 +16,12 @@ func commitOnBranch(previous *pb.ClusterMap, branchID uint64, change func(*pb.Cl
 	return next
 }
 
-func advanceRevision(m *pb.ClusterMap) { m.Configuration.Revision++ }
+func finishBuild(m *pb.ClusterMap) { m.Configuration.Revision++ }
+
+func advanceRevision(m *pb.ClusterMap) {
+	m.Configuration.Revision++
+	m.Commands = &pb.CommandHistory{Sequence: m.Version}
+}
 
 func reservePartitionID(m *pb.ClusterMap) { m.LastPartitionId++ }
 
@@ -27,6 +32,9 @@ func TestLostMapUndoesOnlyRequestsAfterRestore(t *testing.T) {
 		require.False(t, UndoesRequest(lost, restored))
 		require.False(t, MayUndoChanges(lost, restored))
 		require.False(t, UndoesRequest(lost, commitOnBranch(restored, 2, reservePartitionID)))
+		built := commitOnBranch(restored, 2, finishBuild)
+		require.False(t, UndoesRequest(lost, built))
+		require.False(t, HasBypassed(lost, built.Configuration.Origin))
 		for name, request := range map[string]func(*pb.ClusterMap){
 			"configuration": advanceRevision,
 			"token":         func(m *pb.ClusterMap) { m.Tokens = []*pb.TokenRecord{{}} },
@@ -54,4 +62,14 @@ func TestPrunedBranchIsNeitherBypassedNorAncestor(t *testing.T) {
 	require.Len(t, last.Configuration.Origin.Branches, maxOriginBranchCount)
 	require.False(t, HasBypassed(last, first.Configuration.Origin))
 	require.False(t, IsAncestor(first, last.Configuration.Origin))
+}
+
+func TestOnlyNodeThatRecoveryRemovedAcceptsItsMapFromRouter(t *testing.T) {
+	common := &pb.ClusterMap{Version: 5, Configuration: &pb.Configuration{}}
+	current := commitOnBranch(common, 1, advanceRevision)
+	offered := commitOnBranch(common, 2, func(m *pb.ClusterMap) { m.RetiredNodeIds = []uint64{7} })
+	require.True(t, IsRefusedFromRouter(offered, current, 7))
+	offered.Configuration.RecoveryNumber = 100
+	require.False(t, IsRefusedFromRouter(offered, current, 7))
+	require.True(t, IsRefusedFromRouter(offered, current, 8))
 }

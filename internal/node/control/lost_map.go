@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,6 +49,27 @@ func adoptLostMap(next, lost *pb.ClusterMap) {
 	next.Configuration, next.DeliveredConfiguration = committed.Configuration, committed.DeliveredConfiguration
 	next.RouteChange, next.Tokens = committed.RouteChange, committed.Tokens
 	copyRevocations(next, lost)
+}
+
+// replaceReusedGenerationIDs makes all replicas build a generation again if lost has another one with its ID, whose index some of them hold.
+func replaceReusedGenerationIDs(configuration *pb.Configuration, lost *pb.ClusterMap) {
+	lostGenerations := slices.Concat(lost.GetConfiguration().GetGenerations(), lost.GetDeliveredConfiguration().GetGenerations())
+	route := configuration.Route
+	for _, generation := range configuration.Generations {
+		reusedID := generation.Id
+		if !slices.ContainsFunc(lostGenerations, func(other *pb.Generation) bool {
+			return other.Id == reusedID && other.SnapshotTimestamp != generation.SnapshotTimestamp
+		}) {
+			continue
+		}
+		configuration.LastGenerationId++
+		rollout := cmp.Or(route.Rollout, &pb.Rollout{})
+		for _, id := range []*uint64{&generation.Id, &route.ActiveGenerationId, &route.PreviousGenerationId, &route.WithdrawnGenerationId, &rollout.GenerationId} {
+			if *id == reusedID {
+				*id = configuration.LastGenerationId
+			}
+		}
+	}
 }
 
 // copyRevocations revokes in next what is revoked in source, which is from another history.

@@ -105,3 +105,18 @@ func TestLostMapWithNextVersionIsNotDelivered(t *testing.T) {
 		require.Len(t, f.getConfiguration(1).GetRecentRevocations().GetRevocations(), 1)
 	})
 }
+
+func TestRecoveryReplacesGenerationIDThatBothHistoriesUsed(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		lost := f.buildLostMap()
+		lost.Configuration.Generations = append(lost.Configuration.Generations, &pb.Generation{Id: 2, SnapshotTimestamp: 1})
+		f.createReadyGeneration("g3")
+		f.expectCode("")(f.cutOver("g3", nil))
+		next, err := f.RemoveNodes(t.Context(), &pb.RemoveNodesRequest{NewestMap: lost, RecoveryNumber: 1e12})
+		require.NoError(t, err)
+		route := next.Configuration.Route
+		require.Greater(t, route.ActiveGenerationId, uint64(1e12))
+		require.Equal(t, "g3", findGenerationByID(next.Configuration, route.ActiveGenerationId).GetName())
+		require.EqualValues(t, 1, route.PreviousGenerationId)
+	})
+}

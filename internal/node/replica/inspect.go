@@ -10,7 +10,9 @@ func (s *Service) InspectPartitions() map[uint32]*pb.InspectedPartition {
 	partitions := map[uint32]*pb.InspectedPartition{}
 	for _, r := range s.getReplicas() {
 		if current := r.state.Load(); current != nil {
-			partitions[uint32(r.id)] = &pb.InspectedPartition{Range: current.keys.Encode(), Splits: current.splits, ConfigurationRevision: current.configuration.Revision}
+			partitions[uint32(r.id)] = &pb.InspectedPartition{
+				Range: current.keys.Encode(), Splits: current.splits, ConfigurationRevision: current.configuration.Revision, Origin: current.configuration.Origin,
+			}
 		}
 	}
 	return partitions
