@@ -13,3 +13,5 @@
 **Cost** A file that repeats documents within a few thousand lines is written one batch at a time.
 
 **Open** An increment has only a register's last write. After a redaction, a grant and another edit, the grant precedes the only put in the file, so [keeping the order does not help](import_exposes_old_text_until_its_end.md).
+
+The same overlap made an import of 7,000 rising versions of one document warn of 4,500 superseded ACLs. It now reports none.

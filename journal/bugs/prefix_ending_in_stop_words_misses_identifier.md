@@ -10,4 +10,4 @@
 
 **Test** `TestPrefixMatchesAPairThatHasOnlyAStem`.
 
-**Cost** Under such a scheme, the stem can equal a word: `mon_the*` finds `month`, since the index has the same term for both.
+**Cost** Under such a scheme, `Items.orde*` also finds `itemsOrd`, which has the same stem, as in 954f6d7.
