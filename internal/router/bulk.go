@@ -41,6 +41,8 @@ type bulkItem struct {
 	isMisrouted, mayBeApplied bool
 	// isRevokingPut gives a put the priority of a permission change.
 	isRevokingPut bool
+	// isRefusedGrant means that refuseGrants has failed the line, and not its partition.
+	isRefusedGrant bool
 	// isOrdered means that the request has api.OrderedHeader.
 	isOrdered bool
 }

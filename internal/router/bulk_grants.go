@@ -87,8 +87,8 @@ func (s *server) refuseGrants(ctx context.Context, edits *refusedEdits, items []
 	for i, grantsNothing := range s.compareACLs(ctx, operations, true) {
 		if !grantsNothing {
 			items[indexes[i]].setOutcome(api.WriteResult{}, apierror.New(apierror.Overloaded, "the ACL may admit new readers, and an earlier line that may replace its document's content was refused"))
-			items[indexes[i]] = nil
+			items[indexes[i]].isRefusedGrant = true
 		}
 	}
-	return slices.DeleteFunc(items, func(item *bulkItem) bool { return item == nil })
+	return slices.DeleteFunc(items, func(item *bulkItem) bool { return item.isRefusedGrant })
 }

@@ -129,7 +129,7 @@ func (f partitionFailures) failLaterItems(current *clustermap.Map, items []bulkI
 
 func (f partitionFailures) addFailedItems(items []bulkItem) {
 	for i := range items {
-		if item := &items[i]; item.partitionID != 0 && isTransientStatus(item.Status) {
+		if item := &items[i]; item.partitionID != 0 && isTransientStatus(item.Status) && !item.isRefusedGrant {
 			failsAllKinds := item.Status != http.StatusTooManyRequests || !isEdit(item.kind)
 			if previous, found := f[item.partitionID]; !found || failsAllKinds && !previous.failsAllKinds {
 				f[item.partitionID] = partitionFailure{apierror.New(apierror.Code(item.Code), "%s", item.Detail), failsAllKinds}

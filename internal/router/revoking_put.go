@@ -45,7 +45,8 @@ func (s *server) compareACLs(ctx context.Context, puts []*pb.Operation, findsNon
 	var calls sync.WaitGroup
 	for partition, allIndexes := range indexesByPartition {
 		calls.Go(func() {
-			for indexes := range slices.Chunk(allIndexes, maxRecordOperations) {
+			for remaining := allIndexes; len(remaining) > 0 && ctx.Err() == nil; {
+				indexes := remaining[:min(len(remaining), maxRecordOperations)]
 				request := &pb.FindRevokingPutsRequest{PartitionId: uint32(partition), FindsNonGranting: findsNonGranting}
 				for _, index := range indexes {
 					request.Puts = append(request.Puts, &pb.Operation{Org: puts[index].Org, Id: puts[index].Id, Acl: puts[index].Acl})
@@ -56,6 +57,7 @@ func (s *server) compareACLs(ctx context.Context, puts []*pb.Operation, findsNon
 				for i, index := range indexes {
 					isSelected[index] = slices.Contains(reply.GetIndexes(), uint32(i))
 				}
+				remaining = remaining[len(indexes)-int(reply.GetRemainingCount()):]
 			}
 		})
 	}

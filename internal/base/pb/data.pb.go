@@ -852,9 +852,11 @@ func (x *FindRevokingPutsRequest) GetFindsNonGranting() bool {
 type FindRevokingPutsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The puts whose ACL supersedes that of a live document, and drops an allow or adds a deny.
-	Indexes       []uint32 `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Indexes []uint32 `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// With finds_non_granting, the last puts of this number need another request. That is never all of them.
+	RemainingCount uint32 `protobuf:"varint,2,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindRevokingPutsResponse) Reset() {
@@ -892,6 +894,13 @@ func (x *FindRevokingPutsResponse) GetIndexes() []uint32 {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *FindRevokingPutsResponse) GetRemainingCount() uint32 {
+	if x != nil {
+		return x.RemainingCount
+	}
+	return 0
 }
 
 type ResolveUserRequest struct {
@@ -2340,9 +2349,10 @@ const file_data_proto_rawDesc = "" +
 	"\x17FindRevokingPutsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12+\n" +
 	"\x04puts\x18\x02 \x03(\v2\x17.genswitch.v1.OperationR\x04puts\x12,\n" +
-	"\x12finds_non_granting\x18\x03 \x01(\bR\x10findsNonGranting\"4\n" +
+	"\x12finds_non_granting\x18\x03 \x01(\bR\x10findsNonGranting\"]\n" +
 	"\x18FindRevokingPutsResponse\x12\x18\n" +
-	"\aindexes\x18\x01 \x03(\rR\aindexes\"\xb6\x01\n" +
+	"\aindexes\x18\x01 \x03(\rR\aindexes\x12'\n" +
+	"\x0fremaining_count\x18\x02 \x01(\rR\x0eremainingCount\"\xb6\x01\n" +
 	"\x12ResolveUserRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x12\n" +

@@ -233,6 +233,7 @@ func (m *FindRevokingPutsResponse) CloneVT() *FindRevokingPutsResponse {
 		return (*FindRevokingPutsResponse)(nil)
 	}
 	r := new(FindRevokingPutsResponse)
+	r.RemainingCount = m.RemainingCount
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1018,6 +1019,9 @@ func (this *FindRevokingPutsResponse) EqualVT(that *FindRevokingPutsResponse) bo
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RemainingCount != that.RemainingCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2290,6 +2294,11 @@ func (m *FindRevokingPutsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemainingCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingCount))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Indexes) > 0 {
 		var pksize2 int
@@ -3792,6 +3801,9 @@ func (m *FindRevokingPutsResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.RemainingCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5734,6 +5746,25 @@ func (m *FindRevokingPutsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Indexes", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingCount", wireType)
+			}
+			m.RemainingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -15,7 +15,7 @@ const maxComparedACLBytes = 4 << 20
 func (s *Service) FindRevokingPuts(ctx context.Context, request *pb.FindRevokingPutsRequest) (*pb.FindRevokingPutsResponse, error) {
 	if request.FindsNonGranting {
 		return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.FindRevokingPutsResponse, error) {
-			return &pb.FindRevokingPutsResponse{Indexes: s.findNonGrantingACLs(current, request.Puts)}, nil
+			return s.findNonGrantingACLs(current, request.Puts), nil
 		})
 	}
 	return serveRequest(s, request.PartitionId, func(*replica, *changelog.Group) (*pb.FindRevokingPutsResponse, error) {
@@ -45,23 +45,25 @@ func (s *Service) findRevokingPuts(puts []*pb.Operation) (indexes []uint32, err 
 	return indexes, nil
 }
 
-// findNonGrantingACLs omits the writes that it cannot compare.
-func (s *Service) findNonGrantingACLs(current *state, writes []*pb.Operation) (indexes []uint32) {
-	comparedBytes := 0
+// findNonGrantingACLs omits the writes that it cannot compare. It ends with the one that exceeds maxComparedACLBytes.
+func (s *Service) findNonGrantingACLs(current *state, writes []*pb.Operation) *pb.FindRevokingPutsResponse {
+	response, comparedBytes := &pb.FindRevokingPutsResponse{}, 0
 	for index, write := range writes {
+		if comparedBytes > maxComparedACLBytes {
+			response.RemainingCount = uint32(len(writes) - index)
+			break
+		}
 		document, err := s.store.GetDocument(write.Org, write.Id)
 		if err != nil || current.checkKey(document.Key) != nil || document.Acl == nil {
 			continue
 		}
-		if comparedBytes += document.GetACLBytes(); comparedBytes > maxComparedACLBytes {
-			break
-		}
+		comparedBytes += document.GetACLBytes()
 		acl, err := s.store.ReadACL(document)
 		if err == nil && (slices.Contains(acl.Allow, "everyone") || isSubset(write.Acl.GetAllow(), acl.Allow)) && isSubset(acl.Deny, write.Acl.GetDeny()) {
-			indexes = append(indexes, uint32(index))
+			response.Indexes = append(response.Indexes, uint32(index))
 		}
 	}
-	return indexes
+	return response
 }
 
 func isSubset(subset, sortedSet []string) bool {
