@@ -130,13 +130,6 @@ func (r *recovery) planRound(ctx context.Context, survey *recoverySurvey) error 
 
 // runRound takes the steps that are possible now, and returns nil if they finished the recovery.
 func (r *recovery) runRound(ctx context.Context) error {
-	if len(r.plan.supersededReplicas) > 0 {
-		requests := map[string]*pb.RecoverNodeRequest{}
-		for address, replicas := range r.plan.supersededReplicas {
-			requests[address] = &pb.RecoverNodeRequest{SupersededReplicas: replicas}
-		}
-		return cmp.Or(r.sendNodeRequests(ctx, requests), errors.New("a replica from before a restore of other disks has yet to be deleted"))
-	}
 	if err := r.updateDetachedReplicas(ctx); err != nil {
 		return err
 	}

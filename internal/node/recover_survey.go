@@ -12,7 +12,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
-	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/control"
 )
 
@@ -28,8 +27,6 @@ type survivor struct {
 type recoverySurvey struct {
 	clusterMap *clustermap.Map
 	nodes      map[clustermap.NodeID]*survivor
-	// supersededReplicas has the replicas of a lost history by address. nodes omits their reports.
-	supersededReplicas map[string][]*pb.SupersededReplica
 }
 
 // surveySurvivors asks the seeds, and then every address that an answer names, except those of lostIDs. The map cannot
@@ -72,26 +69,7 @@ func surveySurvivors(ctx context.Context, pool *transport.Pool, seeds []string, 
 			s.nodes[id] = answer
 		}
 	}
-	earlierReports := s.collectReports()
-	if err := s.repeatInspections(ctx, pool); err != nil {
-		return nil, err
-	}
-	s.omitSupersededReplicas(earlierReports)
-	return s, nil
-}
-
-func (s *recoverySurvey) omitSupersededReplicas(earlierReports map[uint32][]*pb.RaftReplicaReport) {
-	s.supersededReplicas = map[string][]*pb.SupersededReplica{}
-	for id, reports := range s.collectReports() {
-		for _, earlier := range earlierReports[id] {
-			if current := changelog.FindSupersedingMembership(earlier, reports); current != nil {
-				node := s.nodes[clustermap.NodeID(changelog.GetMemberNodeID(earlier.MemberId))]
-				replica := &pb.SupersededReplica{GroupId: id, MemberId: earlier.MemberId, CurrentMembership: current}
-				s.supersededReplicas[node.Address] = append(s.supersededReplicas[node.Address], replica)
-				node.Replicas = slices.DeleteFunc(node.Replicas, func(report *pb.RaftReplicaReport) bool { return report.GroupId == id })
-			}
-		}
-	}
+	return s, s.repeatInspections(ctx, pool)
 }
 
 func inspectNode(ctx context.Context, pool *transport.Pool, target transport.Target) (*pb.InspectNodeResponse, error) {

@@ -1,14 +1,13 @@
-# `recover` succeeded, but kept replicas of a lost history
+# `recover` succeeds, but keeps replicas of a lost history
 
 **Found by** an independent model-run test of recovery.
 
-**Symptom** Three disks were restored across a reboot, and elected leaders before they heard from a fourth node that had joined since the copy. After `recover`, its replicas stayed `leaderless` and their groups `reconfiguring`.
+**Symptom** Three disks were restored across a reboot, and elected leaders before they heard from a fourth node that had joined since the copy. After `recover`, its replicas stay `leaderless` and their groups `reconfiguring`.
 
-**Cause** The plan merged the memberships of both histories by index, and found a proven majority. No leader can add a member on a node that has a later membership.
+**Cause** The plan merges the memberships of both histories by index, and finds a proven majority. No leader can add a member on a node that has a later membership.
 
-**Fix** A committed membership is in a log of every majority of its predecessor. If a leader's proven majority has no successor of its membership, a replica that reported a later one before that is from
-another history. `recover` lists all groups as at risk, and deletes the replica, unless it is one of that leader's voters. Its tombstone gets the leader's membership.
+**Test** The expected failure `recover_keeps_replica_of_lost_history`.
 
-**Test** `node.TestRecoveryReplacesReplicasOfLostHistory` and `changelog.TestOnlyMembershipThatMajorityLacksIsSuperseded`.
-
-**Cost** The writes that only that replica held are deleted. Continuing from it would instead undo the later ones that the restored voters have acknowledged.
+**Failed attempts** Commit a852966 deleted each replica whose membership the leader's majority lacked, and the script passed. But with three added nodes, a group has a leader in each history, and it deleted an
+intact majority with its revocations (`recover_deletes_intact_majority`, from an independent model-run test). Even a single such replica can hold the only copy of acknowledged writes, and so can
+the restored voters. That was worse than an unhealthy group, and was undone.

@@ -1910,10 +1910,9 @@ type RecoverNodeRequest struct {
 	DetachedGroupIds []uint32 `protobuf:"varint,4,rep,packed,name=detached_group_ids,json=detachedGroupIds,proto3" json:"detached_group_ids,omitempty"`
 	DeletedGroupIds  []uint32 `protobuf:"varint,5,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
 	// If set, the control group has no survivor, and this node starts it again with this state.
-	ControlMap         *ClusterMap          `protobuf:"bytes,6,opt,name=control_map,json=controlMap,proto3" json:"control_map,omitempty"`
-	SupersededReplicas []*SupersededReplica `protobuf:"bytes,7,rep,name=superseded_replicas,json=supersededReplicas,proto3" json:"superseded_replicas,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	ControlMap    *ClusterMap `protobuf:"bytes,6,opt,name=control_map,json=controlMap,proto3" json:"control_map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverNodeRequest) Reset() {
@@ -1981,74 +1980,6 @@ func (x *RecoverNodeRequest) GetControlMap() *ClusterMap {
 	return nil
 }
 
-func (x *RecoverNodeRequest) GetSupersededReplicas() []*SupersededReplica {
-	if x != nil {
-		return x.SupersededReplicas
-	}
-	return nil
-}
-
-// A replica to delete, because its group continues from restored disks in another history.
-type SupersededReplica struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	GroupId           uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	MemberId          uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	CurrentMembership *RaftMembership        `protobuf:"bytes,3,opt,name=current_membership,json=currentMembership,proto3" json:"current_membership,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *SupersededReplica) Reset() {
-	*x = SupersededReplica{}
-	mi := &file_control_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SupersededReplica) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SupersededReplica) ProtoMessage() {}
-
-func (x *SupersededReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SupersededReplica.ProtoReflect.Descriptor instead.
-func (*SupersededReplica) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *SupersededReplica) GetGroupId() uint32 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
-}
-
-func (x *SupersededReplica) GetMemberId() uint64 {
-	if x != nil {
-		return x.MemberId
-	}
-	return 0
-}
-
-func (x *SupersededReplica) GetCurrentMembership() *RaftMembership {
-	if x != nil {
-		return x.CurrentMembership
-	}
-	return nil
-}
-
 type RecoverNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2057,7 +1988,7 @@ type RecoverNodeResponse struct {
 
 func (x *RecoverNodeResponse) Reset() {
 	*x = RecoverNodeResponse{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2000,7 @@ func (x *RecoverNodeResponse) String() string {
 func (*RecoverNodeResponse) ProtoMessage() {}
 
 func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2013,7 @@ func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 type GenerationProgress struct {
@@ -2099,7 +2030,7 @@ type GenerationProgress struct {
 
 func (x *GenerationProgress) Reset() {
 	*x = GenerationProgress{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2042,7 @@ func (x *GenerationProgress) String() string {
 func (*GenerationProgress) ProtoMessage() {}
 
 func (x *GenerationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2055,7 @@ func (x *GenerationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationProgress.ProtoReflect.Descriptor instead.
 func (*GenerationProgress) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GenerationProgress) GetDocumentsDone() uint64 {
@@ -2185,7 +2116,7 @@ type GenerationInfo struct {
 
 func (x *GenerationInfo) Reset() {
 	*x = GenerationInfo{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2128,7 @@ func (x *GenerationInfo) String() string {
 func (*GenerationInfo) ProtoMessage() {}
 
 func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2141,7 @@ func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationInfo.ProtoReflect.Descriptor instead.
 func (*GenerationInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GenerationInfo) GetId() uint64 {
@@ -2296,7 +2227,7 @@ type CreateGenerationRequest struct {
 
 func (x *CreateGenerationRequest) Reset() {
 	*x = CreateGenerationRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2239,7 @@ func (x *CreateGenerationRequest) String() string {
 func (*CreateGenerationRequest) ProtoMessage() {}
 
 func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2252,7 @@ func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationRequest.ProtoReflect.Descriptor instead.
 func (*CreateGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateGenerationRequest) GetName() string {
@@ -2363,7 +2294,7 @@ type CreateGenerationResponse struct {
 
 func (x *CreateGenerationResponse) Reset() {
 	*x = CreateGenerationResponse{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2306,7 @@ func (x *CreateGenerationResponse) String() string {
 func (*CreateGenerationResponse) ProtoMessage() {}
 
 func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2319,7 @@ func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationResponse.ProtoReflect.Descriptor instead.
 func (*CreateGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateGenerationResponse) GetGeneration() *GenerationInfo {
@@ -2413,7 +2344,7 @@ type ListGenerationsRequest struct {
 
 func (x *ListGenerationsRequest) Reset() {
 	*x = ListGenerationsRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2356,7 @@ func (x *ListGenerationsRequest) String() string {
 func (*ListGenerationsRequest) ProtoMessage() {}
 
 func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2369,7 @@ func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*ListGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 type ListGenerationsResponse struct {
@@ -2450,7 +2381,7 @@ type ListGenerationsResponse struct {
 
 func (x *ListGenerationsResponse) Reset() {
 	*x = ListGenerationsResponse{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2393,7 @@ func (x *ListGenerationsResponse) String() string {
 func (*ListGenerationsResponse) ProtoMessage() {}
 
 func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2406,7 @@ func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsResponse.ProtoReflect.Descriptor instead.
 func (*ListGenerationsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListGenerationsResponse) GetGenerations() []*GenerationInfo {
@@ -2496,7 +2427,7 @@ type GetGenerationRequest struct {
 
 func (x *GetGenerationRequest) Reset() {
 	*x = GetGenerationRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2439,7 @@ func (x *GetGenerationRequest) String() string {
 func (*GetGenerationRequest) ProtoMessage() {}
 
 func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2452,7 @@ func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenerationRequest.ProtoReflect.Descriptor instead.
 func (*GetGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetGenerationRequest) GetName() string {
@@ -2549,7 +2480,7 @@ type SetGenerationPausedRequest struct {
 
 func (x *SetGenerationPausedRequest) Reset() {
 	*x = SetGenerationPausedRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2492,7 @@ func (x *SetGenerationPausedRequest) String() string {
 func (*SetGenerationPausedRequest) ProtoMessage() {}
 
 func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2505,7 @@ func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGenerationPausedRequest.ProtoReflect.Descriptor instead.
 func (*SetGenerationPausedRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetGenerationPausedRequest) GetName() string {
@@ -2611,7 +2542,7 @@ type DropGenerationRequest struct {
 
 func (x *DropGenerationRequest) Reset() {
 	*x = DropGenerationRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2554,7 @@ func (x *DropGenerationRequest) String() string {
 func (*DropGenerationRequest) ProtoMessage() {}
 
 func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2567,7 @@ func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationRequest.ProtoReflect.Descriptor instead.
 func (*DropGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DropGenerationRequest) GetName() string {
@@ -2675,7 +2606,7 @@ type DropGenerationResponse struct {
 
 func (x *DropGenerationResponse) Reset() {
 	*x = DropGenerationResponse{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2618,7 @@ func (x *DropGenerationResponse) String() string {
 func (*DropGenerationResponse) ProtoMessage() {}
 
 func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2631,7 @@ func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationResponse.ProtoReflect.Descriptor instead.
 func (*DropGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 type VerifyGenerationRequest struct {
@@ -2712,7 +2643,7 @@ type VerifyGenerationRequest struct {
 
 func (x *VerifyGenerationRequest) Reset() {
 	*x = VerifyGenerationRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2655,7 @@ func (x *VerifyGenerationRequest) String() string {
 func (*VerifyGenerationRequest) ProtoMessage() {}
 
 func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2668,7 @@ func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyGenerationRequest.ProtoReflect.Descriptor instead.
 func (*VerifyGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VerifyGenerationRequest) GetName() string {
@@ -2762,7 +2693,7 @@ type CutoverRequest struct {
 
 func (x *CutoverRequest) Reset() {
 	*x = CutoverRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2705,7 @@ func (x *CutoverRequest) String() string {
 func (*CutoverRequest) ProtoMessage() {}
 
 func (x *CutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2718,7 @@ func (x *CutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverRequest.ProtoReflect.Descriptor instead.
 func (*CutoverRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CutoverRequest) GetName() string {
@@ -2836,7 +2767,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2779,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2792,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Stage) GetPercent() float64 {
@@ -2890,7 +2821,7 @@ type CutoverResponse struct {
 
 func (x *CutoverResponse) Reset() {
 	*x = CutoverResponse{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2833,7 @@ func (x *CutoverResponse) String() string {
 func (*CutoverResponse) ProtoMessage() {}
 
 func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +2846,7 @@ func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverResponse.ProtoReflect.Descriptor instead.
 func (*CutoverResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CutoverResponse) GetRoute() *RouteInfo {
@@ -2945,7 +2876,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +2888,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +2901,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RollbackRequest) GetFrom() string {
@@ -3010,7 +2941,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +2953,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +2966,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetRouteRequest) GetIncludesSequence() bool {
@@ -3055,7 +2986,7 @@ type SplitOrgRequest struct {
 
 func (x *SplitOrgRequest) Reset() {
 	*x = SplitOrgRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +2998,7 @@ func (x *SplitOrgRequest) String() string {
 func (*SplitOrgRequest) ProtoMessage() {}
 
 func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3011,7 @@ func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrgRequest.ProtoReflect.Descriptor instead.
 func (*SplitOrgRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SplitOrgRequest) GetOrg() string {
@@ -3107,7 +3038,7 @@ type SplitOrgResponse struct {
 
 func (x *SplitOrgResponse) Reset() {
 	*x = SplitOrgResponse{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3050,7 @@ func (x *SplitOrgResponse) String() string {
 func (*SplitOrgResponse) ProtoMessage() {}
 
 func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3063,7 @@ func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrgResponse.ProtoReflect.Descriptor instead.
 func (*SplitOrgResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SplitOrgResponse) GetPartitionIds() []uint32 {
@@ -3165,7 +3096,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3108,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3121,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RouteInfo) GetActive() string {
@@ -3268,7 +3199,7 @@ type AppendBatchRequest struct {
 
 func (x *AppendBatchRequest) Reset() {
 	*x = AppendBatchRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3211,7 @@ func (x *AppendBatchRequest) String() string {
 func (*AppendBatchRequest) ProtoMessage() {}
 
 func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3224,7 @@ func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
 func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AppendBatchRequest) GetRecord() *AppendRequest {
@@ -3320,7 +3251,7 @@ type AppendBatchResponse struct {
 
 func (x *AppendBatchResponse) Reset() {
 	*x = AppendBatchResponse{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3263,7 @@ func (x *AppendBatchResponse) String() string {
 func (*AppendBatchResponse) ProtoMessage() {}
 
 func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3276,7 @@ func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
 func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AppendBatchResponse) GetResponses() map[uint32]*AppendResponse {
@@ -3364,7 +3295,7 @@ type VerifyBatchRequest struct {
 
 func (x *VerifyBatchRequest) Reset() {
 	*x = VerifyBatchRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3307,7 @@ func (x *VerifyBatchRequest) String() string {
 func (*VerifyBatchRequest) ProtoMessage() {}
 
 func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3320,7 @@ func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchRequest.ProtoReflect.Descriptor instead.
 func (*VerifyBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *VerifyBatchRequest) GetRequests() []*VerifyRequest {
@@ -3412,7 +3343,7 @@ type VerifyResult struct {
 
 func (x *VerifyResult) Reset() {
 	*x = VerifyResult{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3355,7 @@ func (x *VerifyResult) String() string {
 func (*VerifyResult) ProtoMessage() {}
 
 func (x *VerifyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3368,7 @@ func (x *VerifyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResult.ProtoReflect.Descriptor instead.
 func (*VerifyResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *VerifyResult) GetResponse() *VerifyResponse {
@@ -3471,7 +3402,7 @@ type VerifyBatchResponse struct {
 
 func (x *VerifyBatchResponse) Reset() {
 	*x = VerifyBatchResponse{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3414,7 @@ func (x *VerifyBatchResponse) String() string {
 func (*VerifyBatchResponse) ProtoMessage() {}
 
 func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3427,7 @@ func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VerifyBatchResponse) GetResults() []*VerifyResult {
@@ -3518,7 +3449,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3461,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3474,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -3581,7 +3512,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3524,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3537,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DrainStatus) GetNode() *NodeInfo {
@@ -3647,7 +3578,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3590,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3603,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RegisterNodeRequest) GetNode() *NodeInfo {
@@ -3704,7 +3635,7 @@ type RemoveNodesRequest struct {
 
 func (x *RemoveNodesRequest) Reset() {
 	*x = RemoveNodesRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3647,7 @@ func (x *RemoveNodesRequest) String() string {
 func (*RemoveNodesRequest) ProtoMessage() {}
 
 func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3660,7 @@ func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodesRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RemoveNodesRequest) GetNodeIds() []uint64 {
@@ -3781,7 +3712,7 @@ type RecoveredGroup struct {
 
 func (x *RecoveredGroup) Reset() {
 	*x = RecoveredGroup{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +3724,7 @@ func (x *RecoveredGroup) String() string {
 func (*RecoveredGroup) ProtoMessage() {}
 
 func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +3737,7 @@ func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
 func (*RecoveredGroup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RecoveredGroup) GetId() uint32 {
@@ -3839,7 +3770,7 @@ type FinishRecoveryRequest struct {
 
 func (x *FinishRecoveryRequest) Reset() {
 	*x = FinishRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3782,7 @@ func (x *FinishRecoveryRequest) String() string {
 func (*FinishRecoveryRequest) ProtoMessage() {}
 
 func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3795,7 @@ func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*FinishRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FinishRecoveryRequest) GetRecoveryNumber() uint64 {
@@ -4048,22 +3979,17 @@ const file_control_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12+\n" +
 	"\x06splits\x18\x02 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\x125\n" +
 	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\x12/\n" +
-	"\x06origin\x18\x04 \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin\"\xdd\x03\n" +
+	"\x06origin\x18\x04 \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin\"\x8b\x03\n" +
 	"\x12RecoverNodeRequest\x12'\n" +
 	"\x0frecovery_number\x18\x02 \x01(\x04R\x0erecoveryNumber\x12S\n" +
 	"\vmemberships\x18\x03 \x03(\v21.genswitch.v1.RecoverNodeRequest.MembershipsEntryR\vmemberships\x12,\n" +
 	"\x12detached_group_ids\x18\x04 \x03(\rR\x10detachedGroupIds\x12*\n" +
 	"\x11deleted_group_ids\x18\x05 \x03(\rR\x0fdeletedGroupIds\x129\n" +
 	"\vcontrol_map\x18\x06 \x01(\v2\x18.genswitch.v1.ClusterMapR\n" +
-	"controlMap\x12P\n" +
-	"\x13superseded_replicas\x18\a \x03(\v2\x1f.genswitch.v1.SupersededReplicaR\x12supersededReplicas\x1a\\\n" +
+	"controlMap\x1a\\\n" +
 	"\x10MembershipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x05value:\x028\x01J\x04\b\x01\x10\x02\"\x98\x01\n" +
-	"\x11SupersededReplica\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
-	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12K\n" +
-	"\x12current_membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x11currentMembership\"\x15\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x05value:\x028\x01J\x04\b\x01\x10\x02\"\x15\n" +
 	"\x13RecoverNodeResponse\"\xda\x01\n" +
 	"\x12GenerationProgress\x12%\n" +
 	"\x0edocuments_done\x18\x01 \x01(\x04R\rdocumentsDone\x12'\n" +
@@ -4244,7 +4170,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_control_proto_goTypes = []any{
 	(*NodeInfo)(nil),                   // 0: genswitch.v1.NodeInfo
 	(*Placement)(nil),                  // 1: genswitch.v1.Placement
@@ -4271,82 +4197,81 @@ var file_control_proto_goTypes = []any{
 	(*InspectNodeResponse)(nil),        // 22: genswitch.v1.InspectNodeResponse
 	(*InspectedPartition)(nil),         // 23: genswitch.v1.InspectedPartition
 	(*RecoverNodeRequest)(nil),         // 24: genswitch.v1.RecoverNodeRequest
-	(*SupersededReplica)(nil),          // 25: genswitch.v1.SupersededReplica
-	(*RecoverNodeResponse)(nil),        // 26: genswitch.v1.RecoverNodeResponse
-	(*GenerationProgress)(nil),         // 27: genswitch.v1.GenerationProgress
-	(*GenerationInfo)(nil),             // 28: genswitch.v1.GenerationInfo
-	(*CreateGenerationRequest)(nil),    // 29: genswitch.v1.CreateGenerationRequest
-	(*CreateGenerationResponse)(nil),   // 30: genswitch.v1.CreateGenerationResponse
-	(*ListGenerationsRequest)(nil),     // 31: genswitch.v1.ListGenerationsRequest
-	(*ListGenerationsResponse)(nil),    // 32: genswitch.v1.ListGenerationsResponse
-	(*GetGenerationRequest)(nil),       // 33: genswitch.v1.GetGenerationRequest
-	(*SetGenerationPausedRequest)(nil), // 34: genswitch.v1.SetGenerationPausedRequest
-	(*DropGenerationRequest)(nil),      // 35: genswitch.v1.DropGenerationRequest
-	(*DropGenerationResponse)(nil),     // 36: genswitch.v1.DropGenerationResponse
-	(*VerifyGenerationRequest)(nil),    // 37: genswitch.v1.VerifyGenerationRequest
-	(*CutoverRequest)(nil),             // 38: genswitch.v1.CutoverRequest
-	(*Stage)(nil),                      // 39: genswitch.v1.Stage
-	(*CutoverResponse)(nil),            // 40: genswitch.v1.CutoverResponse
-	(*RollbackRequest)(nil),            // 41: genswitch.v1.RollbackRequest
-	(*GetRouteRequest)(nil),            // 42: genswitch.v1.GetRouteRequest
-	(*SplitOrgRequest)(nil),            // 43: genswitch.v1.SplitOrgRequest
-	(*SplitOrgResponse)(nil),           // 44: genswitch.v1.SplitOrgResponse
-	(*RouteInfo)(nil),                  // 45: genswitch.v1.RouteInfo
-	(*AppendBatchRequest)(nil),         // 46: genswitch.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),        // 47: genswitch.v1.AppendBatchResponse
-	(*VerifyBatchRequest)(nil),         // 48: genswitch.v1.VerifyBatchRequest
-	(*VerifyResult)(nil),               // 49: genswitch.v1.VerifyResult
-	(*VerifyBatchResponse)(nil),        // 50: genswitch.v1.VerifyBatchResponse
-	(*DrainNodeRequest)(nil),           // 51: genswitch.v1.DrainNodeRequest
-	(*DrainStatus)(nil),                // 52: genswitch.v1.DrainStatus
-	(*RegisterNodeRequest)(nil),        // 53: genswitch.v1.RegisterNodeRequest
-	(*RemoveNodesRequest)(nil),         // 54: genswitch.v1.RemoveNodesRequest
-	(*RecoveredGroup)(nil),             // 55: genswitch.v1.RecoveredGroup
-	(*FinishRecoveryRequest)(nil),      // 56: genswitch.v1.FinishRecoveryRequest
-	nil,                                // 57: genswitch.v1.InspectNodeResponse.PartitionsEntry
-	nil,                                // 58: genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	nil,                                // 59: genswitch.v1.AppendBatchResponse.ResponsesEntry
-	(*KeyRange)(nil),                   // 60: genswitch.v1.KeyRange
-	(*Configuration)(nil),              // 61: genswitch.v1.Configuration
-	(*SplitLimits)(nil),                // 62: genswitch.v1.SplitLimits
-	(*TokenRecord)(nil),                // 63: genswitch.v1.TokenRecord
-	(*CommandHistory)(nil),             // 64: genswitch.v1.CommandHistory
-	(*MapBranch)(nil),                  // 65: genswitch.v1.MapBranch
-	(*RaftReplicaReport)(nil),          // 66: genswitch.v1.RaftReplicaReport
-	(*Split)(nil),                      // 67: genswitch.v1.Split
-	(*MapOrigin)(nil),                  // 68: genswitch.v1.MapOrigin
-	(*RaftMembership)(nil),             // 69: genswitch.v1.RaftMembership
-	(*CommandIdentity)(nil),            // 70: genswitch.v1.CommandIdentity
-	(*GateResult)(nil),                 // 71: genswitch.v1.GateResult
-	(*Rollout)(nil),                    // 72: genswitch.v1.Rollout
-	(*AppendRequest)(nil),              // 73: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 74: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 75: genswitch.v1.VerifyResponse
-	(*AppendResponse)(nil),             // 76: genswitch.v1.AppendResponse
-	(*GetSequenceRequest)(nil),         // 77: genswitch.v1.GetSequenceRequest
-	(*ListTokensRequest)(nil),          // 78: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),         // 79: genswitch.v1.RevokeTokenRequest
-	(*GetSequenceResponse)(nil),        // 80: genswitch.v1.GetSequenceResponse
-	(*ListTokensResponse)(nil),         // 81: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),        // 82: genswitch.v1.RevokeTokenResponse
+	(*RecoverNodeResponse)(nil),        // 25: genswitch.v1.RecoverNodeResponse
+	(*GenerationProgress)(nil),         // 26: genswitch.v1.GenerationProgress
+	(*GenerationInfo)(nil),             // 27: genswitch.v1.GenerationInfo
+	(*CreateGenerationRequest)(nil),    // 28: genswitch.v1.CreateGenerationRequest
+	(*CreateGenerationResponse)(nil),   // 29: genswitch.v1.CreateGenerationResponse
+	(*ListGenerationsRequest)(nil),     // 30: genswitch.v1.ListGenerationsRequest
+	(*ListGenerationsResponse)(nil),    // 31: genswitch.v1.ListGenerationsResponse
+	(*GetGenerationRequest)(nil),       // 32: genswitch.v1.GetGenerationRequest
+	(*SetGenerationPausedRequest)(nil), // 33: genswitch.v1.SetGenerationPausedRequest
+	(*DropGenerationRequest)(nil),      // 34: genswitch.v1.DropGenerationRequest
+	(*DropGenerationResponse)(nil),     // 35: genswitch.v1.DropGenerationResponse
+	(*VerifyGenerationRequest)(nil),    // 36: genswitch.v1.VerifyGenerationRequest
+	(*CutoverRequest)(nil),             // 37: genswitch.v1.CutoverRequest
+	(*Stage)(nil),                      // 38: genswitch.v1.Stage
+	(*CutoverResponse)(nil),            // 39: genswitch.v1.CutoverResponse
+	(*RollbackRequest)(nil),            // 40: genswitch.v1.RollbackRequest
+	(*GetRouteRequest)(nil),            // 41: genswitch.v1.GetRouteRequest
+	(*SplitOrgRequest)(nil),            // 42: genswitch.v1.SplitOrgRequest
+	(*SplitOrgResponse)(nil),           // 43: genswitch.v1.SplitOrgResponse
+	(*RouteInfo)(nil),                  // 44: genswitch.v1.RouteInfo
+	(*AppendBatchRequest)(nil),         // 45: genswitch.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),        // 46: genswitch.v1.AppendBatchResponse
+	(*VerifyBatchRequest)(nil),         // 47: genswitch.v1.VerifyBatchRequest
+	(*VerifyResult)(nil),               // 48: genswitch.v1.VerifyResult
+	(*VerifyBatchResponse)(nil),        // 49: genswitch.v1.VerifyBatchResponse
+	(*DrainNodeRequest)(nil),           // 50: genswitch.v1.DrainNodeRequest
+	(*DrainStatus)(nil),                // 51: genswitch.v1.DrainStatus
+	(*RegisterNodeRequest)(nil),        // 52: genswitch.v1.RegisterNodeRequest
+	(*RemoveNodesRequest)(nil),         // 53: genswitch.v1.RemoveNodesRequest
+	(*RecoveredGroup)(nil),             // 54: genswitch.v1.RecoveredGroup
+	(*FinishRecoveryRequest)(nil),      // 55: genswitch.v1.FinishRecoveryRequest
+	nil,                                // 56: genswitch.v1.InspectNodeResponse.PartitionsEntry
+	nil,                                // 57: genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	nil,                                // 58: genswitch.v1.AppendBatchResponse.ResponsesEntry
+	(*KeyRange)(nil),                   // 59: genswitch.v1.KeyRange
+	(*Configuration)(nil),              // 60: genswitch.v1.Configuration
+	(*SplitLimits)(nil),                // 61: genswitch.v1.SplitLimits
+	(*TokenRecord)(nil),                // 62: genswitch.v1.TokenRecord
+	(*CommandHistory)(nil),             // 63: genswitch.v1.CommandHistory
+	(*MapBranch)(nil),                  // 64: genswitch.v1.MapBranch
+	(*RaftReplicaReport)(nil),          // 65: genswitch.v1.RaftReplicaReport
+	(*Split)(nil),                      // 66: genswitch.v1.Split
+	(*MapOrigin)(nil),                  // 67: genswitch.v1.MapOrigin
+	(*CommandIdentity)(nil),            // 68: genswitch.v1.CommandIdentity
+	(*GateResult)(nil),                 // 69: genswitch.v1.GateResult
+	(*Rollout)(nil),                    // 70: genswitch.v1.Rollout
+	(*AppendRequest)(nil),              // 71: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 72: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 73: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),             // 74: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),             // 75: genswitch.v1.AppendResponse
+	(*GetSequenceRequest)(nil),         // 76: genswitch.v1.GetSequenceRequest
+	(*ListTokensRequest)(nil),          // 77: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),         // 78: genswitch.v1.RevokeTokenRequest
+	(*GetSequenceResponse)(nil),        // 79: genswitch.v1.GetSequenceResponse
+	(*ListTokensResponse)(nil),         // 80: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),        // 81: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
-	60, // 1: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
+	59, // 1: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
 	1,  // 2: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
 	0,  // 3: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
 	4,  // 4: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
 	1,  // 5: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
-	61, // 6: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
-	61, // 7: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
+	60, // 6: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
+	60, // 7: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
 	5,  // 8: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
 	0,  // 9: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
 	3,  // 10: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
-	62, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
+	61, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
 	0,  // 12: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
-	63, // 13: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
-	64, // 14: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
-	65, // 15: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
+	62, // 13: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
+	63, // 14: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
+	64, // 15: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
 	6,  // 16: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
 	8,  // 17: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
 	8,  // 18: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
@@ -4361,102 +4286,100 @@ var file_control_proto_depIdxs = []int32{
 	0,  // 27: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
 	6,  // 28: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
 	0,  // 29: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	66, // 30: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	57, // 31: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	65, // 30: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	56, // 31: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
 	0,  // 32: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	60, // 33: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	67, // 34: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	68, // 35: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
-	58, // 36: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	59, // 33: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	66, // 34: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	67, // 35: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
+	57, // 36: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
 	6,  // 37: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
-	25, // 38: genswitch.v1.RecoverNodeRequest.superseded_replicas:type_name -> genswitch.v1.SupersededReplica
-	69, // 39: genswitch.v1.SupersededReplica.current_membership:type_name -> genswitch.v1.RaftMembership
-	27, // 40: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	70, // 41: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	28, // 42: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	28, // 43: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	70, // 44: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	70, // 45: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	39, // 46: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	70, // 47: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	45, // 48: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	71, // 49: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	70, // 50: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	72, // 51: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	73, // 52: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 53: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	59, // 54: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	74, // 55: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	75, // 56: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	49, // 57: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	70, // 58: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,  // 59: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 60: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 61: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 62: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
-	55, // 63: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	23, // 64: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	69, // 65: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	76, // 66: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 67: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 68: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 69: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	19, // 70: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	21, // 71: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	24, // 72: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	46, // 73: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	48, // 74: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	77, // 75: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	29, // 76: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	31, // 77: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	33, // 78: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	34, // 79: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	35, // 80: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	37, // 81: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	38, // 82: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	41, // 83: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	42, // 84: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	43, // 85: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	53, // 86: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	51, // 87: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	54, // 88: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	56, // 89: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,  // 90: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	63, // 91: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	78, // 92: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	79, // 93: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 94: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 95: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 96: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20, // 97: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22, // 98: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	26, // 99: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	47, // 100: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	50, // 101: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	80, // 102: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	30, // 103: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	32, // 104: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	28, // 105: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	28, // 106: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	36, // 107: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	71, // 108: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	40, // 109: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	45, // 110: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	45, // 111: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	44, // 112: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 113: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	52, // 114: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 115: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 116: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,  // 117: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	63, // 118: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	81, // 119: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	82, // 120: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	94, // [94:121] is the sub-list for method output_type
-	67, // [67:94] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	26, // 38: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	68, // 39: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	27, // 40: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	27, // 41: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	68, // 42: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	68, // 43: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	38, // 44: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	68, // 45: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	44, // 46: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	69, // 47: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	68, // 48: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	70, // 49: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	71, // 50: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 51: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58, // 52: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	72, // 53: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	73, // 54: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48, // 55: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	68, // 56: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,  // 57: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 58: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 59: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,  // 60: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
+	54, // 61: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	23, // 62: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	74, // 63: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	75, // 64: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 65: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 66: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 67: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	19, // 68: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	21, // 69: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	24, // 70: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	45, // 71: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47, // 72: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	76, // 73: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	28, // 74: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	30, // 75: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	32, // 76: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	33, // 77: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	34, // 78: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	36, // 79: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37, // 80: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40, // 81: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41, // 82: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42, // 83: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52, // 84: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50, // 85: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53, // 86: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 87: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,  // 88: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	62, // 89: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	77, // 90: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	78, // 91: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 92: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 93: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 94: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20, // 95: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22, // 96: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	25, // 97: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	46, // 98: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49, // 99: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	79, // 100: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	29, // 101: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	31, // 102: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	27, // 103: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	27, // 104: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	35, // 105: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	69, // 106: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39, // 107: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44, // 108: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44, // 109: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43, // 110: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 111: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51, // 112: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 113: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 114: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,  // 115: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	62, // 116: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	80, // 117: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	81, // 118: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	92, // [92:119] is the sub-list for method output_type
+	65, // [65:92] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4470,17 +4393,17 @@ func file_control_proto_init() {
 	file_record_proto_init()
 	file_token_proto_init()
 	file_control_proto_msgTypes[5].OneofWrappers = []any{}
-	file_control_proto_msgTypes[27].OneofWrappers = []any{}
-	file_control_proto_msgTypes[33].OneofWrappers = []any{}
-	file_control_proto_msgTypes[38].OneofWrappers = []any{}
-	file_control_proto_msgTypes[41].OneofWrappers = []any{}
+	file_control_proto_msgTypes[26].OneofWrappers = []any{}
+	file_control_proto_msgTypes[32].OneofWrappers = []any{}
+	file_control_proto_msgTypes[37].OneofWrappers = []any{}
+	file_control_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   60,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

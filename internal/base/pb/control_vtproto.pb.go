@@ -718,13 +718,6 @@ func (m *RecoverNodeRequest) CloneVT() *RecoverNodeRequest {
 		copy(tmpContainer, rhs)
 		r.DeletedGroupIds = tmpContainer
 	}
-	if rhs := m.SupersededReplicas; rhs != nil {
-		tmpContainer := make([]*SupersededReplica, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.SupersededReplicas = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -733,25 +726,6 @@ func (m *RecoverNodeRequest) CloneVT() *RecoverNodeRequest {
 }
 
 func (m *RecoverNodeRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *SupersededReplica) CloneVT() *SupersededReplica {
-	if m == nil {
-		return (*SupersededReplica)(nil)
-	}
-	r := new(SupersededReplica)
-	r.GroupId = m.GroupId
-	r.MemberId = m.MemberId
-	r.CurrentMembership = m.CurrentMembership.CloneVT()
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *SupersededReplica) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2533,53 +2507,11 @@ func (this *RecoverNodeRequest) EqualVT(that *RecoverNodeRequest) bool {
 	if !this.ControlMap.EqualVT(that.ControlMap) {
 		return false
 	}
-	if len(this.SupersededReplicas) != len(that.SupersededReplicas) {
-		return false
-	}
-	for i, vx := range this.SupersededReplicas {
-		vy := that.SupersededReplicas[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &SupersededReplica{}
-			}
-			if q == nil {
-				q = &SupersededReplica{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *RecoverNodeRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RecoverNodeRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *SupersededReplica) EqualVT(that *SupersededReplica) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.GroupId != that.GroupId {
-		return false
-	}
-	if this.MemberId != that.MemberId {
-		return false
-	}
-	if !this.CurrentMembership.EqualVT(that.CurrentMembership) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *SupersededReplica) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SupersededReplica)
 	if !ok {
 		return false
 	}
@@ -5406,18 +5338,6 @@ func (m *RecoverNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.SupersededReplicas) > 0 {
-		for iNdEx := len(m.SupersededReplicas) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.SupersededReplicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x3a
-		}
-	}
 	if m.ControlMap != nil {
 		size, err := m.ControlMap.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5492,60 +5412,6 @@ func (m *RecoverNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
 		i--
 		dAtA[i] = 0x10
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *SupersededReplica) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *SupersededReplica) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *SupersededReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.CurrentMembership != nil {
-		size, err := m.CurrentMembership.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.MemberId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MemberId))
-		i--
-		dAtA[i] = 0x11
-	}
-	if m.GroupId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -8040,32 +7906,6 @@ func (m *RecoverNodeRequest) SizeVT() (n int) {
 	}
 	if m.ControlMap != nil {
 		l = m.ControlMap.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.SupersededReplicas) > 0 {
-		for _, e := range m.SupersededReplicas {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *SupersededReplica) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.GroupId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
-	}
-	if m.MemberId != 0 {
-		n += 9
-	}
-	if m.CurrentMembership != nil {
-		l = m.CurrentMembership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -13927,156 +13767,6 @@ func (m *RecoverNodeRequest) UnmarshalVT(dAtA []byte) error {
 				m.ControlMap = &ClusterMap{}
 			}
 			if err := m.ControlMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SupersededReplicas", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SupersededReplicas = append(m.SupersededReplicas, &SupersededReplica{})
-			if err := m.SupersededReplicas[len(m.SupersededReplicas)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *SupersededReplica) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: SupersededReplica: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SupersededReplica: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GroupId", wireType)
-			}
-			m.GroupId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GroupId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MemberId", wireType)
-			}
-			m.MemberId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MemberId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CurrentMembership", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.CurrentMembership == nil {
-				m.CurrentMembership = &RaftMembership{}
-			}
-			if err := m.CurrentMembership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -61,18 +61,11 @@ func (g *Group) hasRecentLeader() bool {
 func (h *Host) RecoverGroups(ctx context.Context, request *pb.RecoverNodeRequest) error {
 	for _, g := range h.GetGroups() {
 		g.update(func() {
-			supersededIndex := slices.IndexFunc(request.SupersededReplicas, func(replica *pb.SupersededReplica) bool {
-				return GroupID(replica.GroupId) == g.id && memberID(replica.MemberId) == g.memberID
-			})
 			switch id := uint32(g.id); {
 			case slices.Contains(request.DetachedGroupIds, id):
 				g.detachReplica(request.RecoveryNumber)
 			case slices.Contains(request.DeletedGroupIds, id):
 				g.removeDetachedReplica()
-			case supersededIndex >= 0:
-				// A tombstone with the replica's own membership would refuse a new member, and spread that membership.
-				g.state.Membership = mergeMemberships(request.SupersededReplicas[supersededIndex].CurrentMembership, nil)
-				g.removeReplica()
 			case request.Memberships[id] != nil:
 				g.recoverReplica(request.RecoveryNumber, request.Memberships[id])
 			}

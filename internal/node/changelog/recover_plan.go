@@ -65,23 +65,6 @@ func PlanRecovery(reports []*pb.RaftReplicaReport, number, finishedNumber uint64
 	return plan
 }
 
-// FindSupersedingMembership returns the membership of the group's leader if earlier, which is no voter of it, is from a history that
-// restored disks have lost. A later membership would otherwise be in the log of one of any majority, whose reports were taken after earlier.
-func FindSupersedingMembership(earlier *pb.RaftReplicaReport, reports []*pb.RaftReplicaReport) *pb.RaftMembership {
-	for _, leader := range reports {
-		current := leader.Membership
-		lacksSuccessor := func(voter uint64) bool {
-			return slices.ContainsFunc(reports, func(report *pb.RaftReplicaReport) bool {
-				return report.MemberId == voter && report.IsProven && !report.IsDiverged && report.Membership.Index <= current.Index && len(report.ProposedMembers) == 0
-			})
-		}
-		if leader.IsEstablishedLeader && earlier.Membership.Index > current.Index && !slices.Contains(current.Voters, earlier.MemberId) && hasMajority(current, lacksSuccessor) {
-			return current
-		}
-	}
-	return nil
-}
-
 // PredictForkReport returns the first report of the replica that ancestor creates once it has caught up. That is
 // empty unless its log has the fork's entry or fork.HasState is set, since it may catch up by a snapshot.
 func PredictForkReport(ancestor *pb.RaftReplicaReport, fork Fork) *pb.RaftReplicaReport {
