@@ -33,6 +33,9 @@ func (c *Client) PrepareCutover(ctx context.Context, name string) (*PendingCutov
 	return &PendingCutover{c, name, sequence}, nil
 }
 
+// SetGeneration replaces the name, for a caller that chooses the generation after PrepareCutover. It must precede the other methods.
+func (p *PendingCutover) SetGeneration(name string) { p.name = name }
+
 // GetGeneration fails with CodeEpochConflict once the cutover is canceled. For 5 s after each call, a rollback from
 // the generation succeeds in that even if the generation answers no organization.
 func (p *PendingCutover) GetGeneration(ctx context.Context) (*Generation, error) {

@@ -24,12 +24,6 @@ const (
 // waitUntilReady polls generation until it is ready or active, and shows its progress on standard error.
 // cutover is nil unless one follows.
 func waitUntilReady(ctx context.Context, call clientCall, generation *client.Generation, cutover *plannedCutover) (*client.Generation, error) {
-	getGeneration := func(ctx context.Context) (*client.Generation, error) {
-		return call.client.GetGeneration(ctx, generation.Name)
-	}
-	if cutover != nil {
-		getGeneration = cutover.GetGeneration
-	}
 	display := newBuildDisplay(call.command.ErrOrStderr())
 	defer display.endLine()
 	for {
@@ -44,7 +38,7 @@ func waitUntilReady(ctx context.Context, call clientCall, generation *client.Gen
 			return nil, fmt.Errorf("stopped waiting (%w); the build of %s continues, and the same command reattaches to it", ctx.Err(), generation.Name)
 		}
 		// A build takes hours, and the wait outlasts an unavailable cluster.
-		latest, err := getGeneration(ctx)
+		latest, err := pollGeneration(ctx, call, generation.Name, cutover)
 		switch {
 		case err == nil && latest.ID != generation.ID:
 			return nil, newSuccessorError(generation, latest)

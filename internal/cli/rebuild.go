@@ -66,7 +66,11 @@ has this scheme, so the command is safe to repeat.`,
 		if err != nil {
 			return err
 		}
-		// The epoch is read before the build, so that the cutover cannot undo a switch made meanwhile.
+		// The sequence and the epoch are read first, so that the cutover cannot undo a switch made meanwhile.
+		pending, err := call.client.PrepareCutover(ctx, name)
+		if err != nil {
+			return err
+		}
 		initialRoute, err := call.client.GetRoute(ctx)
 		if err != nil {
 			return err
@@ -77,10 +81,7 @@ has this scheme, so the command is safe to repeat.`,
 		}
 		var request *plannedCutover
 		if cutsOver {
-			pending, err := call.client.PrepareCutover(ctx, result.Generation.Name)
-			if err != nil {
-				return err
-			}
+			pending.SetGeneration(result.Generation.Name)
 			cutover.IfEpoch, cutover.IfID = &initialRoute.Epoch, result.Generation.ID
 			request = &plannedCutover{pending, cutover}
 		}
@@ -132,7 +133,7 @@ func isSameScheme(encoded json.RawMessage, scheme *analysis.Scheme) bool {
 // is ready before its slowest replica is. A mismatch of documents or permissions is reported at once.
 func runGate(ctx context.Context, call clientCall, result *rebuildResult, cutover *plannedCutover, timeout time.Duration) (err error) {
 	for deadline := time.Now().Add(timeout); ; {
-		if result.Gate, err = verifySameGeneration(ctx, call, result.Generation); err != nil {
+		if result.Gate, err = verifySameGeneration(ctx, call, result.Generation, cutover); err != nil {
 			return err
 		}
 		if cutover != nil && result.Gate.Passed {
@@ -158,13 +159,21 @@ func runGate(ctx context.Context, call clientCall, result *rebuildResult, cutove
 	}
 }
 
+// pollGeneration also announces cutover, unless that is nil, so that a rollback can cancel it.
+func pollGeneration(ctx context.Context, call clientCall, name string, cutover *plannedCutover) (*client.Generation, error) {
+	if cutover != nil {
+		return cutover.GetGeneration(ctx)
+	}
+	return call.client.GetGeneration(ctx, name)
+}
+
 // verifySameGeneration fails if the gate may have checked a successor with the name of generation.
-func verifySameGeneration(ctx context.Context, call clientCall, generation *client.Generation) (*client.Verification, error) {
+func verifySameGeneration(ctx context.Context, call clientCall, generation *client.Generation, cutover *plannedCutover) (*client.Verification, error) {
 	gate, err := call.client.VerifyGeneration(ctx, generation.Name)
 	if err != nil {
 		return nil, err
 	}
-	latest, err := call.client.GetGeneration(ctx, generation.Name)
+	latest, err := pollGeneration(ctx, call, generation.Name, cutover)
 	if err == nil && latest.ID != generation.ID {
 		err = newSuccessorError(generation, latest)
 	}

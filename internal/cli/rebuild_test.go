@@ -90,3 +90,21 @@ func TestRebuildRefusesTheGateOfASuccessor(t *testing.T) {
 	require.Equal(t, exitRefused, code, errorOutput)
 	require.Contains(t, errorOutput, "was dropped")
 }
+
+func TestRebuildAnnouncesItsFirstSequenceAfterTheGate(t *testing.T) {
+	var sequence atomic.Int64
+	queries := make(chan string, 4)
+	startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch request.URL.Path {
+		case "/v1/generations":
+			sequence.Add(1)
+		case "/v1/generations/g2":
+			queries <- request.URL.RawQuery
+		}
+		writer.Header().Set(api.SequenceHeader, fmt.Sprint(sequence.Load()))
+		_, _ = io.WriteString(writer, `{"id": 2, "name": "g2", "state": "ready", "passed": true}`)
+	})
+	code, _, errorOutput := runArguments(t, "rebuild --scheme english --cutover", "")
+	require.Equal(t, exitSuccess, code, errorOutput)
+	require.Equal(t, "cutover_sequence=0", <-queries)
+}
