@@ -82,6 +82,13 @@ func copyRevocations(next, source *pb.ClusterMap) {
 	for _, revocation := range source.Configuration.GetRecentRevocations().GetRevocations() {
 		isRevoked[revocation.TokenId] = true
 	}
+	// A revocation in source could not include the descendants that source lacks.
+	for _, record := range selectSubtrees(next.Tokens, func(record *pb.TokenRecord) bool {
+		_, isKnown := isRevoked[record.Claims.Id]
+		return !isKnown && isRevoked[record.CreatorId]
+	}) {
+		isRevoked[record.Claims.Id] = true
+	}
 	revision := next.Configuration.Revision + 1
 	for _, record := range next.Tokens {
 		if record.RevocationRevision == 0 && isRevoked[record.Claims.Id] {

@@ -39,7 +39,7 @@ func TestLostMapUndoesNoLaterRevocation(t *testing.T) {
 }
 
 // buildLostMap returns a map with another route, in which "leaked" has created "child", and "revoked" is revoked.
-// The control group instead revokes "leaked" with its descendants, and creates "new".
+// The control group instead revokes "leaked" with its descendants, and creates "new" and "child of revoked".
 func (f *fixture) buildLostMap() *pb.ClusterMap {
 	createToken := func(id string) {
 		f.expectCode("")(f.CreateToken(f.t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: id}}))
@@ -54,6 +54,7 @@ func (f *fixture) buildLostMap() *pb.ClusterMap {
 	f.expectCode("")(registerToken(lost, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "child"}, CreatorId: "leaked"}, time.Now()))
 	f.startNewTerm()
 	createToken("new")
+	f.expectCode("")(f.CreateToken(f.t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "child of revoked"}, CreatorId: "revoked"}))
 	f.expectCode("")(f.RevokeToken(f.t.Context(), &pb.RevokeTokenRequest{Id: "leaked", IncludesDescendants: true}))
 	return lost
 }
@@ -75,7 +76,7 @@ func TestRequestsAfterRestoreOutlastLostMap(t *testing.T) {
 				next, err := replaceMap(f, lost)
 				require.NoError(t, err)
 				require.Greater(t, next.Version, lost.Version)
-				for _, id := range []string{"leaked", "child", "revoked", "new"} {
+				for _, id := range []string{"leaked", "child", "revoked", "child of revoked", "new"} {
 					require.Equal(t, id != "new", access.IsRevoked(&pb.TokenClaims{Id: id}, next), id)
 				}
 				f.expectSteadyState("g1", stateActive)
