@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -75,8 +74,9 @@ func TestHalfClosedClientGetsReadsAndSingleWrites(t *testing.T) {
 			{"GET /v1/cluster HTTP/1.1", "", 200, `"healthy":true`},
 			{"POST /v1/generations/g2/cutover HTTP/1.1", "", 503, "closed its side of the connection"},
 		} {
-			// A loaded machine can make the node miss one survey.
-			require.EventuallyWithT(t, func(t *assert.CollectT) {
+			// Only a survey that a loaded machine has made the node miss is repeated.
+			var text []byte
+			for attempt := 0; attempt == 0 || attempt < 30 && c.expected == `"healthy":true` && !bytes.Contains(text, []byte(c.expected)); attempt++ {
 				connection := connect()
 				_, err := fmt.Fprintf(connection, "%s\r\nHost: h\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
 					c.requestLine, f.token, len(c.body), c.body)
@@ -84,12 +84,12 @@ func TestHalfClosedClientGetsReadsAndSingleWrites(t *testing.T) {
 				require.NoError(t, connection.CloseWrite())
 				reply, err := http.ReadResponse(bufio.NewReader(connection), nil)
 				require.NoError(t, err)
-				text, err := io.ReadAll(reply.Body)
+				text, err = io.ReadAll(reply.Body)
 				require.NoError(t, err)
 				require.NoError(t, reply.Body.Close())
 				require.Equal(t, c.status, reply.StatusCode, "%s", text)
-				require.Contains(t, string(text), c.expected)
-			}, 30*time.Second, 100*time.Millisecond, c.requestLine)
+			}
+			require.Contains(t, string(text), c.expected, c.requestLine)
 		}
 	})
 }
