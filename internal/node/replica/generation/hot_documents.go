@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
@@ -85,6 +84,10 @@ func (r *round) runHotTask(planned task) error {
 	defer o.scheduleRound()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	// The watermark must not pass a change that supersedes one of these texts.
+	if o.subscription.GetBacklog().IsAfter(r.view.TextRevision) {
+		return nil
+	}
 	o.omitCurrentDocumentsLocked(&output)
 	var added []catalog.Ordinal
 	for _, ordinal := range output.indexed {
@@ -94,7 +97,7 @@ func (r *round) runHotTask(planned task) error {
 	}
 	if len(added) > 0 {
 		o.index.Add(output.segment, output.indexed)
-		o.recordRepairLocked(added, keyspace.Timestamp(o.generation.clock.Load())+1)
+		o.recordRepairLocked(added, r.view.TextRevision+1)
 	}
 	return nil
 }

@@ -117,3 +117,25 @@ func TestQueryAnswersStaleDuringASlowPass(t *testing.T) {
 	defer view.Release()
 	require.True(t, view.IsStale)
 }
+
+func TestHotPassLeavesNoSupersededTextBehindTheWatermark(t *testing.T) {
+	for _, isRoundFinished := range []bool{true, false} {
+		f, o := newHotFixture(t, 1)
+		passView, ordinal := o.org.GetView(), o.subscription.ListHotOrdinals(1)[0]
+		f.replaceTexts(1, 4, "indexed by the round")
+		r, tasks := o.planRound()
+		if !isRoundFinished {
+			r.addPendingTasks(1)
+		}
+		output, err := r.buildSegment(tasks[0], r.view)
+		require.NoError(t, err)
+		r.commitTask(output)
+		f.replaceTexts(1, 5, "pending")
+		require.NoError(t, o.indexHotDocuments(passView, testTimeout))
+		if !isRoundFinished {
+			r.commitTask(taskOutput{})
+		}
+		entry := r.view.GetDocument(ordinal).Entry
+		require.False(t, o.isMissing(ordinal, entry) && o.subscription.GetBacklog().IsAfter(entry.TextTimestamp), "isRoundFinished=%t", isRoundFinished)
+	}
+}
