@@ -3,11 +3,15 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 )
+
+// firstSurveyTimeout keeps a paused node from delaying every snapshot for which the other nodes' answers suffice.
+const firstSurveyTimeout = 50 * time.Millisecond
 
 // mayHoldLastCopy implements changelog.Config.MayHoldLastCopy. An outdated map only hides other copies.
 func (m *member) mayHoldLastCopy(ctx context.Context, id changelog.GroupID) bool {
@@ -19,8 +23,13 @@ func (m *member) mayHoldLastCopy(ctx context.Context, id changelog.GroupID) bool
 	if local == nil {
 		return false
 	}
-	descriptions, survey := current.InspectNodes(ctx, m.pool)
-	return !hasLaterCopies(keyspace.PartitionID(id), keyspace.DecodeRange(local.Range), descriptions, survey)
+	findsCopies := func(ctx context.Context) bool {
+		descriptions, survey := current.InspectNodes(ctx, m.pool)
+		return hasLaterCopies(keyspace.PartitionID(id), keyspace.DecodeRange(local.Range), descriptions, survey)
+	}
+	firstContext, cancel := context.WithTimeout(ctx, firstSurveyTimeout)
+	defer cancel()
+	return !findsCopies(firstContext) && !findsCopies(ctx)
 }
 
 // hasLaterCopies reports whether each of keys, the range of a lagging replica of partition id, is in that partition's
