@@ -3,6 +3,7 @@ package diskspace
 import (
 	"errors"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -51,6 +52,18 @@ func (b *Ballast) AdjustAllocation(workBytes uint64, isNeeded bool) error {
 			return err
 		}
 		return errors.Join(file.Preallocate(0, int64(targetBytes)), file.Close())
+	case b.allocatedBytes == 0 && b.freedBytes == 0 && b.hasFileWithoutBlocks(path):
+		b.freedBytes = minBallastBytes
 	}
 	return nil
+}
+
+func (b *Ballast) hasFileWithoutBlocks(path string) bool {
+	info, err := b.FS.Stat(path)
+	if err != nil {
+		return false
+	}
+	const blockBytes = 512
+	status, hasStatus := info.Sys().(*syscall.Stat_t)
+	return hasStatus && status.Blocks*blockBytes < ballastStepBytes
 }

@@ -1,6 +1,8 @@
 package diskspace
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,4 +74,11 @@ func TestRestartedBallastCountsFreedBytesOnlyIfItWasEverAllocated(t *testing.T) 
 		}
 		require.Equal(t, expectedFreedBytes, ballast.GetFreedBytes())
 	}
+}
+
+func TestBallastWithoutBlocksCountsAsFreedAfterRestart(t *testing.T) {
+	ballast := Ballast{FS: &preallocatingFilesystem{FS: vfs.Default, capacityBytes: 2 * minBallastBytes}, Directory: t.TempDir()}
+	require.NoError(t, os.WriteFile(filepath.Join(ballast.Directory, ballastName), nil, 0o600))
+	require.NoError(t, ballast.AdjustAllocation(0, false))
+	require.EqualValues(t, minBallastBytes, ballast.GetFreedBytes())
 }

@@ -46,6 +46,8 @@ type Host struct {
 	reachability reachability
 	// erasureBytes is the argument of ReserveSpaceForErasures.
 	erasureBytes atomic.Uint64
+	// spaceMutex keeps an earlier measurement from replacing a later one. It precedes Group.mutex.
+	spaceMutex sync.Mutex
 	// commits also covers the groups that the disk lacks.
 	commits commitTable
 	// isDiskStale means that Open found evidence that the disk is old.

@@ -76,7 +76,7 @@ func decodeFitness(body *pb.RaftProtocolMessage) fitness {
 // from that node is evidence.
 func (f fitness) isBetterThan(leader fitness, isDelayPersistent bool) bool {
 	switch {
-	case f.space.allowsClass(ClassEdit) != leader.space.allowsClass(ClassEdit):
+	case f.space.allowsClass(ClassEdit) != leader.space.allowsClass(ClassEdit), (f.space == spaceForErasures) != (leader.space == spaceForErasures):
 		return f.space < leader.space
 	case isMuchSlower(leader.delay, f.delay) || isMuchSlower(2*f.delay, leader.delay):
 		return isDelayPersistent && f.delay < leader.delay

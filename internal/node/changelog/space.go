@@ -38,6 +38,8 @@ func (h *Host) ReserveSpaceForErasures(byteCount uint64) {
 
 // measureDiskSpace admits all classes on a filesystem that does not report its usage.
 func (h *Host) measureDiskSpace() {
+	h.spaceMutex.Lock()
+	defer h.spaceMutex.Unlock()
 	level := spaceForAll
 	switch usage, err := diskspace.Measure(h.config.FS, h.config.Directory); {
 	case err != nil:
@@ -99,7 +101,7 @@ func (g *Group) CheckPermissionSpace() error { return g.checkMajoritySpace(space
 func (g *Group) checkMajoritySpace(maxLevel spaceLevel) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isLeader() || g.hasMajorityWithin(maxLevel) {
+	if !g.isLeader() || g.hasMajorityWithin(maxLevel) && g.host.getSpaceLevel() != spaceForErasures {
 		return nil
 	}
 	return g.checkSpaceLevels(maxLevel)
@@ -158,10 +160,12 @@ func (g *Group) RequestRecreation() {
 }
 
 func (g *Group) getReportedSpaceLevel() spaceLevel {
-	if g.needsRecreation {
+	// A leader that needs this replica must know of spaceForErasures.
+	level := g.host.getSpaceLevel()
+	if g.needsRecreation && (level != spaceForErasures || g.isSuspended) {
 		return spaceNeedsRecreation
 	}
-	return g.host.getSpaceLevel()
+	return level
 }
 
 func (g *Group) grantsRecreation(peer *peerState) bool {

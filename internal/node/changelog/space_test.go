@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -174,4 +175,34 @@ func TestPermissionChangesLeaveTheSpaceThatIsReservedForErasures(t *testing.T) {
 		})
 		return isSuspended && leader.CheckPermissionSpace() == nil
 	})
+}
+
+func TestLeaderWithSpaceOnlyForErasuresRefusesPermissionChangesAndYields(t *testing.T) {
+	const reservedBytes = 32 << 20
+	c, availableBytes := startSizedCluster(t)
+	for i := range availableBytes {
+		availableBytes[i].Store(reservedBytes)
+	}
+	c.waitUntil("all disks are low", func() bool {
+		return !slices.ContainsFunc([]int{nodeA, nodeB, nodeC}, func(nodeIndex int) bool { return c.getHost(nodeIndex).getSpaceLevel() != spaceCritical })
+	})
+	fullIndex := c.waitForLeader(1)
+	full := c.getHost(fullIndex).GetGroup(1)
+	full.host.ReserveSpaceForErasures(reservedBytes)
+	c.waitUntil("another voter leads", func() bool {
+		full.WakeReplicas()
+		before, level := full.GetStatus(), full.host.getSpaceLevel()
+		if err, after := full.CheckPermissionSpace(), full.GetStatus(); level == spaceForErasures && before.IsLeader && after.IsLeader && before.Term == after.Term {
+			require.Error(t, err)
+		}
+		return c.waitForLeader(1) != fullIndex
+	})
+}
+
+func TestRequestForRecreationHidesNoReservedSpaceOfNeededReplica(t *testing.T) {
+	g := &Group{host: &Host{}, state: &pb.RaftReplicaState{}, needsRecreation: true}
+	g.host.spaceLevel.Store(int32(spaceForErasures))
+	require.Equal(t, spaceForErasures, g.getReportedSpaceLevel())
+	g.isSuspended = true
+	require.Equal(t, spaceNeedsRecreation, g.getReportedSpaceLevel())
 }

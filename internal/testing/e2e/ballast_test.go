@@ -18,7 +18,8 @@ func TestErasureThatCannotBeLoggedFreesTheBallastOfAMajority(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	f.newOrganization("acme").loadDocuments(1)
 	fullNodes := f.Nodes[1:]
-	checkBallastCount := func(minBlockCount int64, expectedCount int) error {
+	const minBlockCount = 1024
+	checkBallastCount := func(expectedCount int) error {
 		ballastCount := 0
 		for _, node := range fullNodes {
 			if info, err := os.Stat(filepath.Join(node.DataDirectory, "state/replicas/ballast")); err == nil && info.Sys().(*syscall.Stat_t).Blocks >= minBlockCount {
@@ -30,7 +31,7 @@ func TestErasureThatCannotBeLoggedFreesTheBallastOfAMajority(t *testing.T) {
 		}
 		return nil
 	}
-	waitUntil(t, "the ballast is allocated", func() error { return checkBallastCount(0, len(fullNodes)) })
+	waitUntil(t, "the ballast is allocated", func() error { return checkBallastCount(len(fullNodes)) })
 
 	f.setFaults(fullNodes, fault.Plan{DiskCapacityBytes: 1})
 	defer f.setFaults(fullNodes, fault.Plan{})
@@ -38,7 +39,7 @@ func TestErasureThatCannotBeLoggedFreesTheBallastOfAMajority(t *testing.T) {
 	defer api.Close()
 	waitUntil(t, "the ballast is freed", func() error {
 		_, _ = api.EraseOrg(f.ctx, "acme") // The simulated disks stay full.
-		return checkBallastCount(1024, 0)
+		return checkBallastCount(0)
 	})
 
 	f.setFaults(fullNodes, fault.Plan{DiskCapacityBytes: 16 << 20})
