@@ -6,12 +6,12 @@ import re
 import sys
 import traceback
 
-from local_cluster import start_cluster
+from local_cluster import Cluster, start_cluster
 
 STUCK_VERSION = 5000
 
 
-def copy_backup(source, target) -> int:
+def copy_backup(source: Cluster, target: Cluster) -> int:
     path = f"{source.directory}/backup.ndjson"
     assert source.run_command("export", path)[0] == 0
     return target.run_command("import", path)[0]

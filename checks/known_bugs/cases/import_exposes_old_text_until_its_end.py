@@ -4,10 +4,8 @@ The increment has only the last put of a ticket, which follows the grant. With -
 """
 import json
 import pathlib
-import sys
-import traceback
 
-from local_cluster import log_event, start_cluster
+from local_cluster import log_event, run_case, start_cluster
 
 FLAGS = ("--nodes", "1", "--routers", "1", "--partitions", "1")
 
@@ -31,11 +29,4 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    try:
-        expected, actual = run_scenario("--control" in sys.argv)
-    except Exception:
-        traceback.print_exc()
-        print("setup failed")
-        sys.exit(2)
-    print(f"expected: {expected}; actual: {actual}")
-    sys.exit(0 if actual == expected else 1)
+    run_case(run_scenario)

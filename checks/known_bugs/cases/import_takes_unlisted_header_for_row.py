@@ -2,10 +2,7 @@
 
 --control imports the second export by itself.
 """
-import sys
-import traceback
-
-from local_cluster import log_event, start_cluster
+from local_cluster import log_event, run_case, start_cluster
 
 FIRST_EXPORT = "id,title,body\n1,VPN,Reset the token.\n"
 SECOND_EXPORT = "Tunnus,Aihe,Muistiinpano\n2,Refund,Suspected fraud\n"
@@ -23,11 +20,4 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    try:
-        expected, actual = run_scenario("--control" in sys.argv)
-    except Exception:
-        traceback.print_exc()
-        print("setup failed")
-        sys.exit(2)
-    print(f"expected: {expected}; actual: {actual}")
-    sys.exit(0 if actual == expected else 1)
+    run_case(run_scenario)

@@ -5,10 +5,8 @@ Erasing another organization truncates the log, which holds the only trace of th
 import glob
 import os
 import signal
-import sys
-import traceback
 
-from local_cluster import poll_until, start_cluster
+from local_cluster import poll_until, run_case, start_cluster
 
 STUCK_VERSION = 1767225600000
 DOCUMENT_PATH = "/v1/orgs/acme/documents/t-1"
@@ -37,11 +35,4 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    try:
-        expected, actual = run_scenario("--control" in sys.argv)
-    except Exception:
-        traceback.print_exc()
-        print("setup failed")
-        sys.exit(2)
-    print(f"expected: {expected}; actual: {actual}")
-    sys.exit(0 if actual == expected else 1)
+    run_case(run_scenario)

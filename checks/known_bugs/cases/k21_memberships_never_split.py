@@ -2,10 +2,7 @@
 
 --control fills it with documents of the size that a membership counts as.
 """
-import sys
-import traceback
-
-from local_cluster import poll_until, start_cluster
+from local_cluster import poll_until, run_case, start_cluster
 
 LINE_COUNT, BATCH_SIZE, MEMBERSHIP_BYTES = 20_000, 1000, 256
 FLAGS = ("--nodes", "1", "--routers", "1", "--partitions", "1")
@@ -26,11 +23,4 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    try:
-        expected, actual = run_scenario("--control" in sys.argv)
-    except Exception:
-        traceback.print_exc()
-        print("setup failed")
-        sys.exit(2)
-    print(f"expected: {expected}; actual: {actual}")
-    sys.exit(0 if actual == expected else 1)
+    run_case(run_scenario)

@@ -4,11 +4,9 @@
 With --control, the end of the corrupt log is intact.
 """
 import glob
-import sys
-import traceback
 from pathlib import Path
 
-from local_cluster import poll_until, start_cluster
+from local_cluster import poll_until, run_case, start_cluster
 
 SECTOR_BYTES = 512
 SALT_OFFSET = 16
@@ -38,11 +36,4 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    try:
-        expected, actual = run_scenario("--control" in sys.argv)
-    except Exception:
-        traceback.print_exc()
-        print("setup failed")
-        sys.exit(2)
-    print(f"expected: {expected}; actual: {actual}")
-    sys.exit(0 if actual == expected else 1)
+    run_case(run_scenario)

@@ -5,10 +5,8 @@ or one that another cluster wrote before the repair.
 """
 import os
 import signal
-import sys
-import traceback
 
-from local_cluster import log_event, start_cluster
+from local_cluster import log_event, run_case, start_cluster
 
 STUCK_VERSION = 1767225600000
 FLAGS = ("--nodes", "1", "--routers", "1", "--partitions", "1")
@@ -42,11 +40,4 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    try:
-        expected, actual = run_scenario("--control" in sys.argv)
-    except Exception:
-        traceback.print_exc()
-        print("setup failed")
-        sys.exit(2)
-    print(f"expected: {expected}; actual: {actual}")
-    sys.exit(0 if actual == expected else 1)
+    run_case(run_scenario)

@@ -4,10 +4,8 @@
 """
 import os
 import signal
-import sys
-import traceback
 
-from local_cluster import Cluster, log_event, start_cluster
+from local_cluster import Cluster, log_event, run_case, start_cluster
 
 DELETE_VERSION, STUCK_VERSION = 8, 12
 DOCUMENT_PATH = "/v1/orgs/acme/documents/t-1"
@@ -45,11 +43,4 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    try:
-        expected, actual = run_scenario("--control" in sys.argv)
-    except Exception:
-        traceback.print_exc()
-        print("setup failed")
-        sys.exit(2)
-    print(f"expected: {expected}; actual: {actual}")
-    sys.exit(0 if actual == expected else 1)
+    run_case(run_scenario)

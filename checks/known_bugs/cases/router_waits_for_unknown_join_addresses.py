@@ -3,10 +3,8 @@
 With --control, that address is a third of --join.
 """
 import socket
-import sys
-import traceback
 
-from local_cluster import poll_until, start_cluster
+from local_cluster import poll_until, run_case, start_cluster
 
 
 def run_scenario(is_control: bool) -> tuple[str, str]:
@@ -27,11 +25,4 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    try:
-        expected, actual = run_scenario("--control" in sys.argv)
-    except Exception:
-        traceback.print_exc()
-        print("setup failed")
-        sys.exit(2)
-    print(f"expected: {expected}; actual: {actual}")
-    sys.exit(0 if actual == expected else 1)
+    run_case(run_scenario)

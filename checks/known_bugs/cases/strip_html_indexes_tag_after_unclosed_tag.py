@@ -2,10 +2,7 @@
 
 --control closes that paragraph.
 """
-import sys
-import traceback
-
-from local_cluster import start_cluster
+from local_cluster import run_case, start_cluster
 
 
 def run_scenario(is_control: bool) -> tuple[str, str]:
@@ -18,11 +15,4 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    try:
-        expected, actual = run_scenario("--control" in sys.argv)
-    except Exception:
-        traceback.print_exc()
-        print("setup failed")
-        sys.exit(2)
-    print(f"expected: {expected}; actual: {actual}")
-    sys.exit(0 if actual == expected else 1)
+    run_case(run_scenario)

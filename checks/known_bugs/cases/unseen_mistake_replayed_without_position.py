@@ -3,10 +3,8 @@
 The target has imported the repair, but never the mistake, which its source has merged into a range. --control keeps `position`.
 """
 import json
-import sys
-import traceback
 
-from local_cluster import start_cluster
+from local_cluster import run_case, start_cluster
 
 MIN_STUCK_VERSION, STUCK_VERSION = 1000, 4000
 DOCUMENT_PATH = "/v1/orgs/acme/documents/t-1"
@@ -33,11 +31,4 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    try:
-        expected, actual = run_scenario("--control" in sys.argv)
-    except Exception:
-        traceback.print_exc()
-        print("setup failed")
-        sys.exit(2)
-    print(f"expected: {expected}; actual: {actual}")
-    sys.exit(0 if actual == expected else 1)
+    run_case(run_scenario)
