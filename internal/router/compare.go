@@ -60,7 +60,7 @@ func (s *server) listRecentQueries(ctx context.Context) []api.ComparedQuery {
 // sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
 // or is not ordered by score.
 func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
-	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil || query.MinMatchingWords != 0 {
+	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil || query.MinMatchingWords > 1 {
 		return
 	}
 	sampled, now := api.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter}, time.Now()
@@ -164,7 +164,7 @@ func (s *server) parseComparedQueries(queries []api.ComparedQuery) ([]*pb.Search
 }
 
 // collectAnswer fills answer. It returns false without an error if the answer was stale or refused
-// for overload, which says nothing about the generation's scheme.
+// for overload or its size, which says nothing about the generation's scheme.
 func (s *server) collectAnswer(ctx context.Context, template *pb.SearchRequest, generationName string, answer *compare.Answer) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -172,7 +172,7 @@ func (s *server) collectAnswer(ctx context.Context, template *pb.SearchRequest, 
 	request.GenerationName = generationName
 	start := time.Now()
 	reply, err := s.runSearch(ctx, request)
-	if apierror.HasCode(err, apierror.Overloaded) {
+	if apierror.HasCode(err, apierror.Overloaded) || apierror.HasCode(err, apierror.TooLarge) {
 		return false, nil
 	} else if err != nil {
 		return false, err
