@@ -57,6 +57,15 @@ func TestPlannedRebootWhileVoterIsDownNeedsNoRecovery(t *testing.T) {
 func TestCorruptLogAndRebootOfAllNodesNeedsNoRecovery(t *testing.T) {
 	c := startCluster(t, 3)
 	c.checkReplicas()
+	// Node 0 can stop as a new leader, with an entry that no other node has. Only a later leader shows that it was not committed.
+	c.nodes[0].stopNode()
+	c.waitUntil(func() error {
+		current := c.watcher.GetMap()
+		if isNeededForMajority(unknownNodeID, current.GetGroups(), current.DescribeNodes(t.Context(), c.pool)) {
+			return errors.New("a group has no leader without node 0")
+		}
+		return nil
+	})
 	for _, node := range c.nodes {
 		node.stopNode()
 		require.NoError(t, os.RemoveAll(node.MarkDirectory))

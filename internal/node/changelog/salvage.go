@@ -17,7 +17,9 @@ import (
 // SalvageLog returns an upper bound of each group's log, for an identity that never runs again.
 func SalvageLog(filesystem vfs.FS, directory, markDirectory string, nodeID NodeID) (_ *pb.RaftSalvagedLog, err error) {
 	log, bounds := newReplayedLog(), map[GroupID]*pb.RaftStateReply{}
+	followsSkippedRecord := false
 	end, err := wal.Salvage(filesystem, directory, func(location wal.Location, payload []byte) error {
+		defer func() { followsSkippedRecord = false }()
 		if err := log.replayRecord(location, payload); err != nil || payload[0] == incarnationRecordKind {
 			return err
 		}
@@ -25,14 +27,19 @@ func SalvageLog(filesystem vfs.FS, directory, markDirectory string, nodeID NodeI
 		groupID := decodeGroupID(payload)
 		if entry, err := decodeEntryRecord(payload); err != nil {
 			state := log.replicas[groupID].state
+			// A vote raises state.Term without an entry. A skipped record may have been an entry of that term.
+			lastTerm := state.Term
+			if previous := bounds[groupID]; previous != nil && !followsSkippedRecord {
+				lastTerm = max(previous.LastTerm, state.TruncatedTerm)
+			}
 			if delete(bounds, groupID); state.Lifecycle == pb.RaftReplicaState_LIFECYCLE_ACTIVE && state.Membership != nil && !state.Stale {
-				bounds[groupID] = &pb.RaftStateReply{Term: state.Term, LastTerm: state.Term, LastIndex: state.LastIndex}
+				bounds[groupID] = &pb.RaftStateReply{Term: state.Term, LastTerm: lastTerm, LastIndex: state.LastIndex}
 			}
 		} else if bound := bounds[groupID]; bound != nil {
 			bound.LastTerm, bound.LastIndex = max(bound.LastTerm, entry.GetTerm()), max(bound.LastIndex, entry.GetIndex())
 		}
 		return nil
-	}, func() { clear(bounds) })
+	}, func() { followsSkippedRecord = true }, func() { clear(bounds) })
 	if err != nil {
 		return nil, err
 	}

@@ -3,11 +3,18 @@ package changelog
 import (
 	"bytes"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
 // logDamage modifies a segment, in which entryOffset is inside the last acknowledged entry.
@@ -144,5 +151,58 @@ func TestSalvageFindsIncarnationAfterDamageToFirstSector(t *testing.T) {
 	c.requireNoError(err)
 	if incarnation(salvaged.Owner.Value) != expected || len(salvaged.Replicas) != 1 {
 		t.Fatalf("SalvageLog returned %v, expected incarnation %d and one replica", salvaged, expected)
+	}
+}
+
+func TestSalvageBoundsLastTermDespiteLaterVotes(t *testing.T) {
+	encodeState := func(term, lastIndex uint64, truncated entryID) wal.Record {
+		return encodeStateRecord(1, &pb.RaftReplicaState{
+			Membership: &pb.RaftMembership{}, Term: term, LastIndex: lastIndex, TruncatedTerm: truncated.term, TruncatedIndex: truncated.index,
+		})
+	}
+	encodeEntry := func(term, index uint64) wal.Record {
+		return encodeEntryRecord(1, &raftpb.Entry{Term: &term, Index: &index})
+	}
+	initial := entryID{1, bootstrapIndex}
+	first, overwriting, vote := encodeEntry(2, 2), encodeEntry(3, 3), encodeState(5, 3, initial)
+	common := []wal.Record{encodeState(1, 1, initial), first, encodeEntry(2, 3), encodeState(2, 3, initial)}
+	overwrite := []wal.Record{overwriting, encodeState(3, 3, initial), vote}
+	snapshot := []wal.Record{encodeState(4, 9, entryID{4, 9}), encodeState(5, 9, entryID{4, 9})}
+	for name, scenario := range map[string]struct {
+		records  []wal.Record
+		damaged  wal.Record
+		expected entryID
+	}{
+		"a vote":                           {[]wal.Record{vote}, first, entryID{2, 3}},
+		"a damaged entry of an overwrite":  {overwrite, overwriting, entryID{3, 3}},
+		"a damaged record before a vote":   {overwrite, overwrite[1], entryID{5, 3}},
+		"a snapshot":                       {snapshot, first, entryID{4, 9}},
+		"an entry that compaction repeats": {append(slices.Clone(overwrite), first, vote), first, entryID{3, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			log, err := wal.Open(wal.Config{
+				FS: vfs.Default, Directory: directory, SegmentBytes: 1 << 20,
+				OnSync: func(wal.Position) error { return nil }, OnBatchEnd: func() {}, OnError: func(err error) { t.Error(err) },
+			}, newReplayedLog().replayRecord)
+			require.NoError(t, err)
+			durable := make(chan struct{})
+			log.Append(slices.Concat(common, scenario.records), func([]wal.Location) { close(durable) })
+			<-durable
+			require.NoError(t, log.Close())
+
+			path := filepath.Join(directory, "0000000000000001.wal")
+			data, err := os.ReadFile(path)
+			require.NoError(t, err)
+			invertBytes(data[bytes.Index(data, slices.Concat(scenario.damaged.Prefix, scenario.damaged.Data)):][:1])
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+
+			salvaged, err := SalvageLog(vfs.Default, directory, t.TempDir(), 1)
+			require.NoError(t, err)
+			require.Len(t, salvaged.Replicas, 1)
+			reply := salvaged.Replicas[0].Reply
+			require.Equal(t, scenario.expected, entryID{reply.LastTerm, reply.LastIndex})
+			require.EqualValues(t, 5, reply.Term)
+		})
 	}
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // Salvage visits every intact record of a log that may be corrupt, and returns the end of the last one, of whose Salt
-// only the low 32 bits are reliable. It skips a single damaged record silently, and calls onGap where more than one may be missing.
-func Salvage(filesystem vfs.FS, directory string, visit Visitor, onGap func()) (end Position, err error) {
+// only the low 32 bits are reliable. It calls onSkip for a single damaged record, and onGap where more than one may be missing.
+func Salvage(filesystem vfs.FS, directory string, visit Visitor, onSkip, onGap func()) (end Position, err error) {
 	l := &Log{config: Config{FS: filesystem, Directory: directory}, firstSequence: 1}
 	defer func() { err = errors.Join(err, l.closeFiles()) }()
 	if err := l.openSegments(l.openDamagedSegment); err != nil {
@@ -31,7 +31,9 @@ func Salvage(filesystem vfs.FS, directory string, visit Visitor, onGap func()) (
 			if !isValid {
 				continue
 			}
-			if offset > end.Length && !isSingleRecord(data[end.Length:offset]) {
+			if offset > end.Length && isSingleRecord(data[end.Length:offset]) {
+				onSkip()
+			} else if offset > end.Length {
 				onGap()
 			}
 			if err := visit(Location{current.sequence, offset}, payload); err != nil {
