@@ -73,7 +73,7 @@ type Repair struct {
 	HasValue bool `json:"has_value,omitzero"`
 	// DiscardedHashes is opaque. It identifies the last writes that they discarded.
 	DiscardedHashes string `json:"discarded_hashes,omitempty"`
-	// OriginalPosition is set if the write was replayed from before them, and may be a mistake that they omit.
+	// OriginalPosition is set if the write is from before them, and may be a mistake that they omit or have spared.
 	OriginalPosition string `json:"original_position,omitempty"`
 }
 

@@ -10,4 +10,4 @@
 
 **Test** `TestPastWriteThatSurvivesARepairDoesNotSilentlyUndoIt`.
 
-**Cost** The standby still prefers the acknowledged write that the repair did not name, and reports that. For a document, that means a delete or an empty ACL, which its backup also applies on the primary, with `lost_version`.
+**Cost** The standby still prefers the acknowledged write that the repair did not name, and reports that. For a document, that means a delete or an empty ACL, which [stays on the standby](past_write_hides_repaired_document.md).

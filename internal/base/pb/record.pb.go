@@ -620,7 +620,7 @@ type Repair struct {
 	HasValue bool `protobuf:"varint,4,opt,name=has_value,json=hasValue,proto3" json:"has_value,omitempty"`
 	// Hashes of the last writes that the repairs discarded in the clusters that made them.
 	DiscardedHashes []uint64 `protobuf:"fixed64,5,rep,packed,name=discarded_hashes,json=discardedHashes,proto3" json:"discarded_hashes,omitempty"`
-	// Only in a change of the feed whose write may be a mistake that the repairs omit: the timestamp with which it was replayed.
+	// Only in a change of the feed whose write may be a mistake from before the repairs: a timestamp that precedes their replay.
 	OriginalTimestamp uint64 `protobuf:"fixed64,6,opt,name=original_timestamp,json=originalTimestamp,proto3" json:"original_timestamp,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -49,17 +49,16 @@ func (r *registerState) getRepairTimestamp() uint64 {
 	return cmp.Or(r.repairFeedTimestamp, r.resetTimestamp)
 }
 
-// describeHistory returns the past writes for the change of the register's value or attribute update. If that may be a
-// mistake which the repairs omit, it sets its original position in repair: without that, the change would seem to follow them.
+// describeHistory returns the past writes for the change of the register's value or attribute update. It sets the
+// original timestamp in repair.
 func (r *registerState) describeHistory(repair *pb.Repair, isUpdate bool) []*pb.PastWrite {
 	highest, visible := r.writes.getHighest(), r.getVisibleWrite()
 	if isUpdate {
 		highest = r.updates.getHighest()
 		visible = highest
 	}
-	if r.precedesRepair && mayBeForgottenMistake(highest, r.repairs, r.getRepairTimestamp()) {
-		// A past write of a change has no position, and an OriginalTimestamp of 0 is absent.
-		repair.OriginalTimestamp = max(highest.feedTimestamp, 1)
+	if repair != nil {
+		repair.OriginalTimestamp = r.getOriginalTimestamp(highest, highest.version != visible.version)
 	}
 	return r.listPastWrites(visible, isUpdate)
 }

@@ -156,8 +156,6 @@ func TestPastWriteThatSurvivesARepairDoesNotSilentlyUndoIt(t *testing.T) {
 		standby := source.writeVersions(1000).restoreCopy()
 		require.NotZero(t, standby.applyOperations(primary.exportLines()...).LostVersion)
 		require.NotZero(t, primary.applyOperations(standby.restoreCopy().exportLines()...).LostVersion)
-		if primary.kind == memberKind {
-			primary.requireValue(8)
-		}
+		primary.requireValue(8)
 	})
 }

@@ -249,11 +249,22 @@ func (h *repairHistory) checkConvergence() {
 	}
 }
 
+// readRepair returns that of the highest value. It replaces an original timestamp that is the position of this feed's reset by a constant.
+func (c registerCopy) readRepair() *pb.Repair {
+	repair := c.readHighestValue().GetRepair()
+	if slices.ContainsFunc(c.exportLines(), func(line *pb.Operation) bool {
+		return c.isReset(line) && line.FeedTimestamp == repair.GetOriginalTimestamp()
+	}) {
+		repair.OriginalTimestamp = math.MaxUint64
+	}
+	return repair
+}
+
 // checkRestores requires that a copy of each cluster has the same repairs, and that its repair undoes no write that the cluster has acknowledged.
 func (h *repairHistory) checkRestores() {
 	for _, cluster := range h.clusters {
 		restored, stuck := cluster.restoreCopy(), cluster.readHighestValue()
-		h.requireProperty(restored.readHighestValue().GetRepair().EqualVT(stuck.GetRepair()), "a restored copy has other repairs")
+		h.requireProperty(restored.readRepair().EqualVT(cluster.readRepair()), "a restored copy has other repairs")
 		if getVersion(stuck) < 1e9 || !slices.ContainsFunc(cluster.directWrites, func(write *pb.Operation) bool { return write.Version < 1e7 }) {
 			continue
 		}

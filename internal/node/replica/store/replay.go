@@ -19,6 +19,8 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 		repairs, doubtfulVersion = r.inferRepairs(change)
 	}
 	added, lacked := repairs.subtractRepairs(r.repairs), r.repairs.subtractRepairs(repairs)
+	change.isConcurrent = change.hasConcurrentOrigin(repairs)
+	mayUndoRepair, followsItsContent := r.mayUndoRepair(change), change.isUpdate && r.hasRepairFromSameFeed(change)
 	if len(added) > 0 {
 		for _, current := range [...]knownWrite{r.writes.getHighest(), r.updates.getHighest()} {
 			isDirect := !current.isReplayed && !current.hasUnknownOrigin
@@ -40,10 +42,10 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 		competingVersion = r.getHighestVersion()
 	}
 	// A value that precedes the repair too is no better founded than such a survivor.
-	isDoubted := change.repair.GetOriginalTimestamp() == 0 || !r.precedesRepair
+	isDoubted := change.repair.GetOriginalTimestamp() == 0 || !r.precedesRepair && !followsItsContent
 	isNearStuck := isDoubted && lacked.isNearStuckVersion(change.version, competingVersion)
 	canWin := change.version > competingVersion || change.isRemoval && compareWrites(change.knownWrite, r.writes.getHighest()) > 0
-	mayBeMistake := isNearStuck || isDoubted && competingVersion != 0 && canWin && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
+	mayBeMistake := isNearStuck || competingVersion != 0 && canWin && (mayUndoRepair || isDoubted && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp))
 	if mayBeMistake && !lacked.containsVersion(change.version) {
 		doubtfulVersion = competingVersion
 	}
@@ -53,8 +55,8 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 		if mayBeCorrect(change.knownWrite, lacked, repairTimestamp) {
 			result.LostVersion = max(result.LostVersion, change.version)
 		}
-	case mayBeMistake && !r.isSafeRemoval(change.knownWrite), isNearStuck && change.feedTimestamp < repairTimestamp:
-		doubtfulVersion = change.version
+	case mayBeMistake && !r.isPlausibleRemoval(change), isNearStuck && change.feedTimestamp < repairTimestamp:
+		doubtfulVersion = change.getWrittenVersion()
 	case len(added) > 0 || len(lacked) == 0 && r.precedesRepair:
 		result.Outcome = r.mergeChange(change, pb.Outcome_OUTCOME_APPLIED)
 	case len(lacked) > 0:
@@ -63,7 +65,7 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 		result.Outcome = r.mergeChange(change, pb.Outcome_OUTCOME_VERSION_CONFLICT)
 	}
 	if !change.isUpdate && result.Outcome != pb.Outcome_OUTCOME_SUPERSEDED {
-		r.precedesRepair = len(lacked) > 0 && (r.precedesRepair || result.Outcome == pb.Outcome_OUTCOME_APPLIED)
+		r.precedesRepair = (len(lacked) > 0 || change.isConcurrent) && (r.precedesRepair || result.Outcome == pb.Outcome_OUTCOME_APPLIED)
 		if version := change.removedVersion; version != 0 && !lacked.containsVersion(version) {
 			removal := write{version: version, isRemoval: true, isReplayed: true}
 			r.writes = r.writes.addWrite(knownWrite{write: removal, minVersion: version, feedTimestamp: change.feedTimestamp, hasUnknownHistory: change.hasUnknownHistory})
@@ -78,7 +80,7 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 		doubtfulVersion = max(doubtfulVersion, lowestVersion)
 	}
 	result.LostVersion = max(result.LostVersion, doubtfulVersion)
-	if result.Outcome == pb.Outcome_OUTCOME_SUPERSEDED && r.mayBeStuck(repairs, change.knownWrite) {
+	if result.Outcome == pb.Outcome_OUTCOME_SUPERSEDED && r.mayBeStuck(repairs, change.knownWrite) || r.hasConcurrentMistake(added, change.version) {
 		result.LostVersion = max(result.LostVersion, change.version)
 	}
 	// An attribute update, or a change from before a repair, can precede the value that replaces a lost write of the same feed.
@@ -98,7 +100,7 @@ func mayBeCorrect(voided knownWrite, repairs repairSet, repairTimestamp uint64) 
 // to be correct if change is in their intervals too.
 func (r *registerState) mayBeStuck(repairs repairSet, change knownWrite) bool {
 	return r.precedesRepair && slices.ContainsFunc([]knownWrite{r.writes.getHighest(), r.updates.getHighest()}, func(current knownWrite) bool {
-		mayBeDirectMistake := !current.isReplayed && repairs.containsVersion(current.version) &&
+		mayBeDirectMistake := (!current.isReplayed || current.isConcurrent) && repairs.containsVersion(current.version) &&
 			(!current.isRemoval || current.hasUnknownOrigin || !repairs.containsVersion(change.version))
 		return compareWrites(current, change) > 0 &&
 			(mayBeDirectMistake || mayBeForgottenMistake(current, repairs, change.feedTimestamp) || repairs.isNearStuckVersion(current.version, change.version))
@@ -179,6 +181,9 @@ func (r *registerState) addRepairs(repairs repairSet, change knownWrite, maxFeed
 		return true
 	}
 	r.writes, r.updates = slices.DeleteFunc(r.writes, isVoid), slices.DeleteFunc(r.updates, isVoid)
+	if r.recordVersion >= minPastWritesRecordVersion {
+		r.markConcurrentWrites(added)
+	}
 	if r.repairs = r.repairs.mergeRepairs(repairs...); slices.ContainsFunc(added, repairInterval.isReset) {
 		r.minFeedTimestamp = 0
 	}

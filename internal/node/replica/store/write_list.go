@@ -15,6 +15,7 @@ const (
 	replayedFlag       = 2
 	unknownOriginFlag  = 4
 	unknownHistoryFlag = 8
+	concurrentFlag     = 16
 )
 
 // knownWrite is an acknowledged write that a register remembers.
@@ -28,6 +29,8 @@ type knownWrite struct {
 	feedTimestamp uint64
 	// hasUnknownOrigin is set for a direct write of a legacy record. Release 0.1.0 did not mark replayed writes.
 	hasUnknownOrigin bool
+	// isConcurrent means that a replayed repair has spared it, here or in the source of its feed, as a direct write inside the interval.
+	isConcurrent bool
 	// value is nil for a removal, a membership, and a payload that is no longer stored.
 	value *pb.RegisterValue
 }
@@ -93,7 +96,7 @@ func (l writeList) addWrite(added knownWrite) writeList {
 // setHighest is addWrite for a write that becomes the register's value.
 func (l writeList) setHighest(added knownWrite) writeList {
 	l = slices.DeleteFunc(l, func(known knownWrite) bool { return compareWrites(known, added) > 0 }).addWrite(added)
-	l[len(l)-1].value = added.value
+	l[len(l)-1].value, l[len(l)-1].isConcurrent = added.value, added.isConcurrent
 	return l
 }
 
@@ -146,6 +149,9 @@ func (l writeList) encodeWrites() []byte {
 		if known.hasUnknownHistory {
 			flags |= unknownHistoryFlag
 		}
+		if known.isConcurrent {
+			flags |= concurrentFlag
+		}
 		for _, field := range [...]uint64{uint64(known.version), uint64(known.version - known.minVersion), flags, known.feedTimestamp} {
 			encoded = binary.AppendUvarint(encoded, field)
 		}
@@ -166,7 +172,7 @@ func decodeWrites(encoded []byte) (writeList, error) {
 		}
 		writes = append(writes, knownWrite{
 			write: write{int64(version), flags&removalFlag != 0, flags&replayedFlag != 0}, minVersion: int64(version - width), feedTimestamp: feedTimestamp,
-			hasUnknownOrigin: flags&unknownOriginFlag != 0, hasUnknownHistory: flags&unknownHistoryFlag != 0,
+			hasUnknownOrigin: flags&unknownOriginFlag != 0, hasUnknownHistory: flags&unknownHistoryFlag != 0, isConcurrent: flags&concurrentFlag != 0,
 		})
 	}
 	return writes, nil

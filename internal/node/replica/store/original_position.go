@@ -1,0 +1,92 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A write that outlasts a replayed repair moves behind it in the feed. If it may be a mistake, its change has an original
+// timestamp: without that, it would seem to follow the repair, and win by version in the cluster that made it.
+
+// These original timestamps precede every position.
+const (
+	// placeholderTimestamp marks the removal that getVisibleWrite returns in place of a lost value.
+	placeholderTimestamp = iota + 1
+	// pastWriteTimestamp is that of a write that was replayed without a position of its own.
+	pastWriteTimestamp
+)
+
+// getOriginalTimestamp returns 0 unless highest, a write or an attribute update, may be a mistake from before a repair.
+func (r *registerState) getOriginalTimestamp(highest knownWrite, isLost bool) uint64 {
+	mayBeOmitted := r.precedesRepair && mayBeForgottenMistake(highest, r.repairs, r.getRepairTimestamp())
+	switch {
+	case !mayBeOmitted && !highest.isConcurrent:
+		return 0
+	case isLost || highest.feedTimestamp == placeholderTimestamp:
+		return placeholderTimestamp
+	case highest.isConcurrent:
+		return r.resetTimestamp
+	default:
+		return cmp.Or(highest.feedTimestamp, pastWriteTimestamp)
+	}
+}
+
+func (r *registerState) markConcurrentWrites(added repairSet) {
+	for _, writes := range [...]writeList{r.writes, r.updates} {
+		for i, known := range writes {
+			writes[i].isConcurrent = known.isConcurrent || !known.isReplayed && added.containsVersion(known.version)
+		}
+	}
+}
+
+// hasConcurrentMistake reports whether added, which a change of version has brought, has left an implausible write of its intervals in effect.
+func (r *registerState) hasConcurrentMistake(added repairSet, version int64) bool {
+	return slices.ContainsFunc([]knownWrite{r.writes.getHighest(), r.updates.getHighest()}, func(current knownWrite) bool {
+		return current.isConcurrent && added.containsVersion(current.version) && isImplausibleVersion(current.version, version)
+	})
+}
+
+func (c registerChange) isPlaceholder() bool {
+	return c.isRemoval && c.repair.GetOriginalTimestamp() == placeholderTimestamp
+}
+
+// getWrittenVersion returns the version of the change, or for a placeholder that of the lost write.
+func (c registerChange) getWrittenVersion() int64 {
+	if c.isPlaceholder() {
+		return max(c.version, c.version+1)
+	}
+	return c.version
+}
+
+// hasConcurrentOrigin reports whether the change has an original timestamp for another reason than that its repairs may omit it.
+func (c registerChange) hasConcurrentOrigin(repairs repairSet) bool {
+	version := c.getWrittenVersion()
+	return c.repair.GetOriginalTimestamp() != 0 && (repairs.containsVersion(version) || !repairs.mayOmitMistake(version))
+}
+
+// mayUndoRepair reports whether change is concurrent with a repair that the register did not get from the same feed. As in
+// mayBeStuck, a plausible removal is taken to be correct if the register's value is in the intervals too.
+func (r *registerState) mayUndoRepair(change registerChange) bool {
+	if !change.isConcurrent || !r.repairs.containsVersion(change.getWrittenVersion()) {
+		return false
+	}
+	version := r.writes.getHighest().version
+	isCorrectRemoval := change.isRemoval && r.repairs.containsVersion(version) && !r.isConcurrentMistake(change)
+	return change.isPlaceholder() || !r.hasRepairFromSameFeed(change) && !isCorrectRemoval
+}
+
+// hasRepairFromSameFeed reports whether the last repair came from a position between the reset and the concurrent change.
+// A document has two changes there, its content and its attribute update.
+func (r *registerState) hasRepairFromSameFeed(change registerChange) bool {
+	return change.isConcurrent && change.repair.OriginalTimestamp < r.repairFeedTimestamp && r.repairFeedTimestamp < change.feedTimestamp
+}
+
+// isConcurrentMistake reports whether the version of a concurrent change is evidence of a mistake.
+func (r *registerState) isConcurrentMistake(change registerChange) bool {
+	return change.isConcurrent && (r.repairs.hasStuckVersion(change.version) || isImplausibleVersion(change.version, r.writes.getHighest().version))
+}
+
+// isPlausibleRemoval reports whether change applies although it may be a mistake.
+func (r *registerState) isPlausibleRemoval(change registerChange) bool {
+	return r.isSafeRemoval(change.knownWrite) && !change.isPlaceholder() && !r.isConcurrentMistake(change)
+}
