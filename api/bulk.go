@@ -140,7 +140,7 @@ type ChangesResponse struct {
 	CaughtUp bool `json:"caught_up"`
 	// Latest is the end of the feed during the request. Every later write is after it.
 	Latest string `json:"latest"`
-	// HistoryID differs between clusters, and changes with each recovery. A position that is followed
+	// HistoryID differs between clusters, and changes with each recovery or detected restore. A position that is followed
 	// by "." and another history's ID is refused.
 	HistoryID string `json:"history_id"`
 	// Snapshot names the snapshot in which the next page can continue, if one was requested and still exists.

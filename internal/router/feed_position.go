@@ -17,9 +17,9 @@ import (
 const maxClockSkew = 2 * time.Second
 
 // formatHistoryID names the sequence of positions that the cluster continues. Another cluster can
-// use the same positions for other changes, and so can this one once a recovery has discarded entries.
+// use the same positions for other changes, and so can this one once a recovery or a restore has discarded entries.
 func formatHistoryID(current *clustermap.Map) string {
-	return fmt.Sprintf("%016x-%x", current.Encoded.ClusterId, current.Configuration.GetRecoveryNumber())
+	return fmt.Sprintf("%016x-%x", current.Encoded.ClusterId, current.Configuration.GetRecoveryNumber()^current.Encoded.SupersededNonce)
 }
 
 // checkRecoveryNumbers refuses a page that has read a later history than that of current, whose history_id it would get.

@@ -482,8 +482,10 @@ type ClusterMap struct {
 	Branches []*MapBranch `protobuf:"bytes,70,rep,name=branches,proto3" json:"branches,omitempty"`
 	// The last version that changed tokens or commands.
 	LastRequestVersion uint64 `protobuf:"varint,71,opt,name=last_request_version,json=lastRequestVersion,proto3" json:"last_request_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The nonce of the last map that SupersedeMap replaced, or 0. That map showed that the disks have lost changes.
+	SupersededNonce uint64 `protobuf:"fixed64,72,opt,name=superseded_nonce,json=supersededNonce,proto3" json:"superseded_nonce,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -680,6 +682,13 @@ func (x *ClusterMap) GetBranches() []*MapBranch {
 func (x *ClusterMap) GetLastRequestVersion() uint64 {
 	if x != nil {
 		return x.LastRequestVersion
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetSupersededNonce() uint64 {
+	if x != nil {
+		return x.SupersededNonce
 	}
 	return 0
 }
@@ -3842,7 +3851,8 @@ const file_control_proto_rawDesc = "" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
 	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
-	"\t_if_epoch\"\xf4\t\n" +
+	"\t_if_epoch\"\x9f\n" +
+	"\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3872,7 +3882,8 @@ const file_control_proto_rawDesc = "" +
 	"\bcommands\x18< \x01(\v2\x1c.genswitch.v1.CommandHistoryR\bcommands\x12)\n" +
 	"\x10former_addresses\x18= \x03(\tR\x0fformerAddresses\x123\n" +
 	"\bbranches\x18F \x03(\v2\x17.genswitch.v1.MapBranchR\bbranches\x120\n" +
-	"\x14last_request_version\x18G \x01(\x04R\x12lastRequestVersion\"\x97\x02\n" +
+	"\x14last_request_version\x18G \x01(\x04R\x12lastRequestVersion\x12)\n" +
+	"\x10superseded_nonce\x18H \x01(\x06R\x0fsupersededNonce\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
 	"\n" +

@@ -170,6 +170,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.FinishedRecoveryNumber = m.FinishedRecoveryNumber
 	r.Commands = m.Commands.CloneVT()
 	r.LastRequestVersion = m.LastRequestVersion
+	r.SupersededNonce = m.SupersededNonce
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeInfo, len(rhs))
 		for k, v := range rhs {
@@ -1755,6 +1756,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 		}
 	}
 	if this.LastRequestVersion != that.LastRequestVersion {
+		return false
+	}
+	if this.SupersededNonce != that.SupersededNonce {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3800,6 +3804,14 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupersededNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SupersededNonce))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.LastRequestVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRequestVersion))
@@ -7419,6 +7431,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.LastRequestVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRequestVersion))
 	}
+	if m.SupersededNonce != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10248,6 +10263,16 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededNonce", wireType)
+			}
+			m.SupersededNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SupersededNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,6 +25,7 @@ func (s *Service) SupersedeMap(ctx context.Context, lost *pb.ClusterMap) (*pb.Cl
 			if err := c.checkHistory(ctx, next); err != nil || !clustermap.UndoesRequest(lost, next) {
 				return err
 			}
+			next.SupersededNonce = lost.Nonce
 			if lost.Version+1 >= next.Version {
 				// The nonce makes this a change even if the two histories have equal versions.
 				next.Version, next.Nonce = lost.Version+1, lost.Nonce
@@ -52,6 +53,7 @@ func adoptLostMap(next, lost *pb.ClusterMap) {
 }
 
 // replaceReusedGenerationIDs makes all replicas build a generation again if lost has another one with its ID, whose index some of them hold.
+// IDs repeat only while LastGenerationId is ahead of the clock.
 func replaceReusedGenerationIDs(configuration *pb.Configuration, lost *pb.ClusterMap) {
 	lostGenerations := slices.Concat(lost.GetConfiguration().GetGenerations(), lost.GetDeliveredConfiguration().GetGenerations())
 	route := configuration.Route

@@ -88,6 +88,12 @@ func TestRouterThatMissedRestoreAdoptsRestoredHistory(t *testing.T) {
 		child = createToken(f.connectWithToken(leaked, urls...))
 	}
 	requireReadCode(urls[1], child, client.CodeNotFound)
+	getHistoryID := func(api *client.Client) string {
+		historyID, err := callUntilAnswered(f.ctx, func() (string, error) { return api.GetHistoryID(f.ctx) })
+		require.NoError(t, err)
+		return historyID
+	}
+	lostHistoryID := getHistoryID(f.routerClients[1])
 
 	require.NoError(t, f.Routers[1].Pause())
 	restarted := append(slices.Clone(f.Nodes), f.Routers[0])
@@ -110,6 +116,7 @@ func TestRouterThatMissedRestoreAdoptsRestoredHistory(t *testing.T) {
 		requireReadCode(url, child, client.CodeUnauthenticated)
 		requireReadCode(url, created, client.CodeNotFound)
 	}
+	require.NotEqual(t, lostHistoryID, getHistoryID(f.routerClients[1]))
 	createToken(f.routerClients[1])
 	f.waitUntilHealthy()
 }
