@@ -246,6 +246,12 @@ func (f *fixture) createReadyGeneration(name string) {
 	f.waitForState(name, stateReady)
 }
 
+func (f *fixture) getGenerationID(name string) uint64 {
+	generation, err := findGeneration(f.log.state.getMap().Configuration, name)
+	require.NoError(f.t, err)
+	return generation.Id
+}
+
 func (f *fixture) cutOver(name string, ifEpoch *uint64) (*pb.RouteInfo, error) {
 	response, err := f.Cutover(f.t.Context(), &pb.CutoverRequest{Name: name, IfEpoch: ifEpoch})
 	if response.GetFailedGate() != nil {

@@ -181,7 +181,8 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, s
 				statuses.clusterMap.GetNodeName(id), requiredBytes, node.DiskBuildBytes)
 		}
 	}
-	configuration.LastGenerationId++
+	// Restored disks would repeat a counter, and replicas would keep the index of the lost generation with that ID.
+	configuration.LastGenerationId = max(configuration.LastGenerationId+1, uint64(fault.GetWallTime().UnixMilli()))
 	generation.Id = configuration.LastGenerationId
 	configuration.Generations = append(configuration.Generations, generation)
 	return generation.Id, nil

@@ -45,14 +45,14 @@ func TestReadinessFollowsBuildLagAndPause(t *testing.T) {
 		f.expectSteadyState("g2", stateCatchingUp)
 		f.changeWorld(func(world *fakeWorld) { world.lagSeconds = 0 })
 		f.waitForState("g2", stateReady)
-		if !findGenerationByID(f.getConfiguration(2), 2).Ready {
+		if !findGenerationByID(f.getConfiguration(2), f.getGenerationID("g2")).Ready {
 			t.Fatal("the generation was reported ready before partition 2 knew")
 		}
 
 		f.changeWorld(func(world *fakeWorld) { world.lagSeconds = 60 })
 		f.expectSteadyState("g2", stateReady)
 		f.expectCode("")(f.setPaused("g2", true))
-		if generation := findGenerationByID(f.getConfiguration(2), 2); generation.Ready || !generation.Paused {
+		if generation := findGenerationByID(f.getConfiguration(2), f.getGenerationID("g2")); generation.Ready || !generation.Paused {
 			t.Fatalf("after the pause, partition 2 has %v", generation)
 		}
 		f.changeWorld(func(world *fakeWorld) { world.lagSeconds = 0 })
@@ -85,8 +85,8 @@ func TestPauseAndDropProtectTheRoute(t *testing.T) {
 		f.expectCode("")(f.dropGeneration("g1", true))
 		f.expectCode(apierror.NotFound)(f.dropGeneration("g1", true))
 		f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g2", nil))
-		if created, err := f.createGeneration("g1", true); err != nil || created.Generation.Id != 3 {
-			t.Fatalf("response is %v (error %v), expected the unused ID 3", created, err)
+		if created, err := f.createGeneration("g1", true); err != nil || created.Generation.Id <= f.getGenerationID("g2") {
+			t.Fatalf("response is %v (error %v), expected an ID above that of g2", created, err)
 		}
 	})
 }

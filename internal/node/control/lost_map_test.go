@@ -9,6 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 // startNewTerm replaces the controller, as a restore of the disks does.
@@ -110,8 +111,8 @@ func TestLostMapWithNextVersionIsNotDelivered(t *testing.T) {
 func TestRecoveryReplacesGenerationIDThatBothHistoriesUsed(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		lost := f.buildLostMap()
-		lost.Configuration.Generations = append(lost.Configuration.Generations, &pb.Generation{Id: 2, SnapshotTimestamp: 1})
 		f.createReadyGeneration("g3")
+		lost.Configuration.Generations = append(lost.Configuration.Generations, &pb.Generation{Id: f.getGenerationID("g3"), SnapshotTimestamp: 1})
 		f.expectCode("")(f.cutOver("g3", nil))
 		next, err := f.RemoveNodes(t.Context(), &pb.RemoveNodesRequest{NewestMap: lost, RecoveryNumber: 1e12})
 		require.NoError(t, err)
@@ -119,5 +120,16 @@ func TestRecoveryReplacesGenerationIDThatBothHistoriesUsed(t *testing.T) {
 		require.Greater(t, route.ActiveGenerationId, uint64(1e12))
 		require.Equal(t, "g3", findGenerationByID(next.Configuration, route.ActiveGenerationId).GetName())
 		require.EqualValues(t, 1, route.PreviousGenerationId)
+	})
+}
+
+func TestRestoredConfigurationRepeatsNoGenerationID(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		restored := f.log.state.getMap().Configuration.CloneVT()
+		f.createReadyGeneration("lost")
+		f.startNewTerm()
+		id, err := addGeneration(restored, &pb.Generation{Name: "new"}, &survey{Survey: &clustermap.Survey{}})
+		require.NoError(t, err)
+		require.Greater(t, id, f.getGenerationID("lost"))
 	})
 }

@@ -23,7 +23,7 @@ func TestCutoverAndRollbackRetriesChangeNothing(t *testing.T) {
 			f.expectRoute("g2", "g1", 2)(f.cutOver("g2", new(uint64(1))))
 		}
 		f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
-		if configuration := f.getConfiguration(2); configuration.Route.Epoch != 2 || findGenerationByID(configuration, 2).RequiredTimestamp == 0 {
+		if configuration := f.getConfiguration(2); configuration.Route.Epoch != 2 || findGenerationByID(configuration, f.getGenerationID("g2")).RequiredTimestamp == 0 {
 			t.Fatalf("after the cutover, partition 2 has %v", configuration)
 		}
 		f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g1", nil))
@@ -166,6 +166,7 @@ func TestChangeDuringGateInvalidatesIt(t *testing.T) {
 						}
 					}
 				})
+				candidateID := f.getGenerationID("g3")
 				go func() {
 					_, err := f.cutOver("g3", nil)
 					done <- err
@@ -173,7 +174,7 @@ func TestChangeDuringGateInvalidatesIt(t *testing.T) {
 				<-started
 				test.interrupt(f)
 				f.expectCode(test.expected)(nil, <-done)
-				if route := f.log.state.getMap().Configuration.Route; route.ActiveGenerationId == 3 {
+				if route := f.log.state.getMap().Configuration.Route; route.ActiveGenerationId == candidateID {
 					t.Fatalf("route is %v", route)
 				}
 			})

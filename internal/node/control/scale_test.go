@@ -159,7 +159,7 @@ func BenchmarkController(b *testing.B) {
 			// This is Rollback, for a route that no gate needs to have set.
 			runWithCPUTime(b, "rollback", func(b *testing.B) error {
 				updated, err := c.updateMap(b.Context(), func(next *pb.ClusterMap) error {
-					switchRoute(next, &pb.Route{ActiveGenerationId: 3 - next.Configuration.Route.ActiveGenerationId}, &pb.RouteChange{IsRollback: true})
+					switchRoute(next, &pb.Route{ActiveGenerationId: firstGenerationID + next.Configuration.LastGenerationId - next.Configuration.Route.ActiveGenerationId}, &pb.RouteChange{IsRollback: true})
 					return nil
 				})
 				if err == nil {

@@ -163,7 +163,11 @@ func (r *replica) deleteGenerations(dropped []*generation.Generation, configurat
 	for _, g := range dropped {
 		g.Close()
 	}
-	if err := r.deleteFiles(dropped, func(id generation.ID) bool { return isDropped(configuration, id) }); err != nil {
+	isDeleted := func(id generation.ID) bool {
+		// The ID of a generation from a lost history can exceed LastGenerationId.
+		return isDropped(configuration, id) || slices.ContainsFunc(dropped, func(g *generation.Generation) bool { return g.GetSettings().Id == uint64(id) })
+	}
+	if err := r.deleteFiles(dropped, isDeleted); err != nil {
 		r.registry.config.Logger.Error("cannot delete a dropped generation", "partition", r.id, "error", err)
 	}
 }

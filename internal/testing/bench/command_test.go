@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -105,8 +106,11 @@ func TestBenchmarkMeasuresEveryGuardAndResource(t *testing.T) {
 	if _, err := os.Stat("/proc/self"); err != nil {
 		return
 	}
+	hasRebuiltBytes := func(category string) bool {
+		return strings.HasPrefix(category, "generation ") && category != "generation 1" && result.Resources.DiskBytes[category] > 0
+	}
 	if used := result.Resources; used == nil || used.TotalCPU.Nodes == 0 || used.TotalCPU.Routers == 0 || used.NodeMemory.AnonymousBytes == 0 ||
-		used.DiskBytes["generation 2"] == 0 || used.DiskBytes["log"] == 0 {
+		!slices.ContainsFunc(slices.Collect(maps.Keys(used.DiskBytes)), hasRebuiltBytes) || used.DiskBytes["log"] == 0 {
 		t.Errorf("resources are incomplete: %+v", used)
 	}
 }

@@ -72,7 +72,8 @@ func TestFullNodeFreesDroppedGenerationAndErasedOrg(t *testing.T) {
 	kept.loadDocuments(50)
 	erased.writeOperations(erased.newMarkedPut())
 	f.buildNewGeneration()
-	hasNewGeneration := func() bool { return len(listStateFiles(full, "replicas/segments/1/2", ".seg")) > 0 }
+	segmentDirectory := fmt.Sprint("replicas/segments/1/", f.getNewGeneration().ID)
+	hasNewGeneration := func() bool { return len(listStateFiles(full, segmentDirectory, ".seg")) > 0 }
 	require.Eventually(t, hasNewGeneration, time.Minute, 10*time.Millisecond)
 	// A node measures its disk before its first message, so it then receives no entry.
 	f.killProcesses(full)

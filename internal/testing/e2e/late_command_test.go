@@ -50,9 +50,12 @@ func TestLateCommandsUndoNothing(t *testing.T) {
 	require.NoError(t, cluster.Routers[1].Resume())
 	require.Equal(t, http.StatusConflict, readStatus())
 
+	ids := []uint64{f.getNewGeneration().ID}
 	for range 2 {
 		require.Equal(t, http.StatusNoContent, f.queueRequest(http.MethodDelete, urls[0]+path+"?force=true", cluster.Token, "drop")())
 		f.createNewGeneration(true)
-		require.EqualValues(t, 3, f.getNewGeneration().ID)
+		ids = append(ids, f.getNewGeneration().ID)
 	}
+	require.Greater(t, ids[1], ids[0])
+	require.Equal(t, ids[1], ids[2])
 }
