@@ -35,9 +35,12 @@ func normalizeColumnName(cell string) string {
 
 // isColumnName reports whether cell is a name that a header may have, consists of columnWords, or names an ID.
 func (o *SourceOptions) isColumnName(cell string) bool {
+	return o.isListedName(cell) || idColumnName.MatchString(cell)
+}
+
+func (o *SourceOptions) isListedName(cell string) bool {
 	name := o.renameColumn(cell)
-	return name != strings.TrimSpace(cell) || isFieldColumn(strings.ToLower(name)) ||
-		usualColumnName.MatchString(normalizeColumnName(cell)) || idColumnName.MatchString(cell)
+	return name != strings.TrimSpace(cell) || isFieldColumn(strings.ToLower(name)) || usualColumnName.MatchString(normalizeColumnName(cell))
 }
 
 // isHeader reports whether cells are the header of a further export. The result does not depend on earlier rows.
@@ -53,13 +56,20 @@ func (s *csvSource) isHeader(cells []string) bool {
 	if !isBlank(id) && !options.isColumnName(id) {
 		return false
 	}
+	// Attribute values such as Question and Closed are column names too, so the title and the body decide.
+	textIndexes := slices.Concat(s.layout.indexesByField[columnTitle], s.layout.indexesByField[columnBody])
+	hasNameAsText := options.hasColumnName(cells, textIndexes)
+	if len(textIndexes) > 0 && !hasNameAsText && !options.isListedName(id) {
+		return false
+	}
 	countsByName, valueCount := map[string]int{}, 0
-	for _, cell := range cells {
+	for index, cell := range cells {
+		mayBeProse := !options.isIDColumn(id) && (!hasNameAsText || slices.Contains(textIndexes, index))
 		switch {
 		case isBlank(cell):
 		case options.isColumnName(cell):
 			countsByName[normalizeColumnName(cell)]++
-		case principalList.MatchString(cell), proseCell.MatchString(cell) && !options.isIDColumn(id):
+		case principalList.MatchString(cell), mayBeProse && proseCell.MatchString(cell):
 			return false
 		default:
 			valueCount++
@@ -71,9 +81,11 @@ func (s *csvSource) isHeader(cells []string) bool {
 
 // hasNameAsPrincipal reports whether an ACL cell is a column name, which no valid row has.
 func (l *rowLayout) hasNameAsPrincipal(cells []string) bool {
-	return slices.ContainsFunc(slices.Concat(l.indexesByField[columnAllow], l.indexesByField[columnDeny]), func(index int) bool {
-		return index < len(cells) && l.options.isColumnName(cells[index])
-	})
+	return l.options.hasColumnName(cells, slices.Concat(l.indexesByField[columnAllow], l.indexesByField[columnDeny]))
+}
+
+func (o *SourceOptions) hasColumnName(cells []string, indexes []int) bool {
+	return slices.ContainsFunc(indexes, func(index int) bool { return index < len(cells) && o.isColumnName(cells[index]) })
 }
 
 func (s *csvSource) isHeaderWithOtherDelimiter(candidate row) bool {

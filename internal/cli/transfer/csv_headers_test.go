@@ -41,3 +41,17 @@ func TestInvalidRowOfFieldNamesEndsTheImport(t *testing.T) {
 		require.Empty(t, mock.lines)
 	}
 }
+
+func TestAttributeCellsAloneDecideNoHeader(t *testing.T) {
+	for line, expectedCount := range map[string]int{
+		"Case Number,Subject,Internal notes,Type,Status,SLA breached?": 1, "Case Number,Subject,Internal notes,@timestamp,Status,Customer Dept.": 1,
+		"kb_id,Subject,Notes for level 2,Type,Status,Channel": 1, "license_key,Activation,Paste it in Settings,Question,Closed,Email": 3,
+		",,Cannot log in,Question,Closed,Email": 3, "api_key,Account,Rotate it.,Question,Closed,Email": 3, "email,Setup,Soon,Question,Closed,ann@example.com": 3,
+	} {
+		mock := startMockBulk(t)
+		input := "id,title,body,attributes.type,attributes.status,attributes.channel\n1,VPN,Down,a,b,c\n" + line + "\n2,Refund,Fraud,a,b,c\n"
+		_, err := Import(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatCSV))
+		require.Equal(t, expectedCount == 1, err != nil, line)
+		require.Len(t, mock.lines, expectedCount, line)
+	}
+}
