@@ -59,11 +59,18 @@ func (r Reader) loadRegisterByID(id registerID) (*registerState, error) {
 }
 
 // loggedWrites is the writes of a register in the log, which has refused and void ones too. Such a write may refuse a repair
-// but must not take effect, so only a direct write that was certainly acknowledged counts as a removal.
+// but must not take effect, so only a direct write that was certainly acknowledged counts as a removal. The exception is
+// an empty ACL that the repair would discard instead of being refused.
 type loggedWrites struct {
 	registerState
 	// maxACLVersion is that of the direct set_acl operations so far. An ACL below it was superseded, so it had no conflict.
 	maxACLVersion int64
+}
+
+// isDiscardedWithoutConflict reports whether repair names version as a mistake, and the log so far has no other value of that version.
+func (r *loggedWrites) isDiscardedWithoutConflict(version int64, repair *pb.Operation) bool {
+	_, hasConflict := slices.BinarySearchFunc(r.writes, knownWrite{write: write{version: version}}, compareWrites)
+	return repair.MinStuckVersion != 0 && version >= repair.MinStuckVersion && version > repair.Version && !hasConflict
 }
 
 // addLoggedWrite adds operation if it writes the register, from the version of repair to below the stuck one.
@@ -77,7 +84,7 @@ func (r *loggedWrites) addLoggedWrite(operation, repair *pb.Operation) {
 	}
 	if isDirect := operation.FeedTimestamp == 0 && operation.Repair == nil; isDirect && operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ACL {
 		r.maxACLVersion = max(r.maxACLVersion, summary.version)
-		summary.isRemoval = newACLWrite(operation.Acl).isRemoval && summary.version < r.maxACLVersion
+		summary.isRemoval = newACLWrite(operation.Acl).isRemoval && (summary.version < r.maxACLVersion || r.isDiscardedWithoutConflict(summary.version, repair))
 	} else if isDirect {
 		// A put with an empty ACL may have been refused for its content.
 		summary.isRemoval = operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE || operation.Kind == pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER

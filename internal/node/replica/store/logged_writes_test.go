@@ -53,6 +53,9 @@ func TestRepairAppliesARemovalThatOnlyTheLogHas(t *testing.T) {
 			{[]int64{7, hugeVersion, -9}, 0, -9},
 			// An empty ACL before the stuck one may have been refused.
 			{[]int64{7, -9, hugeVersion}, hugeVersion, map[int]int64{contentKind: -9, aclKind: hugeVersion}[kind]},
+			{[]int64{7, -9, hugeVersion}, 8, -9},
+			{[]int64{7, -9, -9, hugeVersion}, 9, -9},
+			{[]int64{9, -9, hugeVersion}, 9, map[int]int64{contentKind: -9, aclKind: 8}[kind]},
 			{[]int64{hugeVersion, -9, 10}, 0, hugeVersion},
 			{[]int64{hugeVersion, -7}, 0, hugeVersion},
 			{[]int64{hugeVersion, -7}, hugeVersion, 8},
