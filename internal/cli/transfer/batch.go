@@ -38,6 +38,9 @@ type batch struct {
 	isOrdered bool
 	// documentHashes are those of records. They do not change once the batch is in flight.
 	documentHashes map[uint64]bool
+	// hasDependentACL means that a set_acl follows another line of its document, so the router may refuse it with that edit.
+	// No later add_member may pass it: the ACL may take the document from that group.
+	hasDependentACL, hasMemberAddition bool
 	// mayBeWritten is set once a request has, or may have, applied a record.
 	mayBeWritten bool
 	// written receives the result of writeRecords, and committed is closed once it is counted.
@@ -66,7 +69,7 @@ func (b *batch) mustFollow(previous *batch) bool {
 			return true
 		}
 	}
-	return b.isOrdered || previous.isOrdered
+	return b.isOrdered || previous.isOrdered || b.hasMemberAddition && previous.hasDependentACL
 }
 
 // hashDocument returns a hash of the org and id of a bulk line, or 0 if it lacks one. It does not read the text after them.
@@ -96,6 +99,8 @@ func (b *batch) canAppend(next *record) bool {
 	isOpen := !b.isOrdered || len(b.records) == 1 && bytes.HasPrefix(b.records[0].line, []byte(opPrefix+client.OpResetMember))
 	if len(b.records) == 0 {
 		return true
+	} else if next.isMemberAddition && b.hasDependentACL {
+		return false
 	}
 	// In the next batch, the ACL of the last document would have to wait for this one.
 	last := &b.records[len(b.records)-1]
@@ -106,6 +111,8 @@ func (b *batch) canAppend(next *record) bool {
 func (r *record) getSize() int { return max(len(r.text), len(r.line)+1) }
 
 func (b *batch) appendRecord(next record) {
+	b.hasDependentACL = b.hasDependentACL || next.isACL && b.documentHashes[next.documentHash]
+	b.hasMemberAddition = b.hasMemberAddition || next.isMemberAddition
 	if next.documentHash != 0 {
 		b.documentHashes[next.documentHash] = true
 	}

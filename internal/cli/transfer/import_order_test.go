@@ -33,6 +33,26 @@ func TestLineWaitsForAnEarlierBatchWithItsDocument(t *testing.T) {
 	}
 }
 
+func TestNewMemberWaitsForAnACLThatMayBeRefusedWithItsEdit(t *testing.T) {
+	for id, expectedDelay := range map[string]time.Duration{"t": time.Second, "other": 0} {
+		fakeclock.RunTest(t, func(t *testing.T) {
+			startTime, memberDelay := time.Now(), time.Duration(-1)
+			api := bulkTransport(func(body []byte) (string, time.Duration) {
+				if bytes.Contains(body, []byte("add_member")) {
+					memberDelay = time.Since(startTime)
+				}
+				return appliedItem, time.Second
+			}).newClient()
+			input := `{"op":"put","id":"` + id + `","version":2,"body":"edited"}
+{"op":"set_acl","id":"t","version":2,"allow":["group:legal"]}
+{"op":"add_member","group":"agents","principal":"user:eve","version":1}`
+			_, err := Import(t.Context(), api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+			require.NoError(t, err)
+			require.Equal(t, expectedDelay, memberDelay, id)
+		})
+	}
+}
+
 func TestImportFailsAcrossARecovery(t *testing.T) {
 	mock, options := startMockBulk(t), newImportOptions(t, FormatNDJSON)
 	mock.historyID, mock.getStatus = "1-0", func(string) int {

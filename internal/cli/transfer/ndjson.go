@@ -27,7 +27,7 @@ const opPrefix = `{"op":"`
 var verbatimStrings = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true))
 
 func (r *record) setOp(op string) {
-	r.isOrdered, r.isACL = !slices.Contains(commutativeOps, op), op == client.OpSetACL
+	r.isOrdered, r.isACL, r.isMemberAddition = !slices.Contains(commutativeOps, op), op == client.OpSetACL, op == client.OpAddMember
 }
 
 type ndjsonSource struct {

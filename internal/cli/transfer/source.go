@@ -61,8 +61,8 @@ type record struct {
 	isOrdered bool
 	// documentHash is the result of hashDocument.
 	documentHash uint64
-	// isACL marks a set_acl line.
-	isACL bool
+	// isACL marks a set_acl line, and isMemberAddition an add_member line.
+	isACL, isMemberAddition bool
 	// hasNoACL marks a plain document that leaves its ACL unchanged, and hasNoReaders one with an empty allow list.
 	hasNoACL, hasNoReaders bool
 	// previousErr, if not nil, refuses the previous record, which this one shows to be damaged.
