@@ -138,3 +138,20 @@ func TestRemovalFromPastWritesReachesTheRepairedCluster(t *testing.T) {
 		primary.requireValue(-9)
 	}
 }
+
+func TestMistakeThatRecordVersion2SparedUndoesNoRepair(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		primary, former := newCopy().writeVersions(hugeVersion, hugeVersion+9), newCopy().writeVersions(hugeVersion)
+		primary.sendRepair(8, hugeVersion, hugeVersion+9)
+		former.runWithRecordVersion(intervalRecordVersion, func() { former.applyOperations(primary.exportLines()...) })
+		require.NotZero(t, primary.applyOperations(former.exportLines()...).LostVersion)
+		primary.requireValue(8)
+	})
+}
+
+func TestSparedRemovalWithAnImplausibleVersionIsReported(t *testing.T) {
+	former := newCopyFactory(t, memberKind)().writeVersions(7, -hugeVersion)
+	primary := former.restoreCopy().writeVersions(-hugeVersion - 9)
+	require.Equal(t, outcomeApplied, primary.sendRepair(7, 7, hugeVersion+9).Outcome)
+	require.EqualValues(t, 7, former.applyOperations(primary.exportLines()...).LostVersion)
+}

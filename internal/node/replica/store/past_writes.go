@@ -53,6 +53,8 @@ func (r *registerState) getRepairTimestamp() uint64 {
 // original timestamp in repair.
 func (r *registerState) describeHistory(repair *pb.Repair, isUpdate bool) []*pb.PastWrite {
 	highest, visible := r.writes.getHighest(), r.getVisibleWrite()
+	// Records before version 3 marked no write as concurrent.
+	highest.isConcurrent = highest.isConcurrent || r.precedesRepair && !highest.isReplayed && len(r.repairs) == 1 && r.repairs.containsVersion(highest.version)
 	if isUpdate {
 		highest = r.updates.getHighest()
 		visible = highest
