@@ -7,8 +7,8 @@ If the tokens were also revoked, the cluster did not even ask for `recover`.
 
 **Cause** IDs came from a counter on the restored disks, and replicas kept the lost generation's index under the same ID. The restored map had overtaken the lost one, so `recover` had none to compare with.
 
-**Fix** A new generation's ID is at least the Unix time in milliseconds, as it already was after a recovery. The previous fix stays for a counter that is ahead of the clock,
-where IDs are still consecutive. That is the case for some minutes after repeated recoveries, or after a controller's clock was ahead.
+**Fix** A new generation's ID is at least the Unix time in milliseconds, as it already was after a recovery. If the last ID is ahead of the clock, as after repeated recoveries,
+the increment is the time modulo 65,536, so two histories choose the same ID once in 65,536 such cases. This replaces the previous fix.
 
 A replica now also deletes the files of a lost generation whose ID exceeds the configuration's last one.
 

@@ -6,8 +6,10 @@
 
 **Cause** Both histories had used its ID, and the other nodes kept the lost one's index.
 
-**Fix** `recover` gives a generation a new ID if the lost map has that ID with another snapshot timestamp.
+**Fix** [A generation's ID depends on the time](overtaking_map_reuses_generation_id.md).
 
-**Test** `control.TestRecoveryReplacesGenerationIDThatBothHistoriesUsed`.
+**Test** `control.TestRestoredConfigurationRepeatsNoGenerationID`.
 
-**Cost** That generation is built again, even if it is active.
+**Cost** IDs have 13 digits.
+
+**Failed attempts** `recover` gave a generation a new ID if the lost map had that ID with another snapshot timestamp. No lost map remains if the restored one overtakes it.

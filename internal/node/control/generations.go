@@ -181,11 +181,20 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, s
 				statuses.clusterMap.GetNodeName(id), requiredBytes, node.DiskBuildBytes)
 		}
 	}
-	// Restored disks would repeat a counter, and replicas would keep the index of the lost generation with that ID.
-	configuration.LastGenerationId = max(configuration.LastGenerationId+1, uint64(fault.GetWallTime().UnixMilli()))
+	configuration.LastGenerationId = chooseGenerationID(configuration.LastGenerationId)
 	generation.Id = configuration.LastGenerationId
 	configuration.Generations = append(configuration.Generations, generation)
 	return generation.Id, nil
+}
+
+// chooseGenerationID returns an ID above lastID that depends on the time. Restored disks would repeat a counter,
+// and replicas would keep the index of the lost generation with that ID.
+func chooseGenerationID(lastID uint64) uint64 {
+	milliseconds := uint64(fault.GetWallTime().UnixMilli())
+	if milliseconds > lastID {
+		return milliseconds
+	}
+	return lastID + 1 + milliseconds%RecoveryGap
 }
 
 // checkUnused refuses the generations that answer organizations, and the rollback target unless force is set.

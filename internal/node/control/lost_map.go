@@ -1,9 +1,7 @@
 package control
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -50,28 +48,6 @@ func adoptLostMap(next, lost *pb.ClusterMap) {
 	next.Configuration, next.DeliveredConfiguration = committed.Configuration, committed.DeliveredConfiguration
 	next.RouteChange, next.Tokens = committed.RouteChange, committed.Tokens
 	copyRevocations(next, lost)
-}
-
-// replaceReusedGenerationIDs makes all replicas build a generation again if lost has another one with its ID, whose index some of them hold.
-// IDs repeat only while LastGenerationId is ahead of the clock.
-func replaceReusedGenerationIDs(configuration *pb.Configuration, lost *pb.ClusterMap) {
-	lostGenerations := slices.Concat(lost.GetConfiguration().GetGenerations(), lost.GetDeliveredConfiguration().GetGenerations())
-	route := configuration.Route
-	for _, generation := range configuration.Generations {
-		reusedID := generation.Id
-		if !slices.ContainsFunc(lostGenerations, func(other *pb.Generation) bool {
-			return other.Id == reusedID && other.SnapshotTimestamp != generation.SnapshotTimestamp
-		}) {
-			continue
-		}
-		configuration.LastGenerationId++
-		rollout := cmp.Or(route.Rollout, &pb.Rollout{})
-		for _, id := range []*uint64{&generation.Id, &route.ActiveGenerationId, &route.PreviousGenerationId, &route.WithdrawnGenerationId, &rollout.GenerationId} {
-			if *id == reusedID {
-				*id = configuration.LastGenerationId
-			}
-		}
-	}
 }
 
 // copyRevocations revokes in next what is revoked in source, which is from another history.

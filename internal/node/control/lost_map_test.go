@@ -108,28 +108,19 @@ func TestLostMapWithNextVersionIsNotDelivered(t *testing.T) {
 	})
 }
 
-func TestRecoveryReplacesGenerationIDThatBothHistoriesUsed(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		lost := f.buildLostMap()
-		f.createReadyGeneration("g3")
-		lost.Configuration.Generations = append(lost.Configuration.Generations, &pb.Generation{Id: f.getGenerationID("g3"), SnapshotTimestamp: 1})
-		f.expectCode("")(f.cutOver("g3", nil))
-		next, err := f.RemoveNodes(t.Context(), &pb.RemoveNodesRequest{NewestMap: lost, RecoveryNumber: 1e12})
-		require.NoError(t, err)
-		route := next.Configuration.Route
-		require.Greater(t, route.ActiveGenerationId, uint64(1e12))
-		require.Equal(t, "g3", findGenerationByID(next.Configuration, route.ActiveGenerationId).GetName())
-		require.EqualValues(t, 1, route.PreviousGenerationId)
-	})
-}
-
 func TestRestoredConfigurationRepeatsNoGenerationID(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		restored := f.log.state.getMap().Configuration.CloneVT()
-		f.createReadyGeneration("lost")
-		f.startNewTerm()
-		id, err := addGeneration(restored, &pb.Generation{Name: "new"}, &survey{Survey: &clustermap.Survey{}})
-		require.NoError(t, err)
-		require.Greater(t, id, f.getGenerationID("lost"))
+		// The second lastID is ahead of the clock.
+		for _, lastID := range []uint64{firstGenerationID, 1e15} {
+			addToRestoredConfiguration := func() uint64 {
+				f.startNewTerm()
+				id, err := addGeneration(&pb.Configuration{LastGenerationId: lastID}, &pb.Generation{Name: "g2"}, &survey{Survey: &clustermap.Survey{}})
+				require.NoError(t, err)
+				require.Greater(t, id, lastID)
+				return id
+			}
+			lostID := addToRestoredConfiguration()
+			require.NotEqual(t, lostID, addToRestoredConfiguration())
+		}
 	})
 }

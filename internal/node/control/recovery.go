@@ -68,7 +68,6 @@ func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 		adoptLostMap(next, newest)
 	}
 	skipLostCounters(next, request.RecoveryNumber)
-	replaceReusedGenerationIDs(next.Configuration, request.NewestMap)
 	for _, survivor := range request.Survivors {
 		if i := slices.IndexFunc(next.Nodes, func(member *pb.NodeInfo) bool { return member.Id == survivor.Id }); i >= 0 {
 			next.Nodes[i].Address = survivor.Address
