@@ -2,14 +2,14 @@ package diskspace
 
 import (
 	"errors"
-	"io/fs"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
 	ballastName = "ballast"
+	// reservationName tells a later process that an erasure has freed the ballast.
+	reservationName = "ballast.reserved"
 	// minBallastBytes covers the permission changes that were admitted before an erasure, in the log and twice in tables.
 	minBallastBytes = 32 << 20
 	// The ballast grows in steps of ballastStepBytes, up to minReserveBytes.
@@ -35,35 +35,41 @@ func (b *Ballast) AdjustAllocation(workBytes uint64, isNeeded bool) error {
 	path, targetBytes := b.FS.PathJoin(b.Directory, ballastName), min(minBallastBytes+workBytes/ballastStepBytes*ballastStepBytes, minReserveBytes)
 	switch {
 	case err == nil && isNeeded && usage.AvailableBytes < targetBytes:
-		// The file stays, so that a later process knows that a part of the free space was the ballast.
-		if _, err := b.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if !b.hasFile(ballastName) {
 			return nil
 		}
 		b.allocatedBytes, b.freedBytes = 0, max(b.freedBytes, b.allocatedBytes, minBallastBytes)
-		file, err := b.FS.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		return file.Close()
+		return errors.Join(b.createEmptyFile(ballastName), b.createEmptyFile(reservationName))
 	case err == nil && b.allocatedBytes < targetBytes && usage.AvailableBytes > usage.getReserveBytes()+targetBytes-b.allocatedBytes:
 		b.allocatedBytes, b.freedBytes = targetBytes, 0
 		file, err := b.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		return errors.Join(file.Preallocate(0, int64(targetBytes)), file.Close())
-	case b.allocatedBytes == 0 && b.freedBytes == 0 && b.hasFileWithoutBlocks(path):
+		return errors.Join(file.Preallocate(0, int64(targetBytes)), file.Close(), b.FS.RemoveAll(b.FS.PathJoin(b.Directory, reservationName)))
+	case b.allocatedBytes == 0 && b.freedBytes == 0 && b.hasFile(reservationName):
 		b.freedBytes = minBallastBytes
 	}
 	return nil
 }
 
-func (b *Ballast) hasFileWithoutBlocks(path string) bool {
-	info, err := b.FS.Stat(path)
-	if err != nil {
-		return false
+// FreeForStart frees the blocks on a full disk, without reserving their space.
+func (b *Ballast) FreeForStart() error {
+	if usage, err := Measure(b.FS, b.Directory); err == nil && usage.AvailableBytes < minBallastBytes && b.hasFile(ballastName) {
+		return b.createEmptyFile(ballastName)
 	}
-	const blockBytes = 512
-	status, hasStatus := info.Sys().(*syscall.Stat_t)
-	return hasStatus && status.Blocks*blockBytes < ballastStepBytes
+	return nil
+}
+
+func (b *Ballast) hasFile(name string) bool {
+	_, err := b.FS.Stat(b.FS.PathJoin(b.Directory, name))
+	return err == nil
+}
+
+func (b *Ballast) createEmptyFile(name string) error {
+	file, err := b.FS.Create(b.FS.PathJoin(b.Directory, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }

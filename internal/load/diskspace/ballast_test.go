@@ -1,8 +1,6 @@
 package diskspace
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -76,9 +74,22 @@ func TestRestartedBallastCountsFreedBytesOnlyIfItWasEverAllocated(t *testing.T) 
 	}
 }
 
-func TestBallastWithoutBlocksCountsAsFreedAfterRestart(t *testing.T) {
-	ballast := Ballast{FS: &preallocatingFilesystem{FS: vfs.Default, capacityBytes: 2 * minBallastBytes}, Directory: t.TempDir()}
-	require.NoError(t, os.WriteFile(filepath.Join(ballast.Directory, ballastName), nil, 0o600))
+func TestOnlyAnErasureReservesTheBallastAcrossRestarts(t *testing.T) {
+	filesystem := &preallocatingFilesystem{FS: vfs.Default, capacityBytes: 1 << 30}
+	ballast := Ballast{FS: filesystem, Directory: t.TempDir()}
 	require.NoError(t, ballast.AdjustAllocation(0, false))
-	require.EqualValues(t, minBallastBytes, ballast.GetFreedBytes())
+	restartBallast := func(capacityBytes int64) uint64 {
+		ballast, filesystem.capacityBytes = Ballast{FS: filesystem, Directory: ballast.Directory}, capacityBytes
+		require.NoError(t, ballast.FreeForStart())
+		require.NoError(t, ballast.AdjustAllocation(0, false))
+		return ballast.GetFreedBytes()
+	}
+	require.Zero(t, restartBallast(minBallastBytes))
+	require.Zero(t, filesystem.allocatedBytes)
+
+	require.NoError(t, ballast.AdjustAllocation(ballastStepBytes, true))
+	require.EqualValues(t, minBallastBytes, restartBallast(2*minBallastBytes))
+
+	require.Zero(t, restartBallast(1<<30))
+	require.Zero(t, restartBallast(minBallastBytes))
 }

@@ -38,7 +38,7 @@ func (s *Service) FollowRemovalsWhileFull(ctx context.Context, reserveSpace func
 	var fullSinceTimes map[*replica]time.Time
 	ballast := s.config.newBallast()
 	updateBallast := func(hasErasedData bool) {
-		s.config.adjustBallast(ballast, s.store.GetTableBytes(), hasErasedData)
+		s.config.logBallastError(ballast.AdjustAllocation(s.store.GetTableBytes(), hasErasedData))
 		reserveSpace(ballast.GetFreedBytes())
 	}
 	updateBallast(s.store.IsScrubPending())
@@ -97,8 +97,8 @@ func (c *Config) newBallast() *diskspace.Ballast {
 	return &diskspace.Ballast{FS: c.FS, Directory: c.Directory}
 }
 
-func (c *Config) adjustBallast(ballast *diskspace.Ballast, workBytes uint64, isNeeded bool) {
-	if err := ballast.AdjustAllocation(workBytes, isNeeded); err != nil {
+func (c *Config) logBallastError(err error) {
+	if err != nil {
 		c.Logger.Warn("cannot allocate or free the disk space that is kept for erasures", "error", err)
 	}
 }

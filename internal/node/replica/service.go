@@ -81,7 +81,7 @@ func (s *Service) VerifyTables(ctx context.Context) error { return s.store.Verif
 // Open opens the store and starts the indexer.
 func Open(config Config) (*Service, error) {
 	// Neither the store nor the log opens without writing.
-	config.adjustBallast(config.newBallast(), 0, true)
+	config.logBallastError(config.newBallast().FreeForStart())
 	documents, err := store.Open(store.Config{
 		FS: config.Pressure.WrapBackground(config.FS, pressure.Store), Directory: config.FS.PathJoin(config.Directory, "store"),
 		Logger: config.Logger, OnFatalError: config.OnFatalError, PurgeLog: config.PurgeLog, FetchText: config.fetchText,
