@@ -38,9 +38,9 @@ type batch struct {
 	isOrdered bool
 	// documentHashes are those of records. They do not change once the batch is in flight.
 	documentHashes map[uint64]bool
-	// hasDependentACL means that a set_acl follows another line of its document, so the router may refuse it with that edit.
-	// No later add_member may pass it: the ACL may take the document from that group.
-	hasDependentACL, hasMemberAddition bool
+	// dependentACLOrgs has the orgHash of each set_acl that follows another line of its document, so the router may refuse it with that edit.
+	// No later add_member of that organization may pass it: the ACL may take the document from that group.
+	dependentACLOrgs, memberAdditionOrgs map[uint64]bool
 	// mayBeWritten is set once a request has, or may have, applied a record.
 	mayBeWritten bool
 	// written receives the result of writeRecords, and committed is closed once it is counted.
@@ -49,7 +49,10 @@ type batch struct {
 }
 
 func newBatch() *batch {
-	return &batch{documentHashes: map[uint64]bool{}, written: make(chan error, 1), committed: make(chan struct{})}
+	return &batch{
+		documentHashes: map[uint64]bool{}, dependentACLOrgs: map[uint64]bool{}, memberAdditionOrgs: map[uint64]bool{},
+		written: make(chan error, 1), committed: make(chan struct{}),
+	}
 }
 
 func (b *batch) isCommitted() bool {
@@ -69,11 +72,16 @@ func (b *batch) mustFollow(previous *batch) bool {
 			return true
 		}
 	}
-	return b.isOrdered || previous.isOrdered || b.hasMemberAddition && previous.hasDependentACL
+	for hash := range b.memberAdditionOrgs {
+		if previous.dependentACLOrgs[hash] {
+			return true
+		}
+	}
+	return b.isOrdered || previous.isOrdered
 }
 
-// hashDocument returns a hash of the org and id of a bulk line, or 0 if it lacks one. It does not read the text after them.
-func hashDocument(decoder *jsontext.Decoder, line []byte) uint64 {
+// hashDocument returns hashes of the org of a bulk line, and of its org and id, or 0 if it lacks one. It does not read the text after them.
+func hashDocument(decoder *jsontext.Decoder, line []byte) (orgHash, documentHash uint64) {
 	decoder.Reset(bytes.NewBuffer(line), verbatimStrings)
 	var org, id string
 	for _, err := decoder.ReadToken(); err == nil && (org == "" || id == ""); {
@@ -88,10 +96,10 @@ func hashDocument(decoder *jsontext.Decoder, line []byte) uint64 {
 			err = decoder.SkipValue()
 		}
 	}
-	if org == "" || id == "" {
-		return 0
+	if orgHash = xxh3.HashString(org); org == "" || id == "" {
+		return orgHash, 0
 	}
-	return xxh3.HashStringSeed(id, xxh3.HashString(org))
+	return orgHash, xxh3.HashStringSeed(id, orgHash)
 }
 
 func (b *batch) canAppend(next *record) bool {
@@ -99,7 +107,7 @@ func (b *batch) canAppend(next *record) bool {
 	isOpen := !b.isOrdered || len(b.records) == 1 && bytes.HasPrefix(b.records[0].line, []byte(opPrefix+client.OpResetMember))
 	if len(b.records) == 0 {
 		return true
-	} else if next.isMemberAddition && b.hasDependentACL {
+	} else if next.isMemberAddition && b.dependentACLOrgs[next.orgHash] {
 		return false
 	}
 	// In the next batch, the ACL of the last document would have to wait for this one.
@@ -111,8 +119,11 @@ func (b *batch) canAppend(next *record) bool {
 func (r *record) getSize() int { return max(len(r.text), len(r.line)+1) }
 
 func (b *batch) appendRecord(next record) {
-	b.hasDependentACL = b.hasDependentACL || next.isACL && b.documentHashes[next.documentHash]
-	b.hasMemberAddition = b.hasMemberAddition || next.isMemberAddition
+	if next.isACL && b.documentHashes[next.documentHash] {
+		b.dependentACLOrgs[next.orgHash] = true
+	} else if next.isMemberAddition {
+		b.memberAdditionOrgs[next.orgHash] = true
+	}
 	if next.documentHash != 0 {
 		b.documentHashes[next.documentHash] = true
 	}

@@ -41,7 +41,7 @@ func (m *importer) readInput(ctx context.Context, resumed checkpoint, digest *li
 		if err != nil {
 			return readResult{next, err}
 		}
-		next.documentHash = hashDocument(&decoder, next.line)
+		next.orgHash, next.documentHash = hashDocument(&decoder, next.line)
 		select {
 		case results <- readResult{record: next}:
 		case <-ctx.Done():

@@ -34,7 +34,7 @@ func TestLineWaitsForAnEarlierBatchWithItsDocument(t *testing.T) {
 }
 
 func TestNewMemberWaitsForAnACLThatMayBeRefusedWithItsEdit(t *testing.T) {
-	for id, expectedDelay := range map[string]time.Duration{"t": time.Second, "other": 0} {
+	for row, expectedDelay := range map[struct{ id, org string }]time.Duration{{"t", "acme"}: time.Second, {"other", "acme"}: 0, {"t", "other"}: 0} {
 		fakeclock.RunTest(t, func(t *testing.T) {
 			startTime, memberDelay := time.Now(), time.Duration(-1)
 			api := bulkTransport(func(body []byte) (string, time.Duration) {
@@ -43,12 +43,14 @@ func TestNewMemberWaitsForAnACLThatMayBeRefusedWithItsEdit(t *testing.T) {
 				}
 				return appliedItem, time.Second
 			}).newClient()
-			input := `{"op":"put","id":"` + id + `","version":2,"body":"edited"}
-{"op":"set_acl","id":"t","version":2,"allow":["group:legal"]}
-{"op":"add_member","group":"agents","principal":"user:eve","version":1}`
-			_, err := Import(t.Context(), api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+			input := `{"op":"put","org":"acme","id":"` + row.id + `","version":2,"body":"edited"}
+{"op":"set_acl","org":"acme","id":"t","version":2,"allow":["group:legal"]}
+{"op":"add_member","org":"` + row.org + `","group":"agents","principal":"user:eve","version":1}`
+			options := newImportOptions(t, FormatNDJSON)
+			options.Org = ""
+			_, err := Import(t.Context(), api, strings.NewReader(input), options)
 			require.NoError(t, err)
-			require.Equal(t, expectedDelay, memberDelay, id)
+			require.Equal(t, expectedDelay, memberDelay, row)
 		})
 	}
 }

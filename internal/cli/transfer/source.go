@@ -59,8 +59,8 @@ type record struct {
 	line []byte
 	// isOrdered marks an operation that does not commute with others, such as a repair.
 	isOrdered bool
-	// documentHash is the result of hashDocument.
-	documentHash uint64
+	// orgHash and documentHash are the results of hashDocument.
+	orgHash, documentHash uint64
 	// isACL marks a set_acl line, and isMemberAddition an add_member line.
 	isACL, isMemberAddition bool
 	// hasNoACL marks a plain document that leaves its ACL unchanged, and hasNoReaders one with an empty allow list.
