@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
@@ -50,8 +51,8 @@ func isTooOld(current *clustermap.Map, reply *pb.GetRevisionResponse) bool {
 		current.Version < reply.Origin.GetVersion() && !clustermap.IsAncestor(current.Encoded, reply.Origin)
 }
 
-// supersedeMap implements clustermap.Watcher.SupersedeMap, which repeats the call after a failure.
-func (s *server) supersedeMap(ctx context.Context, lost *pb.ClusterMap) {
+// supersedeMap has the control group record lost, and adopts the resulting map.
+func (s *server) supersedeMap(ctx context.Context, lost *pb.ClusterMap) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	next, err := callControl(ctx, s, pb.ControlClient.SupersedeMap, lost)
@@ -59,6 +60,21 @@ func (s *server) supersedeMap(ctx context.Context, lost *pb.ClusterMap) {
 		err = s.watcher.OfferMap(next)
 	}
 	s.logger.Warn("replacing a cluster map from before a restore of the disks", "version", lost.Version, "error", err)
+	return err
+}
+
+// reportOvertakenMaps calls supersedeMap for each lost map that the watcher replaces because of its lower version, until ctx ends.
+func (s *server) reportOvertakenMaps(ctx context.Context) {
+	for previous := (*pb.ClusterMap)(nil); ; {
+		current, err := s.watcher.WaitForMap(ctx, previous.GetVersion())
+		if err == nil && previous != nil && clustermap.HasUnrecordedRestore(current.Encoded, previous) {
+			err = ctxtime.RetryUntilSuccess(ctx, time.Second, func() error { return s.supersedeMap(ctx, previous) })
+		}
+		if err != nil {
+			return
+		}
+		previous = current.Encoded
+	}
 }
 
 // getRequiredRevision returns the revision that a map needs to hold the revocations which reply does not list.

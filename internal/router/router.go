@@ -19,6 +19,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/batching"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
@@ -144,13 +145,14 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 	}
 	s.pool.EnableBatching(batchClock, config.BatchInterval)
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
-	s.watcher.SupersedeMap = s.supersedeMap
+	s.watcher.SupersedeMap = func(ctx context.Context, lost *pb.ClusterMap) { _ = s.supersedeMap(ctx, lost) } // The watcher repeats the call.
 	s.dispatcher = dispatch.New(s.pool, s.getMap)
 	s.lease = access.NewLease(s.confirmRegistry)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopWatcher = cancel
 	s.largeRequests = make(chan struct{}, 1)
 	s.background.Go(func() { s.watcher.Run(ctx) })
+	s.background.Go(func() { s.reportOvertakenMaps(ctx) })
 	s.background.Go(func() { s.runMirror(ctx) })
 	s.background.Go(func() { s.lease.Run(ctx) })
 	return s

@@ -9,7 +9,10 @@ so the backups kept documents that the cluster had lost. 954f6d7 demanded `recov
 
 **Fix** The map records the nonce of the superseded map, and `history_id` includes it. Raising the recovery number would also discard the history of control requests, and interrupt every lease.
 
-A restore stays undetected if no process returns with a greater map version, as in 954f6d7: see [the guarantees](../../docs/guarantees.md).
+A further independent model-run test (`overtaken_router_map_keeps_history_id`) showed that a router silently adopted a restored map with a greater version.
+It now reports its lost map then too, which also contributes that map's revocations.
+
+A restore stays undetected if no process returns with a map of the lost history, as in 954f6d7: see [the guarantees](../../docs/guarantees.md).
 
 **Test** `e2e.TestRouterThatMissedRestoreAdoptsRestoredHistory`.
 

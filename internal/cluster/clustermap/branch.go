@@ -70,6 +70,11 @@ func MayUndoChanges(next, previous *pb.ClusterMap) bool {
 		HasBypassed(next, &pb.MapOrigin{Version: previous.Version, Branches: previous.Branches})
 }
 
+// HasUnrecordedRestore reports whether next has overtaken previous after a restore of the disks, which neither a recovery nor SupersededNonce records.
+func HasUnrecordedRestore(next, previous *pb.ClusterMap) bool {
+	return next.Configuration.GetRecoveryNumber() == previous.Configuration.GetRecoveryNumber() && next.SupersededNonce != previous.Nonce && MayUndoChanges(next, previous)
+}
+
 // IsRefusedFromRouter reports whether the node with nodeID keeps current. It does not if a later recovery has continued without it.
 func IsRefusedFromRouter(offered, current *pb.ClusterMap, nodeID NodeID) bool {
 	isRemoved := offered.GetConfiguration().GetRecoveryNumber() > current.GetConfiguration().GetRecoveryNumber() && slices.Contains(offered.RetiredNodeIds, uint64(nodeID))

@@ -20,7 +20,7 @@ func (s *Service) SupersedeMap(ctx context.Context, lost *pb.ClusterMap) (*pb.Cl
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.ClusterMap, error) {
 		return c.updateMap(ctx, func(next *pb.ClusterMap) error {
 			// A greater version must not hide that nodes hold lost maps too.
-			if err := c.checkHistory(ctx, next); err != nil || !clustermap.UndoesRequest(lost, next) {
+			if err := c.checkHistory(ctx, next); err != nil || !clustermap.UndoesRequest(lost, next) && !clustermap.HasUnrecordedRestore(next, lost) {
 				return err
 			}
 			next.SupersededNonce = lost.Nonce

@@ -62,6 +62,11 @@ func TestLostMapRevivesNoToken(t *testing.T) {
 }
 
 func TestRouterThatMissedRestoreAdoptsRestoredHistory(t *testing.T) {
+	t.Run("the lost map has the greater version", func(t *testing.T) { runMissedRestore(t, 30, 0) })
+	t.Run("the restored map overtakes it", func(t *testing.T) { runMissedRestore(t, 1, 30) })
+}
+
+func runMissedRestore(t *testing.T, lostTokenCount, extraRestoredTokenCount int) {
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1, RouterCount: 2})
 	createToken := func(api *client.Client) *client.AccessToken {
 		token, err := callUntilAnswered(f.ctx, func() (*client.AccessToken, error) {
@@ -82,9 +87,8 @@ func TestRouterThatMissedRestoreAdoptsRestoredHistory(t *testing.T) {
 		require.NoError(t, os.CopyFS(node.DataDirectory+".copy", os.DirFS(node.DataDirectory)))
 	}
 	f.restartProcesses(f.Nodes...)
-	// The lost history gets more versions than the restored one.
 	var child *client.AccessToken
-	for range 30 {
+	for range lostTokenCount {
 		child = createToken(f.connectWithToken(leaked, urls...))
 	}
 	requireReadCode(urls[1], child, client.CodeNotFound)
@@ -102,6 +106,9 @@ func TestRouterThatMissedRestoreAdoptsRestoredHistory(t *testing.T) {
 		require.NoError(t, errors.Join(os.RemoveAll(node.MarkDirectory), os.RemoveAll(node.DataDirectory), os.Rename(node.DataDirectory+".copy", node.DataDirectory)))
 	}
 	f.restartProcesses(restarted...)
+	for range extraRestoredTokenCount {
+		createToken(f.routerClients[0])
+	}
 	created := createToken(f.routerClients[0])
 	_, err := callUntilAnswered(f.ctx, func() (*client.AccessToken, error) {
 		return f.routerClients[0].RevokeTokenWithDescendants(f.ctx, leaked.ID)
@@ -116,7 +123,12 @@ func TestRouterThatMissedRestoreAdoptsRestoredHistory(t *testing.T) {
 		requireReadCode(url, child, client.CodeUnauthenticated)
 		requireReadCode(url, created, client.CodeNotFound)
 	}
-	require.NotEqual(t, lostHistoryID, getHistoryID(f.routerClients[1]))
+	waitUntil(t, "history_id changes", func() error {
+		if getHistoryID(f.routerClients[0]) == lostHistoryID {
+			return errors.New("history_id is still " + lostHistoryID)
+		}
+		return nil
+	})
 	createToken(f.routerClients[1])
 	f.waitUntilHealthy()
 }
