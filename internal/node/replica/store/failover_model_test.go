@@ -155,3 +155,17 @@ func TestSparedRemovalWithAnImplausibleVersionIsReported(t *testing.T) {
 	require.Equal(t, outcomeApplied, primary.sendRepair(7, 7, hugeVersion+9).Outcome)
 	require.EqualValues(t, 7, former.applyOperations(primary.exportLines()...).LostVersion)
 }
+
+func TestIncrementsRestoreAWriteBetweenTwoRepairs(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		primary, former := newCopy().writeVersions(7, hugeVersion), newCopy().writeVersions(7, hugeVersion+9)
+		primary.sendRepair(6, 6, hugeVersion)
+		former.sendRepair(6, 6, hugeVersion+9)
+		copies := []registerCopy{primary.restoreCopy(), primary.writeVersions(8).restoreCopy()}
+		primary.applyOperations(former.exportLines()...)
+		for _, restored := range copies {
+			require.Zero(t, restored.applyOperations(primary.exportLines()...).LostVersion)
+			restored.requireValue(8)
+		}
+	})
+}

@@ -71,6 +71,11 @@ func (r *registerState) mayUndoRepair(change registerChange) bool {
 		return false
 	}
 	version := r.writes.getHighest().version
+	// In a copy, the change that brings the repair which spared it may well follow the earlier repairs.
+	bringsItsRepair := decodeRepairs(change.repair).subtractRepairs(r.repairs).containsVersion(change.getWrittenVersion())
+	if bringsItsRepair && r.repairFeedTimestamp != 0 && !isImplausibleVersion(change.version, r.getHighestVersion()) {
+		return false
+	}
 	isCorrectRemoval := change.isRemoval && r.repairs.containsVersion(version) && !r.isConcurrentMistake(change)
 	return change.isPlaceholder() || !r.hasRepairFromSameFeed(change) && !isCorrectRemoval
 }
