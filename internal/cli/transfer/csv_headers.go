@@ -27,6 +27,8 @@ var (
 	idColumnName = regexp.MustCompile(`^\s*(\pL[\pL_. ]*((?i:[_. ](id|uuid|key|number|no\.?|#))|\p{Ll}(Id|ID|Number))|[#№]|No\.|Unnamed: \d+)\s*$`)
 	// proseCell matches a sentence, markup, an address, several paragraphs, or five words.
 	proseCell = regexp.MustCompile(`\S\s.*\pL{2}[.!?]\s*$|[。！？<@]|://|\n\s*\n|(\S+\s+){4}\S`)
+	// addressCell matches a URL or an email address.
+	addressCell = regexp.MustCompile(`://|\w@\w`)
 )
 
 func normalizeColumnName(cell string) string {
@@ -59,7 +61,8 @@ func (s *csvSource) isHeader(cells []string) bool {
 	// Attribute values such as Question and Closed are column names too, so the title and the body decide.
 	textIndexes := slices.Concat(s.layout.indexesByField[columnTitle], s.layout.indexesByField[columnBody])
 	hasNameAsText := options.hasColumnName(cells, textIndexes)
-	if len(textIndexes) > 0 && !hasNameAsText && !options.isListedName(id) {
+	mayBeSlug := !options.isListedName(id) && len(strings.Fields(id)) <= 1
+	if len(textIndexes) > 0 && !hasNameAsText && mayBeSlug {
 		return false
 	}
 	countsByName, valueCount := map[string]int{}, 0
@@ -69,7 +72,7 @@ func (s *csvSource) isHeader(cells []string) bool {
 		case isBlank(cell):
 		case options.isColumnName(cell):
 			countsByName[normalizeColumnName(cell)]++
-		case principalList.MatchString(cell), mayBeProse && proseCell.MatchString(cell):
+		case principalList.MatchString(cell), mayBeProse && proseCell.MatchString(cell), !options.isIDColumn(id) && addressCell.MatchString(cell):
 			return false
 		default:
 			valueCount++

@@ -47,6 +47,8 @@ func TestAttributeCellsAloneDecideNoHeader(t *testing.T) {
 		"Case Number,Subject,Internal notes,Type,Status,SLA breached?": 1, "Case Number,Subject,Internal notes,@timestamp,Status,Customer Dept.": 1,
 		"kb_id,Subject,Notes for level 2,Type,Status,Channel": 1, "license_key,Activation,Paste it in Settings,Question,Closed,Email": 3,
 		",,Cannot log in,Question,Closed,Email": 3, "api_key,Account,Rotate it.,Question,Closed,Email": 3, "email,Setup,Soon,Question,Closed,ann@example.com": 3,
+		"Zendesk ID,Problem,Agent memo,Type,Status,Owner": 1, "contact,Contact details,,Article,Public,https://example.com/contact": 3,
+		"permissions,Group permissions,See below,Article,Public,ann@example.com": 3,
 	} {
 		mock := startMockBulk(t)
 		input := "id,title,body,attributes.type,attributes.status,attributes.channel\n1,VPN,Down,a,b,c\n" + line + "\n2,Refund,Fraud,a,b,c\n"
