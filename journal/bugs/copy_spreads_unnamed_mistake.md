@@ -26,7 +26,9 @@ and repaired with a delete at 7 and `min_stuck_version` 5,000. It then gets the 
 | B | A mistake at 5,000 | A primary that never had it, and has reached 20 by correct edits | Win |
 
 All requests are equal in both. Refusing both would end a standby's replication of that register. In A the operator has confirmed, wrongly, that no lower version was a mistake.
-For data of this version, `past_writes` on every line would separate them. That was not built: the line of every edited document would change, and no earlier release could import an ordinary backup.
+For data of this version, `past_writes` on every line would separate them, but that attempt failed.
 
 **Failed attempts** Doubting a version that more than doubles the register's, and is over 50 above it, [discarded correct writes](standby_backup_undoes_revocation.md).
 Listing only the writes below a line's version lost the range of its own write, which the model showed with 500 seeds.
+With `past_writes` on every line, 9,000 histories of [the differential test](crossing_repairs_discard_value.md) gained the correct value 7 times and lost it 8 times, mostly to a removal.
+The line of every edited document would also change, so that 6ac343d could not import an ordinary backup.

@@ -14,4 +14,15 @@
 if the feeder dies in between. That is open (`feeder_shows_stuck_text_until_response`).
 
 **Failed attempts** Marking the key as stuck with every revocation that takes access away closed the interval, since the first put then allows nobody. But in 10 of 10 ordinary reassignments, the requester lost the ticket for 0.1 s,
-against 0 of 10 without it, so it was undone. Reading each document's version before its put was not tried: it adds a request, with the whole text, to every line.
+against 0 of 10 without it, so it was undone.
+
+Two further changes were built, and both passed the script:
+
+| Change | Time until a new requester could read, with a line for an unavailable partition in the batch (one run each) |
+| --- | --- |
+| None | 0.2 s |
+| Read the versions first. A `write` token cannot get a document, so this sent attribute updates at version 1, which are never visible. | 7.9 s |
+| Send the put without the requester, and grant access once its text is accepted. | 7.7 s |
+
+Both need a bulk response, which waits for its slowest line. So an outage of one partition would delay other organizations, and with the first change their redactions too. Neither was kept.
+A request for each document would avoid that wait, but replaces each request by up to 1,000. The remaining option is a new API field that applies a put's ACL only with its text.

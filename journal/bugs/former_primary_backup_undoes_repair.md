@@ -19,7 +19,10 @@ The flag belongs to the write: the register's own flag is cleared by the repair'
 
 **Open** If the interval starts at the repair's own version, a plausible removal inside it counts as correct on both clusters (`spared_removal_undoes_wide_repair`, an expected failure).
 Such an interval contains every later correct version too, so a correct removal gives the same requests.
+If the repair discarded an equal removal, the first import on each cluster reports it (`TestSparedRemovalIsReportedIfTheRepairDiscardedAnEqualOne`). One that the repair never saw is silent.
 
 **Failed attempts** Reporting every spared removal of a member failed `TestReplayedRepairKeepsNewerDirectWrites`: the import then asks to send again a grant that was rightly revoked.
+Refusing a spared removal that is among `discarded_hashes` failed [the differential test](crossing_repairs_discard_value.md). In 45,000 histories of a membership with mistakes a few versions ahead,
+it kept 37 repairs, but refused 4 correct removals whose source had reached the mistaken version.
 
 **Rejected** Refusing the repair's line, as for a direct write at `stuck_version`. The spared write may be correct, and a replayed mistake above it would then stay in effect.

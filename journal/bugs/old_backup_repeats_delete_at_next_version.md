@@ -17,7 +17,8 @@ A is a full backup, and B an increment from a position between times 1 and 2. Th
 A refusal or a report in the first history is therefore also one in the second. The second history is an ordinary increment and the first needs a mistake that skips no version,
 so the delete applies. That can hide a document, but never revives one. Importing A again before B supplies the reset's position, and decides it.
 
-**Open** If B is a full backup, its lack of a `reset_content` line would decide it. That is not used: `import` would have to mark every delete of every full backup.
+**Open** If B is a full backup, its lack of a `reset_content` line excludes the second history, but not a third: another cluster, which never had the mistake, took the put at 8 and a correct delete at 9.
+The full backups that 0.1.0 wrote for the first and third had the same lines apart from their positions, and neither names its cluster. Refusing the delete would therefore revive a deleted document.
 
 **Test** `old_backup_repeats_delete_at_next_version`, an expected failure. `TestUpgradedStandbyFollowsUnmarkedIncrements` has the second history.
 

@@ -11,3 +11,8 @@
 **Test** `TestRandomBackupExchangesUndoNoRepair`, `TestPastWriteThatSurvivesARepairDoesNotSilentlyUndoIt`. `TestRemovalFromPastWritesReachesTheRepairedCluster` shows that a real removal still applies.
 
 **Cost** The standby itself still hides the document and reports that, since the write that the repair did not name may be a revocation. If it is one, the primary now only reports it.
+
+**Open** That is `past_write_hides_repaired_document`, an expected failure. If the write at 1,000 is a correct redaction or revocation, the standby gets the same lines, and must not show the repair's value.
+
+**Failed attempts** Letting a repair with an unknown history discard the writes that are known only from `past_writes` failed [the differential test](crossing_repairs_discard_value.md):
+in 5 of 30,000 histories, an ACL that the source had replaced was in effect again, without a report.

@@ -6,15 +6,9 @@ import re
 import sys
 import traceback
 
-from local_cluster import Cluster, start_cluster
+from local_cluster import start_cluster
 
 STUCK_VERSION = 5000
-
-
-def copy_backup(source: Cluster, target: Cluster) -> int:
-    path = f"{source.directory}/backup.ndjson"
-    assert source.run_command("export", path)[0] == 0
-    return target.run_command("import", path)[0]
 
 
 def run_scenario(is_control: bool) -> bool:
@@ -23,12 +17,12 @@ def run_scenario(is_control: bool) -> bool:
         old_path = f"{source.directory}/old.ndjson"
         assert source.run_command("export", old_path)[0] == 0
         source.write_bulk([{"op": "put", "org": "acme", "id": "t-1", "version": STUCK_VERSION, "body": "ticket"}])
-        assert copy_backup(source, restored) == 0
+        assert restored.import_backup(source) == 0
         repair = {"stuck_version": STUCK_VERSION, "write": {"op": "delete", "id": "t-1", "version": 7}}
         [suggestion] = re.findall(r"with min_stuck_version (\d+)", restored.send_request("POST", "/v1/orgs/acme/repair", repair)[1]["detail"])
         restored.require_success("POST", "/v1/orgs/acme/repair", repair | {"min_stuck_version": 7 if is_control else int(suggestion)})
         assert outdated.run_command("import", old_path)[0] == 0
-        exit_code = copy_backup(outdated, restored)
+        exit_code = restored.import_backup(outdated)
         status = restored.send_request("GET", "/v1/orgs/acme/documents/t-1?user=ann")[0]
     print(f"expected: GET is 404; actual: GET is {status}, import exited with {exit_code}")
     return status == 404

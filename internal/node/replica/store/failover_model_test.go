@@ -169,3 +169,52 @@ func TestIncrementsRestoreAWriteBetweenTwoRepairs(t *testing.T) {
 		}
 	})
 }
+
+func TestWriteThatBringsARepairAndIsVoidedByAnEarlierOneIsReported(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		for _, signedVersion := range []int64{9, -9} {
+			former, primary := newCopy().writeVersions(7, hugeVersion), newCopy().writeVersions(hugeVersion+9)
+			former.sendRepair(7, 7, hugeVersion)
+			restored := former.restoreCopy()
+			primary.sendRepair(signedVersion, 0, hugeVersion+9)
+			for _, target := range []registerCopy{former, restored} {
+				require.EqualValues(t, 9, target.applyOperations(primary.exportLines()...).LostVersion)
+			}
+		}
+	})
+}
+
+func TestRepairsThatDiscardEachOthersValuesAreReported(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		former, primary := newCopy().writeVersions(7, hugeVersion+9), newCopy().writeVersions(7)
+		former.sendRepair(7, 7, hugeVersion+9)
+		for _, stuckVersion := range []int64{hugeVersion, hugeVersion + 1} {
+			primary.writeVersions(stuckVersion).sendRepair(7, 7, stuckVersion)
+		}
+		require.EqualValues(t, 7, former.restoreCopy().applyOperations(primary.exportLines()...).LostVersion)
+		require.EqualValues(t, 7, primary.restoreCopy().applyOperations(former.exportLines()...).LostVersion)
+	})
+}
+
+func TestValueThatTheRepairOfAVoidMistakeDiscardsIsReported(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		former, primary := newCopy().writeVersions(7, 1000), newCopy().writeVersions(5000)
+		former.sendRepair(7, 7, 1000)
+		primary.sendRepair(8, 0, 5000)
+		require.EqualValues(t, 8, primary.restoreCopy().applyOperations(former.writeVersions(5000).exportLines()...).LostVersion)
+	})
+}
+
+func TestSparedRemovalIsReportedIfTheRepairDiscardedAnEqualOne(t *testing.T) {
+	for removalVersion, expectedLostVersion := range map[int64]int64{1000: 7, 9: 0} {
+		newCopy := newCopyFactory(t, memberKind)
+		former, primary := newCopy().writeVersions(7, -removalVersion), newCopy().writeVersions(7, -1000, -2000)
+		require.Equal(t, outcomeApplied, primary.sendRepair(7, 7, 2000).Outcome)
+		standby := former.restoreCopy()
+		require.Equal(t, expectedLostVersion, former.applyOperations(primary.exportLines()...).LostVersion)
+		require.Equal(t, expectedLostVersion, primary.applyOperations(former.exportLines()...).LostVersion)
+		for _, target := range []registerCopy{standby, newCopy(), former} {
+			require.Zero(t, target.applyOperations(former.exportLines()...).LostVersion)
+		}
+	}
+}

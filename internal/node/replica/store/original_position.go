@@ -46,6 +46,13 @@ func (r *registerState) hasConcurrentMistake(added repairSet, version int64) boo
 	})
 }
 
+// hasDiscardedRemoval reports whether the register's value is a concurrent removal above version, and is among discardedHashes.
+// It stays in effect, since a correct removal of that version has the same hash.
+func (r *registerState) hasDiscardedRemoval(discardedHashes []uint64, version int64) bool {
+	current := r.writes.getHighest()
+	return current.isConcurrent && current.isRemoval && current.version > version && slices.Contains(discardedHashes, hashWrite(current.write, nil))
+}
+
 func (c registerChange) isPlaceholder() bool {
 	return c.isRemoval && c.repair.GetOriginalTimestamp() == placeholderTimestamp
 }

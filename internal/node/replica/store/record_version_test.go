@@ -29,6 +29,10 @@ func digestRecords(t *testing.T, outcomeCount int, drawRecord func(random *rand.
 		writer.RecordVersion = recordVersion
 		result, _ := writer.ApplyOperation(operation)
 		outcomes[result.Outcome] = true
+		if recordVersion > intervalRecordVersion {
+			// Replicas neither store nor compare LostVersion.
+			result.LostVersion = 0
+		}
 		require.NoError(t, addMessage(result))
 	}
 	require.Len(t, outcomes, outcomeCount)
@@ -71,6 +75,13 @@ func TestRecordsOfVersion2KeepTheirOutcomes(t *testing.T) {
 			return recordVersion, drawLegacyOperation(random, step)
 		}
 		return 2, drawIntervalOperation(random, step+drawElement[int64](random, 0, 20_000))
+	}))
+}
+
+// The expected digest is what commit cf48923 computes for the same records.
+func TestRecordsOfVersion3KeepTheirOutcomes(t *testing.T) {
+	require.Equal(t, "clock=41800 digest=f19ffdd48a5af03f48a2666723d26f06", digestRecords(t, 6, func(random *rand.Rand, step int64) (uint32, *pb.Operation) {
+		return 3, drawIntervalOperation(random, step)
 	}))
 }
 

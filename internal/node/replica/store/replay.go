@@ -21,6 +21,7 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	added, lacked := repairs.subtractRepairs(r.repairs), r.repairs.subtractRepairs(repairs)
 	change.isConcurrent = change.hasConcurrentOrigin(repairs)
 	mayUndoRepair, followsItsContent := r.mayUndoRepair(change), change.isUpdate && r.hasRepairFromSameFeed(change)
+	previousVersion, previousRepairTimestamp, previousHashes := r.writes.getHighest().version, r.getRepairTimestamp(), r.repairHashes
 	if len(added) > 0 {
 		for _, current := range [...]knownWrite{r.writes.getHighest(), r.updates.getHighest()} {
 			isDirect := !current.isReplayed && !current.hasUnknownOrigin
@@ -52,6 +53,14 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	// A repair may use a version again, so between different payloads of one version the later repair wins.
 	switch {
 	case lacked.containsVersion(change.version):
+		if len(added) > 0 && r.recordVersion >= minPastWritesRecordVersion {
+			// addRepairs has set repairTimestamp to the change's own position, which is not that of lacked.
+			repairTimestamp = min(repairTimestamp, previousRepairTimestamp)
+			// A void change does not replace the value that its repairs have discarded.
+			if r.writes.getHighest().version < previousVersion && !added.hasStuckVersion(previousVersion) {
+				result.LostVersion = max(result.LostVersion, previousVersion)
+			}
+		}
 		if mayBeCorrect(change.knownWrite, lacked, repairTimestamp) {
 			result.LostVersion = max(result.LostVersion, change.version)
 		}
@@ -82,6 +91,11 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	result.LostVersion = max(result.LostVersion, doubtfulVersion)
 	if result.Outcome == pb.Outcome_OUTCOME_SUPERSEDED && r.mayBeStuck(repairs, change.knownWrite) || r.hasConcurrentMistake(added, change.version) {
 		result.LostVersion = max(result.LostVersion, change.version)
+	}
+	if len(added) > 0 && r.hasDiscardedRemoval(change.repair.GetDiscardedHashes(), change.version) {
+		result.LostVersion = max(result.LostVersion, change.version)
+	} else if r.hasDiscardedRemoval(previousHashes, previousVersion) {
+		result.LostVersion = max(result.LostVersion, previousVersion)
 	}
 	// An attribute update, or a change from before a repair, can precede the value that replaces a lost write of the same feed.
 	if lost := r.getLostWrite(); !lost.isReplayed || !change.isUpdate && (len(lacked) == 0 || len(added) > 0) {
