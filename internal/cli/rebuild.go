@@ -76,7 +76,8 @@ has this scheme, so the command is safe to repeat.`,
 			return err
 		}
 		var result rebuildResult
-		if result.Generation, err = attachGeneration(ctx, call, name, scheme); err != nil {
+		var message string
+		if result.Generation, message, err = attachGeneration(ctx, call, name, scheme); err != nil {
 			return err
 		}
 		var request *plannedCutover
@@ -84,7 +85,10 @@ has this scheme, so the command is safe to repeat.`,
 			pending.SetGeneration(result.Generation.Name)
 			cutover.IfEpoch, cutover.IfID = &initialRoute.Epoch, result.Generation.ID
 			request = &plannedCutover{pending, cutover}
+			// A rollback that follows message must find the cutover announced. The next poll repeats a refusal.
+			_, _ = request.GetGeneration(ctx)
 		}
+		command.PrintErrln(message)
 		if result.Generation, err = waitUntilReady(ctx, call, result.Generation, request); err != nil {
 			return err
 		}
@@ -99,16 +103,16 @@ has this scheme, so the command is safe to repeat.`,
 }
 
 // attachGeneration returns the generation that has scheme, and name unless that is empty. It creates one if there is none.
-func attachGeneration(ctx context.Context, call clientCall, name string, scheme *analysis.Scheme) (*client.Generation, error) {
+// message says which of the two it did.
+func attachGeneration(ctx context.Context, call clientCall, name string, scheme *analysis.Scheme) (_ *client.Generation, message string, _ error) {
 	generations, err := call.client.ListGenerations(ctx)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	lastNumber := 1
 	for _, generation := range slices.Backward(generations) {
 		if (name == "" || name == generation.Name) && isSameScheme(generation.Scheme, scheme) {
-			call.command.PrintErrf("Reattaching to %s, which has this scheme.\n", generation.Name)
-			return &generation, nil
+			return &generation, fmt.Sprintf("Reattaching to %s, which has this scheme.", generation.Name), nil
 		}
 		if number, err := strconv.Atoi(strings.TrimPrefix(generation.Name, "g")); err == nil {
 			lastNumber = max(lastNumber, number)
@@ -118,10 +122,7 @@ func attachGeneration(ctx context.Context, call clientCall, name string, scheme 
 		name = "g" + strconv.Itoa(lastNumber+1)
 	}
 	generation, err := call.client.CreateGeneration(ctx, client.CreateGenerationRequest{Name: name, Scheme: scheme.EncodeJSON()})
-	if err == nil {
-		call.command.PrintErrf("Building %s. Interrupting this command does not stop the build.\n", name)
-	}
-	return generation, err
+	return generation, fmt.Sprintf("Building %s. Interrupting this command does not stop the build.", name), err
 }
 
 func isSameScheme(encoded json.RawMessage, scheme *analysis.Scheme) bool {

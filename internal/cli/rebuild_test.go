@@ -107,4 +107,25 @@ func TestRebuildAnnouncesItsFirstSequenceAfterTheGate(t *testing.T) {
 	code, _, errorOutput := runArguments(t, "rebuild --scheme english --cutover", "")
 	require.Equal(t, exitSuccess, code, errorOutput)
 	require.Equal(t, "cutover_sequence=0", <-queries)
+	require.Equal(t, "cutover_sequence=2", <-queries, "the poll after the gate has the sequence of the first response")
+}
+
+// observingWriter passes each write to the function.
+type observingWriter func(text string)
+
+func (observeText observingWriter) Write(data []byte) (int, error) {
+	observeText(string(data))
+	return len(data), nil
+}
+
+func TestRebuildAnnouncesItsCutoverBeforeItsFirstMessage(t *testing.T) {
+	var isAnnounced atomic.Bool
+	startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("cutover_sequence") {
+			isAnnounced.Store(true)
+		}
+		_, _ = io.WriteString(writer, `{"id": 2, "name": "g2", "state": "ready", "passed": true}`)
+	})
+	errorOutput := observingWriter(func(text string) { require.True(t, isAnnounced.Load(), text) })
+	require.Equal(t, exitSuccess, Run(t.Context(), strings.Fields("rebuild --scheme english --cutover"), strings.NewReader(""), io.Discard, errorOutput))
 }
