@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"slices"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -73,17 +72,31 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 // fetchStatistics returns the generation that would answer query, with its statistics and its scheme.
 func (s *server) fetchStatistics(ctx context.Context, query *pb.SearchRequest) (*pb.PartitionStatistics, *analysis.Scheme, error) {
 	orgRange := keyspace.GetOrgRange(query.Org)
-	reply, err := followSplits(ctx, s, orgRange, func(current *clustermap.Map) (*pb.PartitionStatistics, error) {
-		return s.newDistributedSearch(ctx, current.FindPartitions(orgRange), query).CollectStatistics(s.guessGenerationID(query))
+	var scheme *analysis.Scheme
+	reply, err := followGenerationChanges(ctx, query, func() (*pb.PartitionStatistics, error) {
+		reply, err := followSplits(ctx, s, orgRange, func(current *clustermap.Map) (*pb.PartitionStatistics, error) {
+			return s.newDistributedSearch(ctx, current.FindPartitions(orgRange), query).CollectStatistics(s.guessGenerationID(query))
+		})
+		if err == nil {
+			scheme, err = s.fetchScheme(ctx, reply)
+		}
+		return reply, err
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	generations := s.getMap().Configuration.GetGenerations()
-	index := slices.IndexFunc(generations, func(generation *pb.Generation) bool { return generation.Id == reply.GenerationId })
-	if index < 0 {
-		return nil, nil, apierror.New(apierror.Unavailable, "the router does not know the scheme of generation %q", reply.GenerationName)
-	}
-	scheme, err := analysis.ParseScheme(generations[index].Scheme)
 	return reply, scheme, err
+}
+
+// fetchScheme waits for a map that has had reply's generation. It returns GenerationGone if a drop has reached the
+// router before the partitions.
+func (s *server) fetchScheme(ctx context.Context, reply *pb.PartitionStatistics) (_ *analysis.Scheme, err error) {
+	for current := s.watcher.GetMap(); err == nil; current, err = s.watcher.FetchNewerMap(ctx, current) {
+		for _, generation := range current.Configuration.GetGenerations() {
+			if generation.Id == reply.GenerationId {
+				return analysis.ParseScheme(generation.Scheme)
+			}
+		}
+		if reply.GenerationId <= current.Configuration.GetLastGenerationId() {
+			return nil, apierror.New(apierror.GenerationGone, "generation %q has been dropped", reply.GenerationName)
+		}
+	}
+	return nil, apierror.New(apierror.Unavailable, "the router does not know the scheme of generation %q", reply.GenerationName)
 }

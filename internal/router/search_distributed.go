@@ -38,19 +38,26 @@ func (s *server) searchPartition(ctx context.Context, partition *clustermap.Part
 	return answers[0], coordinator.CheckRange(partition, answers[0].Range)
 }
 
-// searchPartitions starts over if the generation that the home partition named is not served by another one,
-// which happens while a change of the configuration is being delivered.
 func (s *server) searchPartitions(ctx context.Context, partitions []*clustermap.Partition, query *pb.SearchRequest,
 ) (*pb.SearchResponse, error) {
-	for {
+	return followGenerationChanges(ctx, query, func() (*pb.SearchResponse, error) {
 		search := s.newDistributedSearch(ctx, partitions, query)
 		page, err := search.FindPage(s.guessGenerationID(query))
+		if err == nil && (page.MinScore > 0 || search.HasMissedThreshold) {
+			s.metrics.recordThreshold(!search.HasMissedThreshold)
+		}
+		return page, err
+	})
+}
+
+// followGenerationChanges repeats attempt if the generation that the home partition named is not served elsewhere,
+// which happens while a change of the configuration is being delivered.
+func followGenerationChanges[Result any](ctx context.Context, query *pb.SearchRequest, attempt func() (*Result, error)) (*Result, error) {
+	for {
+		result, err := attempt()
 		switch {
 		case err == nil:
-			if page.MinScore > 0 || search.HasMissedThreshold {
-				s.metrics.recordThreshold(!search.HasMissedThreshold)
-			}
-			return page, nil
+			return result, nil
 		case query.GenerationId != 0, !apierror.HasCode(err, apierror.GenerationGone) && !apierror.HasCode(err, apierror.GenerationNotReady):
 			return nil, err
 		case query.GenerationName != "":
