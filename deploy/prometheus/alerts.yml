@@ -33,7 +33,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Generation {{ $labels.generation }} is {{ $value | humanizeDuration }} behind."}
       - alert: GenswitchBuildStalled
-        expr: max by (generation) (changes(genswitch_generation_build_progress_ratio[10m])) == 0 and on (generation) genswitch_generation_state{state="building"}
+        expr: max by (generation) (changes(genswitch_generation_build_progress_ratio[10m])) == 0 and on (generation) genswitch_generation_state{state=~"building|catching_up"}
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The build of {{ $labels.generation }} makes no progress."}

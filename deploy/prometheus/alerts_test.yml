@@ -22,6 +22,18 @@ tests:
       - eval_time: 16m
         alertname: GenswitchBuildStalled
         exp_alerts: [{exp_labels: {generation: g2, severity: warning}, exp_annotations: {summary: The build of g2 makes no progress.}}]
+  - name: a build stalls if it never catches up
+    interval: 1m
+    input_series:
+      - {series: 'genswitch_generation_state{generation="g2",state="catching_up"}', values: 1x20}
+      - {series: 'genswitch_generation_build_progress_ratio{generation="g2"}', values: 1x20}
+      - {series: 'genswitch_generation_state{generation="g3",state="building"}', values: 1x3 stale}
+      - {series: 'genswitch_generation_state{generation="g3",state="catching_up"}', values: _x4 1x16}
+      - {series: 'genswitch_generation_build_progress_ratio{generation="g3"}', values: 0+0.25x3 1x16}
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: GenswitchBuildStalled
+        exp_alerts: [{exp_labels: {generation: g2, severity: warning}, exp_annotations: {summary: The build of g2 makes no progress.}}]
   - name: stale searches without a control leader
     interval: 1m
     input_series:
