@@ -48,6 +48,9 @@ type Generation struct {
 	clock atomic.Uint64
 	// deferred holds the scan back while it is not nil.
 	deferred atomic.Pointer[deferredFiles]
+	// pausedBacklogTimestamp is that of the oldest change from before openTime that a pause leaves unindexed, or 0.
+	// Only the reported lag depends on it.
+	pausedBacklogTimestamp atomic.Uint64
 	// needsSweep means that a file may have become obsolete since the last pass over the files.
 	needsSweep atomic.Bool
 	// heapBytes is the size of the segments in no file. changeOffset is the time from openTime to the last change of an index.
@@ -117,6 +120,7 @@ func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, doc
 }
 
 func (g *Generation) startIndexing() {
+	g.restorePausedBacklog()
 	g.SetSettings(g.GetSettings())
 	g.indexer.mutex.Lock()
 	defer g.indexer.mutex.Unlock()
@@ -129,6 +133,9 @@ func (g *Generation) GetSettings() Settings { return *g.settings.Load() }
 // SetSettings applies a new configuration.
 func (g *Generation) SetSettings(settings Settings) {
 	g.settings.Store(&settings)
+	if !settings.Paused {
+		g.pausedBacklogTimestamp.Store(0)
+	}
 	g.startScan()
 	g.startBatchedRounds(0)
 	g.resumeJobs()
@@ -142,6 +149,7 @@ func (g *Generation) NotifyChanges(orgs []*catalog.Org, clock keyspace.Timestamp
 	}
 	if len(orgs) > 0 {
 		g.needsSweep.Store(true)
+		g.recordPausedChange(clock)
 	}
 	g.clock.Store(uint64(clock))
 	if deferred := g.deferred.Load(); deferred != nil && clock >= deferred.timestamp {
@@ -238,7 +246,7 @@ func (g *Generation) VisitReplayLags(visit func(org string, lag time.Duration)) 
 // GetStatus reports progress and lag.
 func (g *Generation) GetStatus() *pb.GenerationStatus {
 	backlog := g.getScheduledBacklog()
-	lag := backlog.GetAge()
+	lag := max(backlog.GetAge(), g.getPausedBacklogAge())
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	total, done := g.scan.total, g.scan.done

@@ -34,6 +34,7 @@ func (g *Generation) reopenFiles(clock keyspace.Timestamp) error {
 	deferred := &deferredFiles{timestamp: latest, attach: sync.OnceFunc(func() {
 		g.attachFiles(files)
 		g.deferred.Store(nil)
+		g.restorePausedBacklog()
 		g.startScan()
 	})}
 	g.deferred.Store(deferred)

@@ -31,6 +31,7 @@ func (g *Generation) NotifyEdit(org *catalog.Org, clock keyspace.Timestamp, text
 		o.scheduleRound()
 	}
 	g.recordChange(0)
+	g.recordPausedChange(clock)
 	g.NotifyChanges(nil, clock)
 }
 
