@@ -18,6 +18,8 @@ const (
 	classQuery  requestClass = "query"
 	classBulk   requestClass = "bulk"
 	classEdit   requestClass = "edit"
+	// classSplitMembership is an admitted request of classBulk that has a split organization's memberships.
+	classSplitMembership requestClass = "split membership"
 	// classRevokingPut is a refused edit, while the router checks whether it revokes access.
 	classRevokingPut requestClass = "revoking put"
 	// classRevokingBulk is the same check for the puts of a bulk request.
@@ -60,6 +62,7 @@ func newLimiters() map[requestClass]*admission.Limiter {
 	permission := add(classPermission, 4096, 128<<20, time.Second)
 	edit := add(classEdit, 1024, 96<<20, 500*time.Millisecond, permission)
 	add(classBulk, 64, 192<<20, time.Second, edit, permission)
+	add(classSplitMembership, 256, 32<<20, time.Second)
 	add(classPermissionBulk, 32, 192<<20, time.Second)
 	add(classRevokingPut, 8, 32<<20, 500*time.Millisecond)
 	add(classRevokingBulk, 4, 64<<20, revocationCheckTimeout)

@@ -41,8 +41,10 @@ type bulkItem struct {
 	isMisrouted, mayBeApplied bool
 	// isRevokingPut gives a put the priority of a permission change.
 	isRevokingPut bool
-	// isRefusedGrant means that refuseGrants has failed the line, and not its partition.
+	// isRefusedGrant means that the router has failed the line because of an earlier one, and not its partition.
 	isRefusedGrant bool
+	// followsFailedStage means that an earlier stage of its organization has a line with 429 or 503.
+	followsFailedStage bool
 	// isOrdered means that the request has api.OrderedHeader.
 	isOrdered bool
 }
@@ -77,7 +79,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 		return response{}, err
 	}
 	ctx = withBulkDeadline(ctx, time.Now(), bodyBytes)
-	result, failures := &bulkResponseJSON{}, partitionFailures{}
+	result, failures, stages := &bulkResponseJSON{}, partitionFailures{}, requestStages{}
 	erasureTimeout, isOrdered := requestTimeout, x.request.Header.Get(api.OrderedHeader) == "true"
 	for precedingCount := 0; len(x.body) > 0; {
 		if err := result.Items.compressWindow(); err != nil {
@@ -105,10 +107,11 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 		}
 		aclPuts := listACLPuts(items)
 		s.admitPuts(ctx, x, items, bodyBytes)
+		s.releaseBulkTicket(x, items, bodyBytes)
 		erasures, others := takeErasures(items)
 		startTime := time.Now()
 		x.refusedEdits.addItems(items)
-		s.writeItems(ctx, s.getMap(), s.refuseGrants(ctx, &x.refusedEdits, others))
+		s.writeStages(ctx, x, stages, others)
 		s.retryRevokingItems(ctx, x, aclPuts)
 		x.refusedEdits.addItems(items)
 		if slices.ContainsFunc(items, func(item bulkItem) bool { return item.Status == http.StatusServiceUnavailable }) {

@@ -103,3 +103,22 @@ func (s *server) admitPuts(ctx context.Context, x *exchange, items []bulkItem, b
 		}
 	}
 }
+
+// releaseBulkTicket moves a request of classBulk to the limiter of classSplitMembership, if that has capacity and the feed may
+// hold one of items. Otherwise held requests would fill their organization's share of classBulk, and delay its other puts.
+func (s *server) releaseBulkTicket(x *exchange, items []bulkItem, bodyBytes int) {
+	mayBeHeld := func(item bulkItem) bool {
+		if !isMembership(item.kind) {
+			return false
+		}
+		home, isSplit := s.getMap().FindPartition(item.key).Range.FindSplitHome()
+		return isSplit && home == item.key
+	}
+	if x.class != classBulk || bodyBytes > maxRecordBytes || !slices.ContainsFunc(items, mayBeHeld) {
+		return
+	}
+	if ticket, err := s.acquireSecondTicket(x, classSplitMembership, int64(bulkExpansion*bodyBytes+len(items)*lineOverheadBytes)); err == nil {
+		x.ticket.Release()
+		x.ticket = ticket
+	}
+}

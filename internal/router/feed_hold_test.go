@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/admission"
 )
 
 func TestFeedHoldsMembershipsAfterFindingNoCut(t *testing.T) {
@@ -46,4 +48,32 @@ func checkMembershipHold(t *testing.T, snapshot string) {
 		require.EqualValues(t, 1, holds[0].PartitionId)
 		require.LessOrEqual(t, time.Duration(holds[0].MembershipHoldNanoseconds), maxMembershipHold)
 	})
+}
+
+func TestRequestThatMayBeHeldLeavesTheBulkClass(t *testing.T) {
+	t.Parallel()
+	for _, row := range []struct {
+		org                               string
+		isSecondClassFull, usesBulkTicket bool
+	}{{splitOrg, false, false}, {splitOrg, true, true}, {"o", false, true}} {
+		limiter := admission.NewLimiter(admission.Config{Capacity: admission.Usage{RequestCount: 1, ByteCount: 1 << 20}, OrgRequestCount: 1})
+		usesBulkTicket := false
+		node := &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+			if ticket, err := limiter.Acquire(t.Context(), row.org, 0); err == nil {
+				ticket.Release()
+			} else {
+				usesBulkTicket = true
+			}
+			return acknowledgeWrite(request), nil
+		}}
+		f := startFixture(t, node)
+		if f.server.limiters[classBulk] = limiter; row.isSecondClassFull {
+			f.server.limiters[classSplitMembership] = admission.NewLimiter(admission.Config{})
+		}
+		reply, err := f.client.WriteBulkLines(t.Context(), fmt.Appendf(nil, `{"op":"put","org":%q,"id":"d","version":1}
+{"op":"add_member","org":%[1]q,"group":"agents","principal":"user:ann","version":1}`, row.org))
+		require.NoError(t, err)
+		require.Equal(t, "1:200 2:200", summarizeItems(reply.Items))
+		node.runLocked(func() { require.Equal(t, row.usesBulkTicket, usesBulkTicket, row) })
+	}
 }
