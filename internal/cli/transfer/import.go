@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -172,11 +171,11 @@ func (m *importer) runPipeline(ctx context.Context) (err error) {
 	resumed := m.committed
 	go func() {
 		defer close(batches)
-		var recent []*batch // include all that are in flight
+		schedule := newScheduler()
 		readErr = m.formBatches(inputContext, resumed, func(current *batch) error {
-			err := enqueueBatch(inputContext, recent, current, batches)
-			if recent = append(slices.DeleteFunc(recent, (*batch).isCommitted), current); err == nil {
-				go func() { current.written <- current.writeRecords(ctx, m.api) }()
+			err := enqueueBatch(inputContext, schedule, current, batches)
+			if err == nil {
+				go func() { current.written <- current.writeRecords(ctx, inputContext, m.api, schedule) }()
 			}
 			return err
 		})
@@ -200,16 +199,9 @@ func (m *importer) runPipeline(ctx context.Context) (err error) {
 }
 
 // enqueueBatch returns once current may be written.
-func enqueueBatch(ctx context.Context, recent []*batch, current *batch, batches chan<- *batch) error {
-	for _, previous := range recent {
-		if !current.mustFollow(previous) {
-			continue
-		}
-		select {
-		case <-previous.committed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+func enqueueBatch(ctx context.Context, schedule *scheduler, current *batch, batches chan<- *batch) error {
+	if err := schedule.addBatch(ctx, current); err != nil {
+		return err
 	}
 	select {
 	case batches <- current:

@@ -45,7 +45,7 @@ func TestNewMemberWaitsForAnACLThatMayBeRefusedWithItsEdit(t *testing.T) {
 			}).newClient()
 			input := `{"op":"put","org":"acme","id":"` + row.id + `","version":2,"body":"edited"}
 {"op":"set_acl","org":"acme","id":"t","version":2,"allow":["group:legal"]}
-{"op":"add_member","org":"` + row.org + `","group":"agents","principal":"user:eve","version":1}`
+` + strings.Repeat(`{"op":"delete","org":"acme","id":"filler","version":1}`+"\n", maxBatchRecords-2) + `{"op":"add_member","org":"` + row.org + `","group":"agents","principal":"user:eve","version":1}`
 			options := newImportOptions(t, FormatNDJSON)
 			options.Org = ""
 			_, err := Import(t.Context(), api, strings.NewReader(input), options)
