@@ -124,3 +124,22 @@ func TestRestoredConfigurationRepeatsNoGenerationID(t *testing.T) {
 		}
 	})
 }
+
+func TestCopiedRevocationKeepsChildThatWasValidAfterIt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.expectCode("")(f.CreateToken(t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "parent"}}))
+		f.expectCode("")(f.CreateToken(t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "child"}, CreatorId: "parent"}))
+		lost := f.log.state.getMap().CloneVT()
+		lost.Version += 100
+		_, _, err := markRevoked(lost, &pb.RevokeTokenRequest{Id: "parent"})
+		require.NoError(t, err)
+		f.startNewTerm()
+		f.expectCode("")(f.CreateToken(t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "grandchild"}, CreatorId: "child"}))
+
+		next, err := f.SupersedeMap(t.Context(), lost)
+		require.NoError(t, err)
+		for _, id := range []string{"parent", "child", "grandchild"} {
+			require.Equal(t, id == "parent", access.IsRevoked(&pb.TokenClaims{Id: id}, next), id)
+		}
+	})
+}
