@@ -4,11 +4,13 @@ import "encoding/json"
 
 // ComparedQuery is one query of a comparison. Its fields are those of SearchRequest.
 type ComparedQuery struct {
-	Org      string          `json:"org"`
-	User     string          `json:"user"`
-	Query    string          `json:"query"`
-	Operator string          `json:"operator,omitempty"`
-	Filter   json.RawMessage `json:"filter,omitempty"`
+	Org              string          `json:"org"`
+	User             string          `json:"user"`
+	Query            string          `json:"query"`
+	Operator         string          `json:"operator,omitempty"`
+	Filter           json.RawMessage `json:"filter,omitempty"`
+	Sort             *Sort           `json:"sort,omitempty"`
+	MinMatchingWords int             `json:"min_matching_words,omitzero"`
 }
 
 // CompareRequest names two ready or active generations.

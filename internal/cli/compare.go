@@ -34,7 +34,7 @@ func newGenerationCompareCommand() *cobra.Command {
 			"  genswitch generation compare g1 g2 --queries queries.txt --org acme --user u1",
 		Args: cobra.ExactArgs(2),
 	}
-	command.Flags().StringVar(&path, "queries", "", "`FILE`, or -, with a query on each line: text, or JSON with org, user, query, operator and filter")
+	command.Flags().StringVar(&path, "queries", "", "`FILE`, or -, with a query on each line: text, or JSON with org, user, query, operator, filter, sort and min_matching_words")
 	command.Flags().StringVar(&defaults.Org, "org", "", "`ORG` of the file's queries that name none")
 	command.Flags().StringVar(&defaults.User, "user", "", "`USER` of the file's queries that name none")
 	command.Flags().IntVar(&limit, "sample", 1000, "number of recent queries to use without --queries")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/router/compare"
 )
 
@@ -58,14 +60,14 @@ func (s *server) listRecentQueries(ctx context.Context) []api.ComparedQuery {
 }
 
 // sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
-// or is not ordered by score.
+// or is a sorted listing. No scheme changes that, so it would only raise the mean overlap.
 func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
-	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil || query.MinMatchingWords > 1 {
+	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil && strings.TrimSpace(query.Query) == search.MatchAllQuery {
 		return
 	}
-	sampled, now := api.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter}, time.Now()
+	sampled, now := api.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter, Sort: formatSort(query.Sort)}, time.Now()
 	if query.MatchAny {
-		sampled.Operator = "or"
+		sampled.Operator, sampled.MinMatchingWords = "or", int(query.MinMatchingWords)
 	}
 	s.sample.OfferQuery(sampled, now)
 	s.mirror.offerQuery(query, answeringID, now)
@@ -148,10 +150,17 @@ func (s *server) parseComparedQueries(queries []api.ComparedQuery) ([]*pb.Search
 	}
 	requests := make([]*pb.SearchRequest, len(queries))
 	for i, query := range queries {
-		request, err := buildSearch(query.Org, &searchRequestJSON{
+		body := &searchRequestJSON{
 			SearchRequest: api.SearchRequest{User: query.User}, Query: &query.Query,
 			Operator: new(cmp.Or(query.Operator, "and")), Filter: []byte(query.Filter), Limit: new(int64(compare.HitCount)),
-		})
+		}
+		if sort := query.Sort; sort != nil {
+			body.Sort = &sortJSON{Attribute: sort.Attribute, Order: new(cmp.Or(sort.Order, api.OrderAscending))}
+		}
+		if query.MinMatchingWords != 0 {
+			body.MinMatchingWords = new(int64(query.MinMatchingWords))
+		}
+		request, err := buildSearch(query.Org, body)
 		if err := cmp.Or(validateIdentifier("org", query.Org), err); err != nil {
 			converted := apierror.Convert(err)
 			return nil, apierror.New(converted.Code, "queries[%d]: %s", i, converted.Detail)

@@ -25,3 +25,24 @@ func TestQueryWithDefaultMinMatchingWordsIsSampled(t *testing.T) {
 	f.server.sampleQuery(&pb.SearchRequest{Org: "o", Query: "printer", MinMatchingWords: 1}, 1)
 	require.Len(t, f.server.sample.ListQueries(time.Now()), 1)
 }
+
+func TestComparisonRepeatsSortAndMinMatchingWordsOfSampledQuery(t *testing.T) {
+	for name, query := range map[string]*pb.SearchRequest{
+		"ascending":          {Sort: &pb.Sort{Attribute: "updated"}},
+		"descending":         {Sort: &pb.Sort{Attribute: "updated", Descending: true}},
+		"min_matching_words": {MatchAny: true, MinMatchingWords: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, &fakeNode{})
+			query.Org, query.User, query.Query = "o", "u", "printer jam"
+			f.server.sampleQuery(query, 1)
+			f.server.sampleQuery(&pb.SearchRequest{Org: "o", User: "u", Query: "*", Sort: &pb.Sort{Attribute: "updated"}}, 1)
+			requests, err := f.server.parseComparedQueries(f.server.sample.ListQueries(time.Now()))
+			require.NoError(t, err)
+			require.Len(t, requests, 1)
+			require.Equal(t, query.Query, requests[0].Query)
+			require.True(t, query.Sort.EqualVT(requests[0].Sort), requests[0].Sort)
+			require.Equal(t, query.MinMatchingWords, requests[0].MinMatchingWords)
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -22,6 +23,18 @@ func (s *sortJSON) buildSort() (*pb.Sort, error) {
 		return nil, newInvalidError("sort.order is %.40q, expected asc or desc", order)
 	}
 	return &pb.Sort{Attribute: s.Attribute, Descending: order == "desc"}, validateIdentifier("sort.attribute", s.Attribute)
+}
+
+// formatSort is the inverse of buildSort.
+func formatSort(sort *pb.Sort) *api.Sort {
+	if sort == nil {
+		return nil
+	}
+	formatted := &api.Sort{Attribute: sort.Attribute}
+	if sort.Descending {
+		formatted.Order = api.OrderDescending
+	}
+	return formatted
 }
 
 // formatCursorScope returns what a cursor is valid for: the query text and the order. Neither

@@ -4,7 +4,7 @@ import {callApi, parseJson} from "./api.js";
 import {clearOutput, createBadge, createElement, createErrorReport, createNote, createTable, findElement, formatShare, runAction} from "./dom.js";
 
 /**
- * @typedef {{org: string, user: string, query: string, operator?: string, filter?: object}} Query
+ * @typedef {{org: string, user: string, query: string, operator?: string, filter?: object, sort?: {attribute: string}, min_matching_words?: number}} Query
  * @typedef {{id: string, version: unknown, score: number, title: string, snippet: string, highlights: [number, number][]}} Hit
  * @typedef {{generation: string, stale: boolean, total: number, hits: Hit[]}} Answer
  * @typedef {{term: string, tf: number, df: number, idf: number, score: number}} TermScore
@@ -73,9 +73,9 @@ function showResults(getQuery) {
   return runAction(findElement("#search button"), findElement("#results"), async () => {
     checkGenerationsAreKnown();
     const query = getQuery();
-    const {org, user, query: text, operator, filter} = query;
+    const {org, user, query: text, operator, filter, sort, min_matching_words} = query;
     const outcomes = await Promise.allSettled(getSelectedGenerations().map((generation) =>
-      callApi("POST", ["orgs", org, "search"], {user, query: text, operator, filter, generation, total: true})));
+      callApi("POST", ["orgs", org, "search"], {user, query: text, operator, filter, sort, min_matching_words, generation, total: true})));
     const baseline = outcomes[0].status === "fulfilled" ? outcomes[0].value : undefined;
     const candidate = outcomes[1].status === "fulfilled" ? outcomes[1].value : undefined;
     return outcomes.map((outcome, side) => outcome.status === "rejected"
@@ -92,7 +92,8 @@ function showResults(getQuery) {
  */
 function createHitList(query, {generation, stale, total, hits}, otherAnswer) {
   const count = total > hits.length ? `Top ${hits.length} of ${total.toLocaleString("en")}` : `${total} ${total === 1 ? "hit" : "hits"}`;
-  const notes = [count, query.filter && `filter ${JSON.stringify(query.filter)}`, stale && "stale"];
+  const notes = [count, query.filter && `filter ${JSON.stringify(query.filter)}`, query.sort && `sorted by ${query.sort.attribute}`,
+    query.min_matching_words && `min_matching_words ${query.min_matching_words}`, stale && "stale"];
   const heading = createElement("div", {className: "heading"}, createElement("h3", {}, generation), createNote(notes.filter(Boolean).join(" · ")));
   return createElement("div", {className: "hits"}, heading, ...hits.map((hit, rank) => {
     const explanation = createElement("div", {className: "explanation"});
