@@ -77,9 +77,10 @@ func (n *fakeNode) DescribeNode(ctx context.Context, _ *pb.DescribeNodeRequest) 
 
 type fixture struct {
 	*Dispatcher
-	t      *testing.T
-	nodes  map[uint64]*fakeNode
-	leader atomic.Uint64
+	t       *testing.T
+	nodes   map[uint64]*fakeNode
+	leader  atomic.Uint64
+	network *transporttest.Network
 }
 
 const partitionCount = 2 * maxBatchTargetCount
@@ -90,10 +91,12 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 // startFixture starts the nodes 1 to 3, each with a replica of every partition. Node 1 leads.
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startFixtureWithForwarding(t, false) }
+
+func startFixtureWithForwarding(t *testing.T, isForwardingEnabled bool) *fixture {
 	f := &fixture{t: t, nodes: map[uint64]*fakeNode{}}
 	f.leader.Store(1)
-	network := transporttest.NewNetwork(t)
+	f.network = transporttest.NewNetwork(t)
 	placement := &pb.Placement{NodeIds: []uint64{1, 2, 3}}
 	encoded := &pb.ClusterMap{Control: placement, Partitions: []*pb.PartitionInfo{{Id: 1, Range: keyspace.FullRange.Encode(), Placement: placement}}}
 	encoded.Partitions[0].Range.Last = keyspace.Key{OrgHash: 0, DocumentHash: math.MaxUint64}.Encode()
@@ -107,7 +110,10 @@ func startFixture(t *testing.T) *fixture {
 	for _, id := range placement.NodeIds {
 		node := &fakeNode{id: id, leader: &f.leader}
 		f.nodes[id] = node
-		encoded.Nodes = append(encoded.Nodes, &pb.NodeInfo{Id: id, Address: network.StartServer(func(server grpc.ServiceRegistrar) {
+		encoded.Nodes = append(encoded.Nodes, &pb.NodeInfo{Id: id, Address: f.network.StartServer(func(server grpc.ServiceRegistrar) {
+			if isForwardingEnabled {
+				f.network.EnableForwarding(server)
+			}
 			pb.RegisterDataServer(server, node)
 			pb.RegisterNodeServer(server, node)
 			pb.RegisterControlServer(server, node)
@@ -117,7 +123,7 @@ func startFixture(t *testing.T) *fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	pool := network.NewPool()
+	pool := f.network.NewPool()
 	f.Dispatcher = New(pool, func() *clustermap.Map { return clusterMap })
 	t.Cleanup(f.Close)
 	return f
