@@ -18,3 +18,5 @@ The two logs do not tell whether the version that was read existed while the use
 
 **Failed attempts.** Judging each principal of the ACL separately ended the 503s for a user with a second allowed principal or with none (3 of 6 reads before, 0 after, in each case), but not for one whose only group changes.
 On paper: holding membership writes, as [an export does](export_fails_while_denied_group_changes.md), would let a user's reads delay her own revocation.
+Also on paper: ignoring a removal that the same record undoes would help only when both writes share a request, as in the script. Under an unchanged ACL, the home partition could decide
+whether she lacked access at any instant, but that needs its past membership graphs and a change of the protocol.

@@ -19,3 +19,5 @@ where a second analysis confirms the same tokens. For 8 MiB of `aB` under the be
 
 **Failed attempts.** Charging tables from 256 KiB, so that such a query reads one partition at a time, still added 102 MB in two runs.
 On paper: sharing one entry among absent terms saves nothing there, since the terms are present.
+One worker for each call, which reuses its tables for the next partition, added 86 to 106 MB instead of 180 to 204 MB, in three runs each on a busy machine. With 64 partitions it added 116 to 137 MB instead of 279 to 289 MB.
+It was not kept: it misses the limit, and denies long queries the idle cores. A bound needs tables for one segment at a time, but ranking alternates between all segments.

@@ -14,3 +14,4 @@
 
 **Failed attempts.** Counting at most 16 cores lowered the peak only from 1,530 to 1,406 MiB, in one run each, against the case's 1,066 MiB. A lower limit would leave most cores of such a node idle
 in a build, to save memory that it has.
+Smaller or fewer workers cannot close the gap either: at a peak of 1,479 MiB, the node's own process had 1,058 MiB.
