@@ -2,6 +2,23 @@
 
 `genswitch bench rebuild --profile standard`: 10 GB on 24 of 32 cores of an AMD EPYC virtual machine that ran nothing else. The runs alternated, and all are listed.
 
+## At cf48923
+
+| Figure | 6ac343d | cf48923 |
+| --- | --- | --- |
+| Time that the virtual CPUs waited for their host, s | 293; 9; 98 | 2; 247; 8 |
+| Rebuild rate, MB/s per core | 17.6; 23.1; 20.6 | 13.9; 12.6; 21.2 |
+| Create to cutover, s | 23.9; 18.2; 20.5 | 30.3; 33.4; 19.9 |
+| Bulk load, MB/s | 84; 99; 85 | 95; 93; 98 |
+| Query p99 in the worst 10 s, ms | 29; 23; 26 | 29; 83; 29 |
+| Revocation p99, ms | 100; 135; 187 | 252; 265; 151 |
+| Revocation p99 during the load, ms | 276; 130; 181 | 145; 134; 224 |
+| CPU time of the whole run, s | 3,380; 2,797; 3,089 | 3,096; 3,411; 2,953 |
+
+No run had a violation or broke a guard. The median rebuild took 48% longer, and the host's contention does not explain the first run of cf48923.
+
+## At 15aaa45
+
 | Figure | 6ac343d | 15aaa45 |
 | --- | --- | --- |
 | Time that the virtual CPUs waited for their host, s | 1,038; 302; 114 | 255; 591; 1 |
