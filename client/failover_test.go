@@ -43,6 +43,34 @@ func TestFailoverTimeIsIndependentOfThePausedRouterCount(t *testing.T) {
 	})
 }
 
+func TestPausedRouterIsAvoidedWithATimeoutBelowTheProbeInterval(t *testing.T) {
+	const shortTimeout = probeInterval / 5
+	for _, test := range []struct{ callTimeout, attemptTimeout time.Duration }{{shortTimeout, time.Minute}, {time.Minute, shortTimeout}} {
+		fakeclock.RunTest(t, func(t *testing.T) {
+			c := newTwoRouterClient(func(request *http.Request) string {
+				if request.Host == "a" {
+					return ""
+				}
+				return "{}"
+			})
+			WithAttemptTimeout(test.attemptTimeout)(c)
+			measureSearches := func() time.Duration {
+				startTime := time.Now()
+				for range 100 {
+					ctx, cancel := context.WithTimeout(t.Context(), test.callTimeout)
+					_, _ = c.Search(ctx, "acme", SearchRequest{})
+					cancel()
+				}
+				return time.Since(startTime)
+			}
+			require.LessOrEqual(t, measureSearches(), probeInterval+probeTimeout, "%+v", test)
+			require.Zero(t, measureSearches(), "%+v", test)
+			// The remaining probes must end inside the bubble.
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
 func TestRefusedConnectionsAreNeitherAttemptsNorUnknownOutcomes(t *testing.T) {
 	url, _ := startScriptedRouter(t, conflictReply)
 	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -39,16 +39,21 @@ func (c *Client) selectRouter(start int) int {
 		if !candidate.isUnready.Load() {
 			return index
 		}
-		select {
-		case candidate.probeSemaphore <- struct{}{}:
-			go func() {
-				defer func() { <-candidate.probeSemaphore }()
-				c.probeIfDue(candidate)
-			}()
-		default:
-		}
+		c.startProbe(candidate)
 	}
 	return start % len(c.routers)
+}
+
+// startProbe runs probeIfDue in the background, unless target is being probed.
+func (c *Client) startProbe(target *router) {
+	select {
+	case target.probeSemaphore <- struct{}{}:
+		go func() {
+			defer func() { <-target.probeSemaphore }()
+			c.probeIfDue(target)
+		}()
+	default:
+	}
 }
 
 // probeIfDue requires target.probeSemaphore.
@@ -143,8 +148,12 @@ func (c *Client) sendWhileReady(ctx context.Context, target *router, outgoing re
 			}
 		}
 	})
-	defer timer.Stop()
-	return c.sendRequest(ctx, target, outgoing, output)
+	err := c.sendRequest(ctx, target, outgoing, output)
+	// A timeout below probeInterval must not keep later calls from avoiding target.
+	if timer.Stop() && err != nil && (ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) && !isDialError(err)) {
+		c.startProbe(target)
+	}
+	return err
 }
 
 // sendAttempt sends outgoing to the first router from index on that is ready and accepts a connection, and returns
