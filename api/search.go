@@ -42,6 +42,7 @@ type SearchRequest struct {
 	// Snippets defaults to true.
 	Snippets *bool `json:"snippets,omitempty"`
 	// Filter maps attribute names to a scalar (equals), a slice (any of), a Range or a Condition.
+	// As in Attributes, a []byte, and so a []uint8, is one base64 string.
 	Filter map[string]any `json:"filter,omitzero"`
 	// Cursor is the NextCursor of the previous page of the same query.
 	Cursor string `json:"cursor,omitempty"`

@@ -10,10 +10,11 @@ import (
 )
 
 // encodeOptions give the output of encoding/json, except that invalid UTF-8 is an error. Replacing it with U+FFFD
-// would make different identifiers equal.
+// would make different identifiers equal. A slice of a named uint8 type is an array, not a base64 string.
 var encodeOptions = jsonv2.JoinOptions(
 	jsonv1.DefaultOptionsV1(),
 	jsonv1.ReportErrorsWithLegacySemantics(false),
+	jsonv1.FormatBytesWithLegacySemantics(false),
 	jsontext.AllowInvalidUTF8(false),
 	jsontext.EscapeForHTML(false),
 	jsonv2.WithMarshalers(jsonv2.JoinMarshalers(

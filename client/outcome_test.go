@@ -127,6 +127,17 @@ func TestNilSliceInAFilterIsAnEmptyList(t *testing.T) {
 	require.JSONEq(t, `{"query":"","filter":{"a":[],"b":{"not":[]},"c":null}}`, string(line))
 }
 
+func TestSliceOfANamedUint8IsAList(t *testing.T) {
+	type priority uint8
+	priorities := []priority{1, 2}
+	line, err := encodeLine(SearchRequest{Filter: map[string]any{"a": priorities, "b": Condition{Not: priorities}, "c": []priority(nil), "d": []byte{1, 2}}})
+	require.NoError(t, err)
+	require.JSONEq(t, `{"query":"","filter":{"a":[1,2],"b":{"not":[1,2]},"c":[],"d":"AQI="}}`, string(line))
+	line, err = encodeLine(Attributes{"a": priorities, "d": []byte{1, 2}})
+	require.NoError(t, err)
+	require.JSONEq(t, `{"a":[1,2],"d":"AQI="}`, string(line))
+}
+
 func TestBulkRefusesOnlyTheOperationWithInvalidUTF8(t *testing.T) {
 	url, requests := startScriptedRouter(t, `200 {"items":[{"line":1,"status":200}]}`)
 	valid := Operation{Op: OpPut, Org: "müller", Attributes: Attributes{"b": "<\ufffd>", "a": json.Number("9007199254740993"), "c": []string(nil)}}
