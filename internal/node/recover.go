@@ -120,6 +120,9 @@ func (r *recovery) planRound(ctx context.Context, survey *recoverySurvey) error 
 		}
 	}
 	plan, err := planRecovery(survey, r.number)
+	if err == nil {
+		err = plan.checkHistories()
+	}
 	if err != nil {
 		return err
 	}

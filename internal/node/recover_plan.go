@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -58,6 +59,30 @@ func planRecovery(survey *recoverySurvey, number uint64) (*recoveryPlan, error) 
 		p.groups = append(p.groups, group)
 	}
 	return p, nil
+}
+
+// checkHistories refuses if a group has two histories. Each can hold the only copy of acknowledged writes, so the operator must choose.
+func (p *recoveryPlan) checkHistories() error {
+	formatAddresses := func(nodeIDs []changelog.NodeID) string {
+		var addresses []string
+		for _, id := range nodeIDs {
+			addresses = append(addresses, p.nodes[clustermap.NodeID(id)].Node.Address)
+		}
+		slices.Sort(addresses)
+		return strings.Join(addresses, ",")
+	}
+	var conflicts []string
+	reports := p.collectReports()
+	for _, group := range p.groups {
+		if first, second := changelog.FindConflictingHistories(p.earlierReports[uint32(group.ID)], reports[uint32(group.ID)]); second != nil {
+			conflicts = append(conflicts, fmt.Sprintf("\n  group %d has one history on %s and another on %s", group.ID, formatAddresses(first), formatAddresses(second)))
+		}
+	}
+	if conflicts == nil {
+		return nil
+	}
+	return newRefusalError("restored disks have started a second history, and each can hold acknowledged writes that the other lacks: "+
+		"stop the nodes of the history to give up, and list them as lost%s", strings.Join(conflicts, ""))
 }
 
 // findLatestState returns the state of the voter that has applied the most splits, or nil if none has loaded a state.

@@ -27,6 +27,8 @@ type survivor struct {
 type recoverySurvey struct {
 	clusterMap *clustermap.Map
 	nodes      map[clustermap.NodeID]*survivor
+	// earlierReports, by group ID, precede every inspection in nodes.
+	earlierReports map[uint32][]*pb.RaftReplicaReport
 }
 
 // surveySurvivors asks the seeds, and then every address that an answer names, except those of lostIDs. The map cannot
@@ -69,6 +71,7 @@ func surveySurvivors(ctx context.Context, pool *transport.Pool, seeds []string, 
 			s.nodes[id] = answer
 		}
 	}
+	s.earlierReports = s.collectReports()
 	return s, s.repeatInspections(ctx, pool)
 }
 

@@ -65,6 +65,43 @@ func PlanRecovery(reports []*pb.RaftReplicaReport, number, finishedNumber uint64
 	return plan
 }
 
+// FindConflictingHistories returns the nodes of two histories of one group, or nil. Each of reports must have been taken after all earlierReports.
+//
+// The successor of a membership is committed by a majority of it. So if a proven majority has no successor although a
+// later membership was committed, their disks have lost it, and they continue on their own.
+func FindConflictingHistories(earlierReports, reports []*pb.RaftReplicaReport) (majorityNodes, otherNodes []NodeID) {
+	// A recovery has already given up the history of the members that it excluded.
+	var excluded []uint64
+	survivors := survivorSet{}
+	for _, report := range reports {
+		survivors[report.MemberId], excluded = report, uniteMembers(excluded, report.Membership.Excluded)
+	}
+	for _, member := range excluded {
+		delete(survivors, member)
+	}
+	for _, report := range reports {
+		current := report.Membership
+		var others []uint64
+		for _, earlier := range earlierReports {
+			isAlternative := earlier.Membership.Index == current.Index &&
+				len(subtractMembers(listMembers(earlier.Membership), slices.Concat(listMembers(current), excluded)...)) > 0
+			if survivors.hasMember(earlier.MemberId) && (earlier.Membership.Index > current.Index || isAlternative) {
+				others = append(others, earlier.MemberId)
+			}
+		}
+		members := slices.DeleteFunc(subtractMembers(listMembers(current), others...), func(member uint64) bool {
+			return !survivors.hasMember(member) || survivors[member].Membership.Index > current.Index
+		})
+		lacksSuccessor := func(voter uint64) bool {
+			return slices.Contains(members, voter) && survivors.isProven(voter) && len(survivors[voter].ProposedMembers) == 0
+		}
+		if len(others) > 0 && hasMajority(current, lacksSuccessor) {
+			return collectNodeIDs(members), collectNodeIDs(others)
+		}
+	}
+	return nil, nil
+}
+
 // PredictForkReport returns the first report of the replica that ancestor creates once it has caught up. That is
 // empty unless its log has the fork's entry or fork.HasState is set, since it may catch up by a snapshot.
 func PredictForkReport(ancestor *pb.RaftReplicaReport, fork Fork) *pb.RaftReplicaReport {

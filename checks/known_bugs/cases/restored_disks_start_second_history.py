@@ -1,15 +1,13 @@
-"""After `recover`, the cluster must become healthy and obey revocations, although an added node kept replicas of the lost history.
+"""Reads must not miss the acknowledged writes that a fourth node holds for three of four partitions.
 
 The three first disks are restored across a reboot. The fourth node is paused meanwhile. With --control, they are restored without a reboot.
 """
 import copy
 import signal
 import socket
-import sys
 import time
-import traceback
 
-from local_cluster import Cluster, Process, log_event, poll_until, start_cluster
+from local_cluster import Cluster, Process, log_event, poll_until, run_case, start_cluster
 
 ORGS = [f"org{index}" for index in range(12)]
 
@@ -55,22 +53,10 @@ def run_scenario(is_control: bool) -> bool:
         time.sleep(6)
         added_node.send_signal(signal.SIGCONT)
         time.sleep(3)
-        exit_code, output = cluster.run_command("recover", "--join", added_node.get_flag("--join"),
-                                                "--credentials", f"{cluster.directory}/credentials", "--accept-data-loss")
-        assert exit_code == 0, output
-        is_healthy = cluster.wait_until_healthy(20)
-        for org in ORGS:
-            cluster.require_success("PUT", f"/v1/orgs/{org}/documents/t-1/acl", {"version": 2, "allow": []})
-        leak_count = sum("t-1" in str(cluster.summarize_search(org=org)) for org in ORGS for _ in range(20))
-        kept_count = sum(cluster.send_request("GET", f"/v1/orgs/{org}/documents/t-2")[0] == 200 for org in ORGS)
-        log_event(cluster.run_command("cluster")[1])
-        log_event(f"healthy: {is_healthy}; searches with the revoked document: {leak_count}; organizations that kept t-2: {kept_count}")
-        return not is_healthy or leak_count > 0
+        missing_count = sum(cluster.send_request("GET", f"/v1/orgs/{org}/documents/t-2", timeout_seconds=1)[0] == 404 for org in ORGS)
+        log_event(f"t-2 is reported missing in {missing_count} of {len(ORGS)} organizations")
+        return False, missing_count == len(ORGS)
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(int(run_scenario("--control" in sys.argv)))
-    except Exception:
-        traceback.print_exc()
-        sys.exit(2)
+    run_case(run_scenario)

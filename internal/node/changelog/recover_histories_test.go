@@ -1,0 +1,44 @@
+package changelog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func TestHistoriesConflictOnlyIfProvenMajorityLacksCommittedMembership(t *testing.T) {
+	type report = pb.RaftReplicaReport
+	newReport := func(nodeID NodeID, index uint64, voters ...NodeID) *report {
+		result := &report{MemberId: uint64(newMemberID(nodeID, 0)), IsProven: true, Membership: &pb.RaftMembership{Index: index}}
+		for _, voter := range voters {
+			result.Membership.Voters = append(result.Membership.Voters, uint64(newMemberID(voter, 0)))
+		}
+		return result
+	}
+	for name, test := range map[string]struct {
+		hasConflict   bool
+		changeReports func(restored, added *report)
+	}{
+		"lost membership":           {true, func(_, _ *report) {}},
+		"other voters at one index": {true, func(_, added *report) { added.Membership.Index = 5 }},
+		"lagging voter":             {false, func(restored, added *report) { restored.Membership = added.Membership }},
+		"commit not yet known":      {false, func(restored, added *report) { restored.ProposedMembers = added.Membership.Voters }},
+		"unproven voter":            {false, func(restored, _ *report) { restored.IsProven = false }},
+		"excluded member":           {false, func(restored, added *report) { restored.Membership.Excluded = []uint64{added.MemberId} }},
+		"excluded majority":         {false, func(restored, added *report) { added.Membership.Excluded = []uint64{restored.MemberId} }},
+		"removed member":            {false, func(_, added *report) { added.Membership.Index = 4 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			restored, added := newReport(2, 5, 1, 2, 3), newReport(4, 9, 1, 2, 4)
+			test.changeReports(restored, added)
+			majorityNodes, otherNodes := FindConflictingHistories([]*report{added}, []*report{newReport(1, 5, 1, 2, 3), restored, added})
+			if test.hasConflict {
+				require.Equal(t, [][]NodeID{{1, 2}, {4}}, [][]NodeID{majorityNodes, otherNodes})
+			} else {
+				require.Nil(t, otherNodes)
+			}
+		})
+	}
+}
