@@ -50,15 +50,15 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 	if peer.isSendingSnapshot {
 		return // The report of the running transfer makes Raft decide again.
 	}
-	peer.isSendingSnapshot = true
-	isSuspended := g.isReplicationSuspended(peer)
+	isSuspended := g.isReplicationSuspended(peer) && !peer.isSnapshotPermitted
+	peer.isSendingSnapshot, peer.isSnapshotPermitted = true, false
 	g.host.startGoroutine(func() {
-		status := raft.SnapshotFinish
+		status, isRefused := raft.SnapshotFinish, false
 		if isSuspended {
 			status = raft.SnapshotFailure
 		} else if err := g.sendSnapshot(recipient, &peer.snapshotProgress); err != nil {
 			g.logger.Debug("cannot send snapshot", "node", recipient.getNodeID(), "error", err)
-			status = raft.SnapshotFailure
+			status, isRefused = raft.SnapshotFailure, apierror.HasCode(err, apierror.Overloaded)
 			if isDamaged := g.host.config.IsStateDamaged; isDamaged != nil && isDamaged(err) {
 				g.update(g.yieldToAnyVoter)
 			}
@@ -66,7 +66,9 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 		// The delay paces retries, and lets the recipient's acknowledgement arrive first.
 		g.host.waitForTicks(retryTicks)
 		g.update(func() {
-			peer.isSendingSnapshot = false
+			if peer.isSendingSnapshot = false; !isSuspended {
+				peer.hasRefusedSnapshot = isRefused
+			}
 			g.node.ReportSnapshot(uint64(recipient), status)
 		})
 	})
