@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"path/filepath"
 	"testing"
 	"time"
@@ -13,6 +14,20 @@ import (
 
 // The configuration of restored disks has a LastGenerationId below the lost generation's ID.
 func TestFilesOfGenerationFromLostHistoryAreDeleted(t *testing.T) {
+	t.Run("record", func(t *testing.T) {
+		checkDeletionOfLostGeneration(t, func(n splitNode, r *replica, restored *pb.Record) { n.applyRecord(r, restored) })
+	})
+	t.Run("snapshot", func(t *testing.T) {
+		checkDeletionOfLostGeneration(t, func(_ splitNode, r *replica, restored *pb.Record) {
+			source := openSplitNode(t, t.TempDir())
+			leader := source.loadParent(100)
+			source.applyRecord(leader, restored)
+			require.NoError(t, r.Restore(leader.stored.AppliedIndex, bytes.NewReader(source.encodeSnapshot(leader))))
+		})
+	})
+}
+
+func checkDeletionOfLostGeneration(t *testing.T, deliverRecord func(n splitNode, r *replica, restored *pb.Record)) {
 	directory := t.TempDir()
 	n := openSplitNode(t, directory)
 	r := n.loadParent(100)
@@ -24,7 +39,8 @@ func TestFilesOfGenerationFromLostHistoryAreDeleted(t *testing.T) {
 	segmentDirectory := filepath.Join(directory, "segments", "1", "2")
 	require.DirExists(t, segmentDirectory)
 
-	n.applyRecord(r, &pb.Record{Configuration: restored})
+	deliverRecord(n, r, &pb.Record{Configuration: restored})
 	r.drops.Wait()
 	require.NoDirExists(t, segmentDirectory)
+	require.Equal(t, 100, n.countIndexedDocuments(r))
 }

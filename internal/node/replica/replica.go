@@ -207,7 +207,23 @@ func (r *replica) Restore(index uint64, input io.Reader) error {
 		return fmt.Errorf("restore partition %d at index %d: %w", r.id, index, err)
 	}
 	defer r.publishRange()
-	return r.loadState()
+	if err := r.loadState(); err != nil {
+		return err
+	}
+	r.deleteLostGenerations()
+	return nil
+}
+
+// deleteLostGenerations follows a snapshot. That is later than every record applied here, so an ID above its LastGenerationId is
+// from a lost history. It requires applyMutex, since the next record can create such an ID.
+func (r *replica) deleteLostGenerations() {
+	current := r.state.Load()
+	isLost := func(id generation.ID) bool {
+		return current != nil && current.generations[id] == nil && uint64(id) > current.configuration.LastGenerationId
+	}
+	if err := r.registry.indexer.DeleteFiles(r.id, isLost); err != nil {
+		r.registry.config.Logger.Error("cannot delete a generation of a lost history", "partition", r.id, "error", err)
+	}
 }
 
 // Destroy implements changelog.StateMachine.
