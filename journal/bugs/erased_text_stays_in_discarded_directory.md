@@ -13,6 +13,7 @@ a damaged log, which are the likeliest last copies. That was not attempted. The 
 
 **No complete fix exists.** Take two runs that differ only in the organization of one put, which this node has acknowledged. In the first, another partition has since erased that
 organization. In the second, it is not erased, and the only other copy is on the lost node. Damage overwrites, with equal bytes, every copy of its name and hash on this disk. The directories are then equal, but the text must go in the first run, and is a last copy in the second.
+That proof does not cover the script, which damages only the identity file and leaves a running replica with a longer log. A fix for that case is possible, and has not been attempted.
 
 **Options not taken.** The node could delete the directory once one running replica of each group has a log as long as the salvaged one. That would end this case, but would delete one of two
 copies while a majority is lost, and a log whose end is damaged has no such bound.

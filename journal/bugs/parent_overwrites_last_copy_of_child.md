@@ -14,4 +14,4 @@ A recovery can also detach a replica that waits for its removal.
 **Cost.** One survey for each such snapshot or removal, which takes 50 ms beside a paused node. While no replica of a descendant runs, the lagging replica neither catches up nor learns of erasures, and a
 majority that needs its node does not commit.
 
-**What remains.** A reader or learner that applies the split from the log drops the child's keys, as it does at every split. It was never one of the child's copies.
+**What remains.** A reader or learner that applies the split from the log [drops the child's keys](reader_drops_last_copy_of_child.md), as it does at every split. It was never one of the child's copies.

@@ -14,4 +14,5 @@ in its next pass, so the node rejoins once no majority needs it.
 **Cost.** A snapshot reads its table blocks twice, and its texts once; not measured. A query, write or compaction that meets the damage first still stops the member.
 
 **Options not taken.** Continuing after any damaged read would rely on every reader to handle the error, or else give wrong answers. A replica also cannot apply a write whose register is
-in the damaged block. `checks/known_bugs/cases/compaction_meets_table_damage.py` shows the remaining outage, and is expected to fail.
+in the damaged block. Pebble's corruption event has no field that tells a compaction from a read. Verifying the tables before each scrub would cover only the compactions that the store starts itself.
+`checks/known_bugs/cases/compaction_meets_table_damage.py` shows the remaining outage, and is expected to fail.
