@@ -1341,6 +1341,8 @@ type Record struct {
 	// 3. A record of a lower version is applied by the rules of that version, as other replicas have applied it.
 	// Release 0.1.0 wrote 0: such a record adds nothing to a register's past writes or to the digest.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Whether the operations maintain RegisterHistory.loss_report. That decides no outcome, so a replica may ignore this field.
+	KeepsLossReports bool `protobuf:"varint,7,opt,name=keeps_loss_reports,json=keepsLossReports,proto3" json:"keeps_loss_reports,omitempty"`
 	// WriteRequest.fence_timestamp.
 	FenceTimestamp uint64 `protobuf:"fixed64,15,opt,name=fence_timestamp,json=fenceTimestamp,proto3" json:"fence_timestamp,omitempty"`
 	// A record with a split has no other effect.
@@ -1419,6 +1421,13 @@ func (x *Record) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *Record) GetKeepsLossReports() bool {
+	if x != nil {
+		return x.KeepsLossReports
+	}
+	return false
 }
 
 func (x *Record) GetFenceTimestamp() uint64 {
@@ -1747,7 +1756,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x83\x03\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xb1\x03\n" +
 	"\x06Record\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\n" +
@@ -1756,7 +1765,8 @@ const file_record_proto_rawDesc = "" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12'\n" +
 	"\x0fverification_id\x18\x04 \x01(\x06R\x0everificationId\x12;\n" +
 	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\x12'\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\x12,\n" +
+	"\x12keeps_loss_reports\x18\a \x01(\bR\x10keepsLossReports\x12'\n" +
 	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\x12)\n" +
 	"\x05split\x18\x14 \x01(\v2\x13.genswitch.v1.SplitR\x05split\"\xb3\x01\n" +
 	"\x05Split\x12\x19\n" +

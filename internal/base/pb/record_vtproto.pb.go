@@ -435,6 +435,7 @@ func (m *Record) CloneVT() *Record {
 	r.VerificationId = m.VerificationId
 	r.InitialRange = m.InitialRange.CloneVT()
 	r.FormatVersion = m.FormatVersion
+	r.KeepsLossReports = m.KeepsLossReports
 	r.FenceTimestamp = m.FenceTimestamp
 	r.Split = m.Split.CloneVT()
 	if rhs := m.Operations; rhs != nil {
@@ -1143,6 +1144,9 @@ func (this *Record) EqualVT(that *Record) bool {
 		return false
 	}
 	if this.FormatVersion != that.FormatVersion {
+		return false
+	}
+	if this.KeepsLossReports != that.KeepsLossReports {
 		return false
 	}
 	if this.FenceTimestamp != that.FenceTimestamp {
@@ -2377,6 +2381,16 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.KeepsLossReports {
+		i--
+		if m.KeepsLossReports {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
@@ -3056,6 +3070,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.FormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	}
+	if m.KeepsLossReports {
+		n += 2
 	}
 	if m.FenceTimestamp != 0 {
 		n += 9
@@ -5983,6 +6000,26 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLossReports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLossReports = bool(v != 0)
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FenceTimestamp", wireType)
@@ -9317,6 +9354,26 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLossReports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLossReports = bool(v != 0)
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FenceTimestamp", wireType)

@@ -307,7 +307,8 @@ type RegisterHistory struct {
 	// A reset from a feed of release 0.1.0, with its position there, that the register's next change applies.
 	PendingReset *StoredReset `protobuf:"bytes,9,opt,name=pending_reset,json=pendingReset,proto3" json:"pending_reset,omitempty"`
 	// Hashes of the last writes that replayed repairs have discarded here.
-	DiscardedHashes []uint64 `protobuf:"fixed64,10,rep,packed,name=discarded_hashes,json=discardedHashes,proto3" json:"discarded_hashes,omitempty"`
+	DiscardedHashes []uint64    `protobuf:"fixed64,10,rep,packed,name=discarded_hashes,json=discardedHashes,proto3" json:"discarded_hashes,omitempty"`
+	LossReport      *LossReport `protobuf:"bytes,11,opt,name=loss_report,json=lossReport,proto3" json:"loss_report,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -412,6 +413,66 @@ func (x *RegisterHistory) GetDiscardedHashes() []uint64 {
 	return nil
 }
 
+func (x *RegisterHistory) GetLossReport() *LossReport {
+	if x != nil {
+		return x.LossReport
+	}
+	return nil
+}
+
+// The lost_version of the last line that has brought a repair and had one, with the timestamp of that line's position.
+type LossReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LostVersion   int64                  `protobuf:"varint,1,opt,name=lost_version,json=lostVersion,proto3" json:"lost_version,omitempty"`
+	FeedTimestamp uint64                 `protobuf:"fixed64,2,opt,name=feed_timestamp,json=feedTimestamp,proto3" json:"feed_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossReport) Reset() {
+	*x = LossReport{}
+	mi := &file_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossReport) ProtoMessage() {}
+
+func (x *LossReport) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
+func (*LossReport) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LossReport) GetLostVersion() int64 {
+	if x != nil {
+		return x.LostVersion
+	}
+	return 0
+}
+
+func (x *LossReport) GetFeedTimestamp() uint64 {
+	if x != nil {
+		return x.FeedTimestamp
+	}
+	return 0
+}
+
 // The payload of a put, an attribute update or an ACL.
 type RegisterValue struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -426,7 +487,7 @@ type RegisterValue struct {
 
 func (x *RegisterValue) Reset() {
 	*x = RegisterValue{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +499,7 @@ func (x *RegisterValue) String() string {
 func (*RegisterValue) ProtoMessage() {}
 
 func (x *RegisterValue) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +512,7 @@ func (x *RegisterValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterValue.ProtoReflect.Descriptor instead.
 func (*RegisterValue) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegisterValue) GetVersion() int64 {
@@ -493,7 +554,7 @@ type StoredReset struct {
 
 func (x *StoredReset) Reset() {
 	*x = StoredReset{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +566,7 @@ func (x *StoredReset) String() string {
 func (*StoredReset) ProtoMessage() {}
 
 func (x *StoredReset) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +579,7 @@ func (x *StoredReset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReset.ProtoReflect.Descriptor instead.
 func (*StoredReset) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredReset) GetCount() int64 {
@@ -549,7 +610,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +622,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +635,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Erasure) GetOrg() string {
@@ -628,7 +689,7 @@ type StoredPartition struct {
 
 func (x *StoredPartition) Reset() {
 	*x = StoredPartition{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +701,7 @@ func (x *StoredPartition) String() string {
 func (*StoredPartition) ProtoMessage() {}
 
 func (x *StoredPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +714,7 @@ func (x *StoredPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPartition.ProtoReflect.Descriptor instead.
 func (*StoredPartition) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredPartition) GetAppliedIndex() uint64 {
@@ -731,7 +792,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +804,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +817,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotHeader) GetFormatVersion() uint32 {
@@ -814,7 +875,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x127\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xcf\x03\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\x8a\x04\n" +
 	"\x0fRegisterHistory\x12\x1f\n" +
 	"\vpast_writes\x18\x01 \x01(\fR\n" +
 	"pastWrites\x12\x1f\n" +
@@ -828,7 +889,13 @@ const file_store_proto_rawDesc = "" +
 	"\x15repair_feed_timestamp\x18\b \x01(\x06R\x13repairFeedTimestamp\x12>\n" +
 	"\rpending_reset\x18\t \x01(\v2\x19.genswitch.v1.StoredResetR\fpendingReset\x12)\n" +
 	"\x10discarded_hashes\x18\n" +
-	" \x03(\x06R\x0fdiscardedHashes\"\xa6\x01\n" +
+	" \x03(\x06R\x0fdiscardedHashes\x129\n" +
+	"\vloss_report\x18\v \x01(\v2\x18.genswitch.v1.LossReportR\n" +
+	"lossReport\"V\n" +
+	"\n" +
+	"LossReport\x12!\n" +
+	"\flost_version\x18\x01 \x01(\x03R\vlostVersion\x12%\n" +
+	"\x0efeed_timestamp\x18\x02 \x01(\x06R\rfeedTimestamp\"\xa6\x01\n" +
 	"\rRegisterValue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12/\n" +
 	"\acontent\x18\x02 \x01(\v2\x15.genswitch.v1.ContentR\acontent\x12%\n" +
@@ -871,50 +938,52 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_store_proto_goTypes = []any{
 	(*StoredDocument)(nil),   // 0: genswitch.v1.StoredDocument
 	(*AttributeUpdate)(nil),  // 1: genswitch.v1.AttributeUpdate
 	(*StoredMembership)(nil), // 2: genswitch.v1.StoredMembership
 	(*RegisterHistory)(nil),  // 3: genswitch.v1.RegisterHistory
-	(*RegisterValue)(nil),    // 4: genswitch.v1.RegisterValue
-	(*StoredReset)(nil),      // 5: genswitch.v1.StoredReset
-	(*Erasure)(nil),          // 6: genswitch.v1.Erasure
-	(*StoredPartition)(nil),  // 7: genswitch.v1.StoredPartition
-	(*SnapshotHeader)(nil),   // 8: genswitch.v1.SnapshotHeader
-	(*ACL)(nil),              // 9: genswitch.v1.ACL
-	(*Repair)(nil),           // 10: genswitch.v1.Repair
-	(*Content)(nil),          // 11: genswitch.v1.Content
-	(*KeyRange)(nil),         // 12: genswitch.v1.KeyRange
-	(*Ancestor)(nil),         // 13: genswitch.v1.Ancestor
-	(*Split)(nil),            // 14: genswitch.v1.Split
-	(*Configuration)(nil),    // 15: genswitch.v1.Configuration
+	(*LossReport)(nil),       // 4: genswitch.v1.LossReport
+	(*RegisterValue)(nil),    // 5: genswitch.v1.RegisterValue
+	(*StoredReset)(nil),      // 6: genswitch.v1.StoredReset
+	(*Erasure)(nil),          // 7: genswitch.v1.Erasure
+	(*StoredPartition)(nil),  // 8: genswitch.v1.StoredPartition
+	(*SnapshotHeader)(nil),   // 9: genswitch.v1.SnapshotHeader
+	(*ACL)(nil),              // 10: genswitch.v1.ACL
+	(*Repair)(nil),           // 11: genswitch.v1.Repair
+	(*Content)(nil),          // 12: genswitch.v1.Content
+	(*KeyRange)(nil),         // 13: genswitch.v1.KeyRange
+	(*Ancestor)(nil),         // 14: genswitch.v1.Ancestor
+	(*Split)(nil),            // 15: genswitch.v1.Split
+	(*Configuration)(nil),    // 16: genswitch.v1.Configuration
 }
 var file_store_proto_depIdxs = []int32{
-	9,  // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
+	10, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
 	3,  // 1: genswitch.v1.StoredDocument.content_history:type_name -> genswitch.v1.RegisterHistory
 	3,  // 2: genswitch.v1.StoredDocument.acl_history:type_name -> genswitch.v1.RegisterHistory
 	1,  // 3: genswitch.v1.StoredDocument.attribute_update:type_name -> genswitch.v1.AttributeUpdate
 	3,  // 4: genswitch.v1.AttributeUpdate.history:type_name -> genswitch.v1.RegisterHistory
 	3,  // 5: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
-	10, // 6: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
-	4,  // 7: genswitch.v1.RegisterHistory.direct_value:type_name -> genswitch.v1.RegisterValue
-	5,  // 8: genswitch.v1.RegisterHistory.pending_reset:type_name -> genswitch.v1.StoredReset
-	11, // 9: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
-	9,  // 10: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
-	12, // 11: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
-	13, // 12: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
-	12, // 13: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
-	13, // 14: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
-	14, // 15: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
-	6,  // 16: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
-	7,  // 17: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	15, // 18: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 6: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
+	5,  // 7: genswitch.v1.RegisterHistory.direct_value:type_name -> genswitch.v1.RegisterValue
+	6,  // 8: genswitch.v1.RegisterHistory.pending_reset:type_name -> genswitch.v1.StoredReset
+	4,  // 9: genswitch.v1.RegisterHistory.loss_report:type_name -> genswitch.v1.LossReport
+	12, // 10: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
+	10, // 11: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
+	13, // 12: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
+	14, // 13: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
+	13, // 14: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
+	14, // 15: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
+	15, // 16: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
+	7,  // 17: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
+	8,  // 18: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	16, // 19: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -929,7 +998,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

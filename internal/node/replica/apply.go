@@ -57,7 +57,7 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	batch := r.registry.store.NewBatch(r.id)
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	r.stored.AppliedIndex, batch.Ancestors = entry.Index, r.stored.Ancestors
-	batch.RecordVersion, batch.FenceTimestamp = record.FormatVersion, record.FenceTimestamp
+	batch.RecordVersion, batch.FenceTimestamp, batch.KeepsLossReports = record.FormatVersion, record.FenceTimestamp, record.KeepsLossReports
 	r.extendDigest(batch, xxh3.HashSeed(entry.Data, entry.Index))
 	defer func() { entry.Digest = r.stored.Digest }()
 	if err := r.digestRegisters(batch); err != nil {

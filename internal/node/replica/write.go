@@ -165,7 +165,7 @@ func submitRecord(record *pb.Record, propose func(data []byte) (any, error)) (*a
 		}
 	}
 	record.Timestamp = max(record.Timestamp, uint64(max(fault.GetWallTime().UnixNano(), 1)))
-	record.FormatVersion = recordFormatVersion
+	record.FormatVersion, record.KeepsLossReports = recordFormatVersion, true
 	data, err := record.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode log record: %w", err)

@@ -95,3 +95,25 @@ func TestResetOfAMemberIsReportedUnlessItsValueFollows(t *testing.T) {
 	items := writeLines(3)
 	require.Equal(t, []int64{0, 0, 8}, []int64{items[1].LostVersion, items[2].LostVersion, items[2].Version})
 }
+
+func TestRetriedRepairLineHasLostVersion(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	lines := []client.Operation{
+		{Op: client.OpPut, Org: "acme", ID: "d", Version: 5, Body: "redacted", Position: fmt.Sprintf("%016x%08x", 200, 1)},
+		{Op: client.OpPut, Org: "acme", ID: "d", Version: 2, Body: "password", Position: fmt.Sprintf("%016x%08x", 100, 1)},
+	}
+	lines[1].Repair = &client.Repair{Count: 1, MaxVersion: 3, Intervals: []client.RepairInterval{{Count: 1, MinStuckVersion: 4, StuckVersion: 1000}}}
+	var lostVersions []int64
+	for _, line := range append(lines, lines[1]) {
+		item, err := callUntilAnswered(f.ctx, func() (*client.BulkItem, error) {
+			response, err := f.api.WriteBulk(f.ctx, []client.Operation{line})
+			if err != nil {
+				return nil, err
+			}
+			return &response.Items[0], response.Items[0].GetError()
+		})
+		require.NoError(t, err)
+		lostVersions = append(lostVersions, item.LostVersion)
+	}
+	require.Equal(t, []int64{0, 5, 5}, lostVersions)
+}

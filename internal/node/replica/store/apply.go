@@ -59,7 +59,11 @@ func (b *Batch) decideChange(state *registerState, operation *pb.Operation, chan
 	}
 	state.recordVersion = b.RecordVersion
 	state.detectOwnRepair(operation, positions)
-	return state.decideChange(operation, change, b.FenceTimestamp)
+	result := state.decideChange(operation, change, b.FenceTimestamp)
+	if b.KeepsLossReports {
+		state.updateLossReport(operation, change, result)
+	}
+	return result
 }
 
 func (b *Batch) updateContent(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {

@@ -33,8 +33,9 @@ type Batch struct {
 	Ancestors []*pb.Ancestor
 	// RecordVersion is the record's format version, by default RecordFormatVersion.
 	RecordVersion uint32
-	// FenceTimestamp must be set to that of the record.
-	FenceTimestamp uint64
+	// FenceTimestamp and KeepsLossReports must be set to those of the record.
+	FenceTimestamp   uint64
+	KeepsLossReports bool
 
 	// Updates lists the registers that the batch changed, in log order. Pass each to CompleteUpdate.
 	Updates []Update

@@ -24,6 +24,7 @@ func digestRecords(t *testing.T, outcomeCount int, drawRecord func(random *rand.
 		return err
 	}
 	outcomes := map[pb.Outcome]bool{}
+	writer.KeepsLossReports = false
 	for step := range int64(10_000) {
 		recordVersion, operation := drawRecord(random, step)
 		writer.RecordVersion = recordVersion

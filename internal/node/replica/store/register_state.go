@@ -21,6 +21,7 @@ type registerState struct {
 	precedesRepair                        bool
 	pendingReset                          *pb.StoredReset
 	discardedHashes                       []uint64
+	lossReport                            *pb.LossReport
 	// repairHashes is pb.Repair.DiscardedHashes.
 	repairHashes []uint64
 	// recordVersion is the format version of the record that changes the register.
@@ -57,7 +58,7 @@ func (r Reader) loadRegister(id registerID, stored register, value *pb.RegisterV
 		id: id, repairs: decodeRepairs(stored.history.GetRepair()), repairFeedTimestamp: stored.history.GetRepairFeedTimestamp(),
 		minFeedTimestamp: stored.history.GetMinFeedTimestamp(), precedesRepair: stored.history.GetPrecedesRepair(),
 		pendingReset: stored.history.GetPendingReset(), discardedHashes: stored.history.GetDiscardedHashes(),
-		repairHashes: stored.history.GetRepair().GetDiscardedHashes(),
+		repairHashes: stored.history.GetRepair().GetDiscardedHashes(), lossReport: stored.history.GetLossReport(),
 	}
 	var err error
 	if state.writes, err = loadWrites(stored, value); err == nil && len(state.repairs) > 0 {
@@ -88,7 +89,7 @@ func loadWrites(stored register, value *pb.RegisterValue) (writes writeList, err
 func (r *registerState) buildHistory() *pb.RegisterHistory {
 	history := &pb.RegisterHistory{
 		Repair: r.repairs.encodeRepairs(), RepairFeedTimestamp: r.repairFeedTimestamp, MinFeedTimestamp: r.minFeedTimestamp, PrecedesRepair: r.precedesRepair,
-		PendingReset: r.pendingReset, DiscardedHashes: r.discardedHashes,
+		PendingReset: r.pendingReset, DiscardedHashes: r.discardedHashes, LossReport: r.lossReport,
 	}
 	if history.Repair != nil {
 		history.Repair.DiscardedHashes = r.repairHashes

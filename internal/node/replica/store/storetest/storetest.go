@@ -26,9 +26,10 @@ const TextFileBytes = 4 << 10
 type Writer struct {
 	*store.Store
 	State *pb.StoredPartition
-	// RecordVersion is the format version of the next records.
-	RecordVersion uint32
-	t             testing.TB
+	// RecordVersion and KeepsLossReports are those of the next records.
+	RecordVersion    uint32
+	KeepsLossReports bool
+	t                testing.TB
 }
 
 // OpenWriter opens the store on filesystem until the end of the test.
@@ -59,7 +60,7 @@ func openWriter(t testing.TB, filesystem vfs.FS, directory string, textFileBytes
 	state, _, err := opened.GetPartition(Partition)
 	require.NoError(t, err)
 	state.Range, state.Clock = keyspace.FullRange.Encode(), max(state.Clock, 1000)
-	return &Writer{opened, state, store.RecordFormatVersion, t}
+	return &Writer{opened, state, store.RecordFormatVersion, true, t}
 }
 
 // ApplyOperation commits one operation.
@@ -68,6 +69,7 @@ func (w *Writer) ApplyOperation(operation *pb.Operation) (*pb.WriteResult, []sto
 	batch := w.NewBatch(Partition)
 	w.State.AppliedIndex++
 	batch.RecordVersion, batch.FenceTimestamp = w.RecordVersion, w.State.Clock
+	batch.KeepsLossReports = w.KeepsLossReports && w.RecordVersion == store.RecordFormatVersion
 	w.State.Clock += uint64(batch.CountPositions(operation))
 	result, err := batch.ApplyOperation(operation, keyspace.Timestamp(w.State.Clock))
 	require.NoError(w.t, err)
