@@ -4,19 +4,46 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
-func TestFatalErrorExitsWithOne(t *testing.T) {
+// requireExitWithOne runs fail in a child process.
+func requireExitWithOne(t *testing.T, expectedMessage string, fail func()) {
 	const childVariable = "GENSWITCH_TEST_FATAL_ERROR"
 	if os.Getenv(childVariable) != "" {
-		pebbleLogger{slog.Default()}.Fatalf("sync failed: %s", "EIO")
+		fail()
+		return
 	}
 	child := exec.Command(os.Args[0], "-test.run", t.Name())
 	child.Env = append(os.Environ(), childVariable+"=1")
 	output, err := child.CombinedOutput()
 	require.EqualError(t, err, "exit status 1")
-	require.Contains(t, string(output), "sync failed: EIO")
+	require.Contains(t, string(output), expectedMessage)
+}
+
+func TestFatalErrorExitsWithOne(t *testing.T) {
+	requireExitWithOne(t, "sync failed: EIO", func() { pebbleLogger{slog.Default()}.Fatalf("sync failed: %s", "EIO") })
+}
+
+func TestFailedSyncOfMarkerExitsWithOne(t *testing.T) {
+	requireExitWithOne(t, "cannot sync the store's directory: input/output error", func() {
+		var hasMarker atomic.Bool
+		filesystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "marker.manifest") {
+				hasMarker.Store(true)
+			} else if operation.Kind == errorfs.OpFileSync && operation.Path == "store" && hasMarker.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		_, err := Open(Config{FS: filesystem, Directory: "store", Logger: slog.Default(), OnFatalError: func(error) {}})
+		require.NoError(t, err)
+	})
 }

@@ -27,7 +27,8 @@ const (
 // no location is ever durable before its text.
 type pebbleFilesystem struct {
 	vfs.FS
-	texts *textfile.Set
+	texts  *textfile.Set
+	logger pebbleLogger
 }
 
 func (f pebbleFilesystem) Unwrap() vfs.FS { return f.FS }
@@ -119,6 +120,28 @@ func (f readOnlyFile) Read(data []byte) (int, error) {
 func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)
 	return count, textfile.ClassifyReadError(err)
+}
+
+func (f pebbleFilesystem) OpenDir(name string) (vfs.File, error) {
+	file, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return directoryFile{file, f.logger}, nil
+}
+
+type directoryFile struct {
+	vfs.File
+	logger pebbleLogger
+}
+
+// Sync ends the process if it fails for another reason than a full disk. Pebble would panic if it has just moved a marker.
+func (f directoryFile) Sync() error {
+	err := f.File.Sync()
+	if err != nil && !diskspace.IsFull(err) {
+		f.logger.Fatalf("cannot sync the store's directory: %v", err)
+	}
+	return err
 }
 
 type metadataFile struct{ vfs.File }

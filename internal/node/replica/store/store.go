@@ -158,7 +158,7 @@ func buildOptions(config Config, texts *textfile.Set, failure failure) *pebble.O
 	// GOMAXPROCS rises while the node is paging, when the disk has nothing to spare.
 	compactionCount := max(1, runtime.GOMAXPROCS(0)/4)
 	options := &pebble.Options{
-		FS:                          pebbleFilesystem{config.FS, texts},
+		FS:                          pebbleFilesystem{config.FS, texts, pebbleLogger{config.Logger}},
 		Logger:                      pebbleLogger{config.Logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
