@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
@@ -43,4 +44,20 @@ func checkDeletionOfLostGeneration(t *testing.T, deliverRecord func(n splitNode,
 	r.drops.Wait()
 	require.NoDirExists(t, segmentDirectory)
 	require.Equal(t, 100, n.countIndexedDocuments(r))
+}
+
+func TestUnknownGenerationIsGoneOnlyBehindTheBarrierOfTheHomePartition(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	n.splitParent(n.loadParent(100))
+	n.openReplica(splitChildID)
+	for read, expectedCode := range map[*pb.PartitionRead]apierror.Code{
+		{PartitionId: uint32(splitParentID)}:                  apierror.GenerationGone,
+		{PartitionId: uint32(splitParentID), MinTimestamp: 1}: apierror.ReplicaNotReady,
+		{PartitionId: uint32(splitChildID)}:                   apierror.ReplicaNotReady,
+	} {
+		_, err := n.newQueryServer(isNeverPaging).CollectStatistics(t.Context(), &pb.StatisticsRequest{
+			Partitions: []*pb.PartitionRead{read}, Search: &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket", GenerationId: 2},
+		})
+		require.True(t, apierror.HasCode(err, expectedCode), "read %v: %v", read, err)
+	}
 }

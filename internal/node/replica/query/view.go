@@ -122,6 +122,11 @@ func (c *call) pinViews(guessedID uint64) error {
 		err := replica.ReadState(func(current State) (err error) {
 			v.release()
 			v.State = current
+			// Only the home partition names a generation by its ID, and without a token the replica has passed a read barrier.
+			if id := c.request.GenerationId; id > current.Configuration.GetLastGenerationId() && c.reads[i].MinTimestamp == 0 &&
+				current.isHome(org) && current.Generations[generation.ID(id)] == nil {
+				return apierror.New(apierror.GenerationGone, "generation %d was lost in a restore or recovery: start again at the first page", id)
+			}
 			if v.generation, err = current.selectGeneration(c.request, guessedID); v.generation == nil {
 				return err
 			}
