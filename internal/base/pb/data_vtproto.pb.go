@@ -594,6 +594,7 @@ func (m *GenerationStatus) CloneVT() *GenerationStatus {
 	r.BytesTotal = m.BytesTotal
 	r.DiskBytes = m.DiskBytes
 	r.IsReplaying = m.IsReplaying
+	r.SegmentDocumentCount = m.SegmentDocumentCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1539,6 +1540,9 @@ func (this *GenerationStatus) EqualVT(that *GenerationStatus) bool {
 		return false
 	}
 	if this.IsReplaying != that.IsReplaying {
+		return false
+	}
+	if this.SegmentDocumentCount != that.SegmentDocumentCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3259,6 +3263,11 @@ func (m *GenerationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SegmentDocumentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SegmentDocumentCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsReplaying {
 		i--
 		if m.IsReplaying {
@@ -4196,6 +4205,9 @@ func (m *GenerationStatus) SizeVT() (n int) {
 	}
 	if m.IsReplaying {
 		n += 2
+	}
+	if m.SegmentDocumentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SegmentDocumentCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8071,6 +8083,25 @@ func (m *GenerationStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplaying = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentDocumentCount", wireType)
+			}
+			m.SegmentDocumentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SegmentDocumentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

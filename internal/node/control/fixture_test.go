@@ -66,6 +66,8 @@ type fakeWorld struct {
 	unbuiltNodes   map[uint64]bool
 	lagSeconds     float64
 	diskBuildBytes uint64
+	// deadDocumentCounts holds the dead documents of every replica by generation ID.
+	deadDocumentCounts map[uint64]uint64
 	// verifyErrors holds the error of Verify by node ID.
 	verifyErrors map[uint64]error
 	// onVerify runs without the fixture's mutex, and may modify the passing response.
@@ -127,7 +129,9 @@ func (n *fakeNode) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.G
 		for id, partition := range world.partitions {
 			replica := &pb.ReplicaStatus{PartitionId: id, Range: partition.keys, Clock: partition.clock, TextBytes: 1000, ConfigurationRevision: partition.configuration.GetRevision()}
 			for _, generation := range partition.configuration.GetGenerations() {
-				replica.Generations = append(replica.Generations, &pb.GenerationStatus{GenerationId: generation.Id, Built: !world.unbuiltNodes[n.id], LagSeconds: world.lagSeconds})
+				replica.Generations = append(replica.Generations, &pb.GenerationStatus{
+					GenerationId: generation.Id, Built: !world.unbuiltNodes[n.id], LagSeconds: world.lagSeconds, SegmentDocumentCount: world.deadDocumentCounts[generation.Id],
+				})
 			}
 			response.Replicas = append(response.Replicas, replica)
 		}

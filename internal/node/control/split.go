@@ -25,10 +25,13 @@ const maxConcurrentSplits = 8
 // SplitOrg implements pb.ControlServer.
 func (s *Service) SplitOrg(ctx context.Context, request *pb.SplitOrgRequest) (*pb.SplitOrgResponse, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.SplitOrgResponse, error) {
-		response := &pb.SplitOrgResponse{}
-		for isDone := false; !isDone; {
+		response, keys := &pb.SplitOrgResponse{}, keyspace.GetOrgRange(request.Org)
+		for round, isDone := 0, false; !isDone; round++ {
+			if round >= unthrottledRoundCount && len(c.Watcher.GetMap().FindPartitions(keys)) < int(request.PartitionCount) {
+				c.waitForMerges(ctx, keys)
+			}
 			err := c.runSplitRound(ctx, func(current *clustermap.Map) []*pb.SplitPartitionRequest {
-				spanned := current.FindPartitions(keyspace.GetOrgRange(request.Org))
+				spanned := current.FindPartitions(keys)
 				if isDone = len(spanned) >= int(request.PartitionCount); isDone {
 					for _, partition := range spanned {
 						response.PartitionIds = append(response.PartitionIds, uint32(partition.ID))

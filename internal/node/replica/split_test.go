@@ -249,3 +249,24 @@ func BenchmarkSplit(b *testing.B) {
 		require.NoError(b, n.Close())
 	}
 }
+
+func TestStatusCountsInheritedDocumentsUntilTheyAreMerged(t *testing.T) {
+	const documentCount = 1000
+	n := openSplitNode(t, t.TempDir())
+	parent := n.loadParent(documentCount)
+	setPaused := func(r *replica, isPaused bool) {
+		configuration := r.state.Load().configuration.CloneVT()
+		configuration.Revision++
+		configuration.Generations[0].Paused = isPaused
+		n.applyRecord(r, &pb.Record{Configuration: configuration})
+	}
+	setPaused(parent, true)
+	n.splitParent(parent)
+	for _, r := range []*replica{parent, n.openReplica(splitChildID)} {
+		g := r.state.Load().generations[1]
+		require.EqualValues(t, documentCount, g.GetStatus().SegmentDocumentCount)
+		setPaused(r, false)
+		liveCount := uint64(n.countIndexedDocuments(r))
+		require.Eventually(t, func() bool { return g.GetStatus().SegmentDocumentCount == liveCount }, time.Minute, time.Millisecond)
+	}
+}

@@ -55,6 +55,8 @@ type Generation struct {
 	needsSweep atomic.Bool
 	// heapBytes is the size of the segments in no file. changeOffset is the time from openTime to the last change of an index.
 	heapBytes, changeOffset atomic.Int64
+	// segmentDocumentCount is the sum of that field of the orgIndexes.
+	segmentDocumentCount atomic.Int64
 
 	// mutex guards the fields below. An orgIndex's mutex may be held while taking it.
 	mutex      sync.RWMutex
@@ -261,7 +263,7 @@ func (g *Generation) GetStatus() *pb.GenerationStatus {
 		GenerationId: g.GetSettings().Id, Built: g.scan.isDurable, LagSeconds: lag.Seconds(), DiskBytes: uint64(g.files.getTotalBytes()),
 		DocumentsDone: uint64(min(done.DocumentCount, total.DocumentCount)), DocumentsTotal: uint64(total.DocumentCount),
 		BytesDone: uint64(min(done.TextBytes, total.TextBytes)), BytesTotal: uint64(total.TextBytes),
-		IsReplaying: !backlog.IsAfter(keyspace.Timestamp(g.openTime.UnixNano())),
+		IsReplaying: !backlog.IsAfter(keyspace.Timestamp(g.openTime.UnixNano())), SegmentDocumentCount: uint64(g.segmentDocumentCount.Load()),
 	}
 }
 

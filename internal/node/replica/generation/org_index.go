@@ -52,6 +52,8 @@ type orgIndex struct {
 	scanChanges *roaring.Bitmap
 	// heapBytes is the size of the published segments that are in no file.
 	heapBytes int64
+	// segmentDocumentCount counts the documents of the published segments, dead ones included.
+	segmentDocumentCount int64
 	// repairCount counts the times that documents of index were removed or replaced outside a round.
 	repairCount int
 }
@@ -78,14 +80,16 @@ func newOrgIndex(g *Generation, org *catalog.Org, since keyspace.Timestamp) *org
 }
 
 func (o *orgIndex) publishLocked() {
-	var heapBytes int64
+	var heapBytes, documentCount int64
 	for live := range o.index.GetView().GetSegments() {
+		documentCount += int64(live.GetDocumentCount())
 		if live.GetFile() == nil {
 			heapBytes += int64(live.GetSize())
 		}
 	}
 	o.generation.recordChange(heapBytes - o.heapBytes)
-	o.heapBytes = heapBytes
+	o.generation.segmentDocumentCount.Add(documentCount - o.segmentDocumentCount)
+	o.heapBytes, o.segmentDocumentCount = heapBytes, documentCount
 	isComplete := o.subscription.GetBacklog().IsAfter(scanTimestamp)
 	close(o.published.Swap(&publication{o.index.GetView(), o.exactView, isComplete, make(chan struct{})}).replaced)
 }
