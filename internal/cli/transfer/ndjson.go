@@ -183,8 +183,29 @@ func (s *ndjsonSource) completeOrg(value jsontext.Value) (jsontext.Value, error)
 	return json.Marshal(org)
 }
 
+// checkDocumentFields refuses the unknown fields of a plain document. A router would accept those of the feed, such as position.
+func (l *inputLine) checkDocumentFields() error {
+	if len(l.Others) == 0 {
+		return nil
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(l.Others), verbatimStrings)
+	_, err := decoder.ReadToken()
+	for ; err == nil && decoder.PeekKind() == '"'; err = decoder.SkipValue() {
+		name, err := decoder.ReadToken()
+		if err != nil {
+			return err
+		} else if !slices.Contains([]string{"title", "body", "attributes"}, name.String()) {
+			return fmt.Errorf("unknown field %.80q", name.String())
+		}
+	}
+	return err
+}
+
 // completeDocument turns a plain document into a put. Its allow and deny become an ACL of the same version.
 func (s *ndjsonSource) completeDocument(line *inputLine, result *record) (err error) {
+	if err := line.checkDocumentFields(); err != nil {
+		return err
+	}
 	line.Op = client.OpPut
 	if isAbsent(line.Version) {
 		line.Version = strconv.AppendInt(nil, s.options.Version, 10)

@@ -94,6 +94,16 @@ func TestAmbiguousRecordsAreRefusedWithLineAndFix(t *testing.T) {
 	}
 }
 
+func TestPlainDocumentWithAFieldOfTheFeedIsRefused(t *testing.T) {
+	for _, field := range []string{"position", "repair", "acl_repair", "past_writes", "acl_past_writes", "deleted_version", "empty_acl_version"} {
+		mock := startMockBulk(t)
+		summary, err := Import(t.Context(), mock.api, strings.NewReader(`{"id":1,"attributes":{"a":1},"`+field+`":"3"}`), newImportOptions(t, FormatNDJSON))
+		require.NoError(t, err)
+		require.Empty(t, mock.lines)
+		require.Contains(t, summary.FirstRefusals[0].Detail, `unknown field "`+field+`"`)
+	}
+}
+
 func TestUnreadableFilesEndTheImport(t *testing.T) {
 	for input, expected := range map[string]string{
 		"name,title\n1,a":                 "--column NAME=id",
