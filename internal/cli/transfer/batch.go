@@ -129,26 +129,27 @@ func (b *batch) buildRequest(ready []*record, maxBytes int) (pending []*record, 
 
 // writeRecords sets the outcome of every record. It repeats only the lines that failed transiently.
 // waitContext ends a wait for earlier batches, but no request.
-func (b *batch) writeRecords(ctx, waitContext context.Context, api *client.Client, schedule *scheduler) error {
+func (b *batch) writeRecords(ctx, waitContext context.Context, limiter *concurrencyLimiter, schedule *scheduler) error {
 	for maxBytes := maxBatchBytes; ; {
 		ready, err := schedule.waitForRecords(waitContext, b)
 		if len(ready) == 0 {
 			return err
 		}
 		isRetry := false
-		if err := retryTransientErrors(ctx, func(ctx context.Context) error {
+		if err := limiter.retryRequest(ctx, func(ctx context.Context) (isLarge bool, _ error) {
 			if isRetry {
 				ready, _ = schedule.listReadyRecords(b)
 			}
 			isRetry = true
 			pending, body := b.buildRequest(ready, maxBytes)
-			if len(pending) > 1 && len(body) > minRequestBytes {
+			if isLarge = len(body) > minRequestBytes; isLarge && len(pending) > 1 {
 				var cancel context.CancelFunc
 				ctx, cancel = context.WithTimeout(ctx, divisibleRequestTimeout)
 				defer cancel()
 			}
-			response, err := api.WriteOrderedBulkLines(ctx, body)
-			return schedule.updateBatch(b, func() error {
+			response, err := limiter.api.WriteOrderedBulkLines(ctx, body)
+			// After a response, the size is not the cause of a line's failure.
+			return isLarge && err != nil, schedule.updateBatch(b, func() error {
 				if len(pending) == 1 && client.HasCode(err, client.CodeTooLarge) {
 					pending[0].outcome = client.BulkItem{Status: http.StatusRequestEntityTooLarge, Code: client.CodeTooLarge, Detail: err.Error()}
 					return nil

@@ -67,6 +67,7 @@ func planCursors(ctx context.Context, api *client.Client, options ExportOptions)
 // chosen in advance would lose documents. A round lets every cursor catch up once. Rounds repeat
 // while they get shorter, so that a small shard is not left as it was at the start.
 func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesRequest, minCatchUpTimeout time.Duration, output chan<- *feedPage) (string, error) {
+	limiter := newConcurrencyLimiter(api, len(cursors))
 	sorters := make([]changeSorter, len(cursors))
 	for index := range sorters {
 		sorters[index] = changeSorter{output, map[string]jsontext.Value{}}
@@ -75,7 +76,7 @@ func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesR
 		if len(cursors) > 1 {
 			// A page of the whole feed closes every partition up to the last change, so that the
 			// position of an idle shard advances too.
-			if _, err := readPage(ctx, api, client.ChangesRequest{After: getLeastPosition(cursors), Limit: 1}); err != nil {
+			if _, err := readPage(ctx, limiter, client.ChangesRequest{After: getLeastPosition(cursors), Limit: 1}); err != nil {
 				return "", err
 			}
 		}
@@ -83,7 +84,7 @@ func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesR
 		readers, ctx := errgroup.WithContext(ctx)
 		for index := range cursors {
 			readers.Go(func() error {
-				return readUntilCaughtUp(ctx, api, &cursors[index], minCatchUpTimeout, sorters[index], &pageCount)
+				return readUntilCaughtUp(ctx, limiter, &cursors[index], minCatchUpTimeout, sorters[index], &pageCount)
 			})
 		}
 		if err := readers.Wait(); err != nil {
@@ -123,11 +124,11 @@ func getLeastPosition(cursors []client.ChangesRequest) string {
 // readUntilCaughtUp ends in bounded time. Its first pass reads up to the end that the feed had at the
 // start, a stretch that writes only shorten. The rest is read from a snapshot, whose end is fixed.
 // A lost snapshot is replaced by a later one, and only that has a timeout.
-func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.ChangesRequest, minCatchUpTimeout time.Duration, sorter changeSorter, pageCount *atomic.Int64) error {
+func readUntilCaughtUp(ctx context.Context, limiter *concurrencyLimiter, cursor *client.ChangesRequest, minCatchUpTimeout time.Duration, sorter changeSorter, pageCount *atomic.Int64) error {
 	var firstPassEnd string
 	var firstPassDuration time.Duration
 	for start, stalledPageCount := time.Now(), 0; ; {
-		page, err := readPage(ctx, api, *cursor)
+		page, err := readPage(ctx, limiter, *cursor)
 		if err != nil {
 			return err
 		}
@@ -176,11 +177,11 @@ func describeMostWrittenOrg(page *feedPage) string {
 	return fmt.Sprintf(", mostly to organization %q,", largest)
 }
 
-func readPage(ctx context.Context, api *client.Client, cursor client.ChangesRequest) (*feedPage, error) {
+func readPage(ctx context.Context, limiter *concurrencyLimiter, cursor client.ChangesRequest) (*feedPage, error) {
 	var body []byte
-	err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {
-		body, err = api.ReadChangesJSON(ctx, cursor)
-		return err
+	err := limiter.retryRequest(ctx, func(ctx context.Context) (isLarge bool, err error) {
+		body, err = limiter.api.ReadChangesJSON(ctx, cursor)
+		return cursor.Limit == 0, err
 	})
 	if err != nil {
 		return nil, err

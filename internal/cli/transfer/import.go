@@ -171,11 +171,11 @@ func (m *importer) runPipeline(ctx context.Context) (err error) {
 	resumed := m.committed
 	go func() {
 		defer close(batches)
-		schedule := newScheduler()
+		schedule, limiter := newScheduler(), newConcurrencyLimiter(m.api, m.options.Concurrency)
 		readErr = m.formBatches(inputContext, resumed, func(current *batch) error {
 			err := enqueueBatch(inputContext, schedule, current, batches)
 			if err == nil {
-				go func() { current.written <- current.writeRecords(ctx, inputContext, m.api, schedule) }()
+				go func() { current.written <- current.writeRecords(ctx, inputContext, limiter, schedule) }()
 			}
 			return err
 		})
