@@ -91,6 +91,24 @@ func TestPartitionLeaderResignsBeforeBarrierTakesTwoElectionTimeouts(t *testing.
 	})
 }
 
+func TestNewLeaderWaitsTwoElectionTimeoutsForItsFirstResponse(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.dropMessages(func(_ link, body *pb.RaftProtocolMessage) bool {
+			return body.GetType() == int32(raftpb.MsgAppResp) || body.GetType() == int32(raftpb.MsgHeartbeatResp)
+		})
+		c.stopNode(nodeA)
+		leader, _ := c.findReplica(c.waitForLeader(1), 1)
+		elected := leader.GetStatus()
+		time.Sleep(3 * electionTicks / 2 * testTickInterval)
+		status := leader.GetStatus()
+		require.True(t, status.IsLeader, "the votes count for the first quorum check")
+		require.Equal(t, elected.Term, status.Term)
+		require.Equal(t, elected.CommitIndex, status.CommitIndex, "a vote acknowledges no entry")
+		time.Sleep(electionTicks * testTickInterval)
+		require.False(t, leader.GetStatus().IsLeader, "the second quorum check needs a response")
+	})
+}
+
 func TestLeaderThatCannotApplyYields(t *testing.T) {
 	c, acknowledged := startParent(t, 1, 3)
 	leaderIndex := c.waitForLeader(parentID)

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -63,9 +64,22 @@ func (g *Group) setLeader(role raft.StateType, leader memberID) {
 		for _, peer := range g.peers {
 			peer.resetHealth(g.tick)
 		}
+		if role == raft.StateLeader {
+			g.markVotersActive()
+		}
 	}
 	g.role, g.leader, g.voteRequests = role, leader, voteRequestSeries{}
 	g.wakeReplica()
+}
+
+// markVotersActive makes a new leader pass its first quorum check, since a majority has just voted for it. Raft counts
+// only responses to the leader's own messages, so with a round trip of electionTicks every new leader would step down.
+// A heartbeat response without a context confirms no barrier and no entry. It only repeats the first append.
+func (g *Group) markVotersActive() {
+	response := &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: g.node.BasicStatus().GetTerm()}
+	for _, voter := range subtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
+		g.stepRaft(convertToRaftMessage(memberID(voter), g.memberID, response))
+	}
 }
 
 // writeAppend handles a MsgStorageAppend. A change of the commit index alone costs no write.
