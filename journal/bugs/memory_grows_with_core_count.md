@@ -15,3 +15,15 @@
 **Failed attempts.** Counting at most 16 cores lowered the peak only from 1,530 to 1,406 MiB, in one run each, against the case's 1,066 MiB. A lower limit would leave most cores of such a node idle
 in a build, to save memory that it has.
 Smaller or fewer workers cannot close the gap either: at a peak of 1,479 MiB, the node's own process had 1,058 MiB.
+
+A heap profile shows about 490 MiB of live heap, half of it heap segments, which the collector's target doubles. The workers add 420 MiB. With 128 instead of 256 MiB of heap segments, in two runs each on a busy machine:
+
+| Heap segments | `GOGC` | Peak, MiB | Collections | CPU time of the node, s |
+| --- | --- | --- | --- | --- |
+| 256 MiB | 100 | 1,497, 1,657 | 19, 18 | 57, 60 |
+| 128 MiB | 100 | 1,287, 1,435 | 22, 21 | 55, 60 |
+| 128 MiB | 50 | 985, 1,137 | 51, 49 | 58, 58 |
+| 128 MiB | 30 | 942, 955 | 93, 91 | 65, 65 |
+
+None was kept. Only the last always met the limit, and missed it again with `GOMAXPROCS=64` (1,077 MiB). It takes five times as many collections, whose cost to queries was not measured.
+`docs/sizing.md` plans 48 MiB for each core beyond 8, which covers all of these peaks.

@@ -14,9 +14,25 @@
 
 Without writers, the export also failed at 400 ms, while that of 6ac343d finished in 102 s.
 
-**Cause** Not the feed. A round trip of 0.8 s equals the election timeout, so Raft's leaders find no active majority and step down, 61 times in the run without writers. Another 10 resigned
-by [the rule for overdue leaders](append_lane_failure.md), which is probably why 6ac343d did better.
+**Cause** Not the feed. A round trip of 0.8 s equals the election timeout, so a new leader failed its first quorum check before any response could arrive, and so did its successors.
+An established leader gets a steady stream of responses, and mostly stayed at 6ac343d. [The rule for overdue leaders](append_lane_failure.md) makes it resign, so that fix was a regression here.
 
-**Fix** None, and none was attempted. A longer election timeout delays every ordinary failover, and only moves the limit.
+**Fix** Partial. A new leader's votes count for its first quorum check. No timeout has changed, and no barrier or lease depends on that check.
+These are the writes of the case's 24 writers in 20 s, as 200 / 503 for each run, on a busy machine. The export was not repeated.
 
-**Test** `slow_links_lose_leaders`, an expected failure that depends on timing.
+| Version | 400 ms | 500 ms |
+| --- | --- | --- |
+| 6ac343d | 247 / 11, 266 / 6 | 59 / 56 |
+| 954f6d7 | 93 / 67, 111 / 55 | |
+| cf48923 | 100 / 41, 67 / 48 | |
+| Just before the fix | 20 / 66 | 0 / 240 |
+| With it | 133 / 11, 151 / 7, 150 / 5 | 56 / 62 |
+
+At 400 ms, no leader now failed a quorum check, against 21 to 29 in each run of the three versions before the fix.
+
+**Test** `TestNewLeaderWaitsTwoElectionTimeoutsForItsFirstResponse`.
+
+**Cost** A new leader sends its first append twice. One that receives nothing after its election steps down after 1.6 s instead of 0.8 s, which an established leader can also take.
+
+**Still open** (`slow_links_lose_leaders`). Every barrier is overdue at that latency, so leaders still resign in turn, at intervals that grow from 10 s, and a write that spans an election can time out.
+A leader cannot tell its own latency from that of all links, and with a higher limit for barriers, one slow leader expires the routers' leases.

@@ -13,4 +13,6 @@ A connection whose bytes are still acknowledged fails after 15 to 20 s, and a ca
 
 **Cost** A link with slow writes carries a keepalive every 2 s. A single reply that takes over 2 s to arrive also counts as a stall. Like any forwarded write, one can reach the leader through both followers.
 
-**Limit** With a stalled connection to every replica, a router can be cut off until those connections fail. A request above 128 KiB uses another connection, which is not probed.
+**Limit** With a stalled connection to every replica, a router can be cut off until those connections fail. With all of a router's connections, or only those of its calls, stalled permanently,
+every request ended within 8.1 s, service resumed and a rollback completed after 18 s, and no acknowledged write was missing. That is within the guarantees for a network partition.
+A request above 128 KiB uses another connection, which is not probed.
