@@ -19,7 +19,6 @@ const (
 )
 
 // OrderedHeader, if "true", makes a bulk request refuse a set_acl line that admits new readers with a refused earlier edit of its document.
-// It also refuses the later memberships that could satisfy the previous ACL.
 const OrderedHeader = "Genswitch-Ordered"
 
 // Operation is one line of a bulk request, or one change of the feed.

@@ -115,7 +115,10 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 }
 
 // isClassHalfFree reports whether x may wait for a leaderless partition. The other half is for the healthy ones.
-func (x *exchange) isClassHalfFree() bool { return x.ticket == nil || x.ticket.IsLimiterHalfFree() }
+// classSplitMembership is exempt, since it refuses no request when it is full.
+func (x *exchange) isClassHalfFree() bool {
+	return x.ticket == nil || x.hasSplitMembershipTicket || x.ticket.IsLimiterHalfFree()
+}
 
 // reportRefusal makes the router admit less of the class and organization of x. Permission changes
 // are exempt: the refusal of one batch must not hold back a single revocation.

@@ -41,10 +41,8 @@ type bulkItem struct {
 	isMisrouted, mayBeApplied bool
 	// isRevokingPut gives a put the priority of a permission change.
 	isRevokingPut bool
-	// isRefusedGrant means that the router has failed the line because of an earlier one, and not its partition.
+	// isRefusedGrant means that refuseGrants has failed the line, and not its partition.
 	isRefusedGrant bool
-	// followsFailedStage means that an earlier stage of its organization has a line with 429 or 503.
-	followsFailedStage bool
 	// isOrdered means that the request has api.OrderedHeader.
 	isOrdered bool
 }
@@ -79,7 +77,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 		return response{}, err
 	}
 	ctx = withBulkDeadline(ctx, time.Now(), bodyBytes)
-	result, failures, stages := &bulkResponseJSON{}, partitionFailures{}, requestStages{}
+	result, failures := &bulkResponseJSON{}, partitionFailures{}
 	erasureTimeout, isOrdered := requestTimeout, x.request.Header.Get(api.OrderedHeader) == "true"
 	for precedingCount := 0; len(x.body) > 0; {
 		if err := result.Items.compressWindow(); err != nil {
@@ -111,7 +109,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 		erasures, others := takeErasures(items)
 		startTime := time.Now()
 		x.refusedEdits.addItems(items)
-		s.writeStages(ctx, x, stages, others)
+		s.writeItems(ctx, s.getMap(), s.refuseGrants(ctx, &x.refusedEdits, others))
 		s.retryRevokingItems(ctx, x, aclPuts)
 		x.refusedEdits.addItems(items)
 		if slices.ContainsFunc(items, func(item bulkItem) bool { return item.Status == http.StatusServiceUnavailable }) {

@@ -119,6 +119,6 @@ func (s *server) releaseBulkTicket(x *exchange, items []bulkItem, bodyBytes int)
 	}
 	if ticket, err := s.acquireSecondTicket(x, classSplitMembership, int64(bulkExpansion*bodyBytes+len(items)*lineOverheadBytes)); err == nil {
 		x.ticket.Release()
-		x.ticket = ticket
+		x.ticket, x.hasSplitMembershipTicket = ticket, true
 	}
 }

@@ -71,21 +71,13 @@ func findDocumentKey(prefix []byte) keyspace.Key {
 	return keyspace.GetDocumentKey(org, id)
 }
 
-// mustKeepOrder reports whether an unwritten line is replayed or ordered.
-func (i *bulkItem) mustKeepOrder() bool { return i.isOrdered || i.operation.FeedTimestamp != 0 }
-
-func (i *bulkItem) refuseGrant(err error) {
-	i.setOutcome(api.WriteResult{}, err)
-	i.isRefusedGrant = true
-}
-
-// refuseGrants fails each replayed or ordered ACL of items that follows one of edits or a failed stage, and may admit a new reader. It returns the other items.
+// refuseGrants fails each replayed or ordered ACL of items that follows one of edits and may admit a new reader. It returns the other items.
 // Any other ACL is concurrent with the edits of its request and may also revoke access, so it passes.
 func (s *server) refuseGrants(ctx context.Context, edits *refusedEdits, items []*bulkItem) []*bulkItem {
 	var indexes []int
 	var operations []*pb.Operation
 	for index, item := range items {
-		if item.kind == kindSetACL && item.mustKeepOrder() && len(item.operation.Acl.GetAllow()) > 0 && (item.followsFailedStage || edits.precedesItem(item)) {
+		if item.kind == kindSetACL && (item.isOrdered || item.operation.FeedTimestamp != 0) && len(item.operation.Acl.GetAllow()) > 0 && edits.precedesItem(item) {
 			indexes, operations = append(indexes, index), append(operations, item.operation)
 		}
 	}
@@ -94,7 +86,8 @@ func (s *server) refuseGrants(ctx context.Context, edits *refusedEdits, items []
 	}
 	for i, grantsNothing := range s.compareACLs(ctx, operations, true) {
 		if !grantsNothing {
-			items[indexes[i]].refuseGrant(apierror.New(apierror.Overloaded, "the ACL may admit new readers, and an earlier line that may replace its document's content or change its readers was refused"))
+			items[indexes[i]].setOutcome(api.WriteResult{}, apierror.New(apierror.Overloaded, "the ACL may admit new readers, and an earlier line that may replace its document's content was refused"))
+			items[indexes[i]].isRefusedGrant = true
 		}
 	}
 	return slices.DeleteFunc(items, func(item *bulkItem) bool { return item.isRefusedGrant })

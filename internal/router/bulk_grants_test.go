@@ -2,12 +2,14 @@ package router
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
 )
 
@@ -63,4 +65,26 @@ func TestOrderedRequestRefusesADirectGrantWithItsEdit(t *testing.T) {
 	reply, err := startFixture(t, newOverloadedNode()).client.WriteOrderedBulkLines(t.Context(), []byte(body))
 	require.NoError(t, err)
 	require.Equal(t, "1:429 2:429 3:200", summarizeItems(reply.Items))
+}
+
+// The ACL of the last put may lose to a stored one that denies the group.
+func TestPutFollowsAnEarlierMembershipAlthoughItsACLHasNoDeny(t *testing.T) {
+	t.Parallel()
+	var writtenIDs []string
+	node := newOverloadedNode()
+	node.onWrite = func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		for _, operation := range request.Operations {
+			writtenIDs = append(writtenIDs, operation.Id)
+		}
+		return acknowledgeWrite(request), nil
+	}
+	reply, err := startFixture(t, node).client.WriteOrderedBulkLines(t.Context(), []byte(formatBulkLine("put", 2)+
+		`{"op":"set_acl","org":"o","id":"d","version":2,"allow":["group:legal"]}
+{"op":"add_member","org":"o","group":"leavers","principal":"user:eve","version":1}
+{"op":"put","org":"o","id":"plan","version":2,"body":"secret","acl":{"version":1,"allow":["everyone"]}}`))
+	require.NoError(t, err)
+	require.Equal(t, "1:200 2:200 3:200 4:200", summarizeItems(reply.Items))
+	node.runLocked(func() {
+		require.Contains(t, writtenIDs[:slices.Index(writtenIDs, "plan")], "leavers")
+	})
 }

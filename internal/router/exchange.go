@@ -38,6 +38,8 @@ type exchange struct {
 	// ticket is nil until the request is admitted.
 	ticket *admission.Ticket
 	class  requestClass
+	// hasSplitMembershipTicket means that ticket is of classSplitMembership, although class is classBulk.
+	hasSplitMembershipTicket bool
 	// refusal is the error of classEdit, for a put that was admitted as classRevokingPut, or that of classBulk,
 	// for a request whose permission changes were salvaged.
 	refusal error

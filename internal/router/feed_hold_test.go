@@ -2,12 +2,14 @@ package router
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
 )
@@ -75,5 +77,21 @@ func TestRequestThatMayBeHeldLeavesTheBulkClass(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "1:200 2:200", summarizeItems(reply.Items))
 		node.runLocked(func() { require.Equal(t, row.usesBulkTicket, usesBulkTicket, row) })
+	}
+}
+
+func TestRequestThatLeftTheBulkClassMayWaitForALeader(t *testing.T) {
+	t.Parallel()
+	server := startFixture(t, &fakeNode{}).server
+	_, err := server.waitForMap(t.Context())
+	require.NoError(t, err)
+	key := keyspace.GetOperationKey(&pb.Operation{Kind: kindAddMember, Org: splitOrg, Id: "agents", Principal: "user:ann"})
+	// These requests take over half of the bytes of classSplitMembership, and an eighth of those of classBulk.
+	for index := range 12 {
+		x := &exchange{request: &http.Request{}, org: splitOrg, class: classBulk}
+		x.ticket, err = server.limiters[classBulk].Acquire(t.Context(), splitOrg, bulkExpansion*maxRecordBytes)
+		require.NoError(t, err)
+		server.releaseBulkTicket(x, []bulkItem{{kind: kindAddMember, key: key}}, maxRecordBytes)
+		require.True(t, x.isClassHalfFree(), index)
 	}
 }

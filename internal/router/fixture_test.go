@@ -84,9 +84,6 @@ func (n *fakeNode) ReadRevocations(_ context.Context, r *pb.ReadRevocationsReque
 }
 
 func (n *fakeNode) FindRevokingPuts(_ context.Context, r *pb.FindRevokingPutsRequest) (*pb.FindRevokingPutsResponse, error) {
-	if n.onFindRevokingPuts == nil {
-		return &pb.FindRevokingPutsResponse{}, nil
-	}
 	return runScript(n, &n.onFindRevokingPuts, r)
 }
 

@@ -102,8 +102,7 @@ func listACLPuts(items []bulkItem) (puts []aclPut) {
 
 // retryRevokingItems writes those of puts that were refused and revoke access.
 func (s *server) retryRevokingItems(ctx context.Context, x *exchange, puts []aclPut) {
-	puts = slices.DeleteFunc(puts, func(put aclPut) bool { return put.item.Status != http.StatusTooManyRequests || put.item.isRefusedGrant })
-	if len(puts) == 0 {
+	if puts = slices.DeleteFunc(puts, func(put aclPut) bool { return put.item.Status != http.StatusTooManyRequests }); len(puts) == 0 {
 		return
 	}
 	ticket, err := s.limiters[classRevokingBulk].Acquire(ctx, x.org, 0)

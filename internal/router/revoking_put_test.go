@@ -18,7 +18,7 @@ func newOverloadedNode() *fakeNode {
 	return &fakeNode{onWrite: refuseAllButPermissions, onFindRevokingPuts: func(request *pb.FindRevokingPutsRequest) (*pb.FindRevokingPutsResponse, error) {
 		reply := &pb.FindRevokingPutsResponse{}
 		for index, put := range request.Puts {
-			if put.Acl.GetVersion() > 5 && (len(put.Acl.Allow) < 2 || len(put.Acl.Deny) > 0) {
+			if put.Acl.Version > 5 && (len(put.Acl.Allow) < 2 || len(put.Acl.Deny) > 0) {
 				reply.Indexes = append(reply.Indexes, uint32(index))
 			}
 		}

@@ -16,7 +16,5 @@ The lines behind a waiting member wait too, revocations included.
 
 **Limits** A program that sends ordered or replayed lines itself must keep that order, as docs/overload.md says. A removal from a denied group still passes a refused ACL, since it is usually a revocation.
 
-**Later** [The router took over this order within a request](membership_passes_refused_acl.md), which removed most of that cost and of those limits.
-
 **Rejected** Writing a request's `add_member` lines last in the router: [that leaks for denied groups](import_exposes_old_text_until_its_end.md).
-Keeping the order only after a first 429 would be fast, but leaks in the request that gets it. The router can refuse a member with the ACL only if it writes the rounds in turn too.
+Keeping the order only after a first 429 would be fast, but leaks in the request that gets it. The router can refuse a member with the ACL only if it writes the rounds in turn too, which [was tried and reverted](bulk_stages_regressions.md).

@@ -5,33 +5,14 @@ Needs root: the data directories are tmpfs mounts in a private mount namespace. 
 import contextlib
 import os
 import shutil
-import signal
 import subprocess
-import sys
 import time
-from collections.abc import Iterator
 
-from local_cluster import Cluster, Process, log_event, poll_until, run_case, start_cluster
+from local_cluster import Cluster, log_event, poll_until, run_case, start_cluster
+from tmpfs_disk import enter_mount_namespace, move_to_tmpfs
 
 MARKER = "confidentialmarker"
 MAX_ACL_COUNT = 3000
-
-
-@contextlib.contextmanager
-def move_to_tmpfs(cluster: Cluster, node: Process, mount_options: str) -> Iterator[str]:
-    directory = node.get_flag("--data-dir")
-    node.stop_process(signal.SIGTERM)
-    os.rename(directory, directory + ".old")
-    os.mkdir(directory)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", mount_options, "tmpfs", directory], check=True)
-    try:
-        shutil.copytree(directory + ".old", directory, dirs_exist_ok=True)
-        node.start_process()
-        assert cluster.wait_until_healthy()
-        yield directory
-    finally:
-        node.stop_process()
-        subprocess.run(["umount", "--lazy", directory])
 
 
 def find_files_with_marker(root_directory: str) -> list[str]:
@@ -54,9 +35,7 @@ def write_acls_until_refused(cluster: Cluster) -> int:
 
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
-    if "--in-namespace" not in sys.argv:
-        subprocess.run(["unshare", "--mount", "true"], check=True)
-        os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv, "--in-namespace"])
+    enter_mount_namespace()
     with start_cluster("--routers", "1", "--partitions", "1") as cluster, contextlib.ExitStack() as stack:
         directories = [stack.enter_context(move_to_tmpfs(cluster, node, "size=2g")) for node in cluster.nodes]
         cluster.put_document("secret", 1, MARKER)

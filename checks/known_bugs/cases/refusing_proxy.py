@@ -9,9 +9,8 @@ from local_cluster import Cluster
 FILLER_COUNT, REFUSAL_COUNT = 2100, 10
 
 
-def read_during_refused_import(cluster: Cluster, first_lines: list[dict[str, Any]], last_line: dict[str, Any], path: str) -> int:
-    """Return the status of GET path at the last refusal of first_lines, which must contain "printer". last_line is in the second batch."""
-    lines = [*first_lines, *({"op": "delete", "id": f"filler-{index}", "version": 1} for index in range(FILLER_COUNT)), last_line]
+def read_during_refused_import(cluster: Cluster, lines: list[dict[str, Any]], path: str) -> int:
+    """Return the status of GET path at the last refusal of the batch that contains "printer". FILLER_COUNT lines exceed a batch."""
     read_statuses: list[int] = []
 
     class RefusingProxy(http.server.BaseHTTPRequestHandler):

@@ -793,7 +793,6 @@ type FindRevokingPutsRequest struct {
 	// Only org, id and acl are set.
 	Puts []*Operation `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
 	// Instead, find the ACLs that certainly admit no new reader, behind a read barrier.
-	// A put without acl is found if its document has none either.
 	FindsNonGranting bool `protobuf:"varint,3,opt,name=finds_non_granting,json=findsNonGranting,proto3" json:"finds_non_granting,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

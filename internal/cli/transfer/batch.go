@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -36,8 +37,11 @@ type batch struct {
 	checksum string
 	// isOrdered means that no other batch is in flight with this one. Only its first record is ordered.
 	isOrdered bool
-	// hasFailed is set once a request has failed, or one of its lines transiently.
-	hasFailed bool
+	// documentHashes are those of records. They do not change once the batch is in flight.
+	documentHashes map[uint64]bool
+	// dependentACLOrgs has the orgHash of each set_acl that follows another line of its document, so the router may refuse it with that edit.
+	// No later add_member of that organization may pass it: the ACL may take the document from that group.
+	dependentACLOrgs, memberAdditionOrgs map[uint64]bool
 	// mayBeWritten is set once a request has, or may have, applied a record.
 	mayBeWritten bool
 	// written receives the result of writeRecords, and committed is closed once it is counted.
@@ -46,7 +50,10 @@ type batch struct {
 }
 
 func newBatch() *batch {
-	return &batch{written: make(chan error, 1), committed: make(chan struct{})}
+	return &batch{
+		documentHashes: map[uint64]bool{}, dependentACLOrgs: map[uint64]bool{}, memberAdditionOrgs: map[uint64]bool{},
+		written: make(chan error, 1), committed: make(chan struct{}),
+	}
 }
 
 func (b *batch) isCommitted() bool {
@@ -58,13 +65,20 @@ func (b *batch) isCommitted() bool {
 	}
 }
 
-func (b *batch) hasPendingRecord() bool {
-	for i := range b.records {
-		if b.records[i].outcome.Status == 0 {
+// mustFollow reports whether b may not be in flight with previous. The lines of a document give the same final state in any
+// order, but a grant that passes a redaction exposes the old text meanwhile.
+func (b *batch) mustFollow(previous *batch) bool {
+	for hash := range b.documentHashes {
+		if previous.documentHashes[hash] {
 			return true
 		}
 	}
-	return false
+	for hash := range b.memberAdditionOrgs {
+		if previous.dependentACLOrgs[hash] {
+			return true
+		}
+	}
+	return b.isOrdered || previous.isOrdered
 }
 
 // hashDocument returns hashes of the org of a bulk line, and of its org and id, or 0 if it lacks one. It does not read the text after them.
@@ -94,6 +108,8 @@ func (b *batch) canAppend(next *record) bool {
 	isOpen := !b.isOrdered || len(b.records) == 1 && bytes.HasPrefix(b.records[0].line, []byte(opPrefix+client.OpResetMember))
 	if len(b.records) == 0 {
 		return true
+	} else if next.isMemberAddition && b.dependentACLOrgs[next.orgHash] {
+		return false
 	}
 	// In the next batch, the ACL of the last document would have to wait for this one.
 	last := &b.records[len(b.records)-1]
@@ -104,6 +120,14 @@ func (b *batch) canAppend(next *record) bool {
 func (r *record) getSize() int { return max(len(r.text), len(r.line)+1) }
 
 func (b *batch) appendRecord(next record) {
+	if next.isACL && b.documentHashes[next.documentHash] {
+		b.dependentACLOrgs[next.orgHash] = true
+	} else if next.isMemberAddition {
+		b.memberAdditionOrgs[next.orgHash] = true
+	}
+	if next.documentHash != 0 {
+		b.documentHashes[next.documentHash] = true
+	}
 	b.records, b.isOrdered, b.byteCount = append(b.records, next), b.isOrdered || next.isOrdered, b.byteCount+next.getSize()
 }
 
@@ -115,54 +139,45 @@ func (b *batch) refuseLastRecord(err error) bool {
 	return len(b.records) > 0
 }
 
-// buildRequest returns the first of ready, and their lines. Only a single line exceeds maxBytes.
-func (b *batch) buildRequest(ready []*record, maxBytes int) (pending []*record, body []byte) {
-	body = make([]byte, 0, min(b.byteCount, maxBytes))
-	for i, next := range ready {
-		if i > 0 && len(body)+len(next.line) >= maxBytes {
-			return ready[:i], body
+// buildRequest returns the first records without an outcome, and their lines. Only a single line exceeds maxBytes.
+func (b *batch) buildRequest(maxBytes int) (pending []*record, body []byte) {
+	for i := range b.records {
+		if next := &b.records[i]; next.outcome.Status == 0 {
+			if pending == nil {
+				body = make([]byte, 0, min(b.byteCount, maxBytes))
+			} else if len(body)+len(next.line) >= maxBytes {
+				break
+			}
+			pending, body = append(pending, next), append(append(body, next.line...), '\n')
 		}
-		body = append(append(body, next.line...), '\n')
 	}
-	return ready, body
+	return pending, body
 }
 
 // writeRecords sets the outcome of every record. It repeats only the lines that failed transiently.
-// waitContext ends a wait for earlier batches, but no request.
-func (b *batch) writeRecords(ctx, waitContext context.Context, limiter *concurrencyLimiter, schedule *scheduler) error {
-	for maxBytes := maxBatchBytes; ; {
-		ready, err := schedule.waitForRecords(waitContext, b)
-		if len(ready) == 0 {
-			return err
-		}
-		isRetry := false
-		if err := limiter.retryRequest(ctx, func(ctx context.Context) (isLarge bool, _ error) {
-			if isRetry {
-				ready, _ = schedule.listReadyRecords(b)
-			}
-			isRetry = true
-			pending, body := b.buildRequest(ready, maxBytes)
+func (b *batch) writeRecords(ctx context.Context, limiter *concurrencyLimiter) (err error) {
+	isPending := func(next record) bool { return next.outcome.Status == 0 }
+	for maxBytes := maxBatchBytes; err == nil && slices.ContainsFunc(b.records, isPending); {
+		err = limiter.retryRequest(ctx, func(ctx context.Context) (isLarge bool, _ error) {
+			pending, body := b.buildRequest(maxBytes)
 			if isLarge = len(body) > minRequestBytes; isLarge && len(pending) > 1 {
 				var cancel context.CancelFunc
 				ctx, cancel = context.WithTimeout(ctx, divisibleRequestTimeout)
 				defer cancel()
 			}
 			response, err := limiter.api.WriteOrderedBulkLines(ctx, body)
+			if len(pending) == 1 && client.HasCode(err, client.CodeTooLarge) {
+				pending[0].outcome = client.BulkItem{Status: http.StatusRequestEntityTooLarge, Code: client.CodeTooLarge, Detail: err.Error()}
+				return false, nil
+			} else if err != nil {
+				b.mayBeWritten, maxBytes = b.mayBeWritten || client.IsOutcomeUnknown(err), max(len(body)/requestSizeDivisor, minRequestBytes)
+				return isLarge, err
+			}
 			// After a response, the size is not the cause of a line's failure.
-			return isLarge && err != nil, schedule.updateBatch(b, func() error {
-				if len(pending) == 1 && client.HasCode(err, client.CodeTooLarge) {
-					pending[0].outcome = client.BulkItem{Status: http.StatusRequestEntityTooLarge, Code: client.CodeTooLarge, Detail: err.Error()}
-					return nil
-				} else if err != nil {
-					b.mayBeWritten, maxBytes = b.mayBeWritten || client.IsOutcomeUnknown(err), max(len(body)/requestSizeDivisor, minRequestBytes)
-					return err
-				}
-				return b.setOutcomes(pending, response.Items)
-			})
-		}); err != nil {
-			return err
-		}
+			return false, b.setOutcomes(pending, response.Items)
+		})
 	}
+	return err
 }
 
 // setOutcomes returns the error of the last line that failed transiently, if any did.

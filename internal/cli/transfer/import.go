@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -171,11 +172,12 @@ func (m *importer) runPipeline(ctx context.Context) (err error) {
 	resumed := m.committed
 	go func() {
 		defer close(batches)
-		schedule, limiter := newScheduler(), newConcurrencyLimiter(m.api, m.options.Concurrency)
+		limiter := newConcurrencyLimiter(m.api, m.options.Concurrency)
+		var recent []*batch // include all that are in flight
 		readErr = m.formBatches(inputContext, resumed, func(current *batch) error {
-			err := enqueueBatch(inputContext, schedule, current, batches)
-			if err == nil {
-				go func() { current.written <- current.writeRecords(ctx, inputContext, limiter, schedule) }()
+			err := enqueueBatch(inputContext, recent, current, batches)
+			if recent = append(slices.DeleteFunc(recent, (*batch).isCommitted), current); err == nil {
+				go func() { current.written <- current.writeRecords(ctx, limiter) }()
 			}
 			return err
 		})
@@ -199,9 +201,16 @@ func (m *importer) runPipeline(ctx context.Context) (err error) {
 }
 
 // enqueueBatch returns once current may be written.
-func enqueueBatch(ctx context.Context, schedule *scheduler, current *batch, batches chan<- *batch) error {
-	if err := schedule.addBatch(ctx, current); err != nil {
-		return err
+func enqueueBatch(ctx context.Context, recent []*batch, current *batch, batches chan<- *batch) error {
+	for _, previous := range recent {
+		if !current.mustFollow(previous) {
+			continue
+		}
+		select {
+		case <-previous.committed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	select {
 	case batches <- current:

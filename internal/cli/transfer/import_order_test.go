@@ -2,13 +2,17 @@ package transfer
 
 import (
 	"bytes"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
@@ -45,7 +49,7 @@ func TestNewMemberWaitsForAnACLThatMayBeRefusedWithItsEdit(t *testing.T) {
 			}).newClient()
 			input := `{"op":"put","org":"acme","id":"` + row.id + `","version":2,"body":"edited"}
 {"op":"set_acl","org":"acme","id":"t","version":2,"allow":["group:legal"]}
-` + strings.Repeat(`{"op":"delete","org":"acme","id":"filler","version":1}`+"\n", maxBatchRecords-2) + `{"op":"add_member","org":"` + row.org + `","group":"agents","principal":"user:eve","version":1}`
+{"op":"add_member","org":"` + row.org + `","group":"agents","principal":"user:eve","version":1}`
 			options := newImportOptions(t, FormatNDJSON)
 			options.Org = ""
 			_, err := Import(t.Context(), api, strings.NewReader(input), options)
@@ -53,6 +57,52 @@ func TestNewMemberWaitsForAnACLThatMayBeRefusedWithItsEdit(t *testing.T) {
 			require.Equal(t, expectedDelay, memberDelay, row)
 		})
 	}
+}
+
+func TestNewMemberWaitsForARefusedEditWhoseACLHasApplied(t *testing.T) {
+	for _, fillerCount := range []int{0, maxBatchRecords} {
+		fakeclock.RunTest(t, func(t *testing.T) {
+			var isMemberSent atomic.Bool
+			api := lineTransport(func(line []byte) string {
+				if bytes.Contains(line, []byte("redacted")) {
+					return `{"status":429,"code":"overloaded"}`
+				} else if bytes.Contains(line, []byte("add_member")) {
+					isMemberSent.Store(true)
+				}
+				return appliedItem
+			}).newClient()
+			input := `{"op":"put","id":"t","version":2,"body":"redacted"}
+{"op":"set_acl","id":"t","version":2,"allow":["group:agents"]}
+` + formatDocuments(0, fillerCount) + `{"op":"add_member","group":"agents","principal":"user:eve","version":1}`
+			_, err := Import(t.Context(), api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+			require.ErrorContains(t, err, "overloaded")
+			require.False(t, isMemberSent.Load(), fillerCount)
+		})
+	}
+}
+
+// lineTransport returns the bulk item of each line.
+type lineTransport func(line []byte) (item string)
+
+func (handle lineTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodGet {
+		return bulkTransport(nil).RoundTrip(request)
+	}
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, err
+	}
+	var items []string
+	for line := range bytes.Lines(body) {
+		items = append(items, handle(line))
+	}
+	response := httptest.NewRecorder()
+	_, _ = response.WriteString(`{"items":[` + strings.Join(items, ",") + "]}")
+	return response.Result(), nil
+}
+
+func (handle lineTransport) newClient() *client.Client {
+	return client.New([]string{"http://router"}, "token", client.WithHTTPClient(&http.Client{Transport: handle}))
 }
 
 func TestImportFailsAcrossARecovery(t *testing.T) {

@@ -28,16 +28,6 @@ var verbatimStrings = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext
 
 func (r *record) setOp(op string) {
 	r.isOrdered, r.isACL, r.isMemberAddition = !slices.Contains(commutativeOps, op), op == client.OpSetACL, op == client.OpAddMember
-	r.isAttributeUpdate, r.isMemberRemoval = op == client.OpSetAttributes, op == client.OpRemoveMember
-	r.hidesDocument = op == client.OpDelete || r.isACL && allowsNobody(r.text)
-}
-
-// allowsNobody reports whether object, an ACL or a set_acl line, has an empty allow list or none.
-func allowsNobody(object []byte) bool {
-	var acl struct {
-		Allow []jsontext.Value `json:"allow"`
-	}
-	return json.Unmarshal(object, &acl) == nil && len(acl.Allow) == 0
 }
 
 type ndjsonSource struct {
@@ -230,7 +220,10 @@ func (s *ndjsonSource) completeDocument(line *inputLine, result *record) (err er
 		}
 		line.ACL, err = json.Marshal(acl)
 	}
-	result.hasNoReaders = !result.hasNoACL && allowsNobody(line.ACL)
+	var acl struct {
+		Allow []jsontext.Value `json:"allow"`
+	}
+	result.hasNoReaders = !result.hasNoACL && json.Unmarshal(line.ACL, &acl) == nil && len(acl.Allow) == 0
 	line.Allow, line.Deny = nil, nil
 	return err
 }

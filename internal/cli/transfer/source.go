@@ -61,12 +61,8 @@ type record struct {
 	isOrdered bool
 	// orgHash and documentHash are the results of hashDocument.
 	orgHash, documentHash uint64
-	// These mark the ops set_acl, set_attributes, add_member and remove_member.
-	isACL, isAttributeUpdate, isMemberAddition, isMemberRemoval bool
-	// hidesDocument marks a delete, and a set_acl that allows nobody.
-	hidesDocument bool
-	// isDependentMembership marks a line of pendingRecords.memberships. The scheduler sets it.
-	isDependentMembership bool
+	// isACL marks a set_acl line, and isMemberAddition an add_member line.
+	isACL, isMemberAddition bool
 	// hasNoACL marks a plain document that leaves its ACL unchanged, and hasNoReaders one with an empty allow list.
 	hasNoACL, hasNoReaders bool
 	// previousErr, if not nil, refuses the previous record, which this one shows to be damaged.

@@ -46,7 +46,6 @@ func (s *Service) findRevokingPuts(puts []*pb.Operation) (indexes []uint32, err 
 }
 
 // findNonGrantingACLs omits the writes that it cannot compare. It ends with the one that exceeds maxComparedACLBytes.
-// It selects a write without an ACL only if its document has none either.
 func (s *Service) findNonGrantingACLs(current *state, writes []*pb.Operation) *pb.FindRevokingPutsResponse {
 	response, comparedBytes := &pb.FindRevokingPutsResponse{}, 0
 	for index, write := range writes {
@@ -55,13 +54,7 @@ func (s *Service) findNonGrantingACLs(current *state, writes []*pb.Operation) *p
 			break
 		}
 		document, err := s.store.GetDocument(write.Org, write.Id)
-		if err != nil || current.checkKey(document.Key) != nil {
-			continue
-		}
-		if document.Acl == nil || write.Acl == nil {
-			if document.Acl == nil && write.Acl == nil {
-				response.Indexes = append(response.Indexes, uint32(index))
-			}
+		if err != nil || current.checkKey(document.Key) != nil || document.Acl == nil {
 			continue
 		}
 		comparedBytes += document.GetACLBytes()

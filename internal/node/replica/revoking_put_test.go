@@ -33,18 +33,6 @@ func TestACLGrantsNothingOnlyIfEachReaderAlreadyHasAccess(t *testing.T) {
 	}).Indexes)
 }
 
-func TestComparisonFindsDocumentsWithoutAnACLOrADeny(t *testing.T) {
-	n := openSplitNode(t, t.TempDir())
-	r := n.loadParent(1)
-	denying, org := newACLWrite("1", 5, "everyone"), newACLWrite("0", 5).Org
-	denying.Acl.Deny = []string{"group:a"}
-	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{newACLWrite("0", 5, "user:a"), denying}})
-	for acl, expected := range map[*pb.ACL]uint32{nil: 2, {}: 0} {
-		writes := []*pb.Operation{{Org: org, Id: "0", Acl: acl}, {Org: org, Id: "1", Acl: acl}, {Org: org, Id: "absent", Acl: acl}}
-		require.Equal(t, []uint32{expected}, n.findNonGrantingACLs(r.state.Load(), writes).Indexes)
-	}
-}
-
 func TestComparisonOfACLsCountsThosePastItsLimit(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	r := n.loadParent(1)
