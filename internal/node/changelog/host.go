@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
@@ -36,6 +37,7 @@ type Host struct {
 	messenger *messenger
 	backlog   backlog.Node
 	schedule  tickSchedule
+	removals  removal.Retrier
 	// writeCount counts the log appends of all groups and the chunks of incoming snapshots.
 	writeCount atomic.Uint64
 	// isStopping is set by HandOverLeadership.
@@ -205,6 +207,7 @@ func (h *Host) Close() (err error) {
 	h.stopGroups()
 	h.lifecycleMutex.Unlock()
 	h.goroutines.Wait()
+	h.removals.StopRetries()
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
 	if h.wal != nil {

@@ -145,7 +145,7 @@ func (h *Host) hasSnapshotFile(snapshotID uint64) (bool, error) {
 
 // discardSnapshotFile removes a file that no state refers to. Open repeats a failed removal.
 func (h *Host) discardSnapshotFile(snapshotID uint64) {
-	_ = h.config.FS.Remove(h.getSnapshotPath(snapshotID))
+	_ = h.removals.RemoveFile(h.config.FS, h.getSnapshotPath(snapshotID))
 }
 
 func (h *Host) removeUnusedSnapshotFiles(replicas replayedReplicas) error {

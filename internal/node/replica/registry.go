@@ -11,6 +11,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -25,6 +26,8 @@ type registry struct {
 	config  Config
 	store   *store.Store
 	indexer *generation.Indexer
+	// removals retries the deletion of generations. A retry takes an applyMutex.
+	removals removal.Retrier
 
 	// rangeMutex is held while a replica is added or removed, or a range changes its owner.
 	rangeMutex sync.Mutex
@@ -152,6 +155,7 @@ func (s *registry) sweepTexts(cutoff time.Time) error {
 }
 
 func (s *registry) closeAll() error {
+	s.removals.StopRetries()
 	for _, r := range s.getReplicas() {
 		r.applyMutex.Lock()
 		r.unloadState()

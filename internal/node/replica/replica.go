@@ -24,8 +24,9 @@ type replica struct {
 
 	// applyMutex is held while a record is applied or the state is replaced. A reader that holds it
 	// sees the store and the catalog at the same record. Searches do not take it.
-	applyMutex sync.RWMutex
-	stored     *pb.StoredPartition
+	applyMutex  sync.RWMutex
+	stored      *pb.StoredPartition
+	isDestroyed bool
 	// state is nil until the partition is initialized, and while it is being replaced.
 	state       atomic.Pointer[state]
 	checkpoints checkpointSet
@@ -169,7 +170,24 @@ func (r *replica) deleteGenerations(dropped []*generation.Generation, configurat
 	}
 	if err := r.deleteFiles(dropped, isDeleted); err != nil {
 		r.registry.config.Logger.Error("cannot delete a dropped generation", "partition", r.id, "error", err)
+		r.retryDeletion(err, isDeleted)
 	}
+}
+
+// retryDeletion repeats a DeleteFiles that has returned err. It keeps a generation that is open again, as after a restore.
+func (r *replica) retryDeletion(err error, isDeleted func(generation.ID) bool) {
+	r.registry.removals.RetryOnError(err, func() error {
+		r.applyMutex.RLock()
+		defer r.applyMutex.RUnlock()
+		if r.isDestroyed {
+			return nil
+		}
+		current, err := r.getState()
+		if err != nil {
+			return err
+		}
+		return r.registry.indexer.DeleteFiles(r.id, func(id generation.ID) bool { return isDeleted(id) && current.generations[id] == nil })
+	})
 }
 
 // deleteFiles deletes the generations that isDeleted selects, and unmaps closed, which frees their disk blocks.
@@ -223,6 +241,7 @@ func (r *replica) deleteLostGenerations() {
 	}
 	if err := r.registry.indexer.DeleteFiles(r.id, isLost); err != nil {
 		r.registry.config.Logger.Error("cannot delete a generation of a lost history", "partition", r.id, "error", err)
+		r.retryDeletion(err, isLost)
 	}
 }
 
@@ -231,6 +250,7 @@ func (r *replica) Destroy() error {
 	defer r.registry.removeReplica(r.id)
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
+	r.isDestroyed = true
 	var generations []*generation.Generation
 	if current := r.state.Load(); current != nil {
 		generations = slices.Collect(maps.Values(current.generations))

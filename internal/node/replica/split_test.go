@@ -35,9 +35,13 @@ type splitNode struct {
 }
 
 func openSplitNode(t testing.TB, directory string) splitNode {
+	return openSplitNodeWithFilesystem(t, vfs.Default, directory)
+}
+
+func openSplitNodeWithFilesystem(t testing.TB, filesystem vfs.FS, directory string) splitNode {
 	service, err := Open(Config{
 		Pressure: pressure.New(vfs.Default, t.TempDir()),
-		FS:       vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler),
+		FS:       filesystem, Directory: directory, Logger: slog.New(slog.DiscardHandler),
 		GetGroup: func(changelog.GroupID) *changelog.Group { return nil }, OnFatalError: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -116,4 +117,22 @@ func TestLaterVersionWithAnotherHeaderIsNotCorruption(t *testing.T) {
 	if _, err := tryOpenLog(filesystem, 1<<20); err == nil || errors.Is(err, ErrCorrupt) {
 		t.Fatalf("error is %v, expected one about the version", err)
 	}
+}
+
+func TestFailedRemovalOfSegmentIsRetried(t *testing.T) {
+	var hasFailed atomic.Bool
+	memory := vfs.NewMem()
+	log := openLog(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRemove && operation.Path == getTestSegmentPath(1) && !hasFailed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	})), 1)
+	log.appendPayload("released")
+	log.ReleaseSegments(log.appendPayload("kept").Segment)
+	log.appendPayload("last")
+	require.Eventually(t, func() bool {
+		_, err := memory.Stat(getTestSegmentPath(1))
+		return err != nil && hasFailed.Load()
+	}, time.Minute, 10*time.Millisecond)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/base/batching"
+	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 )
 
@@ -50,6 +51,7 @@ type Log struct {
 	config     Config
 	writer     segmentWriter // Owned by the goroutine that runs writeBatches.
 	goroutines sync.WaitGroup
+	removals   removal.Retrier
 
 	queueMutex  sync.Mutex
 	hasRequests sync.Cond
@@ -230,6 +232,7 @@ func (l *Log) Close() error {
 }
 
 func (l *Log) closeFiles() (err error) {
+	l.removals.StopRetries()
 	l.segmentsMutex.Lock()
 	defer l.segmentsMutex.Unlock()
 	if l.writer.file != nil {

@@ -246,7 +246,7 @@ func (l *Log) rotateSegment() error {
 		// Unlinking a large file is slow, so it stays off the write path. Open repeats a failed removal.
 		l.goroutines.Go(func() {
 			_ = released.file.Close()
-			_ = l.config.FS.Remove(l.getSegmentPath(released.sequence))
+			_ = l.removals.RemoveFile(l.config.FS, l.getSegmentPath(released.sequence))
 		})
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
@@ -27,11 +28,15 @@ const (
 // no location is ever durable before its text.
 type pebbleFilesystem struct {
 	vfs.FS
-	texts  *textfile.Set
-	logger pebbleLogger
+	texts    *textfile.Set
+	logger   pebbleLogger
+	removals *removal.Retrier
 }
 
 func (f pebbleFilesystem) Unwrap() vfs.FS { return f.FS }
+
+// Remove retries a failure, after which Pebble would keep the file until its next Open. Pebble reuses no name.
+func (f pebbleFilesystem) Remove(name string) error { return f.removals.RemoveFile(f.FS, name) }
 
 // Create lets only a table fail for a full disk. Pebble survives no other failure: it panics for the
 // manifest, and an Open that fails at the OPTIONS file leaves its background work running.

@@ -31,7 +31,7 @@ func TestScrubRewritesTablesThatExceedTheFreeSpace(t *testing.T) { checkTableScr
 // Small tables give a megabyte as many levels as a store of gigabytes has.
 func checkTableScrub(t *testing.T, availableBytes uint64) {
 	s := &Store{failure: newFailure(func(err error) { t.Error(err) })}
-	options := buildOptions(Config{Logger: slog.New(slog.DiscardHandler)}, nil, s.failure)
+	options := buildOptions(Config{Logger: slog.New(slog.DiscardHandler)}, pebbleFilesystem{}, s.failure)
 	options.FS, options.TargetFileSizes[0], options.LBaseMaxBytes, options.DisableAutomaticCompactions = vfs.NewMem(), 8<<10, 32<<10, true
 	s.config.FS = fixedUsageFS{options.FS, availableBytes}
 	var hasExceededSpace atomic.Bool

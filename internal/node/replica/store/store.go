@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
@@ -69,14 +70,15 @@ type Store struct {
 	Reader
 	PendingACLs PendingACLs
 
-	db        *pebble.DB
-	config    Config
-	texts     *textfile.Set
-	garbage   garbageQueue
-	locations locationCache
-	erasures  erasureSet
-	failure   failure
-	transfers transferState
+	db         *pebble.DB
+	config     Config
+	filesystem pebbleFilesystem
+	texts      *textfile.Set
+	garbage    garbageQueue
+	locations  locationCache
+	erasures   erasureSet
+	failure    failure
+	transfers  transferState
 	// scrubRequestCount is guarded by garbage.sweepMutex.
 	scrubRequestCount uint64
 
@@ -115,18 +117,20 @@ func Open(config Config) (*Store, error) {
 	}
 	var db *pebble.DB
 	failure := newFailure(config.OnFatalError)
+	filesystem := pebbleFilesystem{config.FS, texts, pebbleLogger{config.Logger}, &removal.Retrier{}}
 	if err = removeOptionsFiles(config.FS, config.Directory); err == nil {
-		db, err = pebble.Open(config.Directory, buildOptions(config, texts, failure))
+		db, err = pebble.Open(config.Directory, buildOptions(config, filesystem, failure))
 	}
 	// Pebble marks neither a missing file nor a truncated table as corruption, and has no type for the latter.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || err != nil && strings.Contains(err.Error(), "object size mismatch") {
 		err = errors.Join(ErrCorrupt, err)
 	}
 	if err != nil {
+		filesystem.removals.StopRetries()
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), texts.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{db: db, config: config, texts: texts, locations: newLocationCache(), stopBackground: cancel, failure: failure}
+	s := &Store{db: db, config: config, filesystem: filesystem, texts: texts, locations: newLocationCache(), stopBackground: cancel, failure: failure}
 	s.erasures.byOrg = map[string][]*pb.Erasure{}
 	s.Reader = Reader{db, s}
 	if err = s.upgradeFormat(); err == nil {
@@ -154,11 +158,11 @@ func getCacheBytes() int64 {
 	return 2*memTableBytes + min(int64(pressure.GetBudgetCoreCount())*cacheBytesPerCore, maxCacheBytes)
 }
 
-func buildOptions(config Config, texts *textfile.Set, failure failure) *pebble.Options {
+func buildOptions(config Config, filesystem pebbleFilesystem, failure failure) *pebble.Options {
 	// GOMAXPROCS rises while the node is paging, when the disk has nothing to spare.
 	compactionCount := max(1, runtime.GOMAXPROCS(0)/4)
 	options := &pebble.Options{
-		FS:                          pebbleFilesystem{config.FS, texts, pebbleLogger{config.Logger}},
+		FS:                          filesystem,
 		Logger:                      pebbleLogger{config.Logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
@@ -232,6 +236,7 @@ func (s *Store) Sync() error {
 func (s *Store) Close() error {
 	s.stopBackground()
 	s.background.Wait()
+	s.filesystem.removals.StopRetries()
 	return errors.Join(s.db.Close(), s.texts.Close(), s.syncs.closeMarker())
 }
 

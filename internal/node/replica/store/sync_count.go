@@ -24,7 +24,7 @@ type syncCounter struct {
 
 // openSyncCounter returns ErrCorrupt if the database is older than the last completed Sync.
 func (s *Store) openSyncCounter() error {
-	marker, markedText, err := atomicfs.LocateMarker(pebbleFilesystem{s.config.FS, s.texts, pebbleLogger{s.config.Logger}}, s.config.Directory, syncMarkerName)
+	marker, markedText, err := atomicfs.LocateMarker(s.filesystem, s.config.Directory, syncMarkerName)
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (s *Store) readTables(ctx context.Context, limiter *rate.Limiter, read func
 	if err != nil {
 		return err
 	}
-	options := buildOptions(s.config, s.texts, s.failure)
+	options := buildOptions(s.config, s.filesystem, s.failure)
 	options.EnsureDefaults()
 	for _, table := range slices.Concat(levels...) {
 		path := options.FS.PathJoin(s.config.Directory, fmt.Sprintf("%s.sst", table.BackingSSTNum))

@@ -84,7 +84,7 @@ func (s *Set) RetireFile(number Number) {
 // DeleteRetiredFiles deletes the retired files that are not pinned.
 func (s *Set) DeleteRetiredFiles() (err error) {
 	for _, f := range s.takeRetiredFiles() {
-		err = errors.Join(err, f.close(), s.filesystem.Remove(f.path))
+		err = errors.Join(err, f.close(), s.removals.RemoveFile(s.filesystem, f.path))
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 )
 
@@ -39,6 +40,7 @@ type Set struct {
 	filesystem vfs.FS
 	directory  string
 	fileBytes  int64
+	removals   removal.Retrier
 	streams    [streamCount]struct {
 		mutex sync.Mutex
 		// active is nil until the next append. A file is never appended to after a restart.
@@ -234,6 +236,7 @@ func (s *Set) ListFiles() (infos []FileInfo) {
 
 // Close closes all files without syncing them.
 func (s *Set) Close() (err error) {
+	s.removals.StopRetries()
 	for _, f := range s.getFiles() {
 		err = errors.Join(err, f.close())
 	}
