@@ -7,7 +7,7 @@
 **Cause** Held requests kept their bulk slots in the router, of which an organization has 48, so its other requests queued. A build with four times the slots had no delay.
 
 **Fix** Once it is parsed, a request of up to 1 MiB with a split organization's membership moves to a limiter of its own. If that is full, it keeps its bulk slot.
-A model-run review found that ten requests of 1 MiB filled half of that limiter, and then got 503 instead of waiting for a leaderless partition. That rule no longer applies to it.
+A model-run review found that eight requests of 1 MiB filled half of that limiter, so that further ones would get 503 instead of waiting for a leaderless partition. That rule no longer applies to it.
 
 **Test** `TestRequestThatMayBeHeldLeavesTheBulkClass`, `TestRequestThatLeftTheBulkClassMayWaitForALeader`. In two runs of the original case, the slowest plain put took 0.42 and 0.54 s instead of 1.58 s, and no request failed.
 

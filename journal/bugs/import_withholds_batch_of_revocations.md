@@ -10,3 +10,6 @@
 Earlier releases also stopped, after `--concurrency` batches. Sending the independent lines of a waiting batch would restore only that distance, and the import cannot tell which non-empty ACLs grant nothing.
 
 **Test** `import_withholds_batch_of_revocations`, an expected failure.
+
+**Not tried** Sending only the deletes and empty ACLs of a waiting batch early. Removals, narrower ACLs and all later batches would still wait,
+and a line that passed another with its document and version would change which of them is the conflict.
