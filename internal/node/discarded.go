@@ -18,23 +18,40 @@ import (
 // discardedCheckInterval separates the rounds of calls to all nodes while data is discarded.
 const discardedCheckInterval = time.Second
 
+// discardedRetryInterval follows a failure to list or delete discarded data.
+const discardedRetryInterval = 5 * time.Second
+
 // unknownNodeID stands for a discarded identity whose file is unreadable, so that it may be any node.
 const unknownNodeID clustermap.NodeID = 0
 
-// deleteDiscardedOnceUnneeded frees the data of earlier identities once no group can need it.
+// deleteDiscardedOnceUnneeded frees the data of earlier identities once no group can need it. It must
+// return before the member's own identity is discarded, which uses the same directory.
 func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context) {
 	ids, err := m.directory.listDiscardedIdentities()
-	for err == nil && m.mayNeedDiscardedData(ctx, ids) {
+	for m.waitForDeletionRetry(ctx, err) {
+		ids, err = m.directory.listDiscardedIdentities()
+	}
+	if err != nil {
+		return
+	}
+	for m.mayNeedDiscardedData(ctx, ids) {
 		if !ctxtime.TrySleep(ctx, discardedCheckInterval) {
 			return
 		}
 	}
-	if err == nil {
+	err = m.directory.deleteDiscardedState()
+	for m.waitForDeletionRetry(ctx, err) {
 		err = m.directory.deleteDiscardedState()
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		m.Logger.Warn("cannot delete the data of earlier identities", "error", err)
+}
+
+// waitForDeletionRetry returns false if err is nil or fs.ErrNotExist, or if ctx ends.
+func (m *member) waitForDeletionRetry(ctx context.Context, err error) bool {
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		return false
 	}
+	m.Logger.Warn("cannot delete the data of earlier identities", "error", err)
+	return ctxtime.TrySleep(ctx, discardedRetryInterval)
 }
 
 // mayNeedDiscardedData is false once every group has a leader, and each of ids is retired, has never been a member,

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -41,6 +42,8 @@ type fileSet struct {
 	totalBytes int64
 	nextNumber uint64
 	version    *fileVersion
+	// orphanPaths holds the unattached files whose removal has failed. Their numbers are below nextNumber, so none is reused.
+	orphanPaths []string
 }
 
 // fileVersion counts the readers that started while it was current. A reader can reach the files of
@@ -122,10 +125,42 @@ func (s *fileSet) openFiles(scheme *analysis.Scheme) (files []*storedFile, err e
 		}
 	}
 	for path, cause := range unusable {
-		cause = errors.Join(cause, filesystem.Remove(path))
+		cause = errors.Join(cause, s.removeOrphan(path))
 		s.indexer.Logger.Warn("deleted an incomplete or damaged segment file", "path", path, "error", cause)
 	}
 	return files, nil
+}
+
+// removeOrphan removes an unattached file. Sweeps retry a failure, since no erasure would reach the file.
+func (s *fileSet) removeOrphan(path string) error {
+	err := s.indexer.FS.Remove(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.orphanPaths = append(s.orphanPaths, path)
+	}
+	return err
+}
+
+func (s *fileSet) hasOrphans() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.orphanPaths) > 0
+}
+
+// retryOrphanRemovals must not run once the generation is closed, when another fileSet may use the same paths.
+func (s *fileSet) retryOrphanRemovals() {
+	s.mutex.Lock()
+	paths := s.orphanPaths
+	s.orphanPaths = nil
+	s.mutex.Unlock()
+	var firstErr error
+	for _, path := range paths {
+		firstErr = cmp.Or(firstErr, s.removeOrphan(path))
+	}
+	if firstErr != nil {
+		s.indexer.Logger.Warn("cannot delete an unused segment file", "directory", s.directory, "error", firstErr)
+	}
 }
 
 // addFile must follow the publication of the file's segments, or a sweep would take it for obsolete.

@@ -41,12 +41,14 @@ type fixture struct {
 	peers      Peers
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithFilesystem(t, vfs.Default) }
+
+func newFixtureWithFilesystem(t *testing.T, filesystem vfs.FS) *fixture {
 	f := &fixture{T: t, writer: storetest.OpenWriterOnDisk(t, 4<<20), catalog: catalog.New()}
 	f.peers = replicaPeers{&replicaSet{replicas: []*fixture{f}}, 1}
 	var err error
 	f.indexer, err = StartIndexer(IndexerConfig{
-		FS: vfs.Default, Directory: t.TempDir(), Store: f.writer.Reader, Pressure: pressure.New(vfs.Default, t.TempDir()),
+		FS: filesystem, Directory: t.TempDir(), Store: f.writer.Reader, Pressure: pressure.New(vfs.Default, t.TempDir()),
 		Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)

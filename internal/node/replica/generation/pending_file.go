@@ -76,8 +76,8 @@ func (s *fileSet) commitFile(file *storedFile, class pressure.Class) error {
 	return err
 }
 
-// discardFile leaves to the next openFiles what it cannot delete, and the mapping to the garbage collector.
-func (s *fileSet) discardFile(file *storedFile) { _ = s.indexer.FS.Remove(file.path + temporarySuffix) }
+// discardFile leaves to the next sweep what it cannot delete, and the mapping to the garbage collector.
+func (s *fileSet) discardFile(file *storedFile) { _ = s.removeOrphan(file.path + temporarySuffix) }
 
 // syncDirectory makes the names of the committed files durable, and the names of parentCount directories above them.
 func (s *fileSet) syncDirectory(parentCount int) (err error) {

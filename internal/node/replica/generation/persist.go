@@ -59,7 +59,7 @@ func (g *Generation) startPersistIfDue() {
 	switch {
 	case completesScan || g.heapBytes.Load() > 0 && (isIdle || time.Since(state.flushTime) > maxHeapAge):
 		g.startPersist(math.MaxInt64)
-	case g.needsSweep.Load() && time.Since(state.sweepTime) > sweepInterval:
+	case time.Since(state.sweepTime) > sweepInterval && (g.needsSweep.Load() || g.files.hasOrphans()):
 		g.startPersist(0)
 	}
 }
@@ -79,6 +79,7 @@ func (g *Generation) startPersist(heapBytes int64) {
 	completesScan := isFlush && g.scan.needsFlush()
 	g.submitJob(job{class: persistClass, run: func() {
 		g.needsSweep.Store(false)
+		g.files.retryOrphanRemovals()
 		err := g.persistSegments(heapBytes)
 		if err == nil && completesScan && g.files.getTotalBytes() > 0 {
 			err = g.files.syncDirectory(2)
