@@ -22,6 +22,8 @@ type deferredFiles struct {
 
 // reopenFiles attaches the segments on disk, now or when the log's replay has reached them.
 func (g *Generation) reopenFiles(clock keyspace.Timestamp) error {
+	_, err := g.indexer.FS.Stat(g.files.directory)
+	g.bulk.hadDirectory = err == nil
 	files, err := g.files.openFiles(g.Scheme)
 	if err != nil {
 		return err

@@ -57,6 +57,9 @@ type bulkScan struct {
 	// isBuild means that the scan started before the generation was ready, or continues one that did. Its units then wait for disk
 	// space, also once other replicas have made the generation ready. Other scans leave such units to rounds, which index in memory.
 	isBuild atomic.Bool
+	// hadDirectory means that the generation's directory existed at Open. Only its marker then makes the scan a build:
+	// the settings may be from a replayed record that precedes the one that made the generation ready.
+	hadDirectory bool
 
 	mutex sync.Mutex
 	units map[unitID]*unit
@@ -82,7 +85,7 @@ func (g *Generation) startScan() {
 	if wasStarted {
 		return
 	}
-	g.bulk.isBuild.Store(!g.GetSettings().Ready || g.bulk.isBuild.Load() || g.bulk.hasBuildMarker())
+	g.bulk.isBuild.Store(!g.GetSettings().Ready && !g.bulk.hadDirectory || g.bulk.isBuild.Load() || g.bulk.hasBuildMarker())
 	views := map[*orgIndex]*catalog.View{}
 	for _, o := range scanned {
 		views[o] = o.org.GetView()

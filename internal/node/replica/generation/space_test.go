@@ -124,6 +124,29 @@ func TestBuildStaysPausedOnLowDiskOnceItsGenerationIsReady(t *testing.T) {
 	require.False(t, g.bulk.hasBuildMarker())
 }
 
+func TestReplayedCreationOfFinishedBuildIsNotPausedOnLowDisk(t *testing.T) {
+	for _, availableBytes := range []uint64{200 << 20, 400 << 20} {
+		f, filesystem := newLowDiskFixture(t)
+		filesystem.availableBytes.Store(1 << 30)
+		f.generation.SetSettings(newUnreadySettings())
+		f.requireIndexEqualsStore()
+		files, _ := f.generation.files.listFiles()
+		require.NotEmpty(t, files)
+		f.generation.Close()
+		for _, file := range files {
+			require.NoError(t, filesystem.RemoveAll(file.path))
+		}
+
+		filesystem.availableBytes.Store(availableBytes)
+		f.indexer.isDiskFull.Store(true)
+		var err error
+		f.generation, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newUnreadySettings())
+		require.NoError(t, err)
+		f.generation.SetSettings(newSettings(false))
+		f.requireIndexEqualsStore()
+	}
+}
+
 func TestUnitOfBuildWaitsUntilItFitsOutsideTheReserve(t *testing.T) {
 	f, filesystem := newLowDiskFixture(t)
 	f.generation.SetSettings(newUnreadySettings())

@@ -33,6 +33,7 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 		g.indexer.Logger.Warn("cannot link segment files; their documents are indexed again",
 			"directory", child.files.directory, "error", err)
 	}
+	child.bulk.setBuildMarker(true)
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	isServing := g.scan.isStarted && g.scan.pendingCount == 0 && g.GetSettings().Ready
