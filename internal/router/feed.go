@@ -130,6 +130,8 @@ type feedSource struct {
 	revocations []*pb.Change
 	// hasDeferredChange means that the last read ended before a change of over maxBytes.
 	hasDeferredChange bool
+	// wasReadEmpty means that the last read found no change.
+	wasReadEmpty bool
 	// hasErasure means that the partition has erased a split organization, and its home partition has too.
 	hasErasure bool
 	// limit and maxBytes size the next read. They double with each one.
@@ -261,9 +263,20 @@ func (p *feedPage) mergeSources(ctx context.Context) (hasReachedEnd bool, err er
 		if hasAdvanced := p.hasPassedChange || first == nil && p.next != after; p.isFull() || hasAdvanced && time.Now().After(deadline) {
 			return false, nil
 		}
+		if first == nil {
+			blockers = preferNonEmptySources(blockers)
+		}
 		err = p.readSources(ctx, p.addUnclosedSources(blockers))
 	}
 	return false, err
+}
+
+// preferNonEmptySources omits the sources with wasReadEmpty, unless that leaves none. They may have scanned beyond the page's end already.
+func preferNonEmptySources(sources []*feedSource) []*feedSource {
+	if preferred := slices.DeleteFunc(slices.Clone(sources), func(source *feedSource) bool { return source.wasReadEmpty }); len(preferred) > 0 {
+		return preferred
+	}
+	return sources
 }
 
 // addUnclosedSources lets all partitions be closed in one round trip, once one of blockers must be.
@@ -390,6 +403,7 @@ func (p *feedPage) readSource(ctx context.Context, source *feedSource, defersLar
 		source.buffer = source.buffer[1:]
 	}
 	source.recordDependencies(reply)
+	source.wasReadEmpty = len(reply.Changes) == 0 && !reply.HasDeferredChange
 	source.recoveryNumber = max(source.recoveryNumber, reply.RecoveryNumber)
 	source.isComplete, source.hasDeferredChange = source.isComplete || source.scanned >= source.clock, reply.HasDeferredChange
 	if source.groupFilter = reply.GroupFilter; source.isComplete && p.snapshotAction == readSnapshot {

@@ -37,3 +37,25 @@ func TestFeedReadsOnlyTheLargeChangesOfItsPage(t *testing.T) {
 	}
 	node.runLocked(func() { require.LessOrEqual(t, readCount, 3*count) })
 }
+
+// The first partition has a change at every timestamp. The others have none, and scan 1,000 timestamps in each read.
+func TestFeedDoesNotScanEmptyPartitionsBeyondItsPage(t *testing.T) {
+	const partitionCount, pageLimit = 16, 1000
+	var emptyReadCount int
+	node := &fakeNode{partitionCount: partitionCount, onReadChanges: func(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+		reply := &pb.ReadChangesResponse{Range: getRangeAmong(request.PartitionId, partitionCount), Clock: 1 << 20}
+		if request.PartitionId != 1 {
+			emptyReadCount++
+			reply.ScannedTimestamp = request.FirstTimestamp + pageLimit
+			return reply, nil
+		}
+		for offset := range uint64(request.Limit) {
+			reply.ScannedTimestamp = request.FirstTimestamp + offset
+			reply.Changes = append(reply.Changes, &pb.Change{Timestamp: reply.ScannedTimestamp, Operation: &pb.Operation{Kind: kindDelete, Org: "o", Id: "d", Version: 1}})
+		}
+		return reply, nil
+	}}
+	_, err := startFixture(t, node).client.ReadChanges(t.Context(), client.ChangesRequest{Limit: pageLimit})
+	require.NoError(t, err)
+	node.runLocked(func() { require.LessOrEqual(t, emptyReadCount, 3*partitionCount) })
+}

@@ -13,6 +13,10 @@ import (
 // maxScannedPositions bounds the work of one ReadChanges call whose filter matches little.
 const maxScannedPositions = 100_000
 
+// skippedPositionsPerChange times the request's Limit bounds the entries of relatives that one ReadChanges call skips.
+// Otherwise, a child that owns few shared entries would scan all of them for each page of the feed.
+const skippedPositionsPerChange = 64
+
 // ReadChanges returns the registers of the snapshot's partition that changed in the requested
 // interval, in position order.
 func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
@@ -21,16 +25,24 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 		return nil, err
 	}
 	response := &pb.ReadChangesResponse{Range: state.Range, Clock: state.Clock}
-	response.ErasedOrg, err = s.findErasedContinuation(keyspace.DecodeRange(state.Range).First, request.FirstTimestamp)
+	keys := keyspace.DecodeRange(state.Range)
+	response.ErasedOrg, err = s.findErasedContinuation(keys.First, request.FirstTimestamp)
 	if err != nil || request.Limit == 0 {
 		return response, err
 	}
 	response.ScannedTimestamp = min(state.Clock, request.LastTimestamp)
 	erasedOrgs := map[string]bool{}
-	var scannedCount, replyBytes int
+	var scannedCount, skippedCount, replyBytes int
 	err = s.scanPositions(s.partition, state, keyspace.Timestamp(request.FirstTimestamp), func(key, registerKey []byte) error {
 		timestamp := binary.BigEndian.Uint64(key[len(key)-8:])
 		if timestamp > request.LastTimestamp {
+			return errStopScan
+		}
+		if !keys.Contains(decodeKeyPrefix(registerKey)) {
+			if skippedCount++; skippedCount < skippedPositionsPerChange*int(request.Limit) {
+				return nil
+			}
+			response.ScannedTimestamp = min(response.ScannedTimestamp, timestamp)
 			return errStopScan
 		}
 		var org []byte
@@ -41,7 +53,7 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 		if isSelected && registerKey[0] != tableErasures {
 			isErased, found := erasedOrgs[string(org)]
 			if !found {
-				if isErased, err = s.hasErasure(string(org), keyspace.DecodeRange(state.Range)); err != nil {
+				if isErased, err = s.hasErasure(string(org), keys); err != nil {
 					return err
 				}
 				erasedOrgs[string(org)] = isErased

@@ -89,7 +89,7 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 				return written, err
 			}
 		}
-		if err := s.scanPositions(s.partition, state, 0, writePair); err != nil {
+		if err := s.scanPositions(s.partition, state, 0, filterPositions(keyspace.DecodeRange(state.Range), writePair)); err != nil {
 			return written, err
 		}
 	}

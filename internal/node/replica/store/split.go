@@ -51,14 +51,27 @@ func (b *Batch) CommitSplit(parent *pb.StoredPartition, configuration *pb.Config
 	return child, b.Commit(parent)
 }
 
-// scanPositions passes a partition's position entries from first on to visit, in timestamp order.
-func (r Reader) scanPositions(partition keyspace.PartitionID, state *pb.StoredPartition, first keyspace.Timestamp, visit func(key, registerKey []byte) error) error {
-	return r.scanLineage(append(slices.Clone(state.Ancestors), &pb.Ancestor{PartitionId: uint32(partition), Clock: math.MaxUint64 - 1}),
-		keyspace.DecodeRange(state.Range), first, visit)
+// positionVisitor receives an entry of the position index.
+type positionVisitor func(key, registerKey []byte) error
+
+// filterPositions passes only the entries of registers in keys to visit.
+func filterPositions(keys keyspace.Range, visit positionVisitor) positionVisitor {
+	return func(key, registerKey []byte) error {
+		if !keys.Contains(decodeKeyPrefix(registerKey)) {
+			return nil
+		}
+		return visit(key, registerKey)
+	}
 }
 
-// scanLineage visits the entries in keys that each of writers wrote up to its clock.
-func (r Reader) scanLineage(writers []*pb.Ancestor, keys keyspace.Range, first keyspace.Timestamp, visit func(key, registerKey []byte) error) error {
+// scanPositions passes a partition's position entries from first on to visit, in timestamp order. That
+// includes the shared entries that belong to its relatives.
+func (r Reader) scanPositions(partition keyspace.PartitionID, state *pb.StoredPartition, first keyspace.Timestamp, visit positionVisitor) error {
+	return r.scanLineage(append(slices.Clone(state.Ancestors), &pb.Ancestor{PartitionId: uint32(partition), Clock: math.MaxUint64 - 1}), first, visit)
+}
+
+// scanLineage visits the entries that each of writers wrote up to its clock.
+func (r Reader) scanLineage(writers []*pb.Ancestor, first keyspace.Timestamp, visit positionVisitor) error {
 	var visitErr error
 	for _, writer := range writers {
 		id, last := keyspace.PartitionID(writer.PartitionId), keyspace.Timestamp(writer.Clock)
@@ -69,9 +82,7 @@ func (r Reader) scanLineage(writers []*pb.Ancestor, keys keyspace.Range, first k
 			if len(registerKey) < keyPrefixBytes {
 				return fmt.Errorf("%w: position names a key of %d bytes", ErrCorrupt, len(registerKey))
 			}
-			if keys.Contains(decodeKeyPrefix(registerKey)) {
-				visitErr = visit(key, registerKey)
-			}
+			visitErr = visit(key, registerKey)
 			return visitErr
 		})
 		// scanSpan does not return errStopScan.
@@ -88,7 +99,7 @@ func (b *Batch) deletePositions(partition keyspace.PartitionID, state *pb.Stored
 	if count := len(state.Splits); count > 0 {
 		shared.Clock = state.Splits[count-1].Clock
 	}
-	err := b.store.scanLineage(append(slices.Clone(state.Ancestors), shared), keyspace.DecodeRange(state.Range), 0,
-		func(key, _ []byte) error { return b.batch.Delete(key, nil) })
+	err := b.store.scanLineage(append(slices.Clone(state.Ancestors), shared), 0,
+		filterPositions(keyspace.DecodeRange(state.Range), func(key, _ []byte) error { return b.batch.Delete(key, nil) }))
 	return errors.Join(err, b.batch.DeleteRange(encodePositionKey(partition, keyspace.Timestamp(shared.Clock+1)), encodePositionKey(partition, math.MaxUint64), nil))
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -76,4 +77,42 @@ func TestSplitPartitionsHoldEachChangeOnce(t *testing.T) {
 	if remaining := readPartitionChanges(t, split.Store, storetest.Partition); len(remaining) > 0 {
 		t.Fatalf("%d changes remain after all partitions are deleted", len(remaining))
 	}
+}
+
+func TestReadOfChildEndsAmongPositionsOfItsParent(t *testing.T) {
+	parentOrg, childOrg := "acme", "globex"
+	if keyspace.GetHomeKey(parentOrg).OrgHash > keyspace.GetHomeKey(childOrg).OrgHash {
+		parentOrg, childOrg = childOrg, parentOrg
+	}
+	writer := storetest.OpenWriter(t, vfs.NewMem())
+	var expected, actual []uint64
+	for index := range 3000 {
+		org := parentOrg
+		if index%1000 == 900 {
+			org = childOrg
+		}
+		if writer.ApplyOperation(storetest.NewDelete(org, strconv.Itoa(index), 1)); org == childOrg {
+			expected = append(expected, writer.State.Clock)
+		}
+	}
+	const childID = storetest.Partition + 1
+	keys, batch := keyspace.FullRange, writer.NewBatch(storetest.Partition)
+	keys.First = keyspace.GetHomeKey(childOrg)
+	child, err := batch.CommitSplit(writer.State, &pb.Configuration{}, &pb.Split{ChildId: uint32(childID), ChildRange: keys.Encode(), Clock: writer.State.Clock}, true)
+	require.NoError(t, cmp.Or(err, batch.Close()))
+
+	for scanned := uint64(0); scanned < child.Clock; {
+		snapshot := writer.NewSnapshot(childID)
+		response, err := snapshot.ReadChanges(&pb.ReadChangesRequest{FirstTimestamp: scanned + 1, LastTimestamp: math.MaxUint64, Limit: 2, MaxBytes: math.MaxInt32})
+		require.NoError(t, cmp.Or(err, snapshot.Close()))
+		require.Greater(t, response.ScannedTimestamp, scanned)
+		if scanned == 0 {
+			require.Less(t, response.ScannedTimestamp, expected[0], "the first read passed 900 positions of the parent")
+		}
+		for _, change := range response.Changes {
+			actual = append(actual, change.Timestamp)
+		}
+		scanned = response.ScannedTimestamp
+	}
+	require.Equal(t, expected, actual)
 }
