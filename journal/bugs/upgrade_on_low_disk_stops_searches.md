@@ -11,6 +11,6 @@
 Exempting the active generation was rejected: it leaves the rollback target stalled, and lets a cutover resume a real build on a low disk.
 A replica whose whole `segments/` directory was deleted, and that replays the creation, still waits for space.
 
-**Test** `generation.TestReplayedCreationOfFinishedBuildIsNotPausedOnLowDisk`.
+**Tests** `generation.TestReplayedCreationOfFinishedBuildIsNotPausedOnLowDisk` and `TestChildOfPausedBuildHasBuildMarker`.
 
 **Cost** A build that a version without markers left unfinished continues without catch-up passes, and no longer pauses once other replicas have made it ready.

@@ -51,6 +51,9 @@ type Generation struct {
 	// pausedBacklogTimestamp is that of the oldest change from before openTime that a pause leaves unindexed, or 0.
 	// Only the reported lag depends on it.
 	pausedBacklogTimestamp atomic.Uint64
+	// isBacklogFromSplit means that a split started the backlog of the current pause, so its age is no write's.
+	// pausedBacklogTimestamp then covers changes after openTime too.
+	isBacklogFromSplit atomic.Bool
 	// needsSweep means that a file may have become obsolete since the last pass over the files.
 	needsSweep atomic.Bool
 	// heapBytes is the size of the segments in no file. changeOffset is the time from openTime to the last change of an index.
@@ -137,6 +140,7 @@ func (g *Generation) SetSettings(settings Settings) {
 	g.settings.Store(&settings)
 	if !settings.Paused {
 		g.pausedBacklogTimestamp.Store(0)
+		g.isBacklogFromSplit.Store(false)
 	}
 	g.startScan()
 	g.startBatchedRounds(0)
@@ -146,12 +150,18 @@ func (g *Generation) SetSettings(settings Settings) {
 // NotifyChanges reports the organizations whose texts changed up to the partition clock. It does
 // not wait for indexing.
 func (g *Generation) NotifyChanges(orgs []*catalog.Org, clock keyspace.Timestamp) {
+	if len(orgs) > 0 {
+		g.recordPausedChange(clock)
+	}
+	g.scheduleChanges(orgs, clock)
+}
+
+func (g *Generation) scheduleChanges(orgs []*catalog.Org, clock keyspace.Timestamp) {
 	for _, org := range orgs {
 		g.getOrgIndex(org).scheduleRound()
 	}
 	if len(orgs) > 0 {
 		g.needsSweep.Store(true)
-		g.recordPausedChange(clock)
 	}
 	g.clock.Store(uint64(clock))
 	if deferred := g.deferred.Load(); deferred != nil && clock >= deferred.timestamp {
@@ -248,7 +258,10 @@ func (g *Generation) VisitReplayLags(visit func(org string, lag time.Duration)) 
 // GetStatus reports progress and lag.
 func (g *Generation) GetStatus() *pb.GenerationStatus {
 	backlog := g.getScheduledBacklog()
-	lag := max(backlog.GetAge(), g.getPausedBacklogAge())
+	lag := g.getPausedBacklogAge()
+	if !g.isBacklogFromSplit.Load() {
+		lag = max(lag, backlog.GetAge())
+	}
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	total, done := g.scan.total, g.scan.done

@@ -26,10 +26,10 @@ func (g *Generation) restorePausedBacklog() {
 	g.recordPausedChange(oldest)
 }
 
-// recordPausedChange keeps the first timestamp of a pause, if it precedes openTime. The backlog has the age of any later change.
+// recordPausedChange keeps the first timestamp of a pause, if it precedes openTime. The backlog has the age of any later change, unless isBacklogFromSplit.
 // Deferred files may hold the change, so restorePausedBacklog decides once they are attached.
 func (g *Generation) recordPausedChange(timestamp keyspace.Timestamp) {
-	if settings := g.GetSettings(); settings.Paused && timestamp != 0 && int64(timestamp) < g.openTime.UnixNano() && g.deferred.Load() == nil {
+	if settings := g.GetSettings(); settings.Paused && timestamp != 0 && (int64(timestamp) < g.openTime.UnixNano() || g.isBacklogFromSplit.Load()) && g.deferred.Load() == nil {
 		// No text has waited since before the generation's creation.
 		g.pausedBacklogTimestamp.CompareAndSwap(0, max(uint64(timestamp), settings.SnapshotTimestamp))
 	}
@@ -41,4 +41,8 @@ func (g *Generation) getPausedBacklogAge() time.Duration {
 		return fault.GetWallTime().Sub(time.Unix(0, int64(timestamp)))
 	}
 	return 0
+}
+
+func (g *Generation) isPausedWithoutBacklog() bool {
+	return g.GetSettings().Paused && g.getScheduledBacklog().IsEmpty()
 }

@@ -36,3 +36,27 @@ func TestPausedGenerationReportsAgeOfChangesFromBeforeRestart(t *testing.T) {
 	f.generation.NotifyEdit(f.catalog.GetOrg(org), keyspace.Timestamp(time.Now().Add(-time.Hour-time.Minute).UnixNano()), 1)
 	require.Equal(t, 1, getLagHours(), "a single edit is replayed from the log")
 }
+
+// splitGeneration moves the keys from first on to a child, and returns its generation.
+func (f *fixture) splitGeneration(first keyspace.Key) *Generation {
+	f.writer.State.Clock++
+	clock := keyspace.Timestamp(f.writer.State.Clock)
+	child, attach, err := f.generation.Fork(storetest.Partition+1, f.peers, f.catalog.CopySuffix(first), clock)
+	require.NoError(f, err)
+	f.Cleanup(child.Close)
+	attach()
+	f.generation.NotifySplit(f.catalog.RemoveSuffix(first, clock), clock)
+	return child
+}
+
+func TestSplitGivesPausedGenerationNoLag(t *testing.T) {
+	f := newFixture(t)
+	f.buildSmallGeneration()
+	f.generation.SetSettings(newSettings(true))
+	child := f.splitGeneration(keyspace.Key{OrgHash: keyspace.GetHomeKey(org).OrgHash, DocumentHash: 1 << 63})
+	require.Zero(t, f.generation.GetStatus().LagSeconds)
+	require.Zero(t, child.GetStatus().LagSeconds)
+
+	child.NotifyEdit(child.catalog.GetOrg(org), keyspace.Timestamp(child.openTime.UnixNano()), 1)
+	require.Positive(t, child.GetStatus().LagSeconds, "a write after the split is waiting")
+}

@@ -170,3 +170,11 @@ func TestErasedOrgLeavesTheFilesOfADiskWithoutFreeSpace(t *testing.T) {
 	f.persistUntilStored("kept")
 	require.True(t, f.hasFileWith("kept"))
 }
+
+func TestChildOfPausedBuildHasBuildMarker(t *testing.T) {
+	f, _ := newLowDiskFixture(t)
+	f.generation.SetSettings(newUnreadySettings())
+	f.waitUntil("the build has a marker", f.generation.bulk.hasBuildMarker)
+	f.generation.SetSettings(newSettings(true))
+	require.True(t, f.splitGeneration(keyspace.GetHomeKey(org)).bulk.hasBuildMarker())
+}

@@ -25,6 +25,7 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 		return nil, nil, err
 	}
 	child.bulk.isBuild.Store(g.bulk.hasBuildMarker())
+	child.isBacklogFromSplit.Store(g.isBacklogFromSplit.Load() || g.isPausedWithoutBacklog())
 	heapSegments, err := g.linkFiles(child)
 	for attempt := 1; errors.Is(err, fs.ErrNotExist) && attempt < maxLinkAttempts; attempt++ {
 		heapSegments, err = g.linkFiles(child)
@@ -92,7 +93,8 @@ func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, 
 
 // NotifySplit is NotifyChanges for the organizations that catalog.RemoveSuffix changed.
 func (g *Generation) NotifySplit(orgs []*catalog.Org, clock keyspace.Timestamp) {
-	g.NotifyChanges(orgs, clock)
+	g.isBacklogFromSplit.Store(g.isBacklogFromSplit.Load() || g.isPausedWithoutBacklog())
+	g.scheduleChanges(orgs, clock)
 	g.mutex.Lock()
 	for _, org := range orgs {
 		// The last round of an organization that has left needs no entry here, once the scan has seen it.
