@@ -8,6 +8,7 @@
 
 **Fix** A paused generation also reports the age of the oldest text that its files lack, or else of the first change that the log replays during the pause. No decision depends on that value.
 The store has only a document's last text, so a restart can still lower the lag if the oldest waiting change was overwritten or was a delete.
+The expected failure `restart_lowers_paused_lag` shows that. A fix needs a new persistent record, which a value that no decision depends on does not justify.
 
 **Test** `generation.TestPausedGenerationReportsAgeOfChangesFromBeforeRestart`.
 
