@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -44,6 +45,18 @@ func TestEveryTruncationOfBackupIsDetectedBeforeAnyWrite(t *testing.T) {
 			t.Errorf("%s: restored %q", compression, mock.lines)
 		}
 	}
+}
+
+func TestCanceledImportStopsVerifyingItsBackup(t *testing.T) {
+	var backup bytes.Buffer
+	_, err := Export(t.Context(), startMockRouter(t, serveFeed), &backup, ExportOptions{})
+	require.NoError(t, err)
+	input := bytes.NewReader(bytes.Repeat(backup.Bytes(), (8<<20)/backup.Len()))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = Import(ctx, startMockBulk(t).api, input, newImportOptions(t, FormatNDJSON))
+	require.ErrorIs(t, err, context.Canceled)
+	require.Positive(t, input.Len(), "the whole input was read")
 }
 
 func TestBackupChecksumIgnoresOnlyLineEndings(t *testing.T) {

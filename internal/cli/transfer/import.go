@@ -96,7 +96,7 @@ func Import(ctx context.Context, api *client.Client, input io.Reader, options Im
 		defer unlock()
 	}
 	m := &importer{api: api, options: options, input: countingReader{input: input}, refusals: refusalFile{path: options.RefusedPath}, checkpointTime: time.Now()}
-	if m.isPipe, err = verifySeekableBackup(input, &options.SourceOptions); err != nil {
+	if m.isPipe, err = verifySeekableBackup(ctx, input, &options.SourceOptions); err != nil {
 		return ImportSummary{}, fmt.Errorf("%w (nothing was imported)", err)
 	}
 	if err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {
@@ -144,7 +144,7 @@ func (m *importer) checkHistoryID(ctx context.Context) error {
 	return err
 }
 
-func verifySeekableBackup(input io.Reader, options *SourceOptions) (isPipe bool, err error) {
+func verifySeekableBackup(ctx context.Context, input io.Reader, options *SourceOptions) (isPipe bool, err error) {
 	seeker, canSeek := input.(io.Seeker)
 	if !canSeek {
 		return true, nil
@@ -154,7 +154,7 @@ func verifySeekableBackup(input io.Reader, options *SourceOptions) (isPipe bool,
 	if isPipe = err != nil; isPipe || options.Format != FormatNDJSON {
 		return isPipe, nil
 	}
-	if err := verifyBackup(input, options); err != nil {
+	if err := verifyBackup(ctx, input, options); err != nil {
 		return false, err
 	}
 	_, err = seeker.Seek(offset, io.SeekStart)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -68,7 +69,7 @@ func (s *ndjsonSource) readLine() ([]byte, error) {
 }
 
 // verifyBackup reads input to its end if it starts with the header of a backup, or with what may remain of a damaged one.
-func verifyBackup(input io.Reader, options *SourceOptions) error {
+func verifyBackup(ctx context.Context, input io.Reader, options *SourceOptions) error {
 	text, decompressor, err := options.openText(input)
 	if err != nil {
 		return err
@@ -76,6 +77,9 @@ func verifyBackup(input io.Reader, options *SourceOptions) error {
 	defer func() { _ = decompressor.Close() }()
 	lines := &ndjsonSource{input: text}
 	for isFirst := true; ; isFirst = false {
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("verify the input: %w", err)
+		}
 		line, err := lines.readLine()
 		if err != nil && err != io.EOF {
 			return err
