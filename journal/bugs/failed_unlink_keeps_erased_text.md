@@ -10,4 +10,4 @@
 
 **Test.** `store.TestErasedDataLeavesFilesWhoseFirstRemovalFails` and `wal.TestFailedRemovalOfSegmentIsRetried`. The call for snapshots has no test of its own.
 
-**Cost.** None. The removal of an incomplete or damaged segment file is still repeated only at the next start, since such a name can be used again.
+**Cost.** None. [Another fix](failed_cleanup_keeps_erased_data.md) covers incomplete and damaged segment files.

@@ -11,7 +11,7 @@ The register then equals one that never had version 5, so a fix needs stored sta
 **Fix.** The register stores that `lost_version` with the line's position, and reports it whenever that line is repeated. A write that replaces the lost
 one removes the report, as does a direct repair. Reporting it for every line that carries the repair was rejected: if the lost write was a mistake
 such as 900, every later increment of that document would fail. The report decides no outcome. Only records with `keeps_loss_reports` store it, so
-existing ones replay to the same bytes. A new record version would have stopped the replicas of cf48923, which can ignore the flag.
+existing ones replay to the same bytes. The protocol version is 5, since a replica of cf48923 would ignore the flag.
 
 **Test.** `store.TestRetryRepeatsLostVersionUntilTheWriteIsReplaced`, `store.TestAttributeUpdateReplacesOnlyALostUpdate` and `e2e.TestRetriedRepairLineHasLostVersion`.
 

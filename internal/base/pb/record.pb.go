@@ -1341,7 +1341,7 @@ type Record struct {
 	// 3. A record of a lower version is applied by the rules of that version, as other replicas have applied it.
 	// Release 0.1.0 wrote 0: such a record adds nothing to a register's past writes or to the digest.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// Whether the operations maintain RegisterHistory.loss_report. That decides no outcome, so a replica may ignore this field.
+	// Whether the operations maintain RegisterHistory.loss_report. That decides no outcome.
 	KeepsLossReports bool `protobuf:"varint,7,opt,name=keeps_loss_reports,json=keepsLossReports,proto3" json:"keeps_loss_reports,omitempty"`
 	// WriteRequest.fence_timestamp.
 	FenceTimestamp uint64 `protobuf:"fixed64,15,opt,name=fence_timestamp,json=fenceTimestamp,proto3" json:"fence_timestamp,omitempty"`
