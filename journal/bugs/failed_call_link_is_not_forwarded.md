@@ -10,4 +10,4 @@
 
 **Test** `TestWriteIsForwardedIfOnlyItsConnectionFails`.
 
-**Cost** One more hop for such a retry. Each call first waits for its direct attempt to fail or [stall](stalled_call_link_is_not_forwarded.md).
+**Cost** One more hop for such a retry. Each call first waits for its direct attempt to fail.

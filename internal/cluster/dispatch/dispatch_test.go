@@ -77,10 +77,9 @@ func (n *fakeNode) DescribeNode(ctx context.Context, _ *pb.DescribeNodeRequest) 
 
 type fixture struct {
 	*Dispatcher
-	t       *testing.T
-	nodes   map[uint64]*fakeNode
-	leader  atomic.Uint64
-	network *transporttest.Network
+	t      *testing.T
+	nodes  map[uint64]*fakeNode
+	leader atomic.Uint64
 }
 
 const partitionCount = 2 * maxBatchTargetCount
@@ -91,12 +90,10 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 // startFixture starts the nodes 1 to 3, each with a replica of every partition. Node 1 leads.
-func startFixture(t *testing.T) *fixture { return startFixtureWithForwarding(t, false) }
-
-func startFixtureWithForwarding(t *testing.T, isForwardingEnabled bool) *fixture {
+func startFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, nodes: map[uint64]*fakeNode{}}
 	f.leader.Store(1)
-	f.network = transporttest.NewNetwork(t)
+	network := transporttest.NewNetwork(t)
 	placement := &pb.Placement{NodeIds: []uint64{1, 2, 3}}
 	encoded := &pb.ClusterMap{Control: placement, Partitions: []*pb.PartitionInfo{{Id: 1, Range: keyspace.FullRange.Encode(), Placement: placement}}}
 	encoded.Partitions[0].Range.Last = keyspace.Key{OrgHash: 0, DocumentHash: math.MaxUint64}.Encode()
@@ -110,10 +107,7 @@ func startFixtureWithForwarding(t *testing.T, isForwardingEnabled bool) *fixture
 	for _, id := range placement.NodeIds {
 		node := &fakeNode{id: id, leader: &f.leader}
 		f.nodes[id] = node
-		encoded.Nodes = append(encoded.Nodes, &pb.NodeInfo{Id: id, Address: f.network.StartServer(func(server grpc.ServiceRegistrar) {
-			if isForwardingEnabled {
-				f.network.EnableForwarding(server)
-			}
+		encoded.Nodes = append(encoded.Nodes, &pb.NodeInfo{Id: id, Address: network.StartServer(func(server grpc.ServiceRegistrar) {
 			pb.RegisterDataServer(server, node)
 			pb.RegisterNodeServer(server, node)
 			pb.RegisterControlServer(server, node)
@@ -123,7 +117,7 @@ func startFixtureWithForwarding(t *testing.T, isForwardingEnabled bool) *fixture
 	if err != nil {
 		t.Fatal(err)
 	}
-	pool := f.network.NewPool()
+	pool := network.NewPool()
 	f.Dispatcher = New(pool, func() *clustermap.Map { return clusterMap })
 	t.Cleanup(f.Close)
 	return f

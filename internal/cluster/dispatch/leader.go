@@ -161,8 +161,8 @@ func (c *leaderCall[Reply]) isUntried(path callPath) bool {
 	return !slices.Contains(c.running, path) && !slices.Contains(c.failed, path)
 }
 
-// findPathToLeader goes through a follower if the leader fails this process's probes, or if the connection of
-// this call, which is not that of the probes, has failed or stalled. A leader that is only slow causes none of these, so an overload causes no repeated writes.
+// findPathToLeader goes through a follower if the leader fails this process's probes, or has failed
+// this call, whose connection is not that of the probes. A leader that is only slow does neither, so an overload causes no repeated writes.
 func (c *leaderCall[Reply]) findPathToLeader() (callPath, bool) {
 	d := c.dispatcher
 	id, isKnown := d.leaders.Load(c.id)
@@ -171,7 +171,7 @@ func (c *leaderCall[Reply]) findPathToLeader() (callPath, bool) {
 	}
 	leader, found := d.getMap().FindNode(id.(clustermap.NodeID))
 	path := callPath{node: leader}
-	hasFailed := path == c.unavailablePath || slices.Contains(c.running, path) && d.pool.ProbeStall(leader.GetTarget(), c.traffic)
+	hasFailed := path == c.unavailablePath
 	if peer := d.getPeer(leader.ID); found && (hasFailed || peer.suspected.Load()) {
 		if follower, silentNode := d.getLookup(c.id).getSources(); follower.ID != leader.ID && (hasFailed || silentNode == leader.ID || peer.isUnready.Load()) {
 			path.proxy = follower

@@ -16,8 +16,6 @@ const (
 	callProtocol = "calls"
 	// maxMultiplexedRequestBytes keeps a large request from delaying the others of its link.
 	maxMultiplexedRequestBytes = 128 << 10
-	// stallTimeout leaves a call most of its time for another path. Only monitorPeer ends a silent link.
-	stallTimeout = 2 * time.Second
 )
 
 // multiplexedConnection sends unary calls through a Link.
@@ -38,39 +36,6 @@ type callLink struct {
 	lastID uint64
 	// waiting is nil once the link has ended.
 	waiting map[uint64]chan *pb.MultiplexedReply
-	// probeTime is when probeStall last sent a keepalive, and probeFrameCount the frameCount before it.
-	probeTime       time.Time
-	probeFrameCount uint64
-}
-
-// ProbeStall reports whether the link for multiplexed calls to target has received no frame in the stallTimeout
-// after a keepalive, which a peer returns even while its calls are slow. It does not block, so callers must repeat it.
-func (p *Pool) ProbeStall(target Target, traffic Traffic) bool {
-	connection, err := p.getConnection(target, traffic)
-	if err != nil {
-		return false
-	}
-	connection.mutex.Lock()
-	link := connection.current
-	connection.mutex.Unlock()
-	return link != nil && link.ctx.Err() == nil && link.probeStall()
-}
-
-// probeStall sends at most one keepalive in each stallTimeout.
-func (l *callLink) probeStall() bool {
-	l.mutex.Lock()
-	frameCount := l.frameCount.Load()
-	isDue := time.Since(l.probeTime) >= stallTimeout
-	isStalled := isDue && !l.probeTime.IsZero() && frameCount == l.probeFrameCount
-	needsProbe := isDue && !isStalled
-	if needsProbe {
-		l.probeTime, l.probeFrameCount = time.Now(), frameCount
-	}
-	l.mutex.Unlock()
-	if needsProbe {
-		l.sendKeepalive()
-	}
-	return isStalled
 }
 
 // Invoke implements grpc.ClientConnInterface. It ignores metadata.

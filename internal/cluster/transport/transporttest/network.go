@@ -53,24 +53,11 @@ func (n *Network) NewPool() *transport.Pool {
 
 // NewPartitionedPool is NewPool, but opens no connection to an address for which isCut holds.
 func (n *Network) NewPartitionedPool(isCut func(address string) bool) *transport.Pool {
-	return n.newPool(isCut, func(connection net.Conn) net.Conn { return connection })
-}
-
-// NewWrappedPool is NewPool, but passes each new connection through wrapConnection.
-func (n *Network) NewWrappedPool(wrapConnection func(net.Conn) net.Conn) *transport.Pool {
-	return n.newPool(func(string) bool { return false }, wrapConnection)
-}
-
-func (n *Network) newPool(isCut func(address string) bool, wrapConnection func(net.Conn) net.Conn) *transport.Pool {
 	pool := transport.NewPoolWithDialer(n.credentials, func(ctx context.Context, address string) (net.Conn, error) {
 		if n.listeners[address] == nil || isCut(address) {
 			return nil, fmt.Errorf("no reachable server has the address %s", address)
 		}
-		connection, err := n.listeners[address].DialContext(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return wrapConnection(connection), nil
+		return n.listeners[address].DialContext(ctx)
 	})
 	n.t.Cleanup(pool.Close)
 	return pool
