@@ -1,14 +1,13 @@
-# A replica on a full disk missed a second erasure
+# A replica on a full disk misses a second erasure
 
 **Found by** an independent model-run test of full disks.
 
 **Symptom** One disk was full and two were below their reserve. After an erasure and 18 MB of ACLs, a second erasure's text stayed on the full one.
 
-**Cause** The erasure purged the leader's log, so the replica needed a snapshot, which did not fit. The leader let it be recreated only beside a majority above its reserve.
+**Cause** The erasure purges the leader's log, so the replica needs a snapshot, which does not fit. The leader lets it be recreated only beside a majority above its reserve.
 
-**Fix** If the replica has refused a snapshot, any active majority whose space is not reserved for erasures suffices. With only that change, the text stayed for 12 to 43 s: the replica's level
-alternates between its request and its reserved space, and retries kept finding it suspended. So a request also permits the next snapshot. Nine runs then took 12 to 13 s.
+**Failed attempt** Commit 3100d20 also recreated a replica that had refused its snapshot beside a majority under its reserve, and the text was gone after 13 s. But the new replica is a learner, which cannot vote.
+If another node then failed, the partition stopped until that node returned, although all disks had space again (`recreation_on_low_disks_costs_majority`, from an independent model-run test).
+The lagging voter would have caught up, so the commit was undone. Deleting the state but keeping the vote was not tried.
 
-**Test** `changelog.TestReplicaThatRefusesItsSnapshotIsRecreatedBesideMajorityUnderReserve`. It does not check the delay.
-
-**Cost** The partition has two voters on low disks until the snapshot fits. The deleted replica could not have completed a majority before then either. One whose snapshot fits still catches up, unless its node is receiving four others.
+**Test** The expected failure `suspended_replica_misses_erasure_under_reserve`.

@@ -25,11 +25,6 @@ type peerState struct {
 	blockedQueryCount int
 	isSendingSnapshot bool
 	snapshotProgress  snapshotProgress
-	// isSnapshotPermitted lets the next snapshot start despite a suspension. The reported level of a peer that asks for
-	// recreation can alternate with every heartbeat, so that each retry would find it suspended.
-	isSnapshotPermitted bool
-	// hasRefusedSnapshot means that the last snapshot that was sent to the peer failed with Overloaded.
-	hasRefusedSnapshot bool
 	// snapshotIndex is the index of the last snapshot for the peer, which is later than Raft assumes.
 	snapshotIndex uint64
 	// matchIndex is the end of the peer's log. progressTick is when it last grew or was current, or a snapshot advanced.
@@ -150,9 +145,6 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 	peer := g.getPeer(sender)
 	peer.contactTick, peer.absentCount, peer.blockedQueryCount = g.tick, 0, 0
 	peer.isCatchingUp, peer.fitness = body.IsCatchingUp, decodeFitness(body)
-	if peer.space == spaceNeedsRecreation {
-		peer.isSnapshotPermitted = g.isLeader() && !g.isReplicationSuspended(peer)
-	}
 	if sender == g.leader {
 		g.isSuspended = body.IsReplicationSuspended
 	}

@@ -50,15 +50,15 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 	if peer.isSendingSnapshot {
 		return // The report of the running transfer makes Raft decide again.
 	}
-	isSuspended := g.isReplicationSuspended(peer) && !peer.isSnapshotPermitted
-	peer.isSendingSnapshot, peer.isSnapshotPermitted = true, false
+	peer.isSendingSnapshot = true
+	isSuspended := g.isReplicationSuspended(peer)
 	g.host.startGoroutine(func() {
-		status, isRefused := raft.SnapshotFinish, false
+		status := raft.SnapshotFinish
 		if isSuspended {
 			status = raft.SnapshotFailure
 		} else if err := g.sendSnapshot(recipient, &peer.snapshotProgress); err != nil {
 			g.logger.Debug("cannot send snapshot", "node", recipient.getNodeID(), "error", err)
-			status, isRefused = raft.SnapshotFailure, apierror.HasCode(err, apierror.Overloaded)
+			status = raft.SnapshotFailure
 			if isDamaged := g.host.config.IsStateDamaged; isDamaged != nil && isDamaged(err) {
 				g.update(g.yieldToAnyVoter)
 			}
@@ -66,9 +66,7 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 		// The delay paces retries, and lets the recipient's acknowledgement arrive first.
 		g.host.waitForTicks(retryTicks)
 		g.update(func() {
-			if peer.isSendingSnapshot = false; !isSuspended {
-				peer.hasRefusedSnapshot = isRefused
-			}
+			peer.isSendingSnapshot = false
 			g.node.ReportSnapshot(uint64(recipient), status)
 		})
 	})

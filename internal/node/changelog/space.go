@@ -168,9 +168,8 @@ func (g *Group) getReportedSpaceLevel() spaceLevel {
 	return level
 }
 
-// grantsRecreation keeps a replica that can still catch up, since a majority under its reserve may come to need it.
 func (g *Group) grantsRecreation(peer *peerState) bool {
-	return peer.space == spaceNeedsRecreation && (g.isReplicationSuspended(peer) || peer.hasRefusedSnapshot && g.hasMajorityWithin(spaceCritical))
+	return peer.space == spaceNeedsRecreation && g.isReplicationSuspended(peer)
 }
 
 // SizedStateMachine is a StateMachine whose Restore frees the previous state before it needs that space.

@@ -147,47 +147,6 @@ func TestReplicaWithoutSpaceForItsSnapshotIsRecreated(t *testing.T) {
 	c.requireValues(1, values, nodeA, nodeB, nodeC)
 }
 
-func TestReplicaThatRefusesItsSnapshotIsRecreatedBesideMajorityUnderReserve(t *testing.T) {
-	const lowBytes = 200 << 20
-	c, availableBytes := startSizedCluster(t)
-	host := c.getHost(nodeC)
-	full := host.GetGroup(1)
-	// The leader gets the same code as for a snapshot that does not fit, without a transfer of snapshotSyncBytes.
-	for range maxConcurrentSnapshots {
-		host.incomingSnapshots <- struct{}{}
-	}
-	c.dropMessages(func(path link, body *pb.RaftProtocolMessage) bool {
-		return path.to == c.nodes[nodeC].address && len(body.GetEntries()) > 0
-	})
-	c.waitUntil("the replica needs a snapshot", func() (needsSnapshot bool) {
-		c.requireValues(1, c.appendValues(1, 1, 0), nodeA, nodeB)
-		if c.getHost(nodeA).PurgeLog(t.Context()) != nil || c.getHost(nodeB).PurgeLog(t.Context()) != nil {
-			return false
-		}
-		truncatedIndex := uint64(math.MaxUint64)
-		for _, nodeIndex := range []int{nodeA, nodeB} {
-			other := c.getHost(nodeIndex).GetGroup(1)
-			other.update(func() { truncatedIndex = min(truncatedIndex, other.state.TruncatedIndex) })
-		}
-		full.update(func() { needsSnapshot = full.state.LastIndex < truncatedIndex })
-		return needsSnapshot
-	})
-	c.network.filterMessage.Store(nil)
-	for i := range availableBytes {
-		availableBytes[i].Store(lowBytes)
-	}
-	c.waitUntil("the leader knows that the majority is under its reserve", func() (isKnown bool) {
-		leader, follower := c.getHost(nodeA).GetGroup(1), c.getHost(nodeB).GetGroup(1)
-		leader.update(func() {
-			isKnown = leader.isLeader() && leader.host.getSpaceLevel() == spaceForUrgent && leader.getPeer(follower.memberID).space == spaceForUrgent
-		})
-		return isKnown
-	})
-	host.ReserveSpaceForErasures(lowBytes)
-	full.RequestRecreation()
-	c.waitUntil("the replica is deleted", func() bool { return host.GetGroup(1) != full })
-}
-
 func TestPermissionChangesLeaveTheSpaceThatIsReservedForErasures(t *testing.T) {
 	const reservedBytes = 32 << 20
 	c, availableBytes := startSizedCluster(t)
