@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"log"
 	"net/http"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -57,22 +57,17 @@ func (f feeder) feedQueue(ctx context.Context) {
 	// Entries are claimed only once a connection can read them, so that a more urgent one can still go first.
 	slots, readers := semaphore.NewWeighted(int64(f.maxBatchCount)), semaphore.NewWeighted(maxConnectionCount)
 	cursor := firstOrgCursor
-	// entryLimit follows the size of the last batch's lines, so that few entries are claimed only to be released.
-	var entryLimit atomic.Int64
-	entryLimit.Store(maxBatchEntries)
 	for slots.Acquire(ctx, 1) == nil && readers.Acquire(ctx, 1) == nil {
-		batch, nextCursor, err := f.outbox.claimEntries(ctx, f.queue, cursor, entryLimit.Load())
+		releaseReader := sync.OnceFunc(func() { readers.Release(1) })
+		batch, nextCursor, err := f.outbox.claimEntries(ctx, f.queue, cursor)
 		if cursor = nextCursor; len(batch) > 0 {
 			batches.Go(func() {
 				defer slots.Release(1)
-				f.feedBatch(ctx, batch, func(entriesPerRequest int) {
-					entryLimit.Store(int64(min(max(entriesPerRequest, minBatchEntries), maxBatchEntries)))
-					readers.Release(1)
-				})
+				f.feedBatch(ctx, batch, releaseReader)
 			})
 			continue
 		}
-		readers.Release(1)
+		releaseReader()
 		slots.Release(1)
 		if f.logError(ctx, "claim outbox entries", err); err != nil {
 			sleepUnlessCanceled(ctx, retryDelay)
@@ -83,10 +78,6 @@ func (f feeder) feedQueue(ctx context.Context) {
 
 // renewLease keeps entryIDs from being sent again until stop is called.
 func (f feeder) renewLease(ctx context.Context, entryIDs []int64) (stop func()) {
-	// A revocation is cheap to repeat, and must not wait for a feeder that is cut off from the routers.
-	if f.isRevocation {
-		return func() {}
-	}
 	renewalContext, cancel := context.WithCancel(ctx)
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
@@ -100,10 +91,17 @@ func (f feeder) renewLease(ctx context.Context, entryIDs []int64) (stop func()) 
 	}
 }
 
-// readChanges reads keys until their lines exceed maxRequestBytes, and returns the remaining ones as unread.
-func (f feeder) readChanges(ctx context.Context, keys []claimedKey) (changes []change, waitingIDs []int64, unread []claimedKey, byteCount int) {
-	for ; len(keys) > 0 && byteCount <= maxRequestBytes; keys = keys[1:] {
-		entryIDs := keys[0].entryIDs
+// feedBatch sends one line for each element of batch, which holds the entry IDs of a key.
+func (f feeder) feedBatch(ctx context.Context, batch [][]int64, beforeSend func()) {
+	stopRenewal := func() {}
+	// A revocation is cheap to repeat, and must not wait for a feeder that is cut off from the routers.
+	if !f.isRevocation {
+		stopRenewal = f.renewLease(ctx, slices.Concat(batch...))
+	}
+	var changes []change
+	var waitingIDs []int64
+	byteCount := 0
+	for _, entryIDs := range batch {
 		next, err := f.outbox.readChange(ctx, entryIDs)
 		switch {
 		case err != nil:
@@ -114,29 +112,15 @@ func (f feeder) readChanges(ctx context.Context, keys []claimedKey) (changes []c
 		case next.line == nil:
 			waitingIDs = append(waitingIDs, entryIDs...)
 		default:
-			changes, byteCount = append(changes, next), byteCount+len(next.line)
+			if byteCount += len(next.line); byteCount > maxRequestBytes {
+				beforeSend()
+				f.logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
+				changes, byteCount = nil, len(next.line)
+			}
+			changes = append(changes, next)
 		}
 	}
-	return changes, waitingIDs, keys, byteCount
-}
-
-// feedBatch sends one line for each key of batch, up to the first that exceeds maxRequestBytes, and returns the other keys to the queue.
-// beforeSend receives the estimated number of entries that fill a request.
-func (f feeder) feedBatch(ctx context.Context, batch []claimedKey, beforeSend func(entriesPerRequest int)) {
-	stopRenewal := f.renewLease(ctx, listEntryIDs(batch))
-	changes, waitingIDs, unread, byteCount := f.readChanges(ctx, batch)
-	readIDs := listEntryIDs(batch[:len(batch)-len(unread)])
-	if len(unread) > 0 {
-		stopRenewal()
-		f.logError(ctx, "renew the lease of outbox entries", f.outbox.postponeEntries(ctx, readIDs, leaseDuration))
-		stopRenewal = f.renewLease(ctx, readIDs)
-		f.logError(ctx, "release outbox entries", f.outbox.releaseEntries(ctx, f.queue, unread))
-	}
-	beforeSend(len(readIDs) * maxRequestBytes / max(byteCount, 1))
-	if last := len(changes) - 1; byteCount > maxRequestBytes {
-		f.logError(ctx, "send outbox entries", f.sendChanges(ctx, changes[:last]))
-		changes = changes[last:]
-	}
+	beforeSend()
 	f.logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
 	if stopRenewal(); len(waitingIDs) > 0 {
 		f.logError(ctx, "limit the awaited revocations", f.outbox.limitAwaitedRevocations(ctx, waitingIDs))

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 )
 
 const (
-	minBatchEntries    = 50
 	maxBatchEntries    = 500
 	maxConnectionCount = 4
 	// firstOrgCursor precedes the hash of every organization.
@@ -30,20 +28,6 @@ var changesQuery string
 
 // outbox is a pool of connections to the database.
 type outbox struct{ *pgxpool.Pool }
-
-// claimedKey is the leased entries of one key, the newest first.
-type claimedKey struct {
-	entryIDs []int64
-	// isBackfill means that all of them were backfill entries before the claim.
-	isBackfill bool
-}
-
-func listEntryIDs(keys []claimedKey) (entryIDs []int64) {
-	for _, key := range keys {
-		entryIDs = append(entryIDs, key.entryIDs...)
-	}
-	return entryIDs
-}
 
 // change is the claimed entries of one key, and the bulk line that covers them all.
 type change struct {
@@ -81,11 +65,10 @@ func openOutbox(ctx context.Context, databaseURL string) (outbox, error) {
 	return outbox{pool}, err
 }
 
-// claimEntries leases the next entryLimit due entries of source, with all others of their keys.
+// claimEntries leases the next due entries of source, with all others of their keys, and returns the IDs for each key.
 // They become retries, which are due if they still exist when the lease ends.
 // It starts with the organization after cursor, in round-robin order. Only a claim at firstOrgCursor includes the backfill.
-// In batch, the keys of the organizations alternate, and those of the backfill come last.
-func (o outbox) claimEntries(ctx context.Context, source queue, cursor, entryLimit int64) (batch []claimedKey, nextCursor int64, err error) {
+func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64) (batch [][]int64, nextCursor int64, err error) {
 	// ForEachRow returns the error.
 	rows, _ := o.Query(ctx, `
 		WITH next AS (
@@ -101,13 +84,12 @@ func (o outbox) claimEntries(ctx context.Context, source queue, cursor, entryLim
 				) AS entries))
 			RETURNING id, key
 		)
-		SELECT array_agg(id ORDER BY id DESC), is_backfill, (SELECT coalesce(max(hashtext(key[2])), $7) FROM next WHERE NOT is_backfill)
-		FROM (SELECT *, key NOT IN (SELECT key FROM next WHERE NOT is_backfill) AS is_backfill FROM claimed) AS entries
-		GROUP BY key, is_backfill ORDER BY is_backfill, row_number() OVER (PARTITION BY is_backfill, key[2] ORDER BY min(id)), min(id)`,
-		source.isRevocation, source.attemptCount, entryLimit, leaseDuration, min(source.attemptCount+1, maxAttemptCount), cursor, firstOrgCursor)
-	var key claimedKey
-	if _, err := pgx.ForEachRow(rows, []any{&key.entryIDs, &key.isBackfill, &nextCursor}, func() error {
-		batch, key = append(batch, key), claimedKey{}
+		SELECT array_agg(id ORDER BY id DESC), (SELECT coalesce(max(hashtext(key[2])), $7) FROM next WHERE NOT is_backfill)
+		FROM claimed GROUP BY key ORDER BY min(id)`,
+		source.isRevocation, source.attemptCount, maxBatchEntries, leaseDuration, min(source.attemptCount+1, maxAttemptCount), cursor, firstOrgCursor)
+	var entryIDs []int64
+	if _, err := pgx.ForEachRow(rows, []any{&entryIDs, &nextCursor}, func() error {
+		batch, entryIDs = append(batch, entryIDs), nil
 		return nil
 	}); err != nil {
 		return nil, cursor, err
@@ -115,19 +97,9 @@ func (o outbox) claimEntries(ctx context.Context, source queue, cursor, entryLim
 	if len(batch) > 0 {
 		return batch, nextCursor, nil
 	} else if cursor != firstOrgCursor {
-		return o.claimEntries(ctx, source, firstOrgCursor, entryLimit)
+		return o.claimEntries(ctx, source, firstOrgCursor)
 	}
 	return nil, cursor, nil
-}
-
-// releaseEntries undoes the claim of keys, which become the first of their organizations in source.
-func (o outbox) releaseEntries(ctx context.Context, source queue, keys []claimedKey) error {
-	backfillKeys := slices.DeleteFunc(slices.Clone(keys), func(key claimedKey) bool { return !key.isBackfill })
-	_, err := o.Exec(ctx, `
-		UPDATE search_outbox SET attempt_count = $2, is_backfill = (id = ANY($3)) IS TRUE, due_time = '-infinity'
-		WHERE id = ANY(ARRAY(SELECT id FROM search_outbox WHERE id = ANY($1) FOR UPDATE SKIP LOCKED))`,
-		listEntryIDs(keys), source.attemptCount, listEntryIDs(backfillKeys))
-	return err
 }
 
 func (o outbox) postponeEntries(ctx context.Context, entryIDs []int64, delay time.Duration) error {

@@ -22,37 +22,11 @@ func TestBacklogDelaysNoOtherOrganization(t *testing.T) {
 		t.Cleanup(database.Close)
 		cursor := firstOrgCursor
 		for range 3 {
-			_, cursor, err = database.claimEntries(t.Context(), queue{isRevocation: isRevocation}, cursor, maxBatchEntries)
+			_, cursor, err = database.claimEntries(t.Context(), queue{isRevocation: isRevocation}, cursor)
 			require.NoError(t, err)
 		}
 		require.Zero(t, f.countEntries("attempt_count = 0 AND key[2] NOT IN ('org1', 'org2', 'backfill')"))
 		require.Equal(t, 1, f.countEntries("is_backfill"))
-	}
-}
-
-func TestBatchOfLargeTicketsSendsOtherOrganizationsAndReleasesTheRest(t *testing.T) {
-	for _, isBackfill := range []bool{false, true} {
-		f := startFixture(t)
-		f.executeSQL(`INSERT INTO tickets SELECT 'globex', id, 'ticket', 'open', 'eve', 'it' FROM generate_series(1, 20) AS id;
-			INSERT INTO comments (org, ticket_id, body) SELECT org, id, repeat('word ', 80000) FROM tickets`)
-		f.executeFile("outbox.sql")
-		f.executeSQL(fmt.Sprintf(`INSERT INTO search_outbox (key, is_backfill) SELECT ARRAY['ticket', org, id::text], %t FROM tickets;
-			INSERT INTO tickets VALUES ('acme', 1, 'ticket', 'open', 'ann', 'support')`, isBackfill))
-		database, err := openOutbox(t.Context(), f.database.Config().ConnString())
-		require.NoError(t, err)
-		t.Cleanup(database.Close)
-		batch, _, err := database.claimEntries(t.Context(), queue{}, firstOrgCursor, maxBatchEntries)
-		require.NoError(t, err)
-		feeder{outbox: database, search: f.search, printError: t.Errorf}.feedBatch(t.Context(), batch, func(int) {})
-		// The third ticket of 400 KB exceeds maxRequestBytes.
-		require.Equal(t, 17, f.countEntries(fmt.Sprintf("key[2] = 'globex' AND attempt_count = 0 AND due_time <= now() AND is_backfill = %t", isBackfill)))
-		require.Zero(t, f.countEntries("key[2] = 'acme' AND attempt_count = 0"))
-		f.drainOutbox()
-		require.True(t, f.canRead("ann"))
-		for index := range 20 {
-			_, err := f.search.GetDocument(t.Context(), "globex", fmt.Sprint("ticket-", index+1))
-			require.NoError(t, err)
-		}
 	}
 }
 

@@ -7,10 +7,8 @@
 **Cause.** A batch had 500 entries of any size, and let the next one be claimed after its first request. So 32 batches of 50 MB held every slot.
 The live entry then came last in its own batch, which was in ID order.
 
-**Fix.** A batch ends with the line that exceeds 1 MiB, and returns its unread entries to their queue. Within it, organizations alternate and the backfill comes last.
-The size of a claim follows that of the last lines. In both cases, the edit now takes at most 0.5 s.
+**Failed attempt (66e1fc9, undone).** A batch ended with the line that exceeded 1 MiB, and returned its unread entries to their queue.
+The edit then took at most 0.5 s. An independent model-run test of that change found two regressions, since each of the 32 slots now held 1 MiB instead of 500 entries:
 
-**Test.** `TestBatchOfLargeTicketsSendsOtherOrganizationsAndReleasesTheRest`.
-
-**Cost.** Entries of large tickets are claimed and released several times. In one run each on a loaded machine, before and after: the backfill took 35 and 35 s,
-the bulk update 49 and 51 s, and a backfill of 100,000 tickets of 6 KB 42 and 44 s.
+- At 4 Mbit/s, an update of 150 tickets of 100 KB left 94 pending after 150 s, where it had taken 33 s. Its requests shared the link instead of being serial, and timed out.
+- An update of 2,000 such tickets for a partition without a majority held every slot. Another organization's redaction took 12.2 s instead of 0.3 s.
