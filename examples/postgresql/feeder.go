@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,8 @@ const (
 	retryDelay = 500 * time.Millisecond
 	// leaseDuration is the time after which a failed entry, or that of a killed feeder, is due again.
 	leaseDuration = 5 * time.Second
+	// maxBackfillBatchCount leaves the other slots of the queue to live entries.
+	maxBackfillBatchCount = 16
 )
 
 // feeder sends the entries of one queue.
@@ -57,12 +60,19 @@ func (f feeder) feedQueue(ctx context.Context) {
 	// Entries are claimed only once a connection can read them, so that a more urgent one can still go first.
 	slots, readers := semaphore.NewWeighted(int64(f.maxBatchCount)), semaphore.NewWeighted(maxConnectionCount)
 	cursor := firstOrgCursor
+	var backfillBatchCount atomic.Int64
 	for slots.Acquire(ctx, 1) == nil && readers.Acquire(ctx, 1) == nil {
 		releaseReader := sync.OnceFunc(func() { readers.Release(1) })
-		batch, nextCursor, err := f.outbox.claimEntries(ctx, f.queue, cursor)
+		batch, nextCursor, hasBackfill, err := f.outbox.claimEntries(ctx, f.queue, cursor, backfillBatchCount.Load() < maxBackfillBatchCount)
 		if cursor = nextCursor; len(batch) > 0 {
+			if hasBackfill {
+				backfillBatchCount.Add(1)
+			}
 			batches.Go(func() {
 				defer slots.Release(1)
+				if hasBackfill {
+					defer backfillBatchCount.Add(-1)
+				}
 				f.feedBatch(ctx, batch, releaseReader)
 			})
 			continue

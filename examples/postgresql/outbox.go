@@ -67,13 +67,13 @@ func openOutbox(ctx context.Context, databaseURL string) (outbox, error) {
 
 // claimEntries leases the next due entries of source, with all others of their keys, and returns the IDs for each key.
 // They become retries, which are due if they still exist when the lease ends.
-// It starts with the organization after cursor, in round-robin order. Only a claim at firstOrgCursor includes the backfill.
-func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64) (batch [][]int64, nextCursor int64, err error) {
+// It starts with the organization after cursor, in round-robin order. If allowsBackfill, a claim at firstOrgCursor ends with backfill keys.
+func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64, allowsBackfill bool) (batch [][]int64, nextCursor int64, hasBackfill bool, err error) {
 	// ForEachRow returns the error.
 	rows, _ := o.Query(ctx, `
 		WITH next AS (
 			SELECT key, is_backfill FROM search_outbox WHERE (is_revocation, attempt_count) = ($1, $2) AND due_time <= now()
-				AND (is_backfill, hashtext(key[2])) > (false, $6::bigint) AND is_backfill <= ($6 = $7::bigint)
+				AND (is_backfill, hashtext(key[2])) > (false, $6::bigint) AND is_backfill <= ($6 = $7::bigint AND $8)
 			ORDER BY is_backfill, hashtext(key[2]), due_time, id LIMIT $3
 		), claimed AS (
 			UPDATE search_outbox SET attempt_count = $5, is_backfill = false, due_time = now() + $4 WHERE id = ANY(ARRAY(
@@ -84,22 +84,23 @@ func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64) (b
 				) AS entries))
 			RETURNING id, key
 		)
-		SELECT array_agg(id ORDER BY id DESC), (SELECT coalesce(max(hashtext(key[2])), $7) FROM next WHERE NOT is_backfill)
-		FROM claimed GROUP BY key ORDER BY min(id)`,
-		source.isRevocation, source.attemptCount, maxBatchEntries, leaseDuration, min(source.attemptCount+1, maxAttemptCount), cursor, firstOrgCursor)
+		SELECT array_agg(id ORDER BY id DESC), (SELECT coalesce(max(hashtext(key[2])), $7) FROM next WHERE NOT is_backfill),
+			key NOT IN (SELECT key FROM next WHERE NOT is_backfill) AS is_backfill
+		FROM claimed GROUP BY key ORDER BY is_backfill, min(id)`,
+		source.isRevocation, source.attemptCount, maxBatchEntries, leaseDuration, min(source.attemptCount+1, maxAttemptCount), cursor, firstOrgCursor, allowsBackfill)
 	var entryIDs []int64
-	if _, err := pgx.ForEachRow(rows, []any{&entryIDs, &nextCursor}, func() error {
+	if _, err := pgx.ForEachRow(rows, []any{&entryIDs, &nextCursor, &hasBackfill}, func() error {
 		batch, entryIDs = append(batch, entryIDs), nil
 		return nil
 	}); err != nil {
-		return nil, cursor, err
+		return nil, cursor, false, err
 	}
 	if len(batch) > 0 {
-		return batch, nextCursor, nil
+		return batch, nextCursor, hasBackfill, nil
 	} else if cursor != firstOrgCursor {
-		return o.claimEntries(ctx, source, firstOrgCursor)
+		return o.claimEntries(ctx, source, firstOrgCursor, allowsBackfill)
 	}
-	return nil, cursor, nil
+	return nil, cursor, false, nil
 }
 
 func (o outbox) postponeEntries(ctx context.Context, entryIDs []int64, delay time.Duration) error {
