@@ -12,3 +12,10 @@ The edit then took at most 0.5 s. An independent model-run test of that change f
 
 - At 4 Mbit/s, an update of 150 tickets of 100 KB left 94 pending after 150 s, where it had taken 33 s. Its requests shared the link instead of being serial, and timed out.
 - An update of 2,000 such tickets for a partition without a majority held every slot. Another organization's redaction took 12.2 s instead of 0.3 s.
+
+**Fix.** At most 16 of the 32 batches hold backfill entries, and those come last in a batch. The edit took 0.4 to 0.7 s, and neither regression returned.
+A live update of 16,000 tickets can still hold every slot, which the expected failure `feeder_bulk_update_delays_live_edit` shows.
+
+**Tests.** `TestBackfillLeavesSlotsToLiveEntries` and `TestLiveEntriesPrecedeBackfillInBatch`.
+
+**Cost.** A backfill has half as many requests in flight, so it can take twice as long where their latency limits it, as with an unavailable partition. That was not measured.
