@@ -51,12 +51,12 @@ func TestCanceledImportStopsVerifyingItsBackup(t *testing.T) {
 	var backup bytes.Buffer
 	_, err := Export(t.Context(), startMockRouter(t, serveFeed), &backup, ExportOptions{})
 	require.NoError(t, err)
-	input := bytes.NewReader(bytes.Repeat(backup.Bytes(), (8<<20)/backup.Len()))
+	// A verification that reaches the end reports the truncation instead.
+	withoutTrailer, _, _ := strings.Cut(backup.String(), trailerPrefix)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = Import(ctx, startMockBulk(t).api, input, newImportOptions(t, FormatNDJSON))
+	_, err = Import(ctx, startMockBulk(t).api, strings.NewReader(withoutTrailer), newImportOptions(t, FormatNDJSON))
 	require.ErrorIs(t, err, context.Canceled)
-	require.Positive(t, input.Len(), "the whole input was read")
 }
 
 func TestBackupChecksumIgnoresOnlyLineEndings(t *testing.T) {
