@@ -197,10 +197,14 @@ func (c *testCluster) getHomePartition() *clustermap.Partition {
 
 func (c *testCluster) writeMembership() {
 	c.t.Helper()
+	c.writePermission(&pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ADD_MEMBER, Org: testOrg, Id: fmt.Sprint(c.groupCount), Version: 1, Principal: "user:u"})
+	c.groupCount++
+}
+
+func (c *testCluster) writePermission(operation *pb.Operation) {
+	c.t.Helper()
 	home := c.getHomePartition().ID
-	request := &pb.WriteRequest{PartitionId: uint32(home), Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{
-		{Kind: pb.OperationKind_OPERATION_KIND_ADD_MEMBER, Org: testOrg, Id: fmt.Sprint(c.groupCount), Version: 1, Principal: "user:u"},
-	}}
+	request := &pb.WriteRequest{PartitionId: uint32(home), Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{operation}}
 	c.waitUntil(func() error {
 		_, err := dispatch.CallLeader(c.t.Context(), c.dispatcher, home, transport.InteractiveTraffic,
 			func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
@@ -208,7 +212,6 @@ func (c *testCluster) writeMembership() {
 			})
 		return err
 	})
-	c.groupCount++
 }
 
 // readMemberships returns the node's refusal, and fails the test if its answer lacks a write.
@@ -228,6 +231,11 @@ func (c *testCluster) readMemberships(address string) error {
 func (c *testCluster) checkReplicas() {
 	c.t.Helper()
 	c.writeMembership()
+	c.readAllReplicas()
+}
+
+func (c *testCluster) readAllReplicas() {
+	c.t.Helper()
 	for _, node := range c.getHomePartition().Replicas {
 		c.waitUntil(func() error { return c.readMemberships(node.Address) })
 	}

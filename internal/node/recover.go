@@ -119,6 +119,7 @@ func (r *recovery) planRound(ctx context.Context, survey *recoverySurvey) error 
 			return newRefusalError("node %s does not answer with its data and is not listed as lost: start it or list it", node.Address)
 		}
 	}
+	survey.omitAbandonedReplicas()
 	plan, err := planRecovery(survey, r.number)
 	if err == nil {
 		err = plan.checkHistories()
@@ -133,6 +134,9 @@ func (r *recovery) planRound(ctx context.Context, survey *recoverySurvey) error 
 
 // runRound takes the steps that are possible now, and returns nil if they finished the recovery.
 func (r *recovery) runRound(ctx context.Context) error {
+	if len(r.plan.deletionRequests) > 0 {
+		return cmp.Or(r.sendNodeRequests(ctx, r.plan.deletionRequests), errors.New("a replica with the membership of lost nodes has yet to be deleted"))
+	}
 	if err := r.updateDetachedReplicas(ctx); err != nil {
 		return err
 	}

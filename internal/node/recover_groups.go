@@ -39,6 +39,23 @@ func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[k
 	return plans
 }
 
+// omitAbandonedReplicas replaces the reports of the replicas that changelog.FindAbandonedReplicas returns by deletionRequests.
+// Every member that is not listed as lost must have answered.
+func (s *recoverySurvey) omitAbandonedReplicas() {
+	s.deletionRequests = map[string]*pb.RecoverNodeRequest{}
+	isLost := func(id changelog.NodeID) bool { return s.nodes[clustermap.NodeID(id)] == nil }
+	for groupID, reports := range s.collectReports() {
+		nodeIDs, current := changelog.FindAbandonedReplicas(s.earlierReports[groupID], reports, isLost)
+		for _, nodeID := range nodeIDs {
+			node := s.nodes[clustermap.NodeID(nodeID)]
+			request := cmp.Or(s.deletionRequests[node.Address], &pb.RecoverNodeRequest{Memberships: map[uint32]*pb.RaftMembership{}})
+			request.DeletedGroupIds, request.Memberships[groupID] = append(request.DeletedGroupIds, groupID), current
+			s.deletionRequests[node.Address] = request
+			node.Replicas = slices.DeleteFunc(node.Replicas, func(report *pb.RaftReplicaReport) bool { return report.GroupId == groupID })
+		}
+	}
+}
+
 func (s *recoverySurvey) predictChildReport(parent *pb.RaftReplicaReport, split *pb.Split) *pb.RaftReplicaReport {
 	// The state can be more recent than the report.
 	return changelog.PredictForkReport(parent, changelog.Fork{

@@ -82,7 +82,7 @@ func (p *recoveryPlan) checkHistories() error {
 		return nil
 	}
 	return newRefusalError("restored disks have started a second history, and each can hold acknowledged writes that the other lacks: "+
-		"stop the nodes of the history to give up, and list them as lost%s", strings.Join(conflicts, ""))
+		"stop either all restored nodes or all that joined after their copy, never some of each, keep their data directories, and list them as lost%s", strings.Join(conflicts, ""))
 }
 
 // findLatestState returns the state of the voter that has applied the most splits, or nil if none has loaded a state.

@@ -44,7 +44,7 @@ func (r *RecoveryReport) addGroupsAtRisk(ctx context.Context, pool *transport.Po
 		isListed[group.Range] = true
 	}
 	for _, group := range plan.groups {
-		if isListed[group.Range] || !plan.isAtRisk(group) && !plan.hasLostMaps() {
+		if isListed[group.Range] || !plan.isAtRisk(group) && !plan.hasLostMaps() && len(plan.deletionRequests) == 0 {
 			continue
 		}
 		risk := GroupAtRisk{ID: group.ID, Range: group.Range, MayHaveOldDisks: !plan.isAtRisk(group), IsRecreated: group.isRecreated || plan.hasNewID(group)}

@@ -29,6 +29,8 @@ type recoverySurvey struct {
 	nodes      map[clustermap.NodeID]*survivor
 	// earlierReports, by group ID, precede every inspection in nodes.
 	earlierReports map[uint32][]*pb.RaftReplicaReport
+	// deletionRequests, by address, delete the replicas that omitAbandonedReplicas has removed from nodes.
+	deletionRequests map[string]*pb.RecoverNodeRequest
 }
 
 // surveySurvivors asks the seeds, and then every address that an answer names, except those of lostIDs. The map cannot

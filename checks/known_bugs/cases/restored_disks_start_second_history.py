@@ -1,4 +1,5 @@
 """Reads must not miss the acknowledged writes that a fourth node holds for three of four partitions.
+After `recover`, the cluster must become healthy and obey revocations.
 
 The three first disks are restored across a reboot. The fourth node is paused meanwhile. With --control, they are restored without a reboot.
 """
@@ -29,7 +30,7 @@ def is_balanced(cluster: Cluster) -> bool:
     return status["healthy"] and [node["replica_count"] for node in status["nodes"]] == [3] * 4
 
 
-def run_scenario(is_control: bool) -> bool:
+def run_scenario(is_control: bool) -> tuple[object, object]:
     with start_cluster("--routers", "1", "--partitions", "4") as cluster:
         restored_nodes = list(cluster.nodes)
         for org in ORGS:
@@ -55,7 +56,17 @@ def run_scenario(is_control: bool) -> bool:
         time.sleep(3)
         missing_count = sum(cluster.send_request("GET", f"/v1/orgs/{org}/documents/t-2", timeout_seconds=1)[0] == 404 for org in ORGS)
         log_event(f"t-2 is reported missing in {missing_count} of {len(ORGS)} organizations")
-        return False, missing_count == len(ORGS)
+        exit_code, output = cluster.run_command("recover", "--join", added_node.get_flag("--join"),
+                                                "--credentials", f"{cluster.directory}/credentials", "--accept-data-loss")
+        if exit_code == 3 and "second history" in output and not is_control:
+            added_node.stop_process()
+            exit_code, output = cluster.recover_without(added_node)
+        assert exit_code == 0, output
+        is_healthy = cluster.wait_until_healthy(20)
+        for org in ORGS:
+            cluster.require_success("PUT", f"/v1/orgs/{org}/documents/t-1/acl", {"version": 2, "allow": []})
+        leak_count = sum("t-1" in str(cluster.summarize_search(org=org)) for org in ORGS for _ in range(20))
+        return "missing_count=0 is_healthy=True leak_count=0", f"{missing_count=} {is_healthy=} {leak_count=}"
 
 
 if __name__ == "__main__":

@@ -1915,7 +1915,7 @@ type RecoverNodeRequest struct {
 	RecoveryNumber uint64                 `protobuf:"varint,2,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// By group ID.
 	Memberships map[uint32]*RaftMembership `protobuf:"bytes,3,rep,name=memberships,proto3" json:"memberships,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The replicas to detach, and the detached ones to delete.
+	// The replicas to detach, and those to delete: detached ones, or voters of their entry in memberships.
 	DetachedGroupIds []uint32 `protobuf:"varint,4,rep,packed,name=detached_group_ids,json=detachedGroupIds,proto3" json:"detached_group_ids,omitempty"`
 	DeletedGroupIds  []uint32 `protobuf:"varint,5,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
 	// If set, the control group has no survivor, and this node starts it again with this state.

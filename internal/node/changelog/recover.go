@@ -64,6 +64,8 @@ func (h *Host) RecoverGroups(ctx context.Context, request *pb.RecoverNodeRequest
 			switch id := uint32(g.id); {
 			case slices.Contains(request.DetachedGroupIds, id):
 				g.detachReplica(request.RecoveryNumber)
+			case slices.Contains(request.DeletedGroupIds, id) && request.Memberships[id] != nil:
+				g.removeAbandonedReplica(request.Memberships[id])
 			case slices.Contains(request.DeletedGroupIds, id):
 				g.removeDetachedReplica()
 			case request.Memberships[id] != nil:
@@ -115,6 +117,16 @@ func (g *Group) RemoveEmptyReplica() {
 			g.removeReplica()
 		}
 	})
+}
+
+// removeAbandonedReplica takes the membership from FindAbandonedReplicas. A repeated request spares the replica's
+// replacement, which has another member ID.
+func (g *Group) removeAbandonedReplica(current *pb.RaftMembership) {
+	if !g.isRemoved && slices.Contains(current.Voters, uint64(g.memberID)) {
+		// A tombstone with the replica's own membership would refuse the replacement, and spread that membership.
+		g.state.Membership, g.isRemoved = mergeMemberships(current, nil), true
+		g.removeReplica()
+	}
 }
 
 func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {

@@ -102,6 +102,29 @@ func FindConflictingHistories(earlierReports, reports []*pb.RaftReplicaReport) (
 	return nil, nil
 }
 
+// FindAbandonedReplicas returns the nodes of the voters of current, the membership of a proven majority, that have adopted
+// another history's membership. It returns nil unless that history has no majority left, and all its other members are on lost nodes.
+func FindAbandonedReplicas(earlierReports, reports []*pb.RaftReplicaReport, isLost func(NodeID) bool) (nodes []NodeID, current *pb.RaftMembership) {
+	majorityNodes, otherNodes := FindConflictingHistories(earlierReports, reports)
+	others := survivorSet{}
+	for _, report := range reports {
+		switch nodeID := GetMemberNodeID(report.MemberId); {
+		case slices.Contains(otherNodes, nodeID):
+			others[report.MemberId] = report
+		case slices.Contains(majorityNodes, nodeID):
+			current = mergeMemberships(report.Membership, current)
+		}
+	}
+	for member, report := range others {
+		addedNodes := collectNodeIDs(subtractMembers(listMembers(report.Membership), listMembers(current)...))
+		if !slices.Contains(current.Voters, member) || hasMajority(report.Membership, others.hasMember) ||
+			len(addedNodes) == 0 || len(slices.DeleteFunc(addedNodes, isLost)) > 0 {
+			return nil, nil
+		}
+	}
+	return otherNodes, current
+}
+
 // PredictForkReport returns the first report of the replica that ancestor creates once it has caught up. That is
 // empty unless its log has the fork's entry or fork.HasState is set, since it may catch up by a snapshot.
 func PredictForkReport(ancestor *pb.RaftReplicaReport, fork Fork) *pb.RaftReplicaReport {
