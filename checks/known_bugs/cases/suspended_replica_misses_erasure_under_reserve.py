@@ -6,36 +6,18 @@ import concurrent.futures
 import contextlib
 import os
 import shutil
-import signal
 import subprocess
 import sys
 import time
 import traceback
-from collections.abc import Iterator
 from typing import Any
 
 from local_cluster import log_event, start_cluster
+from tmpfs_disk import move_to_tmpfs
 
 MIB = 1 << 20
 ACL_COUNT = 10 if "--control" in sys.argv else 120
 MARKER = "confidentialmarker"
-
-
-@contextlib.contextmanager
-def move_to_tmpfs(cluster: Any, node: Any, mount_options: str) -> Iterator[str]:
-    directory = node.get_flag("--data-dir")
-    node.stop_process(signal.SIGTERM)
-    os.rename(directory, directory + ".old")
-    os.mkdir(directory)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", mount_options, "tmpfs", directory], check=True)
-    try:
-        shutil.copytree(directory + ".old", directory, dirs_exist_ok=True)
-        node.start_process()
-        assert cluster.wait_until_healthy()
-        yield directory
-    finally:
-        node.stop_process()
-        subprocess.run(["umount", "--lazy", directory])
 
 
 def find_files_with_marker(root_directory: str) -> list[str]:
