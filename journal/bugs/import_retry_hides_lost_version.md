@@ -17,3 +17,8 @@ existing ones replay to the same bytes. The protocol version is 5, since a repli
 
 **Cost.** Two optional fields, and 2 bytes in each log record. Importing that backup again exits with 5 until the write is replaced.
 The report is not in the feed. An implausible version that a repair without `intervals` discards is taken for its stuck version, and is reported only once.
+
+**Open.** An independent model-run test of this fix found two bugs, and there was no time to try either:
+
+- `retry_hides_loss_by_replayed_delete`: only a line that brings a repair stores its report. A replayed delete that displaces a repaired put reports that once.
+- `loss_report_outlives_replacement`, which this fix caused: a report survives a higher attribute update and an imported repair. The data is correct, so the fix stays.

@@ -16,3 +16,9 @@ by over 20,000 in total. It holds no gate slot meanwhile, and runs the next roun
 a second a round for a silent node.
 
 **Still open.** A paused generation does not merge, so its index is still multiplied until it is resumed (`split_multiplies_paused_index`).
+
+**Later finds.** An independent model-run test of this fix split 200,000 documents into 256 partitions, which took 231 MiB. There was no time to try fixes for its finds:
+
+- `split_multiplies_memory_of_returning_node`: a node that was down replays all splits without waiting, and takes 3.4 to 3.7 GiB.
+- The same script with `TRIGGER=steps`: each request gets new rounds without a wait, so consecutive requests take about 3 GiB.
+- With one node below its disk reserve, a split into 32 partitions took 162 s instead of 3 s, in one run. Its rounds waited over 50 s.
