@@ -12,3 +12,6 @@ in its history, and each member that it adds must be lost or unknown to the map.
 **Test** `node.TestRecoveryReplacesVoterWithMembershipOfLostNodes` and `changelog.TestReplicaIsAbandonedOnlyIfAllLaterNodesOfItsHistoryAreLost`. On real processes, six of six runs with 4 or 12 partitions ended healthy.
 
 **Cost** The later history's writes then remain only on the disks of the lost nodes. `RecoverNodeRequest` has no new field, but a group in both `deleted_group_ids` and `memberships` is now deleted.
+
+**Unverified risks** An independent model-run test ran each of two scenarios once, and found no bug. From reading, it suspects these: the preview does not name the deletion; a repeated `recover`
+can omit the groups at risk after an interruption; and a node does not check again that its replica still has the later membership.

@@ -66,7 +66,8 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         for org in ORGS:
             cluster.require_success("PUT", f"/v1/orgs/{org}/documents/t-1/acl", {"version": 2, "allow": []})
         leak_count = sum("t-1" in str(cluster.summarize_search(org=org)) for org in ORGS for _ in range(20))
-        return "missing_count=0 is_healthy=True leak_count=0", f"{missing_count=} {is_healthy=} {leak_count=}"
+        assert is_healthy and leak_count == 0, f"after recover: {is_healthy=} {leak_count=}"
+        return "missing_count=0", f"{missing_count=}"
 
 
 if __name__ == "__main__":
