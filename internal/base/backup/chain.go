@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// VerifyChain returns an error unless chain is a full backup followed by increments that each continue the previous backup.
+func VerifyChain(chain []Manifest) error {
+	if len(chain) == 0 || chain[0].IsIncrement() {
+		return errors.New("the first backup must be a full one, followed by its increments in order")
+	}
+	for index := 1; index < len(chain); index++ {
+		if err := VerifyIncrement(chain[index-1], chain[index]); err != nil {
+			return fmt.Errorf("backup %d does not continue backup %d: %w", index+1, index, err)
+		}
+	}
+	return nil
+}
+
+// VerifyIncrement returns an error unless increment has all changes since parent, and no older state of any register.
+func VerifyIncrement(parent, increment Manifest) error {
+	switch {
+	case !increment.IsIncrement():
+		return errors.New("it is a full backup, expected an increment")
+	case increment.Version != parent.Version:
+		return fmt.Errorf("its format version is %d, expected %d", increment.Version, parent.Version)
+	case increment.Org != parent.Org:
+		return fmt.Errorf("it covers %s, expected %s", describeScope(increment.Org), describeScope(parent.Org))
+	case increment.Version == FeedVersion:
+		return verifyFeedPositions(parent, increment)
+	case increment.ClusterID != parent.ClusterID:
+		return fmt.Errorf("it is from another cluster: its cluster_id is %s, expected %s", increment.ClusterID, parent.ClusterID)
+	case increment.ParentCutID != parent.CutID:
+		return fmt.Errorf("its parent_cut_id is %s, expected %s: a backup is missing or out of order", increment.ParentCutID, parent.CutID)
+	}
+	return nil
+}
+
+func describeScope(org string) string {
+	if org == "" {
+		return "the whole cluster"
+	}
+	return fmt.Sprintf("organization %q", org)
+}
+
+// verifyFeedPositions compares positions bytewise. Those of release 0.1.0 have no history ID.
+func verifyFeedPositions(parent, increment Manifest) error {
+	parentEnd, parentHistoryID, _ := strings.Cut(parent.Position, ".")
+	start, _, _ := strings.Cut(increment.After, ".")
+	end, historyID, _ := strings.Cut(increment.Position, ".")
+	switch {
+	case parentHistoryID != "" && historyID != parentHistoryID:
+		return fmt.Errorf("it is from another cluster or recovery: its history ID is %q, expected %q", historyID, parentHistoryID)
+	case start > parentEnd:
+		return fmt.Errorf("it starts after position %s, expected at most %s: a backup is missing or out of order", start, parentEnd)
+	case end < parentEnd:
+		return fmt.Errorf("it is older: it ends at position %s, expected at least %s", end, parentEnd)
+	}
+	return nil
+}
