@@ -46,10 +46,10 @@ func GetOrgRange(org string) Range {
 
 // GetOperationKey returns the key of the register that operation writes.
 func GetOperationKey(operation *pb.Operation) Key {
-	switch operation.Kind {
-	case pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, pb.OperationKind_OPERATION_KIND_RESET_MEMBER:
+	switch {
+	case operation.Principal != "":
 		return GetHomeKey(operation.Org)
-	case pb.OperationKind_OPERATION_KIND_ERASE_ORG:
+	case operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG:
 		// A split takes the end of a range, so a partition that holds this key holds all of the range.
 		return DecodeKey(operation.Range.GetLast())
 	default:

@@ -81,13 +81,13 @@ const (
 	Outcome_OUTCOME_SUPERSEDED       Outcome = 3
 	Outcome_OUTCOME_VERSION_CONFLICT Outcome = 4
 	Outcome_OUTCOME_ORG_ERASED       Outcome = 5
-	// A repair could undo an acknowledged write outside its interval.
+	// Only records before version 4 have these two outcomes.
 	Outcome_OUTCOME_REPAIR_OUTDATED Outcome = 6
-	// A replayed repair has met a direct write at its stuck version, which is in the result.
 	Outcome_OUTCOME_REPAIR_REQUIRED Outcome = 7
-	// Neither this operation nor a later one of the record was applied: a repair after fence_timestamp has
-	// discarded its version, so it may be a delayed attempt of the mistaken write.
+	// A repair has discarded the write's version, and the write does not name the register's epoch.
 	Outcome_OUTCOME_FENCED Outcome = 8
+	// The epoch of a BEGIN_*_REPAIR, or a repair_token, is not the register's.
+	Outcome_OUTCOME_EPOCH_CONFLICT Outcome = 9
 )
 
 // Enum value maps for Outcome.
@@ -102,6 +102,7 @@ var (
 		6: "OUTCOME_REPAIR_OUTDATED",
 		7: "OUTCOME_REPAIR_REQUIRED",
 		8: "OUTCOME_FENCED",
+		9: "OUTCOME_EPOCH_CONFLICT",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":      0,
@@ -113,6 +114,7 @@ var (
 		"OUTCOME_REPAIR_OUTDATED":  6,
 		"OUTCOME_REPAIR_REQUIRED":  7,
 		"OUTCOME_FENCED":           8,
+		"OUTCOME_EPOCH_CONFLICT":   9,
 	}
 )
 
@@ -279,8 +281,8 @@ type WriteResult struct {
 	Version int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The timestamp of the write that the register holds now.
 	Timestamp uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// For a put with an ACL. If only the ACL conflicts, both outcomes are VERSION_CONFLICT; if only
-	// the content does, this one is UNSPECIFIED.
+	// For a put with an ACL. If the ACL is VERSION_CONFLICT or FENCED, so is outcome, and the text is not written. If the content is
+	// VERSION_CONFLICT or EPOCH_CONFLICT, this is UNSPECIFIED. If the content is FENCED, the ACL is still written.
 	AclOutcome Outcome `protobuf:"varint,4,opt,name=acl_outcome,json=aclOutcome,proto3,enum=genswitch.v1.Outcome" json:"acl_outcome,omitempty"`
 	// For a replayed change: the version of a write that may be correct, but is not in effect because of a repair.
 	LostVersion int64 `protobuf:"varint,5,opt,name=lost_version,json=lostVersion,proto3" json:"lost_version,omitempty"`
@@ -289,7 +291,16 @@ type WriteResult struct {
 	KnownVersions   []int64 `protobuf:"varint,6,rep,packed,name=known_versions,json=knownVersions,proto3" json:"known_versions,omitempty"`
 	MinStuckVersion int64   `protobuf:"varint,7,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
 	// The partition of the position, if it is an ancestor of this one. Otherwise 0.
-	AncestorId    uint32 `protobuf:"varint,10,opt,name=ancestor_id,json=ancestorId,proto3" json:"ancestor_id,omitempty"`
+	AncestorId uint32 `protobuf:"varint,10,opt,name=ancestor_id,json=ancestorId,proto3" json:"ancestor_id,omitempty"`
+	// The register's epoch now, and whether it is closed.
+	Epoch    uint64 `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	IsClosed bool   `protobuf:"varint,22,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// The same for the ACL of a put, with that register's version.
+	AclEpoch    uint64 `protobuf:"varint,23,opt,name=acl_epoch,json=aclEpoch,proto3" json:"acl_epoch,omitempty"`
+	IsAclClosed bool   `protobuf:"varint,24,opt,name=is_acl_closed,json=isAclClosed,proto3" json:"is_acl_closed,omitempty"`
+	AclVersion  int64  `protobuf:"varint,25,opt,name=acl_version,json=aclVersion,proto3" json:"acl_version,omitempty"`
+	// For a BEGIN_*_REPAIR that is APPLIED or DUPLICATE.
+	RepairToken   uint64 `protobuf:"fixed64,26,opt,name=repair_token,json=repairToken,proto3" json:"repair_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +387,48 @@ func (x *WriteResult) GetMinStuckVersion() int64 {
 func (x *WriteResult) GetAncestorId() uint32 {
 	if x != nil {
 		return x.AncestorId
+	}
+	return 0
+}
+
+func (x *WriteResult) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WriteResult) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
+func (x *WriteResult) GetAclEpoch() uint64 {
+	if x != nil {
+		return x.AclEpoch
+	}
+	return 0
+}
+
+func (x *WriteResult) GetIsAclClosed() bool {
+	if x != nil {
+		return x.IsAclClosed
+	}
+	return false
+}
+
+func (x *WriteResult) GetAclVersion() int64 {
+	if x != nil {
+		return x.AclVersion
+	}
+	return 0
+}
+
+func (x *WriteResult) GetRepairToken() uint64 {
+	if x != nil {
+		return x.RepairToken
 	}
 	return 0
 }
@@ -581,8 +634,10 @@ type Principals struct {
 	// The timestamp of the last write to a membership of any of names, or of the organization's erasure.
 	// It is equal in two resolutions only if no membership that the user reaches changed between them.
 	MembershipTimestamp uint64 `protobuf:"fixed64,2,opt,name=membership_timestamp,json=membershipTimestamp,proto3" json:"membership_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The groups that the user reaches only through a closed membership. They satisfy a deny, and no allow. Sorted.
+	DenyOnlyNames []string `protobuf:"bytes,21,rep,name=deny_only_names,json=denyOnlyNames,proto3" json:"deny_only_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Principals) Reset() {
@@ -627,6 +682,13 @@ func (x *Principals) GetMembershipTimestamp() uint64 {
 		return x.MembershipTimestamp
 	}
 	return 0
+}
+
+func (x *Principals) GetDenyOnlyNames() []string {
+	if x != nil {
+		return x.DenyOnlyNames
+	}
+	return nil
 }
 
 type GetDocumentRequest struct {
@@ -2311,7 +2373,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x17.genswitch.v1.OperationR\n" +
 	"operations\x12'\n" +
-	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\"\xc5\x02\n" +
+	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\"\xfd\x03\n" +
 	"\vWriteResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.genswitch.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1c\n" +
@@ -2323,7 +2385,14 @@ const file_data_proto_rawDesc = "" +
 	"\x11min_stuck_version\x18\a \x01(\x03R\x0fminStuckVersion\x12\x1f\n" +
 	"\vancestor_id\x18\n" +
 	" \x01(\rR\n" +
-	"ancestorId\"D\n" +
+	"ancestorId\x12\x14\n" +
+	"\x05epoch\x18\x15 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tis_closed\x18\x16 \x01(\bR\bisClosed\x12\x1b\n" +
+	"\tacl_epoch\x18\x17 \x01(\x04R\baclEpoch\x12\"\n" +
+	"\ris_acl_closed\x18\x18 \x01(\bR\visAclClosed\x12\x1f\n" +
+	"\vacl_version\x18\x19 \x01(\x03R\n" +
+	"aclVersion\x12!\n" +
+	"\frepair_token\x18\x1a \x01(\x06R\vrepairToken\"D\n" +
 	"\rWriteResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\xc4\x02\n" +
 	"\rAppendRequest\x12!\n" +
@@ -2336,11 +2405,12 @@ const file_data_proto_rawDesc = "" +
 	"\x0eAppendResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x125\n" +
-	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"U\n" +
+	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"}\n" +
 	"\n" +
 	"Principals\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x121\n" +
-	"\x14membership_timestamp\x18\x02 \x01(\x06R\x13membershipTimestamp\"\xdd\x01\n" +
+	"\x14membership_timestamp\x18\x02 \x01(\x06R\x13membershipTimestamp\x12&\n" +
+	"\x0fdeny_only_names\x18\x15 \x03(\tR\rdenyOnlyNames\"\xdd\x01\n" +
 	"\x12GetDocumentRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -2487,7 +2557,7 @@ const file_data_proto_rawDesc = "" +
 	"WriteClass\x12\x14\n" +
 	"\x10WRITE_CLASS_EDIT\x10\x00\x12\x14\n" +
 	"\x10WRITE_CLASS_BULK\x10\x01\x12\x1a\n" +
-	"\x16WRITE_CLASS_PERMISSION\x10\x02*\xea\x01\n" +
+	"\x16WRITE_CLASS_PERMISSION\x10\x02*\x86\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x15\n" +
@@ -2497,7 +2567,8 @@ const file_data_proto_rawDesc = "" +
 	"\x12OUTCOME_ORG_ERASED\x10\x05\x12\x1b\n" +
 	"\x17OUTCOME_REPAIR_OUTDATED\x10\x06\x12\x1b\n" +
 	"\x17OUTCOME_REPAIR_REQUIRED\x10\a\x12\x12\n" +
-	"\x0eOUTCOME_FENCED\x10\b*\x98\x01\n" +
+	"\x0eOUTCOME_FENCED\x10\b\x12\x1a\n" +
+	"\x16OUTCOME_EPOCH_CONFLICT\x10\t*\x98\x01\n" +
 	"\x0eSnapshotAction\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_NONE\x10\x00\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_KEEP\x10\x01\x12\x18\n" +

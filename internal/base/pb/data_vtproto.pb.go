@@ -59,6 +59,12 @@ func (m *WriteResult) CloneVT() *WriteResult {
 	r.LostVersion = m.LostVersion
 	r.MinStuckVersion = m.MinStuckVersion
 	r.AncestorId = m.AncestorId
+	r.Epoch = m.Epoch
+	r.IsClosed = m.IsClosed
+	r.AclEpoch = m.AclEpoch
+	r.IsAclClosed = m.IsAclClosed
+	r.AclVersion = m.AclVersion
+	r.RepairToken = m.RepairToken
 	if rhs := m.KnownVersions; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -149,6 +155,11 @@ func (m *Principals) CloneVT() *Principals {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Names = tmpContainer
+	}
+	if rhs := m.DenyOnlyNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DenyOnlyNames = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -775,6 +786,24 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 	if this.AncestorId != that.AncestorId {
 		return false
 	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.IsClosed != that.IsClosed {
+		return false
+	}
+	if this.AclEpoch != that.AclEpoch {
+		return false
+	}
+	if this.IsAclClosed != that.IsAclClosed {
+		return false
+	}
+	if this.AclVersion != that.AclVersion {
+		return false
+	}
+	if this.RepairToken != that.RepairToken {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -894,6 +923,15 @@ func (this *Principals) EqualVT(that *Principals) bool {
 	}
 	if this.MembershipTimestamp != that.MembershipTimestamp {
 		return false
+	}
+	if len(this.DenyOnlyNames) != len(that.DenyOnlyNames) {
+		return false
+	}
+	for i, vx := range this.DenyOnlyNames {
+		vy := that.DenyOnlyNames[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1783,6 +1821,59 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RepairToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepairToken))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd1
+	}
+	if m.AclVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AclVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.IsAclClosed {
+		i--
+		if m.IsAclClosed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.AclEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AclEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.IsClosed {
+		i--
+		if m.IsClosed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.AncestorId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AncestorId))
 		i--
@@ -2046,6 +2137,17 @@ func (m *Principals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DenyOnlyNames) > 0 {
+		for iNdEx := len(m.DenyOnlyNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DenyOnlyNames[iNdEx])
+			copy(dAtA[i:], m.DenyOnlyNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DenyOnlyNames[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if m.MembershipTimestamp != 0 {
 		i -= 8
@@ -3631,6 +3733,24 @@ func (m *WriteResult) SizeVT() (n int) {
 	if m.AncestorId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AncestorId))
 	}
+	if m.Epoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.IsClosed {
+		n += 3
+	}
+	if m.AclEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AclEpoch))
+	}
+	if m.IsAclClosed {
+		n += 3
+	}
+	if m.AclVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AclVersion))
+	}
+	if m.RepairToken != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3715,6 +3835,12 @@ func (m *Principals) SizeVT() (n int) {
 	}
 	if m.MembershipTimestamp != 0 {
 		n += 9
+	}
+	if len(m.DenyOnlyNames) > 0 {
+		for _, s := range m.DenyOnlyNames {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4668,6 +4794,113 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClosed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClosed = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AclEpoch", wireType)
+			}
+			m.AclEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AclEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAclClosed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAclClosed = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AclVersion", wireType)
+			}
+			m.AclVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AclVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairToken", wireType)
+			}
+			m.RepairToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepairToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5143,6 +5376,38 @@ func (m *Principals) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MembershipTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DenyOnlyNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DenyOnlyNames = append(m.DenyOnlyNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

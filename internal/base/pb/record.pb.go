@@ -31,11 +31,20 @@ const (
 	OperationKind_OPERATION_KIND_ADD_MEMBER    OperationKind = 4
 	OperationKind_OPERATION_KIND_REMOVE_MEMBER OperationKind = 5
 	OperationKind_OPERATION_KIND_ERASE_ORG     OperationKind = 6
-	// A reset returns a register to its unwritten state. Its version is the register's reset count.
+	// Only in the feed, and in records before version 4. A reset returns a register to its unwritten state.
 	OperationKind_OPERATION_KIND_RESET_CONTENT  OperationKind = 7
 	OperationKind_OPERATION_KIND_RESET_ACL      OperationKind = 8
 	OperationKind_OPERATION_KIND_RESET_MEMBER   OperationKind = 9
 	OperationKind_OPERATION_KIND_SET_ATTRIBUTES OperationKind = 10
+	// The first step of a repair: a compare-and-set on epoch and stuck_version that closes the register.
+	// The second step is a write with repair_token.
+	OperationKind_OPERATION_KIND_BEGIN_CONTENT_REPAIR OperationKind = 11
+	OperationKind_OPERATION_KIND_BEGIN_ACL_REPAIR     OperationKind = 12
+	OperationKind_OPERATION_KIND_BEGIN_MEMBER_REPAIR  OperationKind = 13
+	// Hides a document until its text has reached version, and its attributes awaited_attributes_version. Either may be 0.
+	OperationKind_OPERATION_KIND_AWAIT_TEXT OperationKind = 14
+	// Replaces each register in state that was not installed with a higher install_order.
+	OperationKind_OPERATION_KIND_INSTALL OperationKind = 15
 )
 
 // Enum value maps for OperationKind.
@@ -52,19 +61,29 @@ var (
 		8:  "OPERATION_KIND_RESET_ACL",
 		9:  "OPERATION_KIND_RESET_MEMBER",
 		10: "OPERATION_KIND_SET_ATTRIBUTES",
+		11: "OPERATION_KIND_BEGIN_CONTENT_REPAIR",
+		12: "OPERATION_KIND_BEGIN_ACL_REPAIR",
+		13: "OPERATION_KIND_BEGIN_MEMBER_REPAIR",
+		14: "OPERATION_KIND_AWAIT_TEXT",
+		15: "OPERATION_KIND_INSTALL",
 	}
 	OperationKind_value = map[string]int32{
-		"OPERATION_KIND_UNSPECIFIED":    0,
-		"OPERATION_KIND_PUT":            1,
-		"OPERATION_KIND_DELETE":         2,
-		"OPERATION_KIND_SET_ACL":        3,
-		"OPERATION_KIND_ADD_MEMBER":     4,
-		"OPERATION_KIND_REMOVE_MEMBER":  5,
-		"OPERATION_KIND_ERASE_ORG":      6,
-		"OPERATION_KIND_RESET_CONTENT":  7,
-		"OPERATION_KIND_RESET_ACL":      8,
-		"OPERATION_KIND_RESET_MEMBER":   9,
-		"OPERATION_KIND_SET_ATTRIBUTES": 10,
+		"OPERATION_KIND_UNSPECIFIED":          0,
+		"OPERATION_KIND_PUT":                  1,
+		"OPERATION_KIND_DELETE":               2,
+		"OPERATION_KIND_SET_ACL":              3,
+		"OPERATION_KIND_ADD_MEMBER":           4,
+		"OPERATION_KIND_REMOVE_MEMBER":        5,
+		"OPERATION_KIND_ERASE_ORG":            6,
+		"OPERATION_KIND_RESET_CONTENT":        7,
+		"OPERATION_KIND_RESET_ACL":            8,
+		"OPERATION_KIND_RESET_MEMBER":         9,
+		"OPERATION_KIND_SET_ATTRIBUTES":       10,
+		"OPERATION_KIND_BEGIN_CONTENT_REPAIR": 11,
+		"OPERATION_KIND_BEGIN_ACL_REPAIR":     12,
+		"OPERATION_KIND_BEGIN_MEMBER_REPAIR":  13,
+		"OPERATION_KIND_AWAIT_TEXT":           14,
+		"OPERATION_KIND_INSTALL":              15,
 	}
 )
 
@@ -364,13 +383,29 @@ type Operation struct {
 	Content *Content `protobuf:"bytes,5,opt,name=content,proto3" json:"content,omitempty"`
 	// Required for SET_ACL, optional for PUT.
 	Acl *ACL `protobuf:"bytes,6,opt,name=acl,proto3" json:"acl,omitempty"`
-	// The member, for ADD_MEMBER, REMOVE_MEMBER and RESET_MEMBER.
+	// The member of a membership, and otherwise empty.
 	Principal string `protobuf:"bytes,7,opt,name=principal,proto3" json:"principal,omitempty"`
-	// If nonzero, the write is a repair: it applies if and only if its register has this version.
-	// A repair of an ACL repeats acl.version in version.
+	// For BEGIN_*_REPAIR: the version to discard and fence, which the register must have. 0 discards nothing.
+	// Before record version 4, it marks a write as a repair in one step.
 	StuckVersion int64 `protobuf:"varint,8,opt,name=stuck_version,json=stuckVersion,proto3" json:"stuck_version,omitempty"`
 	// For ERASE_ORG, all keys of org that the partition holds.
 	Range *KeyRange `protobuf:"bytes,9,opt,name=range,proto3" json:"range,omitempty"`
+	// For BEGIN_*_REPAIR: the epoch that the register must have. A write at a fenced version needs the current
+	// epoch here, and the ACL of a put in acl_epoch. In the feed, these are the registers' epochs.
+	Epoch    uint64 `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	AclEpoch uint64 `protobuf:"varint,22,opt,name=acl_epoch,json=aclEpoch,proto3" json:"acl_epoch,omitempty"`
+	// If nonzero, this PUT, DELETE, SET_ACL, ADD_MEMBER or REMOVE_MEMBER completes the repair that returned the token.
+	// The ACL of such a put is an ordinary write.
+	RepairToken uint64 `protobuf:"fixed64,23,opt,name=repair_token,json=repairToken,proto3" json:"repair_token,omitempty"`
+	// For SET_ACL: the versions of the put and of the attribute update that precede it, or 0. They raise
+	// the document's VersionBounds if the lists differ from the stored ones. The ACL of a put awaits that put.
+	AwaitedVersion           int64 `protobuf:"varint,24,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
+	AwaitedAttributesVersion int64 `protobuf:"varint,25,opt,name=awaited_attributes_version,json=awaitedAttributesVersion,proto3" json:"awaited_attributes_version,omitempty"`
+	// For an ACL: it does not apply to a text above the awaited version.
+	ExactText bool `protobuf:"varint,26,opt,name=exact_text,json=exactText,proto3" json:"exact_text,omitempty"`
+	// For INSTALL.
+	State        *RegisterState `protobuf:"bytes,27,opt,name=state,proto3" json:"state,omitempty"`
+	InstallOrder *InstallOrder  `protobuf:"bytes,28,opt,name=install_order,json=installOrder,proto3" json:"install_order,omitempty"`
 	// The next three fields are set in a change that is replayed from a feed: the repairs of its register,
 	// those of a put's ACL, and the timestamp of its position.
 	Repair        *Repair `protobuf:"bytes,10,opt,name=repair,proto3" json:"repair,omitempty"`
@@ -482,6 +517,62 @@ func (x *Operation) GetRange() *KeyRange {
 	return nil
 }
 
+func (x *Operation) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Operation) GetAclEpoch() uint64 {
+	if x != nil {
+		return x.AclEpoch
+	}
+	return 0
+}
+
+func (x *Operation) GetRepairToken() uint64 {
+	if x != nil {
+		return x.RepairToken
+	}
+	return 0
+}
+
+func (x *Operation) GetAwaitedVersion() int64 {
+	if x != nil {
+		return x.AwaitedVersion
+	}
+	return 0
+}
+
+func (x *Operation) GetAwaitedAttributesVersion() int64 {
+	if x != nil {
+		return x.AwaitedAttributesVersion
+	}
+	return 0
+}
+
+func (x *Operation) GetExactText() bool {
+	if x != nil {
+		return x.ExactText
+	}
+	return false
+}
+
+func (x *Operation) GetState() *RegisterState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *Operation) GetInstallOrder() *InstallOrder {
+	if x != nil {
+		return x.InstallOrder
+	}
+	return nil
+}
+
 func (x *Operation) GetRepair() *Repair {
 	if x != nil {
 		return x.Repair
@@ -538,6 +629,568 @@ func (x *Operation) GetAclPastWrites() []*PastWrite {
 	return nil
 }
 
+// What repairs have left in a register. It is unset at epoch 0.
+type RepairState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of repairs that have begun.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The token of the last one: the timestamp at which it began.
+	Token uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	// That repair is not complete, so the register is closed.
+	IsRepairing bool `protobuf:"varint,3,opt,name=is_repairing,json=isRepairing,proto3" json:"is_repairing,omitempty"`
+	// Oldest first.
+	Fences []*Fence `protobuf:"bytes,4,rep,name=fences,proto3" json:"fences,omitempty"`
+	// If nonzero, a fence has refused a possible revocation. The register is closed until it reaches this version.
+	RefusedVersion int64 `protobuf:"varint,5,opt,name=refused_version,json=refusedVersion,proto3" json:"refused_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RepairState) Reset() {
+	*x = RepairState{}
+	mi := &file_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairState) ProtoMessage() {}
+
+func (x *RepairState) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairState.ProtoReflect.Descriptor instead.
+func (*RepairState) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RepairState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RepairState) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *RepairState) GetIsRepairing() bool {
+	if x != nil {
+		return x.IsRepairing
+	}
+	return false
+}
+
+func (x *RepairState) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+func (x *RepairState) GetRefusedVersion() int64 {
+	if x != nil {
+		return x.RefusedVersion
+	}
+	return 0
+}
+
+// A version that a repair has discarded.
+type Fence struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Distinguishes a repetition of the discarded write from a revocation that reuses its version.
+	ValueHash     uint64 `protobuf:"fixed64,2,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Fence) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Fence) GetValueHash() uint64 {
+	if x != nil {
+		return x.ValueHash
+	}
+	return 0
+}
+
+// The content versions to which a document's permissions apply. Outside them, no user reads it. 0 is no bound.
+type VersionBounds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The least version of the text.
+	AwaitedVersion int64 `protobuf:"varint,1,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
+	// The least version of the attributes, from a put or an attribute update.
+	AwaitedAttributesVersion int64 `protobuf:"varint,2,opt,name=awaited_attributes_version,json=awaitedAttributesVersion,proto3" json:"awaited_attributes_version,omitempty"`
+	// The greatest version of the text.
+	ExactTextVersion int64 `protobuf:"varint,3,opt,name=exact_text_version,json=exactTextVersion,proto3" json:"exact_text_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *VersionBounds) Reset() {
+	*x = VersionBounds{}
+	mi := &file_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionBounds) ProtoMessage() {}
+
+func (x *VersionBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionBounds.ProtoReflect.Descriptor instead.
+func (*VersionBounds) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *VersionBounds) GetAwaitedVersion() int64 {
+	if x != nil {
+		return x.AwaitedVersion
+	}
+	return 0
+}
+
+func (x *VersionBounds) GetAwaitedAttributesVersion() int64 {
+	if x != nil {
+		return x.AwaitedAttributesVersion
+	}
+	return 0
+}
+
+func (x *VersionBounds) GetExactTextVersion() int64 {
+	if x != nil {
+		return x.ExactTextVersion
+	}
+	return 0
+}
+
+// The whole state of a membership, or of some registers of a document, as a backup carries it and a restore installs
+// it. The enclosing Operation has the names. Each field that is set is installed independently of the others.
+type RegisterState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       *ContentState          `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Attributes    *AttributesState       `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Acl           *ACLState              `protobuf:"bytes,3,opt,name=acl,proto3" json:"acl,omitempty"`
+	Bounds        *VersionBounds         `protobuf:"bytes,4,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Membership    *MembershipState       `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterState) Reset() {
+	*x = RegisterState{}
+	mi := &file_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterState) ProtoMessage() {}
+
+func (x *RegisterState) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterState.ProtoReflect.Descriptor instead.
+func (*RegisterState) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RegisterState) GetContent() *ContentState {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *RegisterState) GetAttributes() *AttributesState {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *RegisterState) GetAcl() *ACLState {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
+func (x *RegisterState) GetBounds() *VersionBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *RegisterState) GetMembership() *MembershipState {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+type ContentState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the register has no value.
+	Version int64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Unset for a tombstone.
+	Content *Content `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	// Shared with the attribute update.
+	Repair        *RepairState `protobuf:"bytes,3,opt,name=repair,proto3" json:"repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContentState) Reset() {
+	*x = ContentState{}
+	mi := &file_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContentState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContentState) ProtoMessage() {}
+
+func (x *ContentState) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContentState.ProtoReflect.Descriptor instead.
+func (*ContentState) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ContentState) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ContentState) GetContent() *Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *ContentState) GetRepair() *RepairState {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+// An attribute update. It is in effect while its version is above the content's.
+type AttributesState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if there is none.
+	Version       int64  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Attributes    []byte `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttributesState) Reset() {
+	*x = AttributesState{}
+	mi := &file_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttributesState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttributesState) ProtoMessage() {}
+
+func (x *AttributesState) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttributesState.ProtoReflect.Descriptor instead.
+func (*AttributesState) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AttributesState) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AttributesState) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+type ACLState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if the register has no value.
+	Acl           *ACL         `protobuf:"bytes,1,opt,name=acl,proto3" json:"acl,omitempty"`
+	Repair        *RepairState `protobuf:"bytes,2,opt,name=repair,proto3" json:"repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ACLState) Reset() {
+	*x = ACLState{}
+	mi := &file_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ACLState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ACLState) ProtoMessage() {}
+
+func (x *ACLState) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ACLState.ProtoReflect.Descriptor instead.
+func (*ACLState) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ACLState) GetAcl() *ACL {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
+func (x *ACLState) GetRepair() *RepairState {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+type MembershipState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the register has no value.
+	Version       int64        `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	IsMember      bool         `protobuf:"varint,2,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
+	Repair        *RepairState `protobuf:"bytes,3,opt,name=repair,proto3" json:"repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipState) Reset() {
+	*x = MembershipState{}
+	mi := &file_record_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipState) ProtoMessage() {}
+
+func (x *MembershipState) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
+func (*MembershipState) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MembershipState) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MembershipState) GetIsMember() bool {
+	if x != nil {
+		return x.IsMember
+	}
+	return false
+}
+
+func (x *MembershipState) GetRepair() *RepairState {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+// The location of a line in a chain of backup files. line_number starts at 1.
+type InstallOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FileNumber    uint32                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
+	LineNumber    uint64                 `protobuf:"varint,2,opt,name=line_number,json=lineNumber,proto3" json:"line_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstallOrder) Reset() {
+	*x = InstallOrder{}
+	mi := &file_record_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallOrder) ProtoMessage() {}
+
+func (x *InstallOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallOrder.ProtoReflect.Descriptor instead.
+func (*InstallOrder) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *InstallOrder) GetFileNumber() uint32 {
+	if x != nil {
+		return x.FileNumber
+	}
+	return 0
+}
+
+func (x *InstallOrder) GetLineNumber() uint64 {
+	if x != nil {
+		return x.LineNumber
+	}
+	return 0
+}
+
 // An acknowledged write without its payload.
 type PastWrite struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -552,7 +1205,7 @@ type PastWrite struct {
 
 func (x *PastWrite) Reset() {
 	*x = PastWrite{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +1217,7 @@ func (x *PastWrite) String() string {
 func (*PastWrite) ProtoMessage() {}
 
 func (x *PastWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +1230,7 @@ func (x *PastWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWrite.ProtoReflect.Descriptor instead.
 func (*PastWrite) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PastWrite) GetVersion() int64 {
@@ -628,7 +1281,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +1293,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +1306,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Repair) GetCount() int64 {
@@ -713,7 +1366,7 @@ type RepairInterval struct {
 
 func (x *RepairInterval) Reset() {
 	*x = RepairInterval{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +1378,7 @@ func (x *RepairInterval) String() string {
 func (*RepairInterval) ProtoMessage() {}
 
 func (x *RepairInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +1391,7 @@ func (x *RepairInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairInterval.ProtoReflect.Descriptor instead.
 func (*RepairInterval) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RepairInterval) GetCount() int64 {
@@ -784,13 +1437,15 @@ type Generation struct {
 	Ready bool `protobuf:"varint,6,opt,name=ready,proto3" json:"ready,omitempty"`
 	// A replica whose watermark is below this timestamp refuses queries. The gate raises it.
 	RequiredTimestamp uint64 `protobuf:"fixed64,7,opt,name=required_timestamp,json=requiredTimestamp,proto3" json:"required_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// 16 random bytes, which differ even if restored disks assign id again. Empty for a generation of an earlier release.
+	Uuid          []byte `protobuf:"bytes,21,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1457,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1470,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -867,6 +1522,13 @@ func (x *Generation) GetRequiredTimestamp() uint64 {
 	return 0
 }
 
+func (x *Generation) GetUuid() []byte {
+	if x != nil {
+		return x.Uuid
+	}
+	return nil
+}
+
 type Route struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Epoch              uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -882,7 +1544,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1556,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1569,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -959,7 +1621,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1633,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1646,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -1036,7 +1698,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1710,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1723,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -1124,7 +1786,7 @@ type MapOrigin struct {
 
 func (x *MapOrigin) Reset() {
 	*x = MapOrigin{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1798,7 @@ func (x *MapOrigin) String() string {
 func (*MapOrigin) ProtoMessage() {}
 
 func (x *MapOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1811,7 @@ func (x *MapOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOrigin.ProtoReflect.Descriptor instead.
 func (*MapOrigin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MapOrigin) GetVersion() uint64 {
@@ -1178,7 +1840,7 @@ type MapBranch struct {
 
 func (x *MapBranch) Reset() {
 	*x = MapBranch{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1852,7 @@ func (x *MapBranch) String() string {
 func (*MapBranch) ProtoMessage() {}
 
 func (x *MapBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1865,7 @@ func (x *MapBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapBranch.ProtoReflect.Descriptor instead.
 func (*MapBranch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MapBranch) GetFirstVersion() uint64 {
@@ -1232,7 +1894,7 @@ type RecentRevocations struct {
 
 func (x *RecentRevocations) Reset() {
 	*x = RecentRevocations{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1906,7 @@ func (x *RecentRevocations) String() string {
 func (*RecentRevocations) ProtoMessage() {}
 
 func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1919,7 @@ func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
 func (*RecentRevocations) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecentRevocations) GetBaseRevision() uint64 {
@@ -1284,7 +1946,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1958,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1971,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Revocation) GetTokenId() string {
@@ -1338,22 +2000,25 @@ type Record struct {
 	VerificationId uint64 `protobuf:"fixed64,4,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// The first record of a partition carries its range.
 	InitialRange *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
-	// 3. A record of a lower version is applied by the rules of that version, as other replicas have applied it.
+	// 4. A record of a lower version is applied by the rules of that version, as other replicas have applied it.
 	// Release 0.1.0 wrote 0: such a record adds nothing to a register's past writes or to the digest.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// Whether the operations maintain RegisterHistory.loss_report. That decides no outcome.
+	// Only before version 4: whether the operations maintain RegisterHistory.loss_report. That decides no outcome.
 	KeepsLossReports bool `protobuf:"varint,7,opt,name=keeps_loss_reports,json=keepsLossReports,proto3" json:"keeps_loss_reports,omitempty"`
-	// WriteRequest.fence_timestamp.
+	// Only before version 4: the request was sent after the repairs up to this timestamp.
 	FenceTimestamp uint64 `protobuf:"fixed64,15,opt,name=fence_timestamp,json=fenceTimestamp,proto3" json:"fence_timestamp,omitempty"`
 	// A record with a split has no other effect.
-	Split         *Split `protobuf:"bytes,20,opt,name=split,proto3" json:"split,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Split          *Split         `protobuf:"bytes,20,opt,name=split,proto3" json:"split,omitempty"`
+	Cut            *CutRecord     `protobuf:"bytes,35,opt,name=cut,proto3" json:"cut,omitempty"`
+	Restore        *RestoreRecord `protobuf:"bytes,41,opt,name=restore,proto3" json:"restore,omitempty"`
+	ClusterVersion *VersionRecord `protobuf:"bytes,46,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +2030,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +2043,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Record) GetTimestamp() uint64 {
@@ -1444,6 +2109,27 @@ func (x *Record) GetSplit() *Split {
 	return nil
 }
 
+func (x *Record) GetCut() *CutRecord {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
+func (x *Record) GetRestore() *RestoreRecord {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *Record) GetClusterVersion() *VersionRecord {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
+}
+
 // The move of the end of a partition's range to a new partition.
 type Split struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1463,7 +2149,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +2161,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +2174,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -1544,7 +2230,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +2242,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +2255,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -1599,7 +2285,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +2297,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +2310,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -1652,7 +2338,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\fgenswitch.v1\"E\n" +
+	"\frecord.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\rrestore.proto\x1a\rversion.proto\"E\n" +
 	"\x03Key\x12\x19\n" +
 	"\borg_hash\x18\x01 \x01(\x06R\aorgHash\x12#\n" +
 	"\rdocument_hash\x18\x02 \x01(\x06R\fdocumentHash\"Z\n" +
@@ -1674,7 +2360,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\xc5\x05\n" +
+	"listsBytes\"\x95\b\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -1684,7 +2370,16 @@ const file_record_proto_rawDesc = "" +
 	"\x03acl\x18\x06 \x01(\v2\x11.genswitch.v1.ACLR\x03acl\x12\x1c\n" +
 	"\tprincipal\x18\a \x01(\tR\tprincipal\x12#\n" +
 	"\rstuck_version\x18\b \x01(\x03R\fstuckVersion\x12,\n" +
-	"\x05range\x18\t \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12,\n" +
+	"\x05range\x18\t \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
+	"\x05epoch\x18\x15 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tacl_epoch\x18\x16 \x01(\x04R\baclEpoch\x12!\n" +
+	"\frepair_token\x18\x17 \x01(\x06R\vrepairToken\x12'\n" +
+	"\x0fawaited_version\x18\x18 \x01(\x03R\x0eawaitedVersion\x12<\n" +
+	"\x1aawaited_attributes_version\x18\x19 \x01(\x03R\x18awaitedAttributesVersion\x12\x1d\n" +
+	"\n" +
+	"exact_text\x18\x1a \x01(\bR\texactText\x121\n" +
+	"\x05state\x18\x1b \x01(\v2\x1b.genswitch.v1.RegisterStateR\x05state\x12?\n" +
+	"\rinstall_order\x18\x1c \x01(\v2\x1a.genswitch.v1.InstallOrderR\finstallOrder\x12,\n" +
 	"\x06repair\x18\n" +
 	" \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x123\n" +
 	"\n" +
@@ -1695,7 +2390,52 @@ const file_record_proto_rawDesc = "" +
 	"\x11empty_acl_version\x18\x0f \x01(\x03R\x0femptyAclVersion\x128\n" +
 	"\vpast_writes\x18\x10 \x03(\v2\x17.genswitch.v1.PastWriteR\n" +
 	"pastWrites\x12?\n" +
-	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"\x95\x01\n" +
+	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"\xb2\x01\n" +
+	"\vRepairState\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\x12!\n" +
+	"\fis_repairing\x18\x03 \x01(\bR\visRepairing\x12+\n" +
+	"\x06fences\x18\x04 \x03(\v2\x13.genswitch.v1.FenceR\x06fences\x12'\n" +
+	"\x0frefused_version\x18\x05 \x01(\x03R\x0erefusedVersion\"@\n" +
+	"\x05Fence\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1d\n" +
+	"\n" +
+	"value_hash\x18\x02 \x01(\x06R\tvalueHash\"\xa4\x01\n" +
+	"\rVersionBounds\x12'\n" +
+	"\x0fawaited_version\x18\x01 \x01(\x03R\x0eawaitedVersion\x12<\n" +
+	"\x1aawaited_attributes_version\x18\x02 \x01(\x03R\x18awaitedAttributesVersion\x12,\n" +
+	"\x12exact_text_version\x18\x03 \x01(\x03R\x10exactTextVersion\"\xa2\x02\n" +
+	"\rRegisterState\x124\n" +
+	"\acontent\x18\x01 \x01(\v2\x1a.genswitch.v1.ContentStateR\acontent\x12=\n" +
+	"\n" +
+	"attributes\x18\x02 \x01(\v2\x1d.genswitch.v1.AttributesStateR\n" +
+	"attributes\x12(\n" +
+	"\x03acl\x18\x03 \x01(\v2\x16.genswitch.v1.ACLStateR\x03acl\x123\n" +
+	"\x06bounds\x18\x04 \x01(\v2\x1b.genswitch.v1.VersionBoundsR\x06bounds\x12=\n" +
+	"\n" +
+	"membership\x18\x05 \x01(\v2\x1d.genswitch.v1.MembershipStateR\n" +
+	"membership\"\x8c\x01\n" +
+	"\fContentState\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12/\n" +
+	"\acontent\x18\x02 \x01(\v2\x15.genswitch.v1.ContentR\acontent\x121\n" +
+	"\x06repair\x18\x03 \x01(\v2\x19.genswitch.v1.RepairStateR\x06repair\"K\n" +
+	"\x0fAttributesState\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x02 \x01(\fR\n" +
+	"attributes\"b\n" +
+	"\bACLState\x12#\n" +
+	"\x03acl\x18\x01 \x01(\v2\x11.genswitch.v1.ACLR\x03acl\x121\n" +
+	"\x06repair\x18\x02 \x01(\v2\x19.genswitch.v1.RepairStateR\x06repair\"{\n" +
+	"\x0fMembershipState\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1b\n" +
+	"\tis_member\x18\x02 \x01(\bR\bisMember\x121\n" +
+	"\x06repair\x18\x03 \x01(\v2\x19.genswitch.v1.RepairStateR\x06repair\"P\n" +
+	"\fInstallOrder\x12\x1f\n" +
+	"\vfile_number\x18\x01 \x01(\rR\n" +
+	"fileNumber\x12\x1f\n" +
+	"\vline_number\x18\x02 \x01(\x04R\n" +
+	"lineNumber\"\x95\x01\n" +
 	"\tPastWrite\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1f\n" +
 	"\vmin_version\x18\x02 \x01(\x03R\n" +
@@ -1715,7 +2455,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12*\n" +
 	"\x11min_stuck_version\x18\x02 \x01(\x03R\x0fminStuckVersion\x12#\n" +
 	"\rstuck_version\x18\x03 \x01(\x03R\fstuckVersion\x12.\n" +
-	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\xd4\x01\n" +
+	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\xe8\x01\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1724,7 +2464,8 @@ const file_record_proto_rawDesc = "" +
 	"\x12snapshot_timestamp\x18\x04 \x01(\x06R\x11snapshotTimestamp\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x14\n" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x12-\n" +
-	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\"\xee\x01\n" +
+	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\x12\x12\n" +
+	"\x04uuid\x18\x15 \x01(\fR\x04uuid\"\xee\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\x14active_generation_id\x18\x02 \x01(\x04R\x12activeGenerationId\x124\n" +
@@ -1756,7 +2497,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xb1\x03\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xd9\x04\n" +
 	"\x06Record\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\n" +
@@ -1768,7 +2509,10 @@ const file_record_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\x12,\n" +
 	"\x12keeps_loss_reports\x18\a \x01(\bR\x10keepsLossReports\x12'\n" +
 	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\x12)\n" +
-	"\x05split\x18\x14 \x01(\v2\x13.genswitch.v1.SplitR\x05split\"\xb3\x01\n" +
+	"\x05split\x18\x14 \x01(\v2\x13.genswitch.v1.SplitR\x05split\x12)\n" +
+	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutRecordR\x03cut\x125\n" +
+	"\arestore\x18) \x01(\v2\x1b.genswitch.v1.RestoreRecordR\arestore\x12D\n" +
+	"\x0fcluster_version\x18. \x01(\v2\x1b.genswitch.v1.VersionRecordR\x0eclusterVersion\"\xb3\x01\n" +
 	"\x05Split\x12\x19\n" +
 	"\bchild_id\x18\x01 \x01(\rR\achildId\x127\n" +
 	"\vchild_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\n" +
@@ -1784,7 +2528,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"text_bytes\x18\x01 \x01(\x04R\ttextBytes\x12%\n" +
 	"\x0edocument_count\x18\x02 \x01(\x04R\rdocumentCount\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\xe1\x02\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\x92\x04\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x19\n" +
@@ -1797,7 +2541,12 @@ const file_record_proto_rawDesc = "" +
 	"\x18OPERATION_KIND_RESET_ACL\x10\b\x12\x1f\n" +
 	"\x1bOPERATION_KIND_RESET_MEMBER\x10\t\x12!\n" +
 	"\x1dOPERATION_KIND_SET_ATTRIBUTES\x10\n" +
-	"B1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\x12'\n" +
+	"#OPERATION_KIND_BEGIN_CONTENT_REPAIR\x10\v\x12#\n" +
+	"\x1fOPERATION_KIND_BEGIN_ACL_REPAIR\x10\f\x12&\n" +
+	"\"OPERATION_KIND_BEGIN_MEMBER_REPAIR\x10\r\x12\x1d\n" +
+	"\x19OPERATION_KIND_AWAIT_TEXT\x10\x0e\x12\x1a\n" +
+	"\x16OPERATION_KIND_INSTALL\x10\x0fB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -1812,7 +2561,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
 	(*Key)(nil),               // 1: genswitch.v1.Key
@@ -1820,21 +2569,33 @@ var file_record_proto_goTypes = []any{
 	(*Content)(nil),           // 3: genswitch.v1.Content
 	(*ACL)(nil),               // 4: genswitch.v1.ACL
 	(*Operation)(nil),         // 5: genswitch.v1.Operation
-	(*PastWrite)(nil),         // 6: genswitch.v1.PastWrite
-	(*Repair)(nil),            // 7: genswitch.v1.Repair
-	(*RepairInterval)(nil),    // 8: genswitch.v1.RepairInterval
-	(*Generation)(nil),        // 9: genswitch.v1.Generation
-	(*Route)(nil),             // 10: genswitch.v1.Route
-	(*Rollout)(nil),           // 11: genswitch.v1.Rollout
-	(*Configuration)(nil),     // 12: genswitch.v1.Configuration
-	(*MapOrigin)(nil),         // 13: genswitch.v1.MapOrigin
-	(*MapBranch)(nil),         // 14: genswitch.v1.MapBranch
-	(*RecentRevocations)(nil), // 15: genswitch.v1.RecentRevocations
-	(*Revocation)(nil),        // 16: genswitch.v1.Revocation
-	(*Record)(nil),            // 17: genswitch.v1.Record
-	(*Split)(nil),             // 18: genswitch.v1.Split
-	(*Ancestor)(nil),          // 19: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),       // 20: genswitch.v1.SplitLimits
+	(*RepairState)(nil),       // 6: genswitch.v1.RepairState
+	(*Fence)(nil),             // 7: genswitch.v1.Fence
+	(*VersionBounds)(nil),     // 8: genswitch.v1.VersionBounds
+	(*RegisterState)(nil),     // 9: genswitch.v1.RegisterState
+	(*ContentState)(nil),      // 10: genswitch.v1.ContentState
+	(*AttributesState)(nil),   // 11: genswitch.v1.AttributesState
+	(*ACLState)(nil),          // 12: genswitch.v1.ACLState
+	(*MembershipState)(nil),   // 13: genswitch.v1.MembershipState
+	(*InstallOrder)(nil),      // 14: genswitch.v1.InstallOrder
+	(*PastWrite)(nil),         // 15: genswitch.v1.PastWrite
+	(*Repair)(nil),            // 16: genswitch.v1.Repair
+	(*RepairInterval)(nil),    // 17: genswitch.v1.RepairInterval
+	(*Generation)(nil),        // 18: genswitch.v1.Generation
+	(*Route)(nil),             // 19: genswitch.v1.Route
+	(*Rollout)(nil),           // 20: genswitch.v1.Rollout
+	(*Configuration)(nil),     // 21: genswitch.v1.Configuration
+	(*MapOrigin)(nil),         // 22: genswitch.v1.MapOrigin
+	(*MapBranch)(nil),         // 23: genswitch.v1.MapBranch
+	(*RecentRevocations)(nil), // 24: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 25: genswitch.v1.Revocation
+	(*Record)(nil),            // 26: genswitch.v1.Record
+	(*Split)(nil),             // 27: genswitch.v1.Split
+	(*Ancestor)(nil),          // 28: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 29: genswitch.v1.SplitLimits
+	(*CutRecord)(nil),         // 30: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 31: genswitch.v1.RestoreRecord
+	(*VersionRecord)(nil),     // 32: genswitch.v1.VersionRecord
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: genswitch.v1.KeyRange.first:type_name -> genswitch.v1.Key
@@ -1843,28 +2604,44 @@ var file_record_proto_depIdxs = []int32{
 	3,  // 3: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	4,  // 4: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
 	2,  // 5: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
-	7,  // 6: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
-	7,  // 7: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
-	6,  // 8: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
-	6,  // 9: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
-	8,  // 10: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
-	11, // 11: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	9,  // 12: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	10, // 13: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	15, // 14: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	13, // 15: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	14, // 16: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	16, // 17: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	5,  // 18: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	12, // 19: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	2,  // 20: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	18, // 21: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	2,  // 22: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	9,  // 6: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
+	14, // 7: genswitch.v1.Operation.install_order:type_name -> genswitch.v1.InstallOrder
+	16, // 8: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
+	16, // 9: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
+	15, // 10: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
+	15, // 11: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
+	7,  // 12: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
+	10, // 13: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
+	11, // 14: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
+	12, // 15: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
+	8,  // 16: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
+	13, // 17: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
+	3,  // 18: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
+	6,  // 19: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
+	4,  // 20: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
+	6,  // 21: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
+	6,  // 22: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
+	17, // 23: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
+	20, // 24: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	18, // 25: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	19, // 26: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	24, // 27: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	22, // 28: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	23, // 29: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	25, // 30: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	5,  // 31: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	21, // 32: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	2,  // 33: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	27, // 34: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	30, // 35: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	31, // 36: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	32, // 37: genswitch.v1.Record.cluster_version:type_name -> genswitch.v1.VersionRecord
+	2,  // 38: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1872,13 +2649,16 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
+	file_cut_proto_init()
+	file_restore_proto_init()
+	file_version_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

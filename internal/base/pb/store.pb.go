@@ -28,17 +28,24 @@ type StoredDocument struct {
 	Version          int64  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	ContentTimestamp uint64 `protobuf:"fixed64,2,opt,name=content_timestamp,json=contentTimestamp,proto3" json:"content_timestamp,omitempty"`
 	// The timestamp of the last change of title or body. 0 for a tombstone.
-	TextTimestamp   uint64           `protobuf:"fixed64,3,opt,name=text_timestamp,json=textTimestamp,proto3" json:"text_timestamp,omitempty"`
-	TextBytes       uint32           `protobuf:"varint,4,opt,name=text_bytes,json=textBytes,proto3" json:"text_bytes,omitempty"`
-	TextDigest      []byte           `protobuf:"bytes,5,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
-	Attributes      []byte           `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Acl             *ACL             `protobuf:"bytes,7,opt,name=acl,proto3" json:"acl,omitempty"`
-	AclTimestamp    uint64           `protobuf:"fixed64,8,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
+	TextTimestamp uint64 `protobuf:"fixed64,3,opt,name=text_timestamp,json=textTimestamp,proto3" json:"text_timestamp,omitempty"`
+	TextBytes     uint32 `protobuf:"varint,4,opt,name=text_bytes,json=textBytes,proto3" json:"text_bytes,omitempty"`
+	TextDigest    []byte `protobuf:"bytes,5,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
+	Attributes    []byte `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Acl           *ACL   `protobuf:"bytes,7,opt,name=acl,proto3" json:"acl,omitempty"`
+	AclTimestamp  uint64 `protobuf:"fixed64,8,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
+	// Only records before version 4 use these two. A later change of the document removes them.
 	ContentHistory  *RegisterHistory `protobuf:"bytes,9,opt,name=content_history,json=contentHistory,proto3" json:"content_history,omitempty"`
 	AclHistory      *RegisterHistory `protobuf:"bytes,10,opt,name=acl_history,json=aclHistory,proto3" json:"acl_history,omitempty"`
 	AttributeUpdate *AttributeUpdate `protobuf:"bytes,11,opt,name=attribute_update,json=attributeUpdate,proto3" json:"attribute_update,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ContentRepair   *RepairState     `protobuf:"bytes,12,opt,name=content_repair,json=contentRepair,proto3" json:"content_repair,omitempty"`
+	AclRepair       *RepairState     `protobuf:"bytes,13,opt,name=acl_repair,json=aclRepair,proto3" json:"acl_repair,omitempty"`
+	Bounds          *VersionBounds   `protobuf:"bytes,14,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	BoundsTimestamp uint64           `protobuf:"fixed64,15,opt,name=bounds_timestamp,json=boundsTimestamp,proto3" json:"bounds_timestamp,omitempty"`
+	// Set from a restore until the document's next change.
+	InstallOrders *DocumentInstallOrders `protobuf:"bytes,16,opt,name=install_orders,json=installOrders,proto3" json:"install_orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredDocument) Reset() {
@@ -148,6 +155,110 @@ func (x *StoredDocument) GetAttributeUpdate() *AttributeUpdate {
 	return nil
 }
 
+func (x *StoredDocument) GetContentRepair() *RepairState {
+	if x != nil {
+		return x.ContentRepair
+	}
+	return nil
+}
+
+func (x *StoredDocument) GetAclRepair() *RepairState {
+	if x != nil {
+		return x.AclRepair
+	}
+	return nil
+}
+
+func (x *StoredDocument) GetBounds() *VersionBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *StoredDocument) GetBoundsTimestamp() uint64 {
+	if x != nil {
+		return x.BoundsTimestamp
+	}
+	return 0
+}
+
+func (x *StoredDocument) GetInstallOrders() *DocumentInstallOrders {
+	if x != nil {
+		return x.InstallOrders
+	}
+	return nil
+}
+
+// The lines from which the registers of a document were installed.
+type DocumentInstallOrders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       *InstallOrder          `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Attributes    *InstallOrder          `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Acl           *InstallOrder          `protobuf:"bytes,3,opt,name=acl,proto3" json:"acl,omitempty"`
+	Bounds        *InstallOrder          `protobuf:"bytes,4,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DocumentInstallOrders) Reset() {
+	*x = DocumentInstallOrders{}
+	mi := &file_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DocumentInstallOrders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DocumentInstallOrders) ProtoMessage() {}
+
+func (x *DocumentInstallOrders) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DocumentInstallOrders.ProtoReflect.Descriptor instead.
+func (*DocumentInstallOrders) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DocumentInstallOrders) GetContent() *InstallOrder {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *DocumentInstallOrders) GetAttributes() *InstallOrder {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *DocumentInstallOrders) GetAcl() *InstallOrder {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
+func (x *DocumentInstallOrders) GetBounds() *InstallOrder {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
 // The highest SET_ATTRIBUTES of a document.
 type AttributeUpdate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -162,7 +273,7 @@ type AttributeUpdate struct {
 
 func (x *AttributeUpdate) Reset() {
 	*x = AttributeUpdate{}
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +285,7 @@ func (x *AttributeUpdate) String() string {
 func (*AttributeUpdate) ProtoMessage() {}
 
 func (x *AttributeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +298,7 @@ func (x *AttributeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeUpdate.ProtoReflect.Descriptor instead.
 func (*AttributeUpdate) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{1}
+	return file_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AttributeUpdate) GetVersion() int64 {
@@ -224,13 +335,15 @@ type StoredMembership struct {
 	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Removed       bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
 	History       *RegisterHistory       `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
+	Repair        *RepairState           `protobuf:"bytes,5,opt,name=repair,proto3" json:"repair,omitempty"`
+	InstallOrder  *InstallOrder          `protobuf:"bytes,6,opt,name=install_order,json=installOrder,proto3" json:"install_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredMembership) Reset() {
 	*x = StoredMembership{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +355,7 @@ func (x *StoredMembership) String() string {
 func (*StoredMembership) ProtoMessage() {}
 
 func (x *StoredMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +368,7 @@ func (x *StoredMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMembership.ProtoReflect.Descriptor instead.
 func (*StoredMembership) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredMembership) GetVersion() int64 {
@@ -282,6 +395,20 @@ func (x *StoredMembership) GetRemoved() bool {
 func (x *StoredMembership) GetHistory() *RegisterHistory {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *StoredMembership) GetRepair() *RepairState {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+func (x *StoredMembership) GetInstallOrder() *InstallOrder {
+	if x != nil {
+		return x.InstallOrder
 	}
 	return nil
 }
@@ -315,7 +442,7 @@ type RegisterHistory struct {
 
 func (x *RegisterHistory) Reset() {
 	*x = RegisterHistory{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +454,7 @@ func (x *RegisterHistory) String() string {
 func (*RegisterHistory) ProtoMessage() {}
 
 func (x *RegisterHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +467,7 @@ func (x *RegisterHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterHistory.ProtoReflect.Descriptor instead.
 func (*RegisterHistory) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegisterHistory) GetPastWrites() []byte {
@@ -431,7 +558,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +570,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +583,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LossReport) GetLostVersion() int64 {
@@ -487,7 +614,7 @@ type RegisterValue struct {
 
 func (x *RegisterValue) Reset() {
 	*x = RegisterValue{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +626,7 @@ func (x *RegisterValue) String() string {
 func (*RegisterValue) ProtoMessage() {}
 
 func (x *RegisterValue) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +639,7 @@ func (x *RegisterValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterValue.ProtoReflect.Descriptor instead.
 func (*RegisterValue) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegisterValue) GetVersion() int64 {
@@ -554,7 +681,7 @@ type StoredReset struct {
 
 func (x *StoredReset) Reset() {
 	*x = StoredReset{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +693,7 @@ func (x *StoredReset) String() string {
 func (*StoredReset) ProtoMessage() {}
 
 func (x *StoredReset) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +706,7 @@ func (x *StoredReset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReset.ProtoReflect.Descriptor instead.
 func (*StoredReset) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredReset) GetCount() int64 {
@@ -610,7 +737,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +749,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +762,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Erasure) GetOrg() string {
@@ -689,7 +816,7 @@ type StoredPartition struct {
 
 func (x *StoredPartition) Reset() {
 	*x = StoredPartition{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +828,7 @@ func (x *StoredPartition) String() string {
 func (*StoredPartition) ProtoMessage() {}
 
 func (x *StoredPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +841,7 @@ func (x *StoredPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPartition.ProtoReflect.Descriptor instead.
 func (*StoredPartition) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredPartition) GetAppliedIndex() uint64 {
@@ -792,7 +919,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +931,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +944,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotHeader) GetFormatVersion() uint32 {
@@ -845,7 +972,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\fgenswitch.v1\x1a\frecord.proto\"\xfa\x03\n" +
+	"\vstore.proto\x12\fgenswitch.v1\x1a\frecord.proto\"\xa2\x06\n" +
 	"\x0eStoredDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12+\n" +
 	"\x11content_timestamp\x18\x02 \x01(\x06R\x10contentTimestamp\x12%\n" +
@@ -863,19 +990,34 @@ const file_store_proto_rawDesc = "" +
 	"\vacl_history\x18\n" +
 	" \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\n" +
 	"aclHistory\x12H\n" +
-	"\x10attribute_update\x18\v \x01(\v2\x1d.genswitch.v1.AttributeUpdateR\x0fattributeUpdate\"\xa2\x01\n" +
+	"\x10attribute_update\x18\v \x01(\v2\x1d.genswitch.v1.AttributeUpdateR\x0fattributeUpdate\x12@\n" +
+	"\x0econtent_repair\x18\f \x01(\v2\x19.genswitch.v1.RepairStateR\rcontentRepair\x128\n" +
+	"\n" +
+	"acl_repair\x18\r \x01(\v2\x19.genswitch.v1.RepairStateR\taclRepair\x123\n" +
+	"\x06bounds\x18\x0e \x01(\v2\x1b.genswitch.v1.VersionBoundsR\x06bounds\x12)\n" +
+	"\x10bounds_timestamp\x18\x0f \x01(\x06R\x0fboundsTimestamp\x12J\n" +
+	"\x0einstall_orders\x18\x10 \x01(\v2#.genswitch.v1.DocumentInstallOrdersR\rinstallOrders\"\xeb\x01\n" +
+	"\x15DocumentInstallOrders\x124\n" +
+	"\acontent\x18\x01 \x01(\v2\x1a.genswitch.v1.InstallOrderR\acontent\x12:\n" +
+	"\n" +
+	"attributes\x18\x02 \x01(\v2\x1a.genswitch.v1.InstallOrderR\n" +
+	"attributes\x12,\n" +
+	"\x03acl\x18\x03 \x01(\v2\x1a.genswitch.v1.InstallOrderR\x03acl\x122\n" +
+	"\x06bounds\x18\x04 \x01(\v2\x1a.genswitch.v1.InstallOrderR\x06bounds\"\xa2\x01\n" +
 	"\x0fAttributeUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\fR\n" +
 	"attributes\x127\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\x9d\x01\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\x91\x02\n" +
 	"\x10StoredMembership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x127\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\x8a\x04\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\x121\n" +
+	"\x06repair\x18\x05 \x01(\v2\x19.genswitch.v1.RepairStateR\x06repair\x12?\n" +
+	"\rinstall_order\x18\x06 \x01(\v2\x1a.genswitch.v1.InstallOrderR\finstallOrder\"\x8a\x04\n" +
 	"\x0fRegisterHistory\x12\x1f\n" +
 	"\vpast_writes\x18\x01 \x01(\fR\n" +
 	"pastWrites\x12\x1f\n" +
@@ -938,52 +1080,66 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_store_proto_goTypes = []any{
-	(*StoredDocument)(nil),   // 0: genswitch.v1.StoredDocument
-	(*AttributeUpdate)(nil),  // 1: genswitch.v1.AttributeUpdate
-	(*StoredMembership)(nil), // 2: genswitch.v1.StoredMembership
-	(*RegisterHistory)(nil),  // 3: genswitch.v1.RegisterHistory
-	(*LossReport)(nil),       // 4: genswitch.v1.LossReport
-	(*RegisterValue)(nil),    // 5: genswitch.v1.RegisterValue
-	(*StoredReset)(nil),      // 6: genswitch.v1.StoredReset
-	(*Erasure)(nil),          // 7: genswitch.v1.Erasure
-	(*StoredPartition)(nil),  // 8: genswitch.v1.StoredPartition
-	(*SnapshotHeader)(nil),   // 9: genswitch.v1.SnapshotHeader
-	(*ACL)(nil),              // 10: genswitch.v1.ACL
-	(*Repair)(nil),           // 11: genswitch.v1.Repair
-	(*Content)(nil),          // 12: genswitch.v1.Content
-	(*KeyRange)(nil),         // 13: genswitch.v1.KeyRange
-	(*Ancestor)(nil),         // 14: genswitch.v1.Ancestor
-	(*Split)(nil),            // 15: genswitch.v1.Split
-	(*Configuration)(nil),    // 16: genswitch.v1.Configuration
+	(*StoredDocument)(nil),        // 0: genswitch.v1.StoredDocument
+	(*DocumentInstallOrders)(nil), // 1: genswitch.v1.DocumentInstallOrders
+	(*AttributeUpdate)(nil),       // 2: genswitch.v1.AttributeUpdate
+	(*StoredMembership)(nil),      // 3: genswitch.v1.StoredMembership
+	(*RegisterHistory)(nil),       // 4: genswitch.v1.RegisterHistory
+	(*LossReport)(nil),            // 5: genswitch.v1.LossReport
+	(*RegisterValue)(nil),         // 6: genswitch.v1.RegisterValue
+	(*StoredReset)(nil),           // 7: genswitch.v1.StoredReset
+	(*Erasure)(nil),               // 8: genswitch.v1.Erasure
+	(*StoredPartition)(nil),       // 9: genswitch.v1.StoredPartition
+	(*SnapshotHeader)(nil),        // 10: genswitch.v1.SnapshotHeader
+	(*ACL)(nil),                   // 11: genswitch.v1.ACL
+	(*RepairState)(nil),           // 12: genswitch.v1.RepairState
+	(*VersionBounds)(nil),         // 13: genswitch.v1.VersionBounds
+	(*InstallOrder)(nil),          // 14: genswitch.v1.InstallOrder
+	(*Repair)(nil),                // 15: genswitch.v1.Repair
+	(*Content)(nil),               // 16: genswitch.v1.Content
+	(*KeyRange)(nil),              // 17: genswitch.v1.KeyRange
+	(*Ancestor)(nil),              // 18: genswitch.v1.Ancestor
+	(*Split)(nil),                 // 19: genswitch.v1.Split
+	(*Configuration)(nil),         // 20: genswitch.v1.Configuration
 }
 var file_store_proto_depIdxs = []int32{
-	10, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
-	3,  // 1: genswitch.v1.StoredDocument.content_history:type_name -> genswitch.v1.RegisterHistory
-	3,  // 2: genswitch.v1.StoredDocument.acl_history:type_name -> genswitch.v1.RegisterHistory
-	1,  // 3: genswitch.v1.StoredDocument.attribute_update:type_name -> genswitch.v1.AttributeUpdate
-	3,  // 4: genswitch.v1.AttributeUpdate.history:type_name -> genswitch.v1.RegisterHistory
-	3,  // 5: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
-	11, // 6: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
-	5,  // 7: genswitch.v1.RegisterHistory.direct_value:type_name -> genswitch.v1.RegisterValue
-	6,  // 8: genswitch.v1.RegisterHistory.pending_reset:type_name -> genswitch.v1.StoredReset
-	4,  // 9: genswitch.v1.RegisterHistory.loss_report:type_name -> genswitch.v1.LossReport
-	12, // 10: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
-	10, // 11: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
-	13, // 12: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
-	14, // 13: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
-	13, // 14: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
-	14, // 15: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
-	15, // 16: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
-	7,  // 17: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
-	8,  // 18: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	16, // 19: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
+	4,  // 1: genswitch.v1.StoredDocument.content_history:type_name -> genswitch.v1.RegisterHistory
+	4,  // 2: genswitch.v1.StoredDocument.acl_history:type_name -> genswitch.v1.RegisterHistory
+	2,  // 3: genswitch.v1.StoredDocument.attribute_update:type_name -> genswitch.v1.AttributeUpdate
+	12, // 4: genswitch.v1.StoredDocument.content_repair:type_name -> genswitch.v1.RepairState
+	12, // 5: genswitch.v1.StoredDocument.acl_repair:type_name -> genswitch.v1.RepairState
+	13, // 6: genswitch.v1.StoredDocument.bounds:type_name -> genswitch.v1.VersionBounds
+	1,  // 7: genswitch.v1.StoredDocument.install_orders:type_name -> genswitch.v1.DocumentInstallOrders
+	14, // 8: genswitch.v1.DocumentInstallOrders.content:type_name -> genswitch.v1.InstallOrder
+	14, // 9: genswitch.v1.DocumentInstallOrders.attributes:type_name -> genswitch.v1.InstallOrder
+	14, // 10: genswitch.v1.DocumentInstallOrders.acl:type_name -> genswitch.v1.InstallOrder
+	14, // 11: genswitch.v1.DocumentInstallOrders.bounds:type_name -> genswitch.v1.InstallOrder
+	4,  // 12: genswitch.v1.AttributeUpdate.history:type_name -> genswitch.v1.RegisterHistory
+	4,  // 13: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
+	12, // 14: genswitch.v1.StoredMembership.repair:type_name -> genswitch.v1.RepairState
+	14, // 15: genswitch.v1.StoredMembership.install_order:type_name -> genswitch.v1.InstallOrder
+	15, // 16: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
+	6,  // 17: genswitch.v1.RegisterHistory.direct_value:type_name -> genswitch.v1.RegisterValue
+	7,  // 18: genswitch.v1.RegisterHistory.pending_reset:type_name -> genswitch.v1.StoredReset
+	5,  // 19: genswitch.v1.RegisterHistory.loss_report:type_name -> genswitch.v1.LossReport
+	16, // 20: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
+	11, // 21: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
+	17, // 22: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
+	18, // 23: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
+	17, // 24: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
+	18, // 25: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
+	19, // 26: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
+	8,  // 27: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
+	9,  // 28: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	20, // 29: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -998,7 +1154,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

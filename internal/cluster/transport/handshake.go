@@ -14,7 +14,7 @@ import (
 const (
 	// protocolVersion is part of every ALPN name. It must rise whenever a process of the last release could
 	// misread a message or a token, as by ignoring a new field.
-	protocolVersion = 5
+	protocolVersion = 6
 	// fallbackProtocol is the last choice of both sides, and the name under which earlier versions call gRPC. It
 	// lets a peer of any other version authenticate, so that it is refused with the reason.
 	fallbackProtocol = "h2"

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	formatVersion = 4
-	// minFormatVersion is that of release 0.1.0. Versions below formatVersion embed every ACL.
+	formatVersion = 5
+	// Versions below minDetachedACLFormatVersion embed every ACL.
+	minDetachedACLFormatVersion = 4
+	// minFormatVersion is that of release 0.1.0.
 	minFormatVersion = 2
 )
 
@@ -57,7 +59,7 @@ func (s *Store) raiseFormatVersion() error {
 			return err
 		}
 	}
-	if version != 0 {
+	if version != 0 && version < minDetachedACLFormatVersion {
 		if err := s.db.Set([]byte{tableUpgrade}, nil, pebble.NoSync); err != nil {
 			return err
 		}

@@ -147,7 +147,7 @@ func (s *Store) RestorePartition(partition keyspace.PartitionID, appliedIndex ui
 	if err := s.restorePairs(buffered); err != nil {
 		return err
 	}
-	if header.FormatVersion < formatVersion && header.Partition.Range != nil {
+	if header.FormatVersion < minDetachedACLFormatVersion && header.Partition.Range != nil {
 		if err := s.detachACLs(keyspace.DecodeRange(header.Partition.Range)); err != nil {
 			return err
 		}

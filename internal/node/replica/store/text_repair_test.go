@@ -99,7 +99,7 @@ func TestDamagedVersionOfTextFileIsHarmless(t *testing.T) {
 func TestLaterStoreVersionIsRefusedWithoutCountingAsDamage(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
 	writer := openIdleWriter(t, filesystem)
-	require.NoError(t, errors.Join(writer.SetFormatVersion(5), writer.Sync()))
+	require.NoError(t, errors.Join(writer.SetFormatVersion(6), writer.Sync()))
 	_, err := store.Open(store.Config{FS: filesystem.CrashClone(vfs.CrashCloneCfg{}), Directory: "store", Logger: slog.New(slog.DiscardHandler)})
 	require.ErrorContains(t, err, "format version")
 	require.False(t, store.IsCorruption(err))
