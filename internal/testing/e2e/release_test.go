@@ -120,7 +120,8 @@ func TestReleasesOpenAndRestore(t *testing.T) {
 }
 
 // writeEveryRegisterKind writes registers whose IDs start with prefix, and returns the reads that show them.
-func writeEveryRegisterKind(org *organization, prefix string) (reads []recordedRead) {
+// It calls beforeRepairs while the registers that it repairs are stuck.
+func writeEveryRegisterKind(org *organization, prefix string, beforeRepairs func()) (reads []recordedRead) {
 	const stuckVersion = 1767225600000
 	t, orgPath, group := org.t, "/v1/orgs/"+org.name, prefix+"-contractors"
 	newStuck := func(operation client.Operation) client.Operation {
@@ -143,15 +144,19 @@ func writeEveryRegisterKind(org *organization, prefix string) (reads []recordedR
 	denial := org.newRevocation(prefix + "-denied")
 	denial.Deny = []string{"group:" + group}
 	org.writeOperations(denial, org.newDelete(prefix+"-deleted"), org.newRevocation(prefix+"-revoked"), newStuck(newEdit(prefix+"-stuck")))
-	for _, writes := range [][2]client.Operation{
+	repairs := [][2]client.Operation{
 		{newEdit(prefix + "-repaired-put"), newEdit(prefix + "-repaired-put")},
 		{newEdit(prefix + "-repaired-delete"), org.newDelete(prefix + "-repaired-delete")},
 		{newEdit(prefix + "-deleted-after-repair"), newEdit(prefix + "-deleted-after-repair")},
 		{org.newOperation(client.OpSetACL, prefix+"-repaired-acl"), org.newRevocation(prefix + "-repaired-acl")},
 		{org.newMembership(client.OpRemoveMember, group, "user:member"), org.newMembership(client.OpAddMember, group, "user:member")},
 		{org.newMembership(client.OpAddMember, group, "user:former"), org.newMembership(client.OpRemoveMember, group, "user:former")},
-	} {
+	}
+	for _, writes := range repairs {
 		org.writeOperations(newStuck(writes[0]))
+	}
+	beforeRepairs()
+	for _, writes := range repairs {
 		_, err := org.api.RepairRegister(org.ctx, stuckVersion, writes[1])
 		require.NoError(t, err)
 	}
@@ -161,13 +166,6 @@ func writeEveryRegisterKind(org *organization, prefix string) (reads []recordedR
 	if err := org.sendOperations(update); err != nil {
 		t.Logf("the release has no attribute updates: %v", err)
 	}
-
-	erased := org.newOrganization(prefix + "-erased")
-	erased.writeOperations(erased.newPut("plain"))
-	_, err := org.api.EraseOrg(org.ctx, erased.name)
-	require.NoError(t, err)
-	reads = append(reads, recordedRead{Method: http.MethodGet, Path: "/v1/orgs/" + erased.name + "/documents/plain"},
-		recordedRead{Method: http.MethodPut, Path: "/v1/orgs/" + erased.name + "/documents/plain", Body: `{"version": 9}`})
 
 	for _, isRevoked := range []bool{false, true} {
 		token, err := org.api.CreateToken(org.ctx, client.CreateTokenRequest{Role: client.RoleSearch, Orgs: []string{org.name}})
@@ -180,35 +178,79 @@ func writeEveryRegisterKind(org *organization, prefix string) (reads []recordedR
 	return reads
 }
 
+// writeErasure writes and erases an organization, and returns the reads that show that.
+func (f *fixture) writeErasure(name string) []recordedRead {
+	erased, path := f.newOrganization(name), "/v1/orgs/"+name+"/documents/plain"
+	erased.writeOperations(erased.newPut("plain"))
+	require.NoError(f.t, discardResult(f.api.EraseOrg(f.ctx, name)))
+	return []recordedRead{{Method: http.MethodGet, Path: path}, {Method: http.MethodPut, Path: path, Body: `{"version": 9}`}}
+}
+
+// runReleaseCommand runs the release's binary against f, and returns its standard output.
+func (f *fixture) runReleaseCommand(arguments ...string) []byte {
+	command := exec.Command(*releaseBinary, arguments...)
+	command.Dir, command.Env = f.t.TempDir(), []string{"GENSWITCH_URL=" + f.GetRouterURLs()[0], "GENSWITCH_TOKEN=" + f.Token}
+	output, err := command.Output()
+	require.NoError(f.t, err, "%v: %s", arguments, output)
+	return output
+}
+
+func (f *fixture) exportReleaseBackup(path, after string) (position string) {
+	var summary struct{ Position string }
+	require.NoError(f.t, json.Unmarshal(f.runReleaseCommand("export", path, "--json", "--after", after), &summary))
+	return summary.Position
+}
+
+// importEveryRegisterKind writes the registers in source. Its backups bring the mistakes to f, and then the repairs.
+func (f *fixture) importEveryRegisterKind(source *organization, prefix string, position *string) []recordedRead {
+	copyChanges := func() {
+		path := filepath.Join(f.t.TempDir(), fullBackupName)
+		*position = source.exportReleaseBackup(path, *position)
+		f.runReleaseCommand("import", path)
+	}
+	reads := writeEveryRegisterKind(source, prefix, copyChanges)
+	copyChanges()
+	return slices.DeleteFunc(reads, func(read recordedRead) bool { return read.Token != "" })
+}
+
 func TestWriteReleaseArchive(t *testing.T) {
 	if *releaseName == "" {
 		t.Skip("needs the flags -release-name and -release-binary")
 	}
 	directory, staging := testcluster.CreateDirectory(t), t.TempDir()
 	f := startSingleNode(t, *releaseBinary, directory)
-	exportBackup := func(name, after string) (position string) {
-		command := exec.Command(*releaseBinary, "export", filepath.Join(staging, name), "--json", "--after", after)
-		command.Env = []string{"GENSWITCH_URL=" + f.GetRouterURLs()[0], "GENSWITCH_TOKEN=" + f.Token}
-		var summary struct{ Position string }
-		output, err := command.Output()
-		require.NoError(t, errors.Join(err, json.Unmarshal(output, &summary)))
-		return summary.Position
-	}
+	source := startFixture(t, localcluster.Config{Binary: *releaseBinary, PartitionCount: 2}).newOrganization(archivedOrg)
+	var sourcePosition string
 	org := f.newOrganization(archivedOrg)
-	reads := writeEveryRegisterKind(org, "stored")
-	position := exportBackup(fullBackupName, "")
+	reads := writeEveryRegisterKind(org, "stored", func() {})
+	reads = append(reads, f.importEveryRegisterKind(source, "stored-imported", &sourcePosition)...)
+	reads = append(reads, f.writeErasure("stored-erased")...)
+	waitUntil(t, "the erasure's scrub has truncated the log", func() error {
+		if output, err := os.ReadFile(f.Nodes[0].LogPath); !strings.Contains(string(output), "removed deleted data") {
+			return cmp.Or(err, errors.New("the node has logged no scrub"))
+		}
+		return nil
+	})
+	// The full backup has these mistakes, and the increment their repairs.
+	var position string
+	reads = append(reads, writeEveryRegisterKind(org, "spanning", func() { position = f.exportReleaseBackup(filepath.Join(staging, fullBackupName), "") })...)
 	// A split flushes the store. SIGKILL then leaves changes that only the log holds.
 	_, err := callUntilAnswered(f.ctx, func() (any, error) { return f.api.SplitOrg(f.ctx, archivedOrg, 4) })
 	require.NoError(t, err)
-	reads = append(reads, writeEveryRegisterKind(org, "logged")...)
+	reads = append(reads, writeEveryRegisterKind(org, "logged", func() {})...)
+	reads = append(reads, f.importEveryRegisterKind(source, "logged-imported", &sourcePosition)...)
 	org.writeOperations(org.newDelete("stored-repaired-put"), org.newRevocation("stored-plain"))
-	exportBackup(incrementalBackupName, position)
 	for _, fields := range []string{`"user": "reader"`, `"user": "member"`, `"user": "former", "filter": {"status": "open"}`} {
 		reads = append(reads, recordedRead{Method: http.MethodPost, Path: "/v1/orgs/" + archivedOrg + "/search", Body: `{"query": "ticket", "limit": 100, ` + fields + `}`})
 	}
 	for i := range reads {
 		reads[i] = f.sendRead(reads[i])
 	}
+	// This erasure is last, because its scrub truncates the log about a second later.
+	for _, read := range f.writeErasure("logged-erased") {
+		reads = append(reads, f.sendRead(read))
+	}
+	f.exportReleaseBackup(filepath.Join(staging, incrementalBackupName), position)
 	require.NoError(t, os.CopyFS(filepath.Join(staging, localcluster.CredentialsDirectoryName), os.DirFS(filepath.Join(directory, localcluster.CredentialsDirectoryName))))
 	f.writeArchive(filepath.Join(releaseDirectory, *releaseName+".zip"), staging, readsFileName, reads)
 }
