@@ -10,6 +10,8 @@ const (
 	OpSetACL        = "set_acl"
 	OpAddMember     = "add_member"
 	OpRemoveMember  = "remove_member"
+	// OpAwaitText hides a document until its text has at least the operation's version.
+	OpAwaitText = "await_text"
 
 	// The feed uses these to reproduce EraseOrg and RepairRegister.
 	OpEraseOrg     = "erase_org"
@@ -25,17 +27,22 @@ const OrderedHeader = "Genswitch-Ordered"
 type Operation struct {
 	Op      string `json:"op"`
 	Org     string `json:"org"`
-	Version int64  `json:"version"`
-	// ID is for OpPut, OpDelete, OpSetAttributes and OpSetACL.
+	Version int64  `json:"version,omitzero"`
+	// Epoch is the register's current one. Only a write with a fenced version needs it.
+	Epoch int64 `json:"epoch,omitzero"`
+	// ID is for OpPut, OpDelete, OpSetAttributes, OpSetACL and OpAwaitText.
 	ID string `json:"id,omitempty"`
 	// Title, Body, Attributes and ACL are for OpPut. OpSetAttributes requires Attributes, which may be empty but not nil.
 	Title      string     `json:"title,omitempty"`
 	Body       string     `json:"body,omitempty"`
 	Attributes Attributes `json:"attributes,omitzero"`
 	ACL        *ACL       `json:"acl,omitempty"`
-	// Allow and Deny are for OpSetACL.
-	Allow []string `json:"allow,omitempty"`
-	Deny  []string `json:"deny,omitempty"`
+	// These five are for OpSetACL, and mean the same as in ACL. OpAwaitText also takes AwaitedAttributesVersion, and then needs no Version.
+	Allow                    []string `json:"allow,omitempty"`
+	Deny                     []string `json:"deny,omitempty"`
+	AwaitedVersion           int64    `json:"awaited_version,omitzero"`
+	AwaitedAttributesVersion int64    `json:"awaited_attributes_version,omitzero"`
+	ExactText                bool     `json:"exact_text,omitzero"`
 	// Group and Principal are for OpAddMember and OpRemoveMember.
 	Group     string `json:"group,omitempty"`
 	Principal string `json:"principal,omitempty"`
@@ -87,7 +94,8 @@ type RepairInterval struct {
 	MinUnknownVersion int64 `json:"min_unknown_version,omitzero"`
 }
 
-// BulkItem is the outcome of one line: a WriteResult if Status is 200, else Code and Detail.
+// BulkItem is the outcome of one line: a WriteResult if Status is 200, else Code and Detail. A put has
+// ACLResult whenever its ACL is durable, even if its content has failed.
 type BulkItem struct {
 	// Line counts from 1.
 	Line   int `json:"line"`
@@ -105,7 +113,7 @@ func (i BulkItem) GetError() error {
 	if i.Status == http.StatusOK {
 		return nil
 	}
-	return &Error{Status: i.Status, Code: i.Code, Detail: i.Detail}
+	return &Error{Status: i.Status, Code: i.Code, Detail: i.Detail, ACLResult: i.ACLResult}
 }
 
 // BulkResponse has one item for each non-blank line, in order.
@@ -120,9 +128,8 @@ type BulkResponse struct {
 
 // CountItem adds item, the outcome of a line with op, to Errors and the counts.
 func (r *BulkResponse) CountItem(op string, item BulkItem) {
+	r.Errors = r.Errors || item.Status != http.StatusOK
 	switch isSuperseded := item.Result == ResultSuperseded; {
-	case item.Status != http.StatusOK:
-		r.Errors = true
 	case item.SupersededByLaterLine:
 	case item.ACLResult == ResultSuperseded || isSuperseded && op == OpSetACL:
 		r.SupersededACLCount++

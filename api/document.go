@@ -22,6 +22,15 @@ type ACL struct {
 	Version int64    `json:"version"`
 	Allow   []string `json:"allow,omitempty"`
 	Deny    []string `json:"deny,omitempty"`
+	// Epoch is the ACL register's current one. Only a write with a fenced version needs it.
+	Epoch int64 `json:"epoch,omitzero"`
+	// AwaitedVersion is that of the last put before this ACL. If the ACL changes the lists, it hides the
+	// document until the text has that version. The ACL in a put must omit it, and awaits that put.
+	AwaitedVersion int64 `json:"awaited_version,omitzero"`
+	// AwaitedAttributesVersion is the same for the last attribute update.
+	AwaitedAttributesVersion int64 `json:"awaited_attributes_version,omitzero"`
+	// ExactText also hides a text whose version is above the awaited one. It is for a source whose puts all have an ACL.
+	ExactText bool `json:"exact_text,omitzero"`
 }
 
 // Document is the content of a document and, optionally, its ACL.
@@ -31,6 +40,8 @@ type Document struct {
 	Body       string     `json:"body,omitempty"`
 	Attributes Attributes `json:"attributes,omitempty"`
 	ACL        *ACL       `json:"acl,omitempty"`
+	// Epoch is the content register's current one. Only a write with a fenced version needs it.
+	Epoch int64 `json:"epoch,omitzero"`
 }
 
 // The values of WriteResult.Result and WriteResult.ACLResult.
@@ -48,6 +59,8 @@ type WriteResult struct {
 	Position string `json:"position,omitempty"`
 	// ACLResult is set for a put with an ACL.
 	ACLResult string `json:"acl_result,omitempty"`
+	// Closed means that a register of the write has an unfinished repair, and gives nobody access until that is complete.
+	Closed bool `json:"closed,omitzero"`
 	// LostVersion is set for a repair or a line of the feed if a write of this version may be correct, but is not in effect
 	// because of a repair. The source must send the current value again.
 	LostVersion int64 `json:"lost_version,omitzero"`
@@ -58,4 +71,6 @@ type AttributeUpdate struct {
 	Version int64 `json:"version"`
 	// Attributes may be empty but not nil.
 	Attributes Attributes `json:"attributes"`
+	// Epoch is as in Document.
+	Epoch int64 `json:"epoch,omitzero"`
 }

@@ -15,6 +15,7 @@ const (
 	CodeGenerationGone     = "generation_gone"
 	CodeOrgErased          = "org_erased"
 	CodeVersionConflict    = "version_conflict"
+	CodeVersionFenced      = "version_fenced"
 	CodeGenerationExists   = "generation_exists"
 	CodeGenerationNotReady = "generation_not_ready"
 	CodeGenerationInUse    = "generation_in_use"
@@ -34,6 +35,8 @@ type Error struct {
 	Detail string `json:"detail"`
 	// Checks is set for CodeGateFailed.
 	Checks []Check `json:"checks,omitempty"`
+	// ACLResult is set for a put whose ACL is durable although its content has failed.
+	ACLResult string `json:"acl_result,omitempty"`
 	// RetryAfter is the value of the Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 }

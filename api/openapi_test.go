@@ -33,6 +33,8 @@ var bodyTypes = map[string]any{
 	"Document": struct {
 		ID string `json:"id"`
 		Document
+		// Only a write has it.
+		Epoch int64 `json:"-"`
 	}{},
 	"Problem": struct {
 		Type  string `json:"type"`

@@ -66,6 +66,11 @@ func mergeRequestError(previous BulkItem, err error) BulkItem {
 // mergeItem returns the outcome of a line after a further attempt. An unknown outcome remains unless the line
 // succeeds, or is refused for a reason that held in the previous attempt too.
 func mergeItem(previous, next BulkItem) BulkItem {
+	// A retry repeats an ACL that is durable, and may lose to a later line that was applied meanwhile.
+	if previous.ACLResult == "" {
+		previous.ACLResult, previous.SupersededByLaterLine = next.ACLResult, next.SupersededByLaterLine
+	}
+	next.ACLResult, next.SupersededByLaterLine = previous.ACLResult, previous.SupersededByLaterLine
 	if previous.Status == http.StatusServiceUnavailable {
 		switch next.Status {
 		case http.StatusTooManyRequests:

@@ -9,6 +9,7 @@ type (
 	Analysis                = api.Analysis
 	AttributeUpdate         = api.AttributeUpdate
 	Attributes              = api.Attributes
+	BeginRepairRequest      = api.BeginRepairRequest
 	BulkItem                = api.BulkItem
 	BulkResponse            = api.BulkResponse
 	ChangesResponse         = api.ChangesResponse
@@ -46,6 +47,9 @@ type (
 	Progress                = api.Progress
 	QueryChange             = api.QueryChange
 	Range                   = api.Range
+	Register                = api.Register
+	RegisterState           = api.RegisterState
+	RepairList              = api.RepairList
 	Replica                 = api.Replica
 	RollbackRequest         = api.RollbackRequest
 	Rollout                 = api.Rollout
@@ -70,10 +74,15 @@ const (
 	OpSetACL        = api.OpSetACL
 	OpAddMember     = api.OpAddMember
 	OpRemoveMember  = api.OpRemoveMember
+	OpAwaitText     = api.OpAwaitText
 	OpEraseOrg      = api.OpEraseOrg
 	OpResetContent  = api.OpResetContent
 	OpResetACL      = api.OpResetACL
 	OpResetMember   = api.OpResetMember
+
+	RegisterContent    = api.RegisterContent
+	RegisterACL        = api.RegisterACL
+	RegisterMembership = api.RegisterMembership
 
 	ResultApplied    = api.ResultApplied
 	ResultDuplicate  = api.ResultDuplicate
@@ -91,6 +100,7 @@ const (
 	CodeGenerationGone     = api.CodeGenerationGone
 	CodeOrgErased          = api.CodeOrgErased
 	CodeVersionConflict    = api.CodeVersionConflict
+	CodeVersionFenced      = api.CodeVersionFenced
 	CodeGenerationExists   = api.CodeGenerationExists
 	CodeGenerationNotReady = api.CodeGenerationNotReady
 	CodeGenerationInUse    = api.CodeGenerationInUse

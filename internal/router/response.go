@@ -47,6 +47,7 @@ var statusByCode = map[apierror.Code]int{
 	apierror.GenerationGone:     http.StatusGone,
 	apierror.OrgErased:          http.StatusGone,
 	apierror.VersionConflict:    http.StatusConflict,
+	apierror.VersionFenced:      http.StatusConflict,
 	apierror.GenerationExists:   http.StatusConflict,
 	apierror.GenerationNotReady: http.StatusConflict,
 	apierror.GenerationInUse:    http.StatusConflict,

@@ -25,6 +25,7 @@ const (
 	GenerationGone     Code = "generation_gone"
 	OrgErased          Code = "org_erased"
 	VersionConflict    Code = "version_conflict"
+	VersionFenced      Code = "version_fenced"
 	GenerationExists   Code = "generation_exists"
 	GenerationNotReady Code = "generation_not_ready"
 	GenerationInUse    Code = "generation_in_use"

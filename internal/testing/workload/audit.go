@@ -107,7 +107,7 @@ func (w *Workload) summarizeChange(org *orgLayout, o *client.Operation) history.
 	}
 	switch o.Op {
 	case client.OpPut:
-		change.Content, change.ACL = summarizeContent(o.Title, o.Body, decodeAttributes(o.Attributes)), (*history.ACL)(o.ACL)
+		change.Content, change.ACL = summarizeContent(o.Title, o.Body, decodeAttributes(o.Attributes)), summarizeACL(o.ACL)
 	case client.OpSetACL:
 		change.Version, change.ACL = 0, &history.ACL{Version: o.Version, Allow: o.Allow, Deny: o.Deny}
 	}

@@ -158,7 +158,7 @@ func (w *Workload) readDocument(ctx context.Context, org *orgLayout, document hi
 			found, err = router.GetDocumentAsUser(ctx, org.Name, id, user)
 		}
 		if err == nil {
-			read.Version, read.ACL = found.Version, (*history.ACL)(found.ACL)
+			read.Version, read.ACL = found.Version, summarizeACL(found.ACL)
 			read.Content = summarizeContent(found.Title, found.Body, decodeAttributes(found.Attributes))
 		} else if client.HasCode(err, client.CodeNotFound) {
 			return nil

@@ -21,7 +21,9 @@ func (w *Workload) prepareWrite(e *event) (client.Operation, *history.Write) {
 		text := history.GetDocumentText(w.source, write.Document, e.revision)
 		attributes := write.Content.Attributes
 		operation.Title, operation.Body = text.Title, text.Body
-		operation.Attributes, operation.ACL = encodeAttributes(attributes), (*client.ACL)(write.ACL)
+		if operation.Attributes = encodeAttributes(attributes); write.ACL != nil {
+			operation.ACL = &client.ACL{Version: write.ACL.Version, Allow: write.ACL.Allow, Deny: write.ACL.Deny}
+		}
 		write.Revision, write.Content = e.revision, summarizeContent(text.Title, text.Body, attributes)
 	}
 	return operation, write
@@ -29,6 +31,13 @@ func (w *Workload) prepareWrite(e *event) (client.Operation, *history.Write) {
 
 func summarizeContent(title, body string, attributes history.Attributes) *history.Content {
 	return &history.Content{TitleHash: history.HashText(title), BodyHash: history.HashText(body), Attributes: attributes}
+}
+
+func summarizeACL(acl *client.ACL) *history.ACL {
+	if acl == nil {
+		return nil
+	}
+	return &history.ACL{Version: acl.Version, Allow: acl.Allow, Deny: acl.Deny}
 }
 
 func setResult(write *history.Write, result *client.WriteResult) {

@@ -1,0 +1,60 @@
+package api
+
+// The values of Register.Kind.
+const (
+	// RegisterContent is a document's text and attributes.
+	RegisterContent    = "content"
+	RegisterACL        = "acl"
+	RegisterMembership = "membership"
+)
+
+// Register names one versioned value of an organization.
+type Register struct {
+	Kind string `json:"register"`
+	// ID is for RegisterContent and RegisterACL.
+	ID string `json:"id,omitempty"`
+	// Group and Principal are for RegisterMembership.
+	Group     string `json:"group,omitempty"`
+	Principal string `json:"principal,omitempty"`
+}
+
+// RegisterState is what orders the writes of a register.
+type RegisterState struct {
+	Register
+	// Version is 0 if the register has had no write in its epoch.
+	Version int64 `json:"version"`
+	// Epoch is the number of repairs that have begun.
+	Epoch int64 `json:"epoch"`
+	// Closed means that a repair is unfinished. Until it is complete, the register gives nobody access.
+	Closed bool `json:"closed"`
+	// RepairToken completes the repair of a closed register.
+	RepairToken string `json:"repair_token,omitempty"`
+	// FencedVersions are the stuck versions of past repairs. A write with one of them must name Epoch.
+	FencedVersions []int64 `json:"fenced_versions,omitempty"`
+	// No user can read the document while the version of its text is below AwaitedVersion, or above a nonzero MaxTextVersion.
+	AwaitedVersion int64 `json:"awaited_version,omitzero"`
+	MaxTextVersion int64 `json:"max_text_version,omitzero"`
+	// Nor can one while the version of its attributes is below AwaitedAttributesVersion.
+	AwaitedAttributesVersion int64 `json:"awaited_attributes_version,omitzero"`
+}
+
+// BeginRepairRequest discards the value of a register that has StuckVersion and IfEpoch, and closes the register.
+type BeginRepairRequest struct {
+	Register
+	StuckVersion int64 `json:"stuck_version"`
+	IfEpoch      int64 `json:"if_epoch"`
+}
+
+// CompleteRepairRequest opens a closed register. Write must be read from the source system after RepairToken was received.
+type CompleteRepairRequest struct {
+	RepairToken string `json:"repair_token"`
+	// Write is any write of the register except OpSetAttributes. The ACL of a put is an ordinary write.
+	Write Operation `json:"write"`
+}
+
+// RepairList is the closed registers of an organization.
+type RepairList struct {
+	Repairs []RegisterState `json:"repairs"`
+	// Truncated means that there are more than the 1,000 in Repairs.
+	Truncated bool `json:"truncated,omitzero"`
+}
