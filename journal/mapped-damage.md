@@ -29,3 +29,19 @@ Counting every block that the process reads would be simpler, but a build reads 
 - A search that ends in the microseconds between a write and its inotify event.
 
 The cost of hashing pages on a paging node was not measured.
+
+## Every search verifies its pages
+
+The chosen option missed the three cases above, so every search now verifies the pages that it has read, and the change count is gone.
+
+## Damage between the statistics and the search
+
+A lookup reads each term's header once, for the statistics, and recorded the term's champions and levels at that time. The statistics never use them.
+The search does, and did not record them again, so damage between the two changed answers: with a page damaged after `CollectStatistics`,
+`TestDamagedPageNeverChangesAnAnswer` failed for two of its four seeds.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the recorded pages across both reads | Not built. It hashes every page of the statistics twice. |
+| Record each champion and level as it is read | Not built. It adds a call to the innermost loops, which a cache of verified blocks would replace. |
+| **Record champions and levels in the search, and not in the statistics** | Chosen. The same pages are hashed once, after the read that uses them. |

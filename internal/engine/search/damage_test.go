@@ -48,15 +48,19 @@ func TestDamagedPageNeverChangesAnAnswer(t *testing.T) {
 				for i := random.IntN(4); i < pageSize; i += 4 {
 					damaged[i] ^= 1
 				}
-				for range 4 {
-					writePage(damaged, offset)
+				for queryIndex := range 8 {
+					// The first queries meet the damage only after their statistics.
+					damagePage := func() { writePage(damaged, offset) }
+					if writePage(content[offset:][:pageSize], offset); queryIndex >= 4 {
+						damagePage()
+					}
 					query := parseTestQuery(scheme, generateQuery(random), random.IntN(2) == 0)
-					actual, err := searchAndCount(t, index.GetView(), query.Query)
+					actual, err := searchAndCount(t, index.GetView(), query.Query, damagePage)
 					if _, isCorruption := errors.AsType[*segment.CorruptionError](err); isCorruption {
 						detectionCount++
 						break
 					}
-					expected, expectedError := searchAndCount(t, intact, query.Query)
+					expected, expectedError := searchAndCount(t, intact, query.Query, func() {})
 					if require.NoError(t, errors.Join(err, expectedError)); !reflect.DeepEqual(actual, expected) {
 						t.Fatalf("offset=%d, query=%q: answer=%v, expected %v", offset, query.text, actual, expected)
 					}
@@ -72,12 +76,13 @@ func TestDamagedPageNeverChangesAnAnswer(t *testing.T) {
 }
 
 // searchAndCount returns the statistics, the hits and, for half of the queries, the count.
-func searchAndCount(t *testing.T, view *View, query *Query) ([]any, error) {
+func searchAndCount(t *testing.T, view *View, query *Query, afterStatistics func()) ([]any, error) {
 	lookup := view.NewLookup(query)
 	statistics, err := lookup.CollectStatistics()
 	if err != nil {
 		return nil, err
 	}
+	afterStatistics()
 	options := Options{Statistics: statistics, Limit: 5, Accept: func(_ Ordinal, timestamp uint64) bool { return timestamp == 0 }}
 	if len(query.terms)%2 == 0 {
 		hits, count, err := lookup.SearchAndCount(t.Context(), options)

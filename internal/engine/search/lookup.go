@@ -101,7 +101,7 @@ func (l *Lookup) findTerms() {
 	postings := make([]segment.Postings, len(l.entries))
 	for i := range l.entries {
 		if location := l.entries[i].location; location != segment.NoTerm {
-			postings[i].Reset(v.sources[i/len(terms)], location)
+			postings[i].ReadHeader(v.sources[i/len(terms)], location)
 		}
 	}
 	l.postings = postings

@@ -131,6 +131,9 @@ func (l *Lookup) runSearcher(ctx context.Context, options *Options, run func(*se
 	}
 	l.ctx = ctx
 	return l.readSegments(func() error {
+		for i := range l.postings {
+			l.postings[i].RecordImpacts()
+		}
 		s := searcherPool.Get().(*searcher)
 		s.prepareQuery(l, options)
 		s.planSegments()

@@ -54,8 +54,23 @@ func isDense(termDocumentCount, documentCount int) bool {
 	return termDocumentCount >= minRankedCount && termDocumentCount*denseShare >= documentCount
 }
 
-// Reset makes p describe a term of s, which may be NoTerm. It reads only the term's header.
+// Reset makes p describe a term of s, which may be NoTerm, for the current Reader.Read.
 func (p *Postings) Reset(s *Segment, term Term) {
+	p.ReadHeader(s, term)
+	p.RecordImpacts()
+}
+
+// RecordImpacts makes the current Reader.Read verify p.Champions and p.Levels. Each one that uses them must call it.
+func (p *Postings) RecordImpacts() {
+	for _, data := range [...][]byte{p.Champions.data, p.Levels} {
+		if len(data) > 0 {
+			p.pages.addBytes(data, 0, len(data))
+		}
+	}
+}
+
+// ReadHeader is Reset without RecordImpacts.
+func (p *Postings) ReadHeader(s *Segment, term Term) {
 	if *p = (Postings{}); term == NoTerm {
 		return
 	}
@@ -87,5 +102,5 @@ func (p *Postings) Reset(s *Segment, term Term) {
 	}
 	p.PositionList = newPositionList(data, uint32(count), s.documents.positionCount)
 	p.pages = &s.pages
-	s.pages.addBytes(s.postings, int(term), len(s.postings)-len(data))
+	s.pages.addBytes(s.postings, int(term), offset)
 }
