@@ -36,8 +36,6 @@ type markupScanner struct {
 	source []byte
 	// lastEndTags maps a lowercase element name to the offset of its last end tag. It is built on first use.
 	lastEndTags map[string]int
-	// balancedEndTags is like lastEndTags, for the end tags after which every earlier start tag of that name is closed.
-	balancedEndTags map[string]int
 	// hasNoCommentEnd is set once a search for "-->" has failed, so that none is repeated.
 	hasNoCommentEnd bool
 	// isInconclusive is set once a result could differ if source were longer.
@@ -87,9 +85,8 @@ func (s *markupScanner) scanMarkup(start int) (kind markupKind, element atom.Ato
 }
 
 // isProse reports whether a tag with plain words is likelier a comparison and the text after it, as in "a<b and c='d' or e>f".
-// A tag is markup if it starts or ends with a value, or if it has an end tag that no other start tag needs. With a value for each
-// plain word, a name of several letters or any end tag is enough. So is one known value for a link, and for an element of several
-// letters that may lack its end tag.
+// A tag is markup, as in a browser, if it starts or ends with a value, or if its end tag follows. With a value for each plain word,
+// a name of several letters is enough. So is one known value for a link, and for an element of several letters that may lack its end tag.
 func (s *markupScanner) isProse(element atom.Atom, attributes tagAttributes, nameStart, nameEnd, end int) bool {
 	if logicalOperator.Match(s.source[nameEnd:end]) {
 		return true
@@ -100,39 +97,7 @@ func (s *markupScanner) isProse(element atom.Atom, attributes tagAttributes, nam
 	if attributes.startsWithValue || attributes.endsWithValue || hasLongName && hasEnoughValues {
 		return false
 	}
-	if !s.hasEndTag(nameStart) || !hasLongName && s.isReopened(nameStart) {
-		return true
-	}
-	// The content of a script can have its own start tag.
-	return !hasEnoughValues && !isHiddenRawText(element) && !s.isBalanced(nameStart)
-}
-
-// isBalanced reports whether the start tag whose name is at nameStart, and every earlier one of that name, has an end tag of its own.
-func (s *markupScanner) isBalanced(nameStart int) bool {
-	wasInconclusive := s.isInconclusive
-	if s.balancedEndTags == nil {
-		s.findBalancedEndTags()
-	}
-	isFound := s.balancedEndTags[string(s.readName(nameStart))] > nameStart
-	s.isInconclusive = wasInconclusive || !isFound
-	return isFound && s.source[nameStart-1] == '<'
-}
-
-// findBalancedEndTags sets s.balancedEndTags for the names in s.lastEndTags.
-func (s *markupScanner) findBalancedEndTags() {
-	s.balancedEndTags = map[string]int{}
-	depths := map[string]int{}
-	for offset, isEndTag := range s.listTags(0) {
-		switch name := s.readName(offset); {
-		case s.lastEndTags[string(name)] == 0:
-		case !isEndTag:
-			depths[string(name)]++
-		case depths[string(name)] > 1:
-			depths[string(name)]--
-		default:
-			depths[string(name)], s.balancedEndTags[string(name)] = 0, offset
-		}
-	}
+	return s.source[nameStart-1] == '/' || !s.hasEndTag(nameStart) || !hasLongName && element != atom.P && s.isReopened(nameStart)
 }
 
 // listTags yields the offset after each "<" or "</" from offset on, and whether it is the latter.

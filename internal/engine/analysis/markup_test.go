@@ -28,14 +28,12 @@ func TestPlainTextSurvivesHTMLStripping(t *testing.T) {
 
 func TestComparisonBeforeAnUnrelatedEndTagIsKept(t *testing.T) {
 	for source, expected := range map[string]string{
-		"if a<b and mode='refund' > limit <b>now</b>":        "if a<b and mode='refund' > limit now",
-		"wenn a<b und art='neu' > 5 <B>gilt</B>":             "wenn a<b und art='neu' > 5 gilt",
-		"<b>if a<b OR mode='refund' > limit</b>":             "if a<b OR mode='refund' > limit",
-		"<span>size<span && mode='a'> b</span>":              "size<span && mode='a'> b",
-		"<p>While load <p holds, see Settings > Billing</p>": "While load <p holds, see Settings > Billing",
-		"<i>if j\t<i then k > 0</i>":                         "if j <i then k > 0",
-		"<b>one</b> <b i18n>two</b>":                         "one two",
-		`<b primary title="a" >one</b> <b>two</b>`:           "one two",
+		"if a<b and mode='refund' > limit <b>now</b>": "if a<b and mode='refund' > limit now",
+		"wenn a<b und art='neu' > 5 <B>gilt</B>":      "wenn a<b und art='neu' > 5 gilt",
+		"<b>if a<b OR mode='refund' > limit</b>":      "if a<b OR mode='refund' > limit",
+		"<span>size<span && mode='a'> b</span>":       "size<span && mode='a'> b",
+		"<b>one</b> <b i18n>two</b>":                  "one two",
+		`<b primary title="a" >one</b> <b>two</b>`:    "one two",
 	} {
 		var visible VisibleText
 		if visible.Extract([]byte(source)); string(visible.Text) != expected {
@@ -44,16 +42,19 @@ func TestComparisonBeforeAnUnrelatedEndTagIsKept(t *testing.T) {
 	}
 }
 
-func TestTagWithPlainWordsNeedsAnEndTagOfItsOwn(t *testing.T) {
+func TestTagBeforeItsEndTagIsMarkupAsInABrowser(t *testing.T) {
 	for source, expected := range map[string]string{
 		"See <a href=/vpn rel=noopener noreferrer>Billing</a>": "See Billing",
 		"<p>Click <b i18n>Save</b> or <b i18n>Undo</B></p>":    "Click Save or Undo",
 		"<div>one <div flex>two <div>three</div></div></div>":  "one\n\ntwo\n\nthree",
 		`<script setup>write("<script>")</script>text`:         "text",
-		"<p><em>load</em> <p holds > 0</p>":                    "load <p holds > 0",
-		"<p><em>load</em> <p holds > 0</p><p>next</p>":         "load <p holds > 0\n\nnext",
-		"<code>if status <code then retries > 0</code>":        "if status <code then retries > 0",
-		"if rows <table grows > 5 <table></table>":             "if rows <table grows > 5",
+		"<p>Welcome <p i18n>Billing</p>":                       "Welcome\n\nBilling",
+		"<p i18n>Welcome <p i18n>Billing</p>":                  "Welcome\n\nBilling",
+		"<ul><li>one <li i18n>two</li></ul>":                   "one two",
+		"<p>load <p holds > 0</p>":                             "load\n\n0",
+		"<p>load &lt;p holds > 0</p>":                          "load <p holds > 0",
+		"While load <p holds, see Settings > Billing":          "While load <p holds, see Settings > Billing",
+		"if status <code then retries > 0":                     "if status <code then retries > 0",
 		"run it </b then prints > <b>log</b>":                  "run it </b then prints > log",
 	} {
 		var visible VisibleText

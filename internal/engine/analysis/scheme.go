@@ -147,7 +147,7 @@ func (s *Scheme) EncodeJSON() []byte {
 // indexed again.
 func (s *Scheme) GetAnalysisVersion() (version uint16) {
 	if s.Analyzer.StripHTML {
-		version += 3
+		version += 4
 	}
 	if s.Analyzer.Tokenizer == tokenizerWords {
 		version += 2

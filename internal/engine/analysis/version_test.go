@@ -27,10 +27,10 @@ func TestOnlyChangedAnalysesHaveANewVersion(t *testing.T) {
 	}
 }
 
-// Earlier programs wrote up to 2 for strip_html, and up to 1 for identifier_parts.
-func TestBalancedTagsAndOrdinalsHaveANewVersion(t *testing.T) {
+// Earlier programs wrote up to 3 for strip_html, and up to 1 for identifier_parts.
+func TestMarkupAndOrdinalsHaveANewVersion(t *testing.T) {
 	scheme := buildScheme("unicode")
 	scheme.Analyzer.StripHTML = true
-	require.Greater(t, scheme.GetAnalysisVersion(), uint16(2))
+	require.Greater(t, scheme.GetAnalysisVersion(), uint16(3))
 	require.Greater(t, buildScheme("unicode identifier_parts").GetAnalysisVersion(), uint16(1))
 }
