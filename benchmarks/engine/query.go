@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -77,7 +78,7 @@ func (p *partition) runQuery(ctx context.Context, q *query) (hits []search.Hit, 
 func (p *partition) buildOptions(q *query, lookup *search.Lookup) (options search.Options, err error) {
 	var filter *attribute.Filter
 	if q.filterJSON != nil {
-		if filter, err = attribute.ParseFilter(q.filterJSON); err != nil {
+		if filter, err = attribute.ParseFilter(q.filterJSON, time.Now()); err != nil {
 			return options, err
 		}
 	}

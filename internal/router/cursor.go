@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// cursorVersion must rise whenever the bits of a score or the terms of a query change.
-	cursorVersion  = 4
+	cursorVersion  = 5
 	cursorMACBytes = aes.BlockSize
 )
 
@@ -33,6 +34,8 @@ type cursor struct {
 	// statistics are those of the first page, so that every page ranks by the same scores.
 	statistics *pb.Statistics
 	after      *pb.SearchAfter
+	// filterTime is that of the first page, so that every page has the same bounds.
+	filterTime int64
 }
 
 // cursorOrigin describes the search that returned a cursor.
@@ -76,7 +79,7 @@ func (c cursorCodec) computeMAC(org, query string, fields []byte) []byte {
 
 func (c cursorCodec) encodeCursor(org, query string, next cursor) (string, error) {
 	origin, originErr := binary.Append(nil, binary.LittleEndian, next.cursorOrigin)
-	request, requestErr := (&pb.SearchRequest{GenerationId: next.generationID, Statistics: next.statistics, After: next.after}).MarshalVT()
+	request, requestErr := (&pb.SearchRequest{GenerationId: next.generationID, Statistics: next.statistics, After: next.after, FilterTime: next.filterTime}).MarshalVT()
 	if err := errors.Join(originErr, requestErr); err != nil {
 		return "", err
 	}
@@ -103,7 +106,7 @@ func (c cursorCodec) decodeCursor(org, query, text string) (cursor, error) {
 	if originBytes, err := binary.Decode(fields, binary.LittleEndian, &origin); err != nil || decoded.UnmarshalVT(fields[originBytes:]) != nil {
 		return cursor{}, errInvalidCursor
 	}
-	return cursor{origin, decoded.GenerationId, decoded.Statistics, decoded.After}, nil
+	return cursor{origin, decoded.GenerationId, decoded.Statistics, decoded.After, decoded.FilterTime}, nil
 }
 
 // applyCursor makes query continue at the cursor in text, unless that is empty. It reports whether this request or that of an
@@ -127,6 +130,9 @@ func (s *server) applyCursor(ctx context.Context, query *pb.SearchRequest, text 
 		return false, apierror.New(apierror.GenerationGone, "cursor is from a generation that the restored disks lack: start again at the first page")
 	}
 	query.GenerationId, query.Statistics, query.After = position.generationID, position.statistics, position.after
+	if query.FilterTime != 0 {
+		query.FilterTime = cmp.Or(position.filterTime, query.FilterTime)
+	}
 	return isGenerationNamed || position.IsGenerationNamed, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -81,7 +82,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 		last := reply.Hits[len(reply.Hits)-1]
 		after := &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey}
 		origin := cursorOrigin{s.pool.GetClusterID(), isGenerationNamed, s.getSnapshotTimestamp(reply.GenerationId)}
-		next := cursor{origin, reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after}
+		next := cursor{origin, reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after, query.FilterTime}
 		result.NextCursor, err = s.cursors.encodeCursor(query.Org, formatCursorScope(query), next)
 	}
 	return response{body: result}, err
@@ -120,7 +121,11 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 	if operator != "and" && operator != "or" {
 		return nil, newInvalidError("operator is %.40q, expected and or or", operator)
 	}
-	filter, err := attribute.ParseFilter(body.Filter)
+	if err := search.ValidateQuery(*body.Query); err != nil {
+		return nil, newInvalidError("%v", err)
+	}
+	now := time.Now()
+	filter, err := attribute.ParseFilter(body.Filter, now)
 	if err := cmp.Or(validateUnprefixedID("user", body.User), validateLimit(limit), err); err != nil {
 		return nil, err
 	}
@@ -134,6 +139,9 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 	}
 	if filter != nil {
 		query.Filter = body.Filter
+	}
+	if filter.IsRelative() {
+		query.FilterTime = now.UnixMilli()
 	}
 	if body.Filter.Kind() == '{' && strings.TrimSpace(query.Query) == "" {
 		query.Query = search.MatchAllQuery

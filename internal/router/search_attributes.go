@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -47,7 +48,7 @@ func (x *exchange) authorizeAttributes(query *pb.SearchRequest) error {
 	}
 	names := slices.Concat(query.Attributes, query.Facets)
 	if len(x.claims.Attributes) > 0 {
-		filter, err := attribute.ParseFilter(query.Filter)
+		filter, err := attribute.ParseFilter(query.Filter, time.UnixMilli(query.FilterTime))
 		if err != nil {
 			return err
 		}

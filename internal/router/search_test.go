@@ -286,7 +286,7 @@ func TestCursorOfAnEarlierVersionIsGone(t *testing.T) {
 
 func FuzzDecodeCursor(f *testing.F) {
 	codec := newCursorCodec([]byte("key"), make([]byte, 32))
-	original := cursor{cursorOrigin{9, true, 5}, 7, &pb.Statistics{DocumentCount: 3, ChunkFrequencies: []uint64{1, 2}}, &pb.SearchAfter{Score: 0.1, Id: "d"}}
+	original := cursor{cursorOrigin{9, true, 5}, 7, &pb.Statistics{DocumentCount: 3, ChunkFrequencies: []uint64{1, 2}}, &pb.SearchAfter{Score: 0.1, Id: "d"}, 5}
 	valid, err := codec.encodeCursor("org", "query", original)
 	require.NoError(f, err)
 	f.Add("org", "query", valid)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 )
@@ -53,7 +54,7 @@ func TestEncodingIsStable(t *testing.T) {
 
 func TestInvalidInputIsRejected(t *testing.T) {
 	encode := func(json []byte) error { _, err := Encode(json); return err }
-	parseFilter := func(json []byte) error { _, err := ParseFilter(json); return err }
+	parseFilter := func(json []byte) error { _, err := ParseFilter(json, time.Now()); return err }
 	for _, test := range []struct {
 		parse func([]byte) error
 		json  string
@@ -132,7 +133,7 @@ func TestFilterMatches(t *testing.T) {
 		`{"status":{"gt":0}}`:                    false,
 		`{"urgent":{"lt":5}}`:                    false,
 	} {
-		filter, err := ParseFilter([]byte(json))
+		filter, err := ParseFilter([]byte(json), time.Now())
 		if err != nil || matchFilter(t, filter, encoded) != expected {
 			t.Errorf("filter %s: error %v, expected a match: %t", json, err, expected)
 		}
@@ -146,7 +147,7 @@ func FuzzEncode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// Arbitrary bytes as stored attributes must not cause a panic.
 		_, _ = AppendJSON(nil, data)
-		filter, _ := ParseFilter(data)
+		filter, _ := ParseFilter(data, time.Now())
 		matchFilter(t, filter, data)
 		encoded, err := Encode(data)
 		if err != nil {
@@ -161,7 +162,7 @@ func FuzzEncode(f *testing.F) {
 
 func BenchmarkFilterMatches(b *testing.B) {
 	encoded := mustEncode(b, ticketJSON)
-	filter, _ := ParseFilter([]byte(`{"status":["open","pending"],"updated":{"gte":1767225600}}`))
+	filter, _ := ParseFilter([]byte(`{"status":["open","pending"],"updated":{"gte":1767225600}}`), time.Now())
 	dictionary := new(Dictionary)
 	packed := dictionary.AppendPacked(nil, encoded)
 	packedFilter := dictionary.NewPackedFilter(filter)

@@ -2,7 +2,9 @@ package attribute
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -22,15 +24,22 @@ const (
 type Filter struct {
 	// conditions is sorted by name, as encoded attributes are.
 	conditions []condition
+	// isRelative means that a bound depends on the time of the query.
+	isRelative bool
 }
+
+// IsRelative reports whether f, which may be nil, depends on the time given to ParseFilter.
+func (f *Filter) IsRelative() bool { return f != nil && f.isRelative }
 
 // condition is a conjunction of tests of one attribute. An array counts as its elements, and an absent attribute as none.
 type condition struct {
 	name []byte
-	// Each of sets is sorted, and must have some element.
+	// Sets and bounds hold normalized scalars. Each of sets is sorted, and must have some element.
 	sets [][][]byte
 	// One element must be within all bounds.
 	bounds []bound
+	// hasDateBound excludes strings such as "unknown", which are bytewise above every date.
+	hasDateBound bool
 	// exists, unless nil, says whether some element must be other than null.
 	exists *bool
 	// negated, unless nil, must not hold.
@@ -43,6 +52,9 @@ type bound struct {
 	minOrder, maxOrder int
 }
 
+// logicalOperatorPattern matches the names with which other search APIs combine conditions.
+var logicalOperatorPattern = regexp.MustCompile(`^[$_]?(?i:or|and|not|bool)$`)
+
 var boundsByOperator = map[string]bound{
 	"gt":  {minOrder: 1, maxOrder: 1},
 	"gte": {minOrder: 0, maxOrder: 1},
@@ -51,25 +63,54 @@ var boundsByOperator = map[string]bound{
 }
 
 // ParseFilter parses a JSON object whose values are scalars (equals), arrays of scalars (any of) or
-// objects of operators. Empty input, null and {} give the nil Filter. Errors are *apierror.Error.
-func ParseFilter(json []byte) (*Filter, error) {
+// objects of operators. Empty input, null and {} give the nil Filter. Bounds such as now-7d are relative to now.
+// Errors are *apierror.Error.
+func ParseFilter(json []byte, now time.Time) (*Filter, error) {
 	if len(json) > MaxFilterBytes {
 		return nil, apierror.New(apierror.TooLarge, "filter has %d bytes, the limit is %d", len(json), MaxFilterBytes)
 	}
-	return parseDocument(json, "filter", readFilter)
+	return parseDocument(json, "filter", func(decoder *jsontext.Decoder) (*Filter, error) { return readFilter(decoder, now) })
 }
 
-func readFilter(decoder *jsontext.Decoder) (*Filter, error) {
+func readFilter(decoder *jsontext.Decoder, now time.Time) (*Filter, error) {
 	var conditions []condition
 	err := readMembers(decoder, "filter", func(name string) error {
 		conditions = append(conditions, condition{name: []byte(name)})
-		return conditions[len(conditions)-1].readValue(decoder, "filter", name, true)
+		err := conditions[len(conditions)-1].readValue(decoder, "filter", name, true)
+		if err != nil && logicalOperatorPattern.MatchString(name) {
+			return apierror.New(apierror.InvalidRequest, "filter.%s is read as an attribute, since all conditions of a filter must hold. "+
+				`For alternatives write {"status": ["open", "pending"]}, and for a negation {"status": {"not": "closed"}} (%v)`, name, err)
+		}
+		return err
 	})
 	if err != nil || len(conditions) == 0 {
 		return nil, err
 	}
 	slices.SortFunc(conditions, func(a, b condition) int { return bytes.Compare(a.name, b.name) })
-	return &Filter{conditions}, nil
+	filter := &Filter{conditions: conditions}
+	for i := range conditions {
+		if err := filter.resolveBounds(&conditions[i], now); err != nil {
+			return nil, apierror.New(apierror.InvalidRequest, "filter.%s: %v", conditions[i].name, err)
+		}
+	}
+	return filter, nil
+}
+
+// resolveBounds replaces the relative times in the bounds of c by timestamps, and normalizes all bounds.
+func (f *Filter) resolveBounds(c *condition, now time.Time) (err error) {
+	for ; c != nil; c = c.negated {
+		for i, bound := range c.bounds {
+			if text := bound.value[1:]; bound.value[0] == tagString && relativePrefixPattern.Match(text) {
+				if bound.value, err = resolveRelativeTime(string(text), now); err != nil {
+					return err
+				}
+				f.isRelative = true
+			}
+			c.bounds[i].value = normalizeScalar(bound.value, new(instantBuffer))
+			c.hasDateBound = c.hasDateBound || startsWithDate(bound.value)
+		}
+	}
+	return nil
 }
 
 func (c *condition) readValue(decoder *jsontext.Decoder, field, name string, allowsNot bool) error {
@@ -93,14 +134,14 @@ func (c *condition) readValue(decoder *jsontext.Decoder, field, name string, all
 		return err
 	default:
 		scalar, err := readScalar(decoder, field, name)
-		c.sets = [][][]byte{{scalar}}
+		c.sets = [][][]byte{{normalizeScalar(scalar, new(instantBuffer))}}
 		return err
 	}
 }
 
 func readSet(decoder *jsontext.Decoder, field, name string) (set [][]byte, err error) {
 	err = readElements(decoder, field, name, func(element []byte) bool {
-		set = append(set, element)
+		set = append(set, normalizeScalar(element, new(instantBuffer)))
 		return true
 	})
 	slices.SortFunc(set, bytes.Compare)
@@ -159,19 +200,20 @@ func areComparable(a, b []byte) bool {
 func isNumber(scalar []byte) bool { return scalar[0] >= tagNegative && scalar[0] <= tagPositive }
 
 // matchesValue takes nil for an absent attribute.
-func (c *condition) matchesValue(value []byte) bool {
+func (c *condition) matchesValue(value []byte, buffer *instantBuffer) bool {
 	for _, set := range c.sets {
 		isInSet := func(scalar []byte) bool {
-			_, found := slices.BinarySearchFunc(set, scalar, bytes.Compare)
+			_, found := slices.BinarySearchFunc(set, normalizeScalar(scalar, buffer), bytes.Compare)
 			return found
 		}
 		if !hasElement(value, isInSet) {
 			return false
 		}
 	}
-	return (c.bounds == nil || hasElement(value, c.isWithinBounds)) &&
+	isWithinBounds := func(scalar []byte) bool { return c.isWithinBounds(normalizeScalar(scalar, buffer)) }
+	return (c.bounds == nil || hasElement(value, isWithinBounds)) &&
 		(c.exists == nil || *c.exists == hasElement(value, func(scalar []byte) bool { return scalar[0] != tagNull })) &&
-		(c.negated == nil || !c.negated.matchesValue(value))
+		(c.negated == nil || !c.negated.matchesValue(value, buffer))
 }
 
 func hasElement(value []byte, isAccepted func(scalar []byte) bool) bool {
@@ -192,5 +234,5 @@ func (c *condition) isWithinBounds(scalar []byte) bool {
 			return false
 		}
 	}
-	return areComparable(scalar, c.bounds[0].value)
+	return areComparable(scalar, c.bounds[0].value) && (!c.hasDateBound || startsWithYear(scalar))
 }

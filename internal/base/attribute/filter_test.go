@@ -3,6 +3,7 @@ package attribute
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestNotExistsAndAll(t *testing.T) {
@@ -23,7 +24,7 @@ func TestNotExistsAndAll(t *testing.T) {
 		`{"a":{"not":1},"m":{"not":1},"z":1}`:    "0000001",
 		`{"t":{"exists":false},"z":{"not":1.0}}`: "1011000",
 	} {
-		filter, err := ParseFilter([]byte(filterJSON))
+		filter, err := ParseFilter([]byte(filterJSON), time.Now())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -38,7 +39,7 @@ func TestNotExistsAndAll(t *testing.T) {
 		`{"t":{"exists":1}}`: "true or false", `{"t":{"all":"x"}}`: "must be an array", `{"t":{"all":[[1]]}}`: "nested",
 		`{"t":{"below":null}}`: "unknown field", `{"t":{"exists":null}}`: "empty object",
 	} {
-		if _, err := ParseFilter([]byte(filterJSON)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := ParseFilter([]byte(filterJSON), time.Now()); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s has the error %v, expected %q", filterJSON, err, expected)
 		}
 	}

@@ -14,6 +14,7 @@ type PackedFilter struct {
 	// requiredCount is the number of conditions that an absent attribute fails.
 	requiredCount int
 	pairs         []*testedPair // by entry; nil until it is used
+	buffer        instantBuffer
 }
 
 // testedPair is a name, and its value unless that is nil.
@@ -29,7 +30,7 @@ type testedPair struct {
 func (d *Dictionary) NewPackedFilter(filter *Filter) *PackedFilter {
 	f := &PackedFilter{entries: d.getEntries(), conditions: filter.conditions}
 	for i := range f.conditions {
-		if !f.conditions[i].matchesValue(nil) {
+		if !f.conditions[i].matchesValue(nil, &f.buffer) {
 			f.requiredCount++
 		}
 	}
@@ -42,10 +43,10 @@ func (f *PackedFilter) testPair(encoded []byte) (pair testedPair) {
 	index, found := slices.BinarySearchFunc(f.conditions, pair.name,
 		func(c condition, name []byte) int { return bytes.Compare(c.name, name) })
 	if found {
-		if pair.condition = &f.conditions[index]; !pair.condition.matchesValue(nil) {
+		if pair.condition = &f.conditions[index]; !pair.condition.matchesValue(nil, &f.buffer) {
 			pair.requiredCount = 1
 		}
-		pair.isRejected = pair.value != nil && !pair.condition.matchesValue(pair.value)
+		pair.isRejected = pair.value != nil && !pair.condition.matchesValue(pair.value, &f.buffer)
 	}
 	return pair
 }
@@ -82,7 +83,7 @@ func (f *PackedFilter) Matches(packed []byte) bool {
 		}
 		if pair.value == nil {
 			var value []byte
-			if value, packed = cutField(packed); pair.condition != nil && !pair.condition.matchesValue(value) {
+			if value, packed = cutField(packed); pair.condition != nil && !pair.condition.matchesValue(value, &f.buffer) {
 				return false
 			}
 		}

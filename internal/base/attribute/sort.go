@@ -9,12 +9,13 @@ const maxSortedStringBytes = 1024
 var missingSortKey = []byte{0xff}
 
 // SortOrder maps attributes to keys whose bytewise order is that of one attribute: false, true,
-// numbers, strings, or the reverse. An array counts as its first element in that order. An absent
+// numbers, normalized strings, or the reverse. An array counts as its first element in that order. An absent
 // attribute, null and an empty array come last in both directions. It is not safe for concurrent use.
 type SortOrder struct {
 	Name         string
 	IsDescending bool
-	key          []byte
+	key, first   []byte
+	buffer       instantBuffer
 }
 
 // BuildKey returns the key of encoded attributes, which is valid until the next call.
@@ -57,11 +58,12 @@ func (o *SortOrder) selectScalar(value []byte) (first []byte) {
 	case value == nil || value[0] == tagNull:
 		return nil
 	case value[0] != tagArray:
-		return value
+		return normalizeScalar(value, &o.buffer)
 	}
 	for element, rest := cutField(value[1:]); element != nil; element, rest = cutField(rest) {
-		if element[0] != tagNull && (first == nil || bytes.Compare(element, first) > 0 == o.IsDescending) {
-			first = element
+		if element = normalizeScalar(element, &o.buffer); element[0] != tagNull && (first == nil || bytes.Compare(element, first) > 0 == o.IsDescending) {
+			o.first = append(o.first[:0], element...)
+			first = o.first
 		}
 	}
 	return first

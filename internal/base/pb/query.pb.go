@@ -257,7 +257,9 @@ type SearchRequest struct {
 	// With count_total, the attributes whose values are counted.
 	Facets []string `protobuf:"bytes,21,rep,name=facets,proto3" json:"facets,omitempty"`
 	// The number of values of each facet that the router shows. Nodes return all.
-	FacetLimit    uint32 `protobuf:"varint,22,opt,name=facet_limit,json=facetLimit,proto3" json:"facet_limit,omitempty"`
+	FacetLimit uint32 `protobuf:"varint,22,opt,name=facet_limit,json=facetLimit,proto3" json:"facet_limit,omitempty"`
+	// The Unix milliseconds that "now" in filter stands for: the router's clock at the first page. 0 if filter has none.
+	FilterTime    int64 `protobuf:"varint,23,opt,name=filter_time,json=filterTime,proto3" json:"filter_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +437,13 @@ func (x *SearchRequest) GetFacets() []string {
 func (x *SearchRequest) GetFacetLimit() uint32 {
 	if x != nil {
 		return x.FacetLimit
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetFilterTime() int64 {
+	if x != nil {
+		return x.FilterTime
 	}
 	return 0
 }
@@ -1679,7 +1688,7 @@ const file_query_proto_rawDesc = "" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\xc7\x05\n" +
+	"descending\"\xe8\x05\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -1708,7 +1717,9 @@ const file_query_proto_rawDesc = "" +
 	"attributes\x12\x16\n" +
 	"\x06facets\x18\x15 \x03(\tR\x06facets\x12\x1f\n" +
 	"\vfacet_limit\x18\x16 \x01(\rR\n" +
-	"facetLimit\"\xc3\x01\n" +
+	"facetLimit\x12\x1f\n" +
+	"\vfilter_time\x18\x17 \x01(\x03R\n" +
+	"filterTime\"\xc3\x01\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +

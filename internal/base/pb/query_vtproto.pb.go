@@ -115,6 +115,7 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.MinMatchingWords = m.MinMatchingWords
 	r.TitleHighlights = m.TitleHighlights
 	r.FacetLimit = m.FacetLimit
+	r.FilterTime = m.FilterTime
 	if rhs := m.Filter; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -739,6 +740,9 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 		}
 	}
 	if this.FacetLimit != that.FacetLimit {
+		return false
+	}
+	if this.FilterTime != that.FilterTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1621,6 +1625,13 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FilterTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FilterTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.FacetLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FacetLimit))
@@ -3151,6 +3162,9 @@ func (m *SearchRequest) SizeVT() (n int) {
 	}
 	if m.FacetLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FacetLimit))
+	}
+	if m.FilterTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FilterTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4695,6 +4709,25 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FacetLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FilterTime", wireType)
+			}
+			m.FilterTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FilterTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -74,6 +74,31 @@ func generateDocument(random *rand.Rand, id string) reference.Document {
 }
 
 func generateQuery(random *rand.Rand) string {
+	if random.IntN(4) == 0 {
+		return generateBooleanQuery(random, 1+random.IntN(3))
+	}
+	return generateFlatQuery(random)
+}
+
+func generateBooleanQuery(random *rand.Rand, depth int) string {
+	text := ""
+	for i := range 1 + random.IntN(3) {
+		if i > 0 {
+			text += selectOne(random, " ", " AND ", " OR ")
+		}
+		text += selectOne(random, "", "", "", "", "NOT ", "NOT ", "-", "title:")
+		if depth > 0 && random.IntN(2) == 0 {
+			text += "(" + generateBooleanQuery(random, depth-1) + ")"
+		} else {
+			word := generateWord(random)
+			text += selectOne(random, word, word, word, word, word, word+"*", `"`+word+" "+generateWord(random)+`"`,
+				selectOne(random, "*", ":)", "(", "AND", "NOT", word+"-"+generateWord(random)))
+		}
+	}
+	return text
+}
+
+func generateFlatQuery(random *rand.Rand) string {
 	items := make([]string, 1+random.IntN(selectOne(random, 1, 2, 4, 25)))
 	for i := range items {
 		items[i] = generateWord(random)

@@ -27,10 +27,10 @@ type textToken struct {
 	isMatch              bool
 }
 
-// prepareHighlighter must be called before q.clauses has exclusions.
-func (q *Query) prepareHighlighter() {
+// prepareHighlighter takes the words and phrases that are not excluded.
+func (q *Query) prepareHighlighter(included []clause) {
 	h := &q.highlighter
-	for _, c := range slices.Concat(q.clauses, q.words) {
+	for _, c := range included {
 		for i := range c.alternatives {
 			s := &c.alternatives[i]
 			h.sequences, h.maxOffset = append(h.sequences, s), max(h.maxOffset, s.lastOffset+uint32(len(s.parts)))

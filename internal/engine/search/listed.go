@@ -17,7 +17,7 @@ const (
 func (l *Lookup) estimatePostingCount() (total int) {
 	for i, source := range l.view.sources {
 		sum, rarestRequired := 0, math.MaxInt
-		if l.query.matchesAll || l.query.scoredPrefixCount > 0 {
+		if l.query.matchesUnscored || l.query.scoredPrefixCount > 0 {
 			sum = source.GetDocumentCount()
 		}
 		for index := range l.query.scoredCount {

@@ -99,7 +99,7 @@ func (s *searcher) visitPlausible(documents documentSet, visit func(batch []uint
 // sortSegment offers the matches of s.source to a collector that orders by key, and scores those that it keeps.
 func (s *searcher) sortSegment() error {
 	// The other clauses are checked only for documents that would enter the page.
-	err := s.computeMatches(func(c *clause) bool { return len(c.alternatives) > 1 && !c.isExcluded || c.hasPrefix() })
+	err := s.computeMatches(func(c *clause) bool { return len(c.alternatives) > 1 && !c.isExcluded || c.needsMatchSet() })
 	if err != nil {
 		return err
 	}
@@ -107,6 +107,29 @@ func (s *searcher) sortSegment() error {
 		return err
 	}
 	return s.scoreCollected()
+}
+
+// searchUnscored offers the matches of s.source that have no scored term or prefix, as those of "a OR NOT b" can.
+// Their score is 0.
+func (s *searcher) searchUnscored() error {
+	q := s.query
+	if !q.matchesUnscored || s.collector.threshold > 0 {
+		return nil
+	}
+	unscored := clause{isExcluded: true}
+	for term := range q.scoredCount {
+		unscored.alternatives = append(unscored.alternatives, sequence{tokens: []sequenceToken{{term: term}}, prefix: noPrefix})
+	}
+	for prefix := range q.scoredPrefixCount {
+		unscored.alternatives = append(unscored.alternatives, sequence{prefix: prefix})
+	}
+	if err := cmp.Or(s.computeMatches(func(*clause) bool { return true }), s.applyClause(&unscored)); err != nil {
+		return err
+	}
+	return s.visitPlausible(s.matches.documents, func(batch []uint32) error {
+		s.addByKey(s.filter.removeRejected(s.source, batch))
+		return nil
+	})
 }
 
 func (s *searcher) buildKeyedCandidate(document uint32) candidate {

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -49,22 +50,27 @@ func (s *searcher) setPhraseCandidates(list *termList, phrase *sequence) error {
 
 // applyClauses leaves the documents in s.matches that satisfy the selected clauses. It must follow applyRequiredTerms.
 func (s *searcher) applyClauses(isSelected func(*clause) bool) error {
-	m := &s.matches
 	for i := range s.query.clauses {
 		c := &s.query.clauses[i]
-		if c.isImplied && len(c.alternatives) == 1 && !c.hasPrefix() || !isSelected(c) {
+		if c.isImplied && len(c.alternatives) == 1 && !c.needsMatchSet() || !isSelected(c) {
 			continue
 		}
-		if err := s.findUnmatched(c); err != nil {
+		if err := s.applyClause(c); err != nil {
 			return err
-		}
-		if c.isExcluded {
-			m.documents, m.unmatched = m.unmatched, m.documents
-		} else {
-			m.documents.removeAll(m.unmatched)
 		}
 	}
 	return nil
+}
+
+// applyClause leaves the documents in s.matches that satisfy c.
+func (s *searcher) applyClause(c *clause) error {
+	m, err := &s.matches, s.findUnmatched(c)
+	if c.isExcluded {
+		m.documents, m.unmatched = m.unmatched, m.documents
+	} else {
+		m.documents.removeAll(m.unmatched)
+	}
+	return err
 }
 
 // applyMinWordCount leaves the documents with Query.minWordCount words in s.matches.
@@ -92,7 +98,7 @@ func (s *searcher) applyMinWordCount() error {
 	return nil
 }
 
-// findUnmatched sets s.matches.unmatched to the documents of s.matches without any alternative of c.
+// findUnmatched sets s.matches.unmatched to the documents of s.matches without any alternative or conjunction of c.
 func (s *searcher) findUnmatched(c *clause) error {
 	m := &s.matches
 	m.unmatched.copyFrom(m.documents)
@@ -101,6 +107,20 @@ func (s *searcher) findUnmatched(c *clause) error {
 			return err
 		}
 	}
+	if len(c.conjunctions) == 0 {
+		return nil
+	}
+	documents, unmatched := slices.Clone(m.documents), slices.Clone(m.unmatched)
+	for _, conjunction := range c.conjunctions {
+		m.documents.copyFrom(unmatched)
+		for i := 0; i < len(conjunction) && !m.documents.isEmpty(); i++ {
+			if err := cmp.Or(s.applyClause(&conjunction[i]), s.lookup.addWork(len(documents))); err != nil {
+				return err
+			}
+		}
+		unmatched.removeAll(m.documents)
+	}
+	m.documents, m.unmatched = documents, unmatched
 	return nil
 }
 

@@ -270,7 +270,7 @@ func TestRandomOperationsMatchReference(t *testing.T) {
 			hitCount := 0
 			for _, i := range []int{1, 2, 0} {
 				states[i].checkDocuments(t)
-				hitCount += states[i].checkQueries(t, m.random, 25)
+				hitCount += states[i].checkQueries(t, m.random, 35)
 			}
 			if hitCount == 0 {
 				t.Error("hitCount=0, expected some queries to match")
@@ -289,8 +289,8 @@ func TestLargeSegmentsMatchReference(t *testing.T) {
 			m.addBatch(0, 300)
 			older := m.pinState()
 			m.addBatch(0, 20)
-			m.pinState().checkQueries(t, m.random, 30)
-			older.checkQueries(t, m.random, 10)
+			m.pinState().checkQueries(t, m.random, 40)
+			older.checkQueries(t, m.random, 14)
 		})
 	}
 }
@@ -309,7 +309,7 @@ func TestUnequalSegmentsMatchReference(t *testing.T) {
 				}
 				m.addBatch(0, batch.documentCount)
 			}
-			m.pinState().checkQueries(t, m.random, 15)
+			m.pinState().checkQueries(t, m.random, 20)
 		})
 	}
 }

@@ -21,12 +21,12 @@ type phraseCursor struct {
 	offset    uint32
 }
 
-// selectByClauses leaves the documents that satisfy the clauses without a prefix. Required clauses with
+// selectByClauses leaves the documents that satisfy the clauses that need no matchSet. Required clauses with
 // several alternatives are checked if isScored, when their terms are loaded anyway, and the others if not.
 func (e *evaluator) selectByClauses(isScored bool) error {
 	for i := range e.lookup.query.clauses {
 		c := &e.lookup.query.clauses[i]
-		if c.isImplied || isScored != (!c.isExcluded && len(c.alternatives) > 1) || c.hasPrefix() {
+		if c.isImplied || isScored != (!c.isExcluded && len(c.alternatives) > 1) || c.needsMatchSet() {
 			continue
 		}
 		if err := e.selectByClause(c); err != nil {

@@ -154,7 +154,7 @@ func (s *searcher) planLists(plan *segmentPlan) bool {
 		return list.GetCount()
 	}
 	slices.SortFunc(plan.lists, func(left, right *termList) int { return cmp.Compare(getOrder(left), getOrder(right)) })
-	return len(plan.lists) > 0 || q.scoredPrefixCount > 0 || q.matchesAll
+	return len(plan.lists) > 0 || q.scoredPrefixCount > 0 || q.matchesUnscored
 }
 
 // visitSegments calls visit with each plan as s.segmentPlan.
@@ -179,7 +179,7 @@ func (s *searcher) sortPlans() {
 func (s *searcher) rankDocuments() error {
 	s.sortPlans()
 	if s.usesMatchSet {
-		return cmp.Or(s.visitSegments(s.searchTerms), s.searchPrefixesAlone())
+		return cmp.Or(s.visitSegments(s.searchTerms), s.searchPrefixesAlone(), s.visitSegments(s.searchUnscored))
 	}
 	for slices.ContainsFunc(s.plans, func(plan segmentPlan) bool { return !plan.isFinished }) {
 		if err := cmp.Or(s.visitSegments(s.takeStep), s.evaluatePending()); err != nil {

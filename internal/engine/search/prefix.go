@@ -246,7 +246,7 @@ func (s *searcher) searchScoreRange(minScore, maxScore float64) error {
 	return s.evaluatePending()
 }
 
-// applyMatchSet removes the documents of s.band, which are all in s.source, that a clause with a prefix or
+// applyMatchSet removes the documents of s.band, which are all in s.source, that a clause with a prefix or conjunctions or
 // Query.minWordCount rules out. It sets s.prefixes.sums for the others, unless they are set.
 func (s *searcher) applyMatchSet() error {
 	maxBound, m := 0.0, &s.matches
@@ -267,7 +267,7 @@ func (s *searcher) applyMatchSet() error {
 			}
 		}
 	}
-	err := cmp.Or(s.applyClauses(func(c *clause) bool { return !c.isImplied && c.hasPrefix() }), s.applyMinWordCount())
+	err := cmp.Or(s.applyClauses(func(c *clause) bool { return !c.isImplied && c.needsMatchSet() }), s.applyMinWordCount())
 	s.band = slices.DeleteFunc(s.band, func(next pendingDocument) bool { return m.documents.getBit(next.document) == 0 })
 	return err
 }

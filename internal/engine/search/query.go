@@ -2,10 +2,7 @@ package search
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -26,7 +23,10 @@ type Query struct {
 	// completionTerm is the element of terms that stands for one completion of a prefix at a time.
 	completionTerm int
 
-	matchesAll bool
+	// matchesUnscored means that a document without any scored term or prefix may match.
+	matchesUnscored bool
+	// isNested means that one of clauses has conjunctions.
+	isNested bool
 	// A match satisfies all of clauses, and minWordCount of words, the bare words of the operator "or".
 	clauses, words []clause
 	minWordCount   int
@@ -55,15 +55,6 @@ type queryPrefix struct {
 
 func (p queryPrefix) matchesTerm(term []byte) bool {
 	return bytes.HasPrefix(term, []byte(p.text)) || string(term) == p.stem
-}
-
-// clause is satisfied by a document that contains any of alternatives or, if isExcluded, none.
-type clause struct {
-	alternatives []sequence
-	isExcluded   bool
-	// isImplied means that the clause holds for each document that has all required terms, the required prefix, and
-	// some scored term or prefix. Ranking proposes no other documents.
-	isImplied bool
 }
 
 // noPrefix is the prefix of a sequence of complete tokens.
@@ -99,85 +90,56 @@ func (s sequence) isPhrase() bool {
 // isConstrained reports whether a document can have the terms of s without containing s.
 func (s sequence) isConstrained() bool { return s.isTitleOnly || s.isPhrase() }
 
-func (c *clause) hasPrefix() bool { return slices.ContainsFunc(c.alternatives, sequence.hasPrefix) }
-
-// analyzedGroup is an item, or several that OR joins.
-type analyzedGroup struct {
-	items []queryItem
-	texts []analysis.QueryText // parallel to items
-}
-
-func (g analyzedGroup) isExcluded() bool { return g.items[0].isExcluded }
-
-func (g analyzedGroup) isStopWord() bool {
-	return len(g.items) == 1 && g.texts[0].IsOptional && g.items[0] == queryItem{text: g.items[0].text}
-}
-
-// analyzeGroups omits the groups without a term.
-func analyzeGroups(scheme *analysis.Scheme, text string) (groups []analyzedGroup) {
-	for _, items := range groupItems(splitItems(text)) {
-		group, alternativeCount := analyzedGroup{items, make([]analysis.QueryText, len(items))}, 0
-		for i, item := range items {
-			group.texts[i] = scheme.AnalyzeQuery(item.text, item.isPrefix)
-			alternativeCount += len(group.texts[i].Alternatives)
-		}
-		if alternativeCount > 0 {
-			groups = append(groups, group)
-		}
-	}
-	return groups
-}
-
-// ParseQuery parses text, which is never a syntax error; docs/api.md has the syntax. matchAny selects the operator "or".
+// ParseQuery parses text, which has passed ValidateQuery; docs/api.md has the syntax. matchAny selects the operator "or".
 func ParseQuery(scheme *analysis.Scheme, text string, matchAny bool) *Query {
 	q := &Query{
 		scheme: scheme, termIndexes: map[string]int{}, prefixIndexes: map[queryPrefix]int{},
-		matchesAll: strings.TrimSpace(text) == MatchAllQuery, analyzerPool: getAnalyzerPool(scheme.WithoutHTML().Analyzer),
+		analyzerPool: getAnalyzerPool(scheme.WithoutHTML().Analyzer),
 	}
-	groups := analyzeGroups(scheme, text)
-	if !matchAny && slices.ContainsFunc(groups, func(g analyzedGroup) bool { return !g.isExcluded() && !g.isStopWord() }) {
-		groups = slices.DeleteFunc(groups, analyzedGroup.isStopWord)
+	root, canMatch := parseExpression(scheme, text, matchAny)
+	if root == nil || !canMatch {
+		root = &expression{}
+	} else if root.operator != listOperator || root.isNegated {
+		root = &expression{operands: []*expression{root}}
 	}
-	for _, group := range groups {
-		switch {
-		case group.isExcluded():
-		case matchAny && !slices.ContainsFunc(group.items, func(item queryItem) bool { return item.isQuoted }):
-			q.words = append(q.words, q.buildClause(group, true))
-		default:
-			q.clauses = append(q.clauses, q.buildClause(group, false))
+	for _, operand := range root.operands {
+		if matchAny && !operand.isRequired() {
+			operand.visitLeaves(false, func(leaf *expression, _ bool) { leaf.splitsWord = true })
 		}
 	}
-	q.clauses, q.words = removeDuplicates(q.clauses), removeDuplicates(q.words)
+	q.addLeaves(root)
+	q.clauses, q.words = compileList(root.operands, matchAny, matchAny)
+	q.matchesUnscored = canMatch && !slices.ContainsFunc(q.clauses, func(c clause) bool { return c.needsScoredTerm(true) })
+	q.classifyClauses()
+	return q
+}
+
+// addLeaves adds the terms and prefixes of root to q, the scored ones first.
+func (q *Query) addLeaves(root *expression) {
+	included := make([]clause, 0, len(root.operands))
+	root.visitLeaves(false, func(leaf *expression, isExcluded bool) {
+		if !isExcluded {
+			q.addLeaf(leaf)
+			included = append(included, clause{alternatives: leaf.alternatives})
+		}
+	})
 	q.scoredCount, q.scoredPrefixCount = len(q.terms), len(q.prefixes)
-	q.prepareHighlighter()
-	requiredCount := len(q.clauses)
-	var exclusions []clause
-	for _, group := range groups {
-		if group.isExcluded() {
-			exclusions = append(exclusions, q.buildClause(group, false))
+	q.prepareHighlighter(removeDuplicates(included))
+	root.visitLeaves(false, func(leaf *expression, isExcluded bool) {
+		if isExcluded {
+			q.addLeaf(leaf)
 		}
-	}
-	q.clauses = append(q.clauses, removeDuplicates(exclusions)...)
-	if scheme.HasPartMarkers() {
-		for _, c := range slices.Concat(q.clauses, q.words) {
-			for i := range c.alternatives {
-				q.forbidInnerParts(&c.alternatives[i])
-			}
+		for i := 0; i < len(leaf.alternatives) && q.scheme.HasPartMarkers(); i++ {
+			q.forbidInnerParts(&leaf.alternatives[i])
 		}
-	}
+	})
 	if len(q.prefixes) > 0 {
 		q.completionTerm = q.addTerm("")
 	}
-	if len(q.words) > 0 && requiredCount == 0 {
-		var anyWord clause
-		for _, word := range q.words {
-			anyWord.alternatives = append(anyWord.alternatives, word.alternatives...)
-		}
-		q.clauses = slices.Insert(q.clauses, 0, anyWord)
-	}
-	q.classifyClauses(requiredCount+min(len(q.words), 1) == 1)
-	return q
 }
+
+// hasScores is false if every match has the score 0.
+func (q *Query) hasScores() bool { return q.scoredCount+q.scoredPrefixCount > 0 }
 
 // RequireWords makes a match of the operator "or" contain minWordCount of the distinct bare words, or all if there
 // are fewer. 1 is the default, under which a phrase needs no word beside it. It must precede every other use of q.
@@ -187,24 +149,20 @@ func (q *Query) RequireWords(minWordCount int) {
 	}
 }
 
-// buildClause adds the terms of group to q. If splitsWords, each token of a word is an alternative of its own.
-func (q *Query) buildClause(group analyzedGroup, splitsWords bool) clause {
-	result := clause{isExcluded: group.isExcluded()}
-	for i, item := range group.items {
-		for rank, analyzed := range group.texts[i].Alternatives {
-			for ; splitsWords && rank == 0 && len(analyzed.Terms) > 1; analyzed.Terms = analyzed.Terms[1:] {
-				result.alternatives = append(result.alternatives, q.buildSequence(analysis.Sequence{Terms: analyzed.Terms[:1]}, item))
-			}
-			result.alternatives = append(result.alternatives, q.buildSequence(analyzed, item))
+// addLeaf adds the terms of leaf to q, and sets its alternatives.
+func (q *Query) addLeaf(leaf *expression) {
+	for rank, analyzed := range leaf.text.Alternatives {
+		for ; leaf.splitsWord && rank == 0 && len(analyzed.Terms) > 1; analyzed.Terms = analyzed.Terms[1:] {
+			leaf.alternatives = append(leaf.alternatives, q.buildSequence(analysis.Sequence{Terms: analyzed.Terms[:1]}, leaf.isTitleOnly))
 		}
+		leaf.alternatives = append(leaf.alternatives, q.buildSequence(analyzed, leaf.isTitleOnly))
 	}
-	return result
 }
 
-func (q *Query) buildSequence(analyzed analysis.Sequence, item queryItem) sequence {
+func (q *Query) buildSequence(analyzed analysis.Sequence, isTitleOnly bool) sequence {
 	terms := analyzed.Terms
 	first, last := terms[0], terms[len(terms)-1]
-	result := sequence{prefix: noPrefix, lastOffset: last.Offset - first.Offset, isTitleOnly: item.isTitleOnly}
+	result := sequence{prefix: noPrefix, lastOffset: last.Offset - first.Offset, isTitleOnly: isTitleOnly}
 	if analyzed.Prefix != "" {
 		result.prefix, terms = q.addPrefix(queryPrefix{analyzed.Prefix, last.Text}), terms[:len(terms)-1]
 	}
@@ -237,49 +195,24 @@ func (q *Query) addPrefix(prefix queryPrefix) int {
 	return index
 }
 
-func removeDuplicates(clauses []clause) []clause {
-	if len(clauses) < 2 {
-		return clauses
-	}
-	isSeen, key := map[string]bool{}, make([]byte, 0, 64)
-	return slices.DeleteFunc(clauses, func(c clause) bool {
-		key = strconv.AppendBool(key[:0], c.isExcluded)
-		for _, s := range c.alternatives {
-			key = appendVarints(strconv.AppendBool(key, s.isTitleOnly), s.prefix, int(s.lastOffset), len(s.tokens), len(s.parts))
-			for _, part := range s.parts {
-				key = appendVarints(key, part.term, part.pair)
-			}
-			for _, token := range s.tokens {
-				key = appendVarints(key, token.term, int(token.offset))
-			}
-		}
-		isDuplicate := isSeen[string(key)]
-		isSeen[string(key)] = true
-		return isDuplicate
-	})
-}
-
-func appendVarints(buffer []byte, values ...int) []byte {
-	for _, value := range values {
-		buffer = binary.AppendVarint(buffer, int64(value))
-	}
-	return buffer
-}
-
-// classifyClauses derives what every match has or lacks. hasOneClause means that all scored terms are in q.clauses[0].
-func (q *Query) classifyClauses(hasOneClause bool) {
+// classifyClauses derives what every match has or lacks.
+func (q *Query) classifyClauses() {
+	// An exclusion seldom rules out as many documents as a required clause.
+	slices.SortStableFunc(q.clauses, func(left, right clause) int { return left.getRank() - right.getRank() })
+	q.isNested = slices.ContainsFunc(q.clauses, func(c clause) bool { return len(c.conjunctions) > 0 })
 	for i := range q.clauses {
-		c := &q.clauses[i]
-		switch first := &c.alternatives[0]; {
+		switch c := &q.clauses[i]; {
 		case c.isExcluded:
 			for _, alternative := range c.alternatives {
 				if !alternative.isConstrained() && !alternative.hasPrefix() {
 					q.excludedTerms = append(q.excludedTerms, alternative.tokens[0].term)
 				}
 			}
+		case len(c.conjunctions) > 0:
 		case len(c.alternatives) > 1:
-			c.isImplied = hasOneClause && !slices.ContainsFunc(c.alternatives, sequence.isConstrained)
+			c.isImplied = q.hasEveryScoredTerm(c)
 		default:
+			first := &c.alternatives[0]
 			for _, token := range first.tokens {
 				q.terms[token.term].isRequired = true
 			}
@@ -292,9 +225,28 @@ func (q *Query) classifyClauses(hasOneClause bool) {
 	}
 }
 
+// hasEveryScoredTerm reports whether each scored term and prefix is by itself an alternative of c, which is not excluded.
+func (q *Query) hasEveryScoredTerm(c *clause) bool {
+	if len(c.alternatives) < q.scoredCount+q.scoredPrefixCount {
+		return false
+	}
+	isPresent := make([]bool, q.scoredCount+q.scoredPrefixCount)
+	for i := range c.alternatives {
+		switch alternative := &c.alternatives[i]; {
+		case alternative.isConstrained():
+			return false
+		case alternative.hasPrefix():
+			isPresent[q.scoredCount+alternative.prefix] = true
+		default:
+			isPresent[alternative.tokens[0].term] = true
+		}
+	}
+	return !slices.Contains(isPresent, false)
+}
+
 // CanMatch returns false only if no document matches q among those that statistics count.
 func (q *Query) CanMatch(statistics Statistics) bool {
-	hasAnyTerm := q.matchesAll || q.scoredPrefixCount > 0
+	hasAnyTerm := q.matchesUnscored || q.scoredPrefixCount > 0
 	for i, term := range q.terms[:q.scoredCount] {
 		isPresent := statistics.TitleFrequencies[i]+statistics.ChunkFrequencies[i] > 0
 		if term.isRequired && !isPresent {

@@ -88,7 +88,7 @@ type searcher struct {
 	prefixBound float64
 	matches     matchSet
 	completed   completedSearch
-	// usesMatchSet means that ranking applies prefixes or Query.minWordCount to each band, which must be in one segment.
+	// usesMatchSet means that ranking applies prefixes, nested clauses or Query.minWordCount to each band, which must be in one segment.
 	usesMatchSet bool
 	selection    selection
 	batch        []uint32  // documents
@@ -126,7 +126,7 @@ func (l *Lookup) Search(ctx context.Context, options Options) (hits []Hit, err e
 // runSearcher calls run, unless the query has nothing to find, while the view's segments are readable.
 func (l *Lookup) runSearcher(ctx context.Context, options *Options, run func(*searcher) error) error {
 	q := l.query
-	if err := q.checkStatistics(&options.Statistics); err != nil || q.scoredCount+q.scoredPrefixCount == 0 && !q.matchesAll {
+	if err := q.checkStatistics(&options.Statistics); err != nil || !q.hasScores() && !q.matchesUnscored {
 		return err
 	}
 	l.ctx = ctx
@@ -170,7 +170,7 @@ func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 	q := l.query
 	s.lookup, s.query, s.consideredCount, s.nextEvaluationCount = l, q, 0, 0
 	s.filter.reset(*options)
-	s.collector.reset(options, options.GetSortKey != nil || q.matchesAll)
+	s.collector.reset(options, options.GetSortKey != nil || !q.hasScores())
 	s.terms, s.ranked = slices.Grow(s.terms[:0], len(q.terms))[:len(q.terms)], s.ranked[:0]
 	scorer, statistics := &q.scheme.Scorer, &options.Statistics
 	for i := range s.terms {
@@ -186,7 +186,7 @@ func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 	slices.SortStableFunc(s.ranked, func(left, right *termScorer) int { return cmp.Compare(right.chunk.factor, left.chunk.factor) })
 	s.prefixes.weight = newPrefixWeight(scorer, statistics)
 	s.saturations = segment.FieldSaturations{Title: s.prefixes.weight.title.Saturation, Chunk: s.prefixes.weight.chunk.Saturation}
-	s.prefixBound, s.usesMatchSet = float64(q.scoredPrefixCount)*s.prefixes.getMaxScore(), len(q.prefixes)+q.minWordCount > 0
+	s.prefixBound, s.usesMatchSet = float64(q.scoredPrefixCount)*s.prefixes.getMaxScore(), len(q.prefixes)+q.minWordCount > 0 || q.isNested
 	s.evaluator.reset(l, s.terms, s.ranked)
 }
 

@@ -60,6 +60,37 @@ func TestQuerySyntax(t *testing.T) {
 		{"-android", true, ""},
 		{"the", true, ""},
 		{"", false, ""},
+		{"vpn NOT android", false, "bcd"},
+		{"laptop android NOT expired", true, "b"},
+		{"vpn AND NOT (android OR laptop)", false, "cd"},
+		{"vpn AND NOT(android)AND(reset)", false, "bd"},
+		{"reset AND token", true, "ab"},
+		{"reset AND token laptop", true, "ab"},
+		{"laptop NOT android AND NOT expired", true, "b"},
+		{"(android expired) OR (laptop please)", false, "ab"},
+		{"(android laptop) OR (expired please)", false, ""},
+		{"android AND laptop OR please", false, "b"},
+		{"android laptop OR please", false, ""},
+		{"vpn -(reset token)", false, "cd"},
+		{"vpn -(android laptop)", true, "cd"},
+		{"title:(reset OR token)", false, "ac"},
+		{"laptop OR NOT token", false, "bde"},
+		{"laptop OR -token", false, "bde"},
+		{"NOT (reset NOT lap*)", false, "bce"},
+		{`"absent" OR ("laptop" vpn)`, true, "b"},
+		{"NOT NOT laptop", false, "b"},
+		{"NOT android", false, "bcde"},
+		{"* -android", false, "bcde"},
+		{`* -"vpn token" -andr*`, true, "de"},
+		{"* laptop", true, "b"},
+		{"the NOT android", false, ""},
+		{"laptop :)", false, "b"},
+		{"(laptop OR android", false, "ab"},
+		{":( vpn NOT (laptop OR android)?", false, "cd"},
+		{"(token)vpn", false, ""},
+		{`"(" laptop OR android ")"`, false, "ab"},
+		{"laptop NOT", false, "b"},
+		{"vpn not android", false, "a"},
 	} {
 		var ids []string
 		for _, hit := range searchView(t, view, ParseQuery(scheme, test.query, test.matchAny), Options{Limit: 10}) {
@@ -71,15 +102,28 @@ func TestQuerySyntax(t *testing.T) {
 	}
 }
 
+func TestNestingHasALimit(t *testing.T) {
+	nestQuery := func(depth int) string {
+		return strings.Repeat("absent OR (vpn ", depth) + "laptop" + strings.Repeat(")", depth)
+	}
+	scheme := mustParseScheme(t, stopWordScheme)
+	require.NoError(t, ValidateQuery(nestQuery(32)+strings.Repeat(" (a) :(", 100)))
+	require.Len(t, searchView(t, buildIndex(scheme, exampleDocuments...).GetView(), ParseQuery(scheme, nestQuery(32), false), Options{Limit: 9}), 1)
+	require.ErrorContains(t, ValidateQuery(nestQuery(33)), "more than 32 deep")
+}
+
 func FuzzQuery(f *testing.F) {
 	for _, text := range []string{`reset "vpn token" -android`, `--a -"b"c"`, "-\u00a0\" -", `vpn*"the`, "東京 \xff",
-		"title:«vpn» OR -1 reset-v*"} {
+		"title:«vpn» OR -1 reset-v*", "NOT(vpn AND -(token OR *)), :) (re)set", "laptop OR NOT (reset tok*)"} {
 		f.Add(text, false)
 		f.Add(text, true)
 	}
 	scheme := mustParseScheme(f, stopWordScheme)
 	view, referenceIndex := buildIndex(scheme, exampleDocuments...).GetView(), reference.NewIndex(scheme, exampleDocuments)
 	f.Fuzz(func(t *testing.T, text string, matchAny bool) {
+		if ValidateQuery(text) != nil {
+			t.Skip()
+		}
 		query := ParseQuery(scheme, text, matchAny)
 		hits := searchView(t, view, query, Options{Limit: 3})
 		require.NoError(t, reference.CompareHits(referenceIndex.Search(text, matchAny), convertHits(hits), 3))

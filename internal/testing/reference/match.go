@@ -171,26 +171,41 @@ func containsAll[T any](values []T, contains func(T) bool) bool {
 	return !slices.ContainsFunc(values, func(value T) bool { return !contains(value) })
 }
 
-func (d *analyzedDocument) containsGroup(g group) bool {
-	return slices.ContainsFunc(g.sequences, func(s sequence) bool {
-		return len(d.titlePositions.findStarts(s.Sequence)) > 0 || !s.isTitleOnly && len(d.bodyPositions.findStarts(s.Sequence)) > 0
-	})
+func (d *analyzedDocument) matchesNode(n node, matchAny bool) bool {
+	matchesChild := func(child node) bool { return d.matchesNode(child, matchAny) }
+	switch n.operator {
+	case "AND":
+		return n.isNegated != containsAll(n.children, matchesChild)
+	case "OR":
+		return n.isNegated != slices.ContainsFunc(n.children, matchesChild)
+	case listOperator:
+		return n.isNegated != d.matchesList(n.children, matchAny, 1)
+	default:
+		return n.isNegated != slices.ContainsFunc(n.sequences, func(s sequence) bool {
+			return len(d.titlePositions.findStarts(s.Sequence)) > 0 || !s.isTitleOnly && len(d.bodyPositions.findStarts(s.Sequence)) > 0
+		})
+	}
+}
+
+func (d *analyzedDocument) matchesList(items []node, matchAny bool, minWordCount int) bool {
+	wordCount, foundCount, needsWord := 0, 0, true
+	for _, item := range items {
+		switch isMatch := d.matchesNode(item, matchAny); {
+		case matchAny && item.isWord():
+			if wordCount++; isMatch {
+				foundCount++
+			}
+		case !isMatch:
+			return false
+		case item.listSequences(false) != nil:
+			needsWord = false
+		}
+	}
+	return minWordCount <= 1 && !needsWord || foundCount >= min(max(minWordCount, 1), wordCount)
 }
 
 func (d *analyzedDocument) matchesQuery(q query, minWordCount int) bool {
-	if q.matchesAll {
-		return true
-	}
-	if len(q.required) == 0 && !slices.ContainsFunc(q.words, d.containsGroup) {
-		return false
-	}
-	return containsAll(q.required, d.containsGroup) && !slices.ContainsFunc(q.excluded, d.containsGroup) &&
-		(minWordCount <= 1 || d.containsWords(q.words, minWordCount))
-}
-
-func (d *analyzedDocument) containsWords(words []group, minWordCount int) bool {
-	missingCount := len(slices.DeleteFunc(slices.Clone(words), d.containsGroup))
-	return missingCount == 0 || len(words)-missingCount >= minWordCount
+	return !q.matchesNothing && d.matchesList(q.items, q.matchAny, minWordCount)
 }
 
 // FindMatchedTokens returns the tokens and variants of a title or body that a query highlights, by position.

@@ -2,23 +2,11 @@ package reference
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
-
-const (
-	quoteClass = `"“”„‟«»＂「」『』〝〞〟`
-	// wordRune excludes the quotes and the runes of unicode.IsSpace.
-	wordRune = `[^` + quoteClass + `\t-\r\x{85}\p{Z}]`
-)
-
-// itemPattern matches one query item: a word whose hyphen is no operator, or else an optional minus
-// sign and field, and then a phrase or a word.
-var itemPattern = regexp.MustCompile(
-	`(-(?:-|\p{Sc}?[.,]?\p{Nd})` + wordRune + `*)|(-?)(title:)?(?:[` + quoteClass + `]([^` + quoteClass + `]*).?|(` + wordRune + `+))`)
 
 // A sequence matches where its terms occur at the same position differences.
 type sequence struct {
@@ -26,49 +14,100 @@ type sequence struct {
 	isTitleOnly bool
 }
 
-// A group is an item or several that OR joins. It matches where any of its sequences does.
-type group struct {
-	sequences                         []sequence
-	isExcluded, hasPhrase, isStopWord bool
+// A node is a word or a phrase, which matches where any of its sequences does, or else an operation on its children.
+type node struct {
+	operator                        string // "AND", "OR", listOperator, or empty
+	children                        []node
+	sequences                       []sequence
+	isNegated, isPhrase, isStopWord bool
 }
 
+// listOperator joins the items that stand side by side.
+const listOperator = " "
+
 type query struct {
-	matchesAll                bool
-	required, words, excluded []group
+	matchAny, matchesNothing bool
+	items                    []node
 	// scoredTerms and scoredPrefixes are distinct. Each prefix is a sequence of one term.
 	scoredTerms    []string
 	scoredPrefixes []analysis.Sequence
 }
 
-func parseGroups(scheme *analysis.Scheme, text string, matchAny bool) (groups []group) {
-	items := itemPattern.FindAllStringSubmatch(text, -1)
-	isExcluded := func(item []string) bool { return item[2] != "" }
-	isQuoted := func(item []string) bool { return item[1]+item[5] == "" }
-	for first, last := 0, 0; first < len(items); first = last + 1 {
-		members := [][]string{items[first]}
-		for last = first; last+2 < len(items) && items[last+1][0] == "OR" && !isExcluded(items[last]) &&
-			!isExcluded(items[last+2]); last += 2 {
-			members = append(members, items[last+2])
-		}
-		g := group{isExcluded: isExcluded(items[first]), hasPhrase: slices.ContainsFunc(members, isQuoted)}
-		for _, item := range members {
-			word, isTitleOnly := item[1]+item[5], item[3] != ""
-			isPrefix := strings.HasSuffix(word, "*")
-			analyzed := scheme.AnalyzeQuery(item[4]+strings.TrimRight(word, "*"), isPrefix)
-			g.isStopWord = analyzed.IsOptional && len(members) == 1 && !g.isExcluded && !g.hasPhrase && !isPrefix && !isTitleOnly
-			alternatives := analyzed.Alternatives
-			if matchAny && !g.isExcluded && !g.hasPhrase && len(alternatives) > 0 {
-				alternatives = append(splitSequence(alternatives[0]), alternatives[1:]...)
-			}
-			for _, alternative := range alternatives {
-				g.sequences = append(g.sequences, sequence{alternative, isTitleOnly})
-			}
-		}
-		if len(g.sequences) > 0 {
-			groups = append(groups, g)
-		}
+// treeBuilder omits the words and phrases without a term. Each of its methods returns one node or none.
+type treeBuilder struct {
+	scheme                                *analysis.Scheme
+	matchAny, hasStarOrNot, hasTextToFind bool
+}
+
+func (b *treeBuilder) buildNode(s syntax, isTitleOnly, isExcluded bool) []node {
+	isTitleOnly, isExcluded = isTitleOnly || s.isTitleOnly, isExcluded != s.isNegated
+	b.hasStarOrNot = b.hasStarOrNot || s.hasNot
+	var nodes []node
+	if s.operator == "" {
+		nodes = b.buildLeaf(s, isTitleOnly, isExcluded)
 	}
-	return groups
+	for _, child := range s.children {
+		nodes = append(nodes, b.buildNode(child, isTitleOnly, isExcluded)...)
+	}
+	hasOtherItem := slices.ContainsFunc(nodes, func(n node) bool { return !n.isStopWord && n.listSequences(false) != nil })
+	if s.operator == listOperator && !b.matchAny && hasOtherItem {
+		nodes = slices.DeleteFunc(nodes, func(n node) bool { return n.isStopWord })
+	}
+	if len(nodes) > 1 {
+		nodes = []node{{operator: s.operator, children: nodes}}
+	}
+	if len(nodes) == 1 && s.isNegated {
+		nodes[0].isNegated, nodes[0].isStopWord = !nodes[0].isNegated, false
+	}
+	return nodes
+}
+
+func (b *treeBuilder) buildLeaf(s syntax, isTitleOnly, isExcluded bool) []node {
+	text, isPrefix := s.text, !s.isQuoted && strings.HasSuffix(s.text, "*")
+	if isPrefix {
+		text = strings.TrimRight(text, "*")
+	}
+	isStar := isPrefix && text == "" && !isTitleOnly
+	b.hasStarOrNot, b.hasTextToFind = b.hasStarOrNot || isStar && !isExcluded, b.hasTextToFind || !isStar && !isExcluded
+	analyzed := b.scheme.AnalyzeQuery(text, isPrefix)
+	leaf := node{isPhrase: s.isQuoted, isStopWord: analyzed.IsOptional && !s.isQuoted && !isTitleOnly && !s.hasHyphen}
+	for _, alternative := range analyzed.Alternatives {
+		leaf.sequences = append(leaf.sequences, sequence{alternative, isTitleOnly})
+	}
+	if leaf.sequences == nil {
+		return nil
+	}
+	return []node{leaf}
+}
+
+// isWord reports whether n consists of words alone, so that the operator "or" does not require it.
+func (n node) isWord() bool {
+	return !n.isNegated && !n.isPhrase && n.operator != "AND" && containsAll(n.children, node.isWord)
+}
+
+// splitWords lets each token of a word, as it was typed, match by itself.
+func (n *node) splitWords() {
+	for i := range n.children {
+		n.children[i].splitWords()
+	}
+	if n.sequences != nil {
+		var tokens []sequence
+		for _, token := range splitSequence(n.sequences[0].Sequence) {
+			tokens = append(tokens, sequence{token, n.sequences[0].isTitleOnly})
+		}
+		n.sequences = append(tokens, n.sequences[1:]...)
+	}
+}
+
+// listSequences returns the sequences under an even number of negations, or an odd number if isExcluded.
+func (n node) listSequences(isExcluded bool) (sequences []sequence) {
+	if isExcluded = isExcluded != n.isNegated; !isExcluded {
+		sequences = slices.Clone(n.sequences)
+	}
+	for _, child := range n.children {
+		sequences = append(sequences, child.listSequences(isExcluded)...)
+	}
+	return sequences
 }
 
 // splitSequence returns a sequence for each term of whole.
@@ -81,25 +120,24 @@ func splitSequence(whole analysis.Sequence) (parts []analysis.Sequence) {
 }
 
 func parseQuery(scheme *analysis.Scheme, text string, matchAny bool) query {
-	q, groups := query{matchesAll: strings.TrimSpace(text) == "*"}, parseGroups(scheme, text, matchAny)
-	hasOtherItem := slices.ContainsFunc(groups, func(g group) bool { return !g.isExcluded && !g.isStopWord })
+	builder := treeBuilder{scheme: scheme, matchAny: matchAny}
+	q := query{matchAny: matchAny, items: builder.buildNode(parseSyntax(text), false, false)}
+	if len(q.items) == 1 && q.items[0].operator == listOperator && !q.items[0].isNegated {
+		q.items = q.items[0].children
+	}
+	q.matchesNothing = q.listSequences() == nil && (builder.hasTextToFind || !builder.hasStarOrNot)
 	isSeen := map[string]bool{}
 	isNew := func(value any) bool {
 		key := fmt.Sprintf("%#v", value)
 		defer func() { isSeen[key] = true }()
 		return !isSeen[key]
 	}
-	for _, g := range groups {
-		switch {
-		case g.isExcluded:
-			q.excluded = append(q.excluded, g)
-		case !matchAny && g.isStopWord && hasOtherItem:
-		case !matchAny || g.hasPhrase:
-			q.required = append(q.required, g)
-		case isNew(g.sequences):
-			q.words = append(q.words, g)
+	for i := range q.items {
+		if matchAny && q.items[i].isWord() {
+			q.items[i].splitWords()
 		}
 	}
+	q.items = slices.DeleteFunc(q.items, func(n node) bool { return matchAny && n.isWord() && !isNew(n.listSequences(false)) })
 	for _, s := range q.listSequences() {
 		for _, part := range s.Parts {
 			s.Terms = slices.Concat([]analysis.QueryTerm{{Text: part.Text}, {Text: part.Pair}}, s.Terms)
@@ -118,9 +156,4 @@ func parseQuery(scheme *analysis.Scheme, text string, matchAny bool) query {
 }
 
 // listSequences returns the sequences that are not excluded.
-func (q query) listSequences() (sequences []sequence) {
-	for _, g := range slices.Concat(q.required, q.words) {
-		sequences = append(sequences, g.sequences...)
-	}
-	return sequences
-}
+func (q query) listSequences() []sequence { return node{children: q.items}.listSequences(false) }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/attribute"
@@ -76,7 +77,7 @@ func TestAttributesSurviveJSON(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := attribute.ParseFilter(filter); err != nil {
+		if _, err := attribute.ParseFilter(filter, time.Now()); err != nil {
 			t.Fatalf("filter %s: %v", filter, err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -108,7 +109,7 @@ func BenchmarkAccept(b *testing.B) {
 	view := applyUpdates(buildUpdates(b, documentCount, 1)).GetView("org-00000")
 	for name, filterJSON := range map[string]string{"acl": "", "filter": `{"status":"state1","tags":"label2"}`} {
 		b.Run(name, func(b *testing.B) {
-			filter, err := attribute.ParseFilter([]byte(filterJSON))
+			filter, err := attribute.ParseFilter([]byte(filterJSON), time.Now())
 			require.NoError(b, err)
 			matcher, ordinal := view.NewMatcher(view.ResolveUser(history.GetAgentName(1)), filter), catalog.Ordinal(0)
 			for b.Loop() {

@@ -3,6 +3,7 @@ package query
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
@@ -164,7 +165,7 @@ func trackWrites(options *search.Options, documents *catalog.View, maxTimestamp 
 func setFilters(options *search.Options, request *pb.SearchRequest, documents *catalog.View, subject *catalog.Subject) (err error) {
 	var filter *attribute.Filter
 	if len(request.Filter) > 0 && !fault.IsPlanted(fault.IgnoreFilters) {
-		if filter, err = attribute.ParseFilter(request.Filter); err != nil {
+		if filter, err = attribute.ParseFilter(request.Filter, time.UnixMilli(request.FilterTime)); err != nil {
 			return apierror.New(apierror.InvalidRequest, "filter: %v", err)
 		}
 	}

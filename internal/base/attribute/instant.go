@@ -1,0 +1,105 @@
+package attribute
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+)
+
+const (
+	dateBytes   = len("2006-01-02")
+	minuteBytes = len("2006-01-02T15:04")
+	secondBytes = len("2006-01-02T15:04:05")
+	maxYear     = 9999
+)
+
+// instantBuffer holds a normalized timestamp of any usual length.
+type instantBuffer [40]byte
+
+// normalizeScalar returns the form in which a scalar is compared. For an RFC 3339 timestamp, that is the string of
+// its time in UTC without an offset or trailing zeros, and at midnight only the date. The bytewise order of these
+// strings is that of their instants. The result aliases scalar or buffer.
+func normalizeScalar(scalar []byte, buffer *instantBuffer) []byte {
+	if len(scalar) <= 1+secondBytes || scalar[1+minuteBytes] != ':' || scalar[0] != tagString {
+		return scalar
+	}
+	return normalizeTimestamp(scalar, buffer)
+}
+
+func normalizeTimestamp(scalar []byte, buffer *instantBuffer) []byte {
+	if last := len(scalar) - 1; scalar[last] == 'Z' && scalar[1+dateBytes] == 'T' && startsWithDate(scalar) {
+		return trimZeros(scalar[:last])
+	}
+	// RFC 3339 allows lower case, a space before the time and a leap second, which package time refuses.
+	text := append(buffer[:0], scalar[1:]...)
+	if separator := text[dateBytes]; separator == ' ' || separator == 't' {
+		text[dateBytes] = 'T'
+	}
+	offsetStart := len(text) - len("+07:00")
+	if last := len(text) - 1; text[last] == 'Z' || text[last] == 'z' {
+		text[last], offsetStart = 'Z', last
+	}
+	if string(text[minuteBytes:secondBytes]) == ":60" {
+		copy(text[minuteBytes:], ":59")
+	}
+	var instant time.Time
+	if instant.UnmarshalText(text) != nil {
+		return scalar
+	}
+	// Offsets are whole minutes, so the seconds keep their digits, however many there are.
+	return trimZeros(append(appendUTCMinute(append(buffer[:0], tagString), instant), scalar[1+minuteBytes:1+offsetStart]...))
+}
+
+// trimZeros takes the scalar of a timestamp without its offset.
+func trimZeros(scalar []byte) []byte {
+	if len(scalar) > 1+secondBytes {
+		scalar = bytes.TrimSuffix(bytes.TrimRight(scalar, "0"), []byte("."))
+	}
+	return bytes.TrimSuffix(scalar, []byte("T00:00:00"))
+}
+
+func appendUTCMinute(text []byte, instant time.Time) []byte {
+	if instant = instant.UTC(); instant.Year() > maxYear {
+		// A year of five digits would sort first.
+		return instant.AppendFormat(append(text, "9999-12-32T"...), "15:04")
+	}
+	return instant.AppendFormat(text, time.RFC3339)[:len(text)+minuteBytes]
+}
+
+// startsWithDate reports whether scalar is a string that starts like 2006-01-02.
+func startsWithDate(scalar []byte) bool {
+	return len(scalar) > dateBytes && startsWithYear(scalar) && scalar[5] == '-' && scalar[8] == '-'
+}
+
+func startsWithYear(scalar []byte) bool {
+	return len(scalar) > 4 && scalar[0] == tagString && max(scalar[1]-'0', scalar[2]-'0', scalar[3]-'0', scalar[4]-'0') <= 9
+}
+
+var (
+	// relativePrefixPattern matches the strings that are meant as a relative time, and relativePattern the valid ones.
+	relativePrefixPattern = regexp.MustCompile(`^(?i:now)\s*($|[-+/])`)
+	relativePattern       = regexp.MustCompile(`^now(?:([-+]\d{1,9})([smhdwMy]))?$`)
+	secondsByUnit         = map[string]int64{"s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 604_800}
+	monthsByUnit          = map[string]int64{"M": 1, "y": 12}
+)
+
+// resolveRelativeTime returns the scalar of the timestamp that text, such as now-7d, stands for at now.
+func resolveRelativeTime(text string, now time.Time) ([]byte, error) {
+	match := relativePattern.FindStringSubmatch(text)
+	if match == nil {
+		return nil, fmt.Errorf("%.40q is not a relative time, expected now, or now with + or -, a number and s, m, h, d, w, M or y, as in now-7d", text)
+	}
+	count, _ := strconv.ParseInt(match[1], 10, 64) // It is 0 for "now".
+	instant := now.UTC().AddDate(0, int(count*monthsByUnit[match[2]]), 0)
+	if instant.Day() != now.UTC().Day() {
+		// The month lacks this day, so its last day counts.
+		instant = instant.AddDate(0, 0, -instant.Day())
+	}
+	instant = time.Unix(instant.Unix()+count*secondsByUnit[match[2]], int64(now.Nanosecond())).UTC()
+	if instant.Year() < 0 || instant.Year() > maxYear {
+		return nil, fmt.Errorf("%q is outside the years 0 to %d", text, maxYear)
+	}
+	return instant.AppendFormat([]byte{tagString}, time.RFC3339Nano), nil
+}

@@ -1,0 +1,164 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
+
+// operator joins the operands of an expression. A later one binds tighter.
+type operator int
+
+const (
+	// listOperator joins items that stand side by side, as the request's "operator" says.
+	listOperator operator = iota
+	orOperator
+	andOperator
+	// noOperator marks a leaf: a word or a phrase.
+	noOperator
+)
+
+var operatorKeywords = [...]string{orOperator: orKeyword, andOperator: andKeyword}
+
+// expression is a node of a query's syntax tree. A leaf has a term, and any other node has two operands or more.
+type expression struct {
+	operator  operator
+	operands  []*expression
+	isNegated bool
+
+	// The remaining fields are those of a leaf.
+	text                              analysis.QueryText
+	isQuoted, isTitleOnly, isStopWord bool
+	// splitsWord makes each token of the word an alternative of its own.
+	splitsWord   bool
+	alternatives []sequence // set by Query.addLeaf
+}
+
+// joinOperands returns nil if there are no operands.
+func joinOperands(joiner operator, operands []*expression) *expression {
+	switch len(operands) {
+	case 0:
+		return nil
+	case 1:
+		return operands[0]
+	default:
+		return &expression{operator: joiner, operands: slices.Clone(operands)}
+	}
+}
+
+// visitLeaves tells visit whether an odd number of negations applies to each leaf. isExcluded says that of e's parent.
+func (e *expression) visitLeaves(isExcluded bool, visit func(leaf *expression, isExcluded bool)) {
+	if isExcluded = isExcluded != e.isNegated; e.operator == noOperator {
+		visit(e, isExcluded)
+	}
+	for _, operand := range e.operands {
+		operand.visitLeaves(isExcluded, visit)
+	}
+}
+
+func (e *expression) hasIncludedLeaf() (isFound bool) {
+	e.visitLeaves(false, func(_ *expression, isExcluded bool) { isFound = isFound || !isExcluded })
+	return isFound
+}
+
+// isRequired reports whether a list needs e under the operator "or" too.
+func (e *expression) isRequired() bool {
+	return e.isNegated || e.isQuoted || e.operator == andOperator || slices.ContainsFunc(e.operands, (*expression).isRequired)
+}
+
+// expressionParser builds a syntax tree without the words and phrases that have no term.
+type expressionParser struct {
+	scheme   *analysis.Scheme
+	matchAny bool
+	// items are the unread ones of the current group.
+	items []queryItem
+	// isTitleOnly and isExcluded describe the current group.
+	isTitleOnly, isExcluded bool
+	// startsFromAll means that the query has "*" or NOT, and hasIncludedText that it has another word or phrase to find.
+	startsFromAll, hasIncludedText bool
+}
+
+// parseExpression returns nil for a query without a term. canMatch is false if the query has no hits whatever its
+// expression is: it names nothing to find, and does not ask for all documents.
+func parseExpression(scheme *analysis.Scheme, text string, matchAny bool) (root *expression, canMatch bool) {
+	p := expressionParser{scheme: scheme, matchAny: matchAny}
+	p.items, _ = splitItems(text)
+	root = p.parseList()
+	return root, p.startsFromAll && !p.hasIncludedText || root != nil && root.hasIncludedLeaf()
+}
+
+// parseList reads all of p.items.
+func (p *expressionParser) parseList() *expression {
+	operands := make([]*expression, 0, 8)
+	for len(p.items) > 0 {
+		if operand := p.parseOperation(orOperator); operand != nil {
+			operands = append(operands, operand)
+		}
+	}
+	if !p.matchAny && slices.ContainsFunc(operands, func(e *expression) bool { return !e.isStopWord && e.hasIncludedLeaf() }) {
+		operands = slices.DeleteFunc(operands, func(e *expression) bool { return e.isStopWord })
+	}
+	return joinOperands(listOperator, operands)
+}
+
+// parseOperation reads one operand, or several that the keyword of joiner separates.
+func (p *expressionParser) parseOperation(joiner operator) *expression {
+	if joiner == noOperator {
+		return p.parseOperand()
+	}
+	operands := make([]*expression, 0, 4)
+	for hasNext := true; hasNext; hasNext = p.skipKeyword(operatorKeywords[joiner]) {
+		if operand := p.parseOperation(joiner + 1); operand != nil {
+			operands = append(operands, operand)
+		}
+	}
+	return joinOperands(joiner, operands)
+}
+
+// skipKeyword reads keyword if it is next. Without an item after it, a keyword is a word.
+func (p *expressionParser) skipKeyword(keyword string) bool {
+	if len(p.items) < 2 || p.items[0].text != keyword || !p.items[0].isPlainWord() {
+		return false
+	}
+	p.items = p.items[1:]
+	return true
+}
+
+// parseOperand reads an item and the NOTs before it.
+func (p *expressionParser) parseOperand() (operand *expression) {
+	isNegated := false
+	for p.skipKeyword(notKeyword) {
+		isNegated, p.startsFromAll = !isNegated, true
+	}
+	item, outer := &p.items[0], *p
+	isNegated = isNegated != item.isExcluded
+	p.items, p.isTitleOnly, p.isExcluded = item.members, p.isTitleOnly || item.isTitleOnly, p.isExcluded != isNegated
+	if item.isGroup {
+		operand = p.parseList()
+	} else {
+		operand = p.parseLeaf(item)
+	}
+	p.items, p.isTitleOnly, p.isExcluded = outer.items[1:], outer.isTitleOnly, outer.isExcluded
+	if operand != nil && isNegated {
+		operand.isNegated, operand.isStopWord = !operand.isNegated, false
+	}
+	return operand
+}
+
+func (p *expressionParser) parseLeaf(item *queryItem) *expression {
+	switch {
+	case p.isExcluded:
+	case item.isPrefix && item.text == "" && !p.isTitleOnly:
+		p.startsFromAll = true
+	default:
+		p.hasIncludedText = true
+	}
+	text := p.scheme.AnalyzeQuery(item.text, item.isPrefix)
+	if len(text.Alternatives) == 0 {
+		return nil
+	}
+	return &expression{
+		operator: noOperator, text: text, isQuoted: item.isQuoted, isTitleOnly: p.isTitleOnly,
+		isStopWord: text.IsOptional && item.isPlainWord() && !p.isTitleOnly,
+	}
+}
