@@ -40,6 +40,14 @@ type Header struct {
 // IsIncrement reports whether the backup holds only the changes since another one.
 func (h Header) IsIncrement() bool { return h.ParentCutID != "" || h.After != "" }
 
+// GetParentPosition returns the Trailer.Position of the backup that an increment continues, or "" for a full backup.
+func (h Header) GetParentPosition() string {
+	if h.ParentCutID == "" {
+		return h.After
+	}
+	return FormatPosition(h.ParentCutID, h.ClusterID)
+}
+
 // Trailer is the last line of a backup.
 type Trailer struct {
 	// LineCount excludes the header and the trailer.

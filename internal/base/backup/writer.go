@@ -23,7 +23,7 @@ func NewWriter(output io.Writer, header Header) (*Writer, error) {
 	return w, w.writeJSON(header)
 }
 
-// WriteLine adds a result of AppendLine.
+// WriteLine adds a result of FormatLine.
 func (w *Writer) WriteLine(line []byte) error {
 	w.manifest.LineCount++
 	return w.writeTerminatedLine(line)

@@ -21,11 +21,85 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A step of a consistent cut in a partition's log.
+type CutAction int32
+
+const (
+	CutAction_CUT_ACTION_UNSPECIFIED CutAction = 0
+	// Stores a CutMarker.
+	CutAction_CUT_ACTION_MARK_DRAFT CutAction = 1
+	// Also pins a snapshot with attempt_id. If range has an organization that continues in another partition, it starts a hold.
+	CutAction_CUT_ACTION_MARK_FINAL CutAction = 2
+	// Ends the hold of attempt_id. If it was uninterrupted, that confirms the marker.
+	CutAction_CUT_ACTION_RELEASE CutAction = 3
+	// Makes a confirmed marker a possible parent, and discards the cut's snapshots and other markers in range.
+	CutAction_CUT_ACTION_SEAL CutAction = 4
+	// Starts a hold of range, without a marker.
+	CutAction_CUT_ACTION_HOLD CutAction = 5
+)
+
+// Enum value maps for CutAction.
+var (
+	CutAction_name = map[int32]string{
+		0: "CUT_ACTION_UNSPECIFIED",
+		1: "CUT_ACTION_MARK_DRAFT",
+		2: "CUT_ACTION_MARK_FINAL",
+		3: "CUT_ACTION_RELEASE",
+		4: "CUT_ACTION_SEAL",
+		5: "CUT_ACTION_HOLD",
+	}
+	CutAction_value = map[string]int32{
+		"CUT_ACTION_UNSPECIFIED": 0,
+		"CUT_ACTION_MARK_DRAFT":  1,
+		"CUT_ACTION_MARK_FINAL":  2,
+		"CUT_ACTION_RELEASE":     3,
+		"CUT_ACTION_SEAL":        4,
+		"CUT_ACTION_HOLD":        5,
+	}
+)
+
+func (x CutAction) Enum() *CutAction {
+	p := new(CutAction)
+	*p = x
+	return p
+}
+
+func (x CutAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CutAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_cut_proto_enumTypes[0].Descriptor()
+}
+
+func (CutAction) Type() protoreflect.EnumType {
+	return &file_cut_proto_enumTypes[0]
+}
+
+func (x CutAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CutAction.Descriptor instead.
+func (CutAction) EnumDescriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{0}
+}
+
+// A step of a consistent cut in a partition's log. A record with one has no other effect.
 type CutRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Action CutAction              `protobuf:"varint,1,opt,name=action,proto3,enum=genswitch.v1.CutAction" json:"action,omitempty"`
+	// Both are random. A cut may take several attempts in each part of the key space.
+	CutId     uint64 `protobuf:"fixed64,2,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	AttemptId uint64 `protobuf:"fixed64,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	// The record applies to the keys of this range that the partition holds.
+	Range *KeyRange `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"`
+	// If nonzero, a mark is refused unless sealed markers of this cut cover those keys.
+	ParentCutId uint64 `protobuf:"fixed64,5,opt,name=parent_cut_id,json=parentCutId,proto3" json:"parent_cut_id,omitempty"`
+	// If nonzero, a mark is refused unless the partition has the marker of this attempt.
+	PreviousAttemptId      uint64 `protobuf:"fixed64,6,opt,name=previous_attempt_id,json=previousAttemptId,proto3" json:"previous_attempt_id,omitempty"`
+	HoldTimeoutNanoseconds int64  `protobuf:"varint,7,opt,name=hold_timeout_nanoseconds,json=holdTimeoutNanoseconds,proto3" json:"hold_timeout_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CutRecord) Reset() {
@@ -58,12 +132,475 @@ func (*CutRecord) Descriptor() ([]byte, []int) {
 	return file_cut_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *CutRecord) GetAction() CutAction {
+	if x != nil {
+		return x.Action
+	}
+	return CutAction_CUT_ACTION_UNSPECIFIED
+}
+
+func (x *CutRecord) GetCutId() uint64 {
+	if x != nil {
+		return x.CutId
+	}
+	return 0
+}
+
+func (x *CutRecord) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *CutRecord) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *CutRecord) GetParentCutId() uint64 {
+	if x != nil {
+		return x.ParentCutId
+	}
+	return 0
+}
+
+func (x *CutRecord) GetPreviousAttemptId() uint64 {
+	if x != nil {
+		return x.PreviousAttemptId
+	}
+	return 0
+}
+
+func (x *CutRecord) GetHoldTimeoutNanoseconds() int64 {
+	if x != nil {
+		return x.HoldTimeoutNanoseconds
+	}
+	return 0
+}
+
+// Where an attempt of a cut is in a partition's history.
+type CutMarker struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CutId     uint64                 `protobuf:"fixed64,1,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	AttemptId uint64                 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	// The cut_id of the full backup that starts the cut's chain.
+	ChainId uint64    `protobuf:"fixed64,3,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	Range   *KeyRange `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"`
+	// Every later change has a greater timestamp.
+	Clock uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The state at clock was still current when all partitions of its organizations had their markers.
+	IsConfirmed   bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsSealed      bool `protobuf:"varint,7,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutMarker) Reset() {
+	*x = CutMarker{}
+	mi := &file_cut_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutMarker) ProtoMessage() {}
+
+func (x *CutMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_cut_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutMarker.ProtoReflect.Descriptor instead.
+func (*CutMarker) Descriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CutMarker) GetCutId() uint64 {
+	if x != nil {
+		return x.CutId
+	}
+	return 0
+}
+
+func (x *CutMarker) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *CutMarker) GetChainId() uint64 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
+}
+
+func (x *CutMarker) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *CutMarker) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *CutMarker) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *CutMarker) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
+}
+
+type CutMarkerList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Least recently used first.
+	Markers       []*CutMarker `protobuf:"bytes,1,rep,name=markers,proto3" json:"markers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutMarkerList) Reset() {
+	*x = CutMarkerList{}
+	mi := &file_cut_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutMarkerList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutMarkerList) ProtoMessage() {}
+
+func (x *CutMarkerList) ProtoReflect() protoreflect.Message {
+	mi := &file_cut_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutMarkerList.ProtoReflect.Descriptor instead.
+func (*CutMarkerList) Descriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CutMarkerList) GetMarkers() []*CutMarker {
+	if x != nil {
+		return x.Markers
+	}
+	return nil
+}
+
+// While a partition has a hold, it refuses the records that write a key of range, unless they end the hold.
+type Hold struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AttemptId uint64                 `protobuf:"fixed64,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	Range     *KeyRange              `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	// How long a leader delays writes. Apply ignores it.
+	TimeoutNanoseconds int64 `protobuf:"varint,3,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_cut_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_cut_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Hold) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *Hold) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *Hold) GetTimeoutNanoseconds() int64 {
+	if x != nil {
+		return x.TimeoutNanoseconds
+	}
+	return 0
+}
+
+type CutResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The marker of the record's attempt, if the partition has one.
+	Marker *CutMarker `protobuf:"bytes,1,opt,name=marker,proto3" json:"marker,omitempty"`
+	// For a mark, the markers of parent_cut_id that cover its keys, in key order.
+	ParentMarkers []*CutMarker `protobuf:"bytes,2,rep,name=parent_markers,json=parentMarkers,proto3" json:"parent_markers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutResult) Reset() {
+	*x = CutResult{}
+	mi := &file_cut_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutResult) ProtoMessage() {}
+
+func (x *CutResult) ProtoReflect() protoreflect.Message {
+	mi := &file_cut_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutResult.ProtoReflect.Descriptor instead.
+func (*CutResult) Descriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CutResult) GetMarker() *CutMarker {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+func (x *CutResult) GetParentMarkers() []*CutMarker {
+	if x != nil {
+		return x.ParentMarkers
+	}
+	return nil
+}
+
+// How far one part of a cut, which lies within one partition, has been read. Clients treat it as opaque.
+type CutCursor struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId   string                 `protobuf:"bytes,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	CutId       uint64                 `protobuf:"fixed64,2,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	ParentCutId uint64                 `protobuf:"fixed64,3,opt,name=parent_cut_id,json=parentCutId,proto3" json:"parent_cut_id,omitempty"`
+	AttemptId   uint64                 `protobuf:"fixed64,4,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	IsFinal     bool                   `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// If set, only this organization is read.
+	Org   string    `protobuf:"bytes,6,opt,name=org,proto3" json:"org,omitempty"`
+	Range *KeyRange `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`
+	// The changes after read_timestamp, up to marker_clock, remain to be read.
+	ReadTimestamp uint64 `protobuf:"fixed64,8,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	MarkerClock   uint64 `protobuf:"fixed64,9,opt,name=marker_clock,json=markerClock,proto3" json:"marker_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutCursor) Reset() {
+	*x = CutCursor{}
+	mi := &file_cut_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutCursor) ProtoMessage() {}
+
+func (x *CutCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_cut_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutCursor.ProtoReflect.Descriptor instead.
+func (*CutCursor) Descriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CutCursor) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
+}
+
+func (x *CutCursor) GetCutId() uint64 {
+	if x != nil {
+		return x.CutId
+	}
+	return 0
+}
+
+func (x *CutCursor) GetParentCutId() uint64 {
+	if x != nil {
+		return x.ParentCutId
+	}
+	return 0
+}
+
+func (x *CutCursor) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *CutCursor) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *CutCursor) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *CutCursor) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *CutCursor) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *CutCursor) GetMarkerClock() uint64 {
+	if x != nil {
+		return x.MarkerClock
+	}
+	return 0
+}
+
 var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
 	"\n" +
-	"\tcut.proto\x12\fgenswitch.v1\"\v\n" +
-	"\tCutRecordB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\tcut.proto\x12\fgenswitch.v1\x1a\x0ekeyspace.proto\"\xae\x02\n" +
+	"\tCutRecord\x12/\n" +
+	"\x06action\x18\x01 \x01(\x0e2\x17.genswitch.v1.CutActionR\x06action\x12\x15\n" +
+	"\x06cut_id\x18\x02 \x01(\x06R\x05cutId\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x03 \x01(\x06R\tattemptId\x12,\n" +
+	"\x05range\x18\x04 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\"\n" +
+	"\rparent_cut_id\x18\x05 \x01(\x06R\vparentCutId\x12.\n" +
+	"\x13previous_attempt_id\x18\x06 \x01(\x06R\x11previousAttemptId\x128\n" +
+	"\x18hold_timeout_nanoseconds\x18\a \x01(\x03R\x16holdTimeoutNanoseconds\"\xe0\x01\n" +
+	"\tCutMarker\x12\x15\n" +
+	"\x06cut_id\x18\x01 \x01(\x06R\x05cutId\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12\x19\n" +
+	"\bchain_id\x18\x03 \x01(\x06R\achainId\x12,\n" +
+	"\x05range\x18\x04 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
+	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12!\n" +
+	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\x12\x1b\n" +
+	"\tis_sealed\x18\a \x01(\bR\bisSealed\"B\n" +
+	"\rCutMarkerList\x121\n" +
+	"\amarkers\x18\x01 \x03(\v2\x17.genswitch.v1.CutMarkerR\amarkers\"\x84\x01\n" +
+	"\x04Hold\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12,\n" +
+	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12/\n" +
+	"\x13timeout_nanoseconds\x18\x03 \x01(\x03R\x12timeoutNanoseconds\"|\n" +
+	"\tCutResult\x12/\n" +
+	"\x06marker\x18\x01 \x01(\v2\x17.genswitch.v1.CutMarkerR\x06marker\x12>\n" +
+	"\x0eparent_markers\x18\x02 \x03(\v2\x17.genswitch.v1.CutMarkerR\rparentMarkers\"\xa9\x02\n" +
+	"\tCutCursor\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\tR\thistoryId\x12\x15\n" +
+	"\x06cut_id\x18\x02 \x01(\x06R\x05cutId\x12\"\n" +
+	"\rparent_cut_id\x18\x03 \x01(\x06R\vparentCutId\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\x12\x19\n" +
+	"\bis_final\x18\x05 \x01(\bR\aisFinal\x12\x10\n" +
+	"\x03org\x18\x06 \x01(\tR\x03org\x12,\n" +
+	"\x05range\x18\a \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12%\n" +
+	"\x0eread_timestamp\x18\b \x01(\x06R\rreadTimestamp\x12!\n" +
+	"\fmarker_clock\x18\t \x01(\x06R\vmarkerClock*\x9f\x01\n" +
+	"\tCutAction\x12\x1a\n" +
+	"\x16CUT_ACTION_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15CUT_ACTION_MARK_DRAFT\x10\x01\x12\x19\n" +
+	"\x15CUT_ACTION_MARK_FINAL\x10\x02\x12\x16\n" +
+	"\x12CUT_ACTION_RELEASE\x10\x03\x12\x13\n" +
+	"\x0fCUT_ACTION_SEAL\x10\x04\x12\x13\n" +
+	"\x0fCUT_ACTION_HOLD\x10\x05B1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_cut_proto_rawDescOnce sync.Once
@@ -77,16 +614,32 @@ func file_cut_proto_rawDescGZIP() []byte {
 	return file_cut_proto_rawDescData
 }
 
-var file_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_cut_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cut_proto_goTypes = []any{
-	(*CutRecord)(nil), // 0: genswitch.v1.CutRecord
+	(CutAction)(0),        // 0: genswitch.v1.CutAction
+	(*CutRecord)(nil),     // 1: genswitch.v1.CutRecord
+	(*CutMarker)(nil),     // 2: genswitch.v1.CutMarker
+	(*CutMarkerList)(nil), // 3: genswitch.v1.CutMarkerList
+	(*Hold)(nil),          // 4: genswitch.v1.Hold
+	(*CutResult)(nil),     // 5: genswitch.v1.CutResult
+	(*CutCursor)(nil),     // 6: genswitch.v1.CutCursor
+	(*KeyRange)(nil),      // 7: genswitch.v1.KeyRange
 }
 var file_cut_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: genswitch.v1.CutRecord.action:type_name -> genswitch.v1.CutAction
+	7, // 1: genswitch.v1.CutRecord.range:type_name -> genswitch.v1.KeyRange
+	7, // 2: genswitch.v1.CutMarker.range:type_name -> genswitch.v1.KeyRange
+	2, // 3: genswitch.v1.CutMarkerList.markers:type_name -> genswitch.v1.CutMarker
+	7, // 4: genswitch.v1.Hold.range:type_name -> genswitch.v1.KeyRange
+	2, // 5: genswitch.v1.CutResult.marker:type_name -> genswitch.v1.CutMarker
+	2, // 6: genswitch.v1.CutResult.parent_markers:type_name -> genswitch.v1.CutMarker
+	7, // 7: genswitch.v1.CutCursor.range:type_name -> genswitch.v1.KeyRange
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cut_proto_init() }
@@ -94,18 +647,20 @@ func file_cut_proto_init() {
 	if File_cut_proto != nil {
 		return
 	}
+	file_keyspace_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cut_proto_rawDesc), len(file_cut_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   1,
+			NumEnums:      1,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_cut_proto_goTypes,
 		DependencyIndexes: file_cut_proto_depIdxs,
+		EnumInfos:         file_cut_proto_enumTypes,
 		MessageInfos:      file_cut_proto_msgTypes,
 	}.Build()
 	File_cut_proto = out.File

@@ -212,8 +212,10 @@ type WriteRequest struct {
 	Operations  []*Operation           `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
 	// The timestamp of an earlier FENCED result, which proves that this request was sent after the repairs up to it.
 	FenceTimestamp uint64 `protobuf:"fixed64,15,opt,name=fence_timestamp,json=fenceTimestamp,proto3" json:"fence_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Record.ends_holds. The leader sets it.
+	EndsHolds     bool `protobuf:"varint,35,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -272,6 +274,13 @@ func (x *WriteRequest) GetFenceTimestamp() uint64 {
 		return x.FenceTimestamp
 	}
 	return 0
+}
+
+func (x *WriteRequest) GetEndsHolds() bool {
+	if x != nil {
+		return x.EndsHolds
+	}
+	return false
 }
 
 type WriteResult struct {
@@ -488,7 +497,8 @@ type AppendRequest struct {
 	// Initializes the partition if it has no range yet. Must come with a configuration.
 	InitialRange *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
 	// Asks the leader to delay, for this long, the membership writes of the organization that continues in the next partition.
-	MembershipHoldNanoseconds int64 `protobuf:"varint,6,opt,name=membership_hold_nanoseconds,json=membershipHoldNanoseconds,proto3" json:"membership_hold_nanoseconds,omitempty"`
+	MembershipHoldNanoseconds int64      `protobuf:"varint,6,opt,name=membership_hold_nanoseconds,json=membershipHoldNanoseconds,proto3" json:"membership_hold_nanoseconds,omitempty"`
+	Cut                       *CutRecord `protobuf:"bytes,35,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -565,12 +575,20 @@ func (x *AppendRequest) GetMembershipHoldNanoseconds() int64 {
 	return 0
 }
 
+func (x *AppendRequest) GetCut() *CutRecord {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The partition clock after the record.
-	Timestamp             uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	ConfigurationRevision uint64 `protobuf:"varint,3,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	Timestamp             uint64     `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	ConfigurationRevision uint64     `protobuf:"varint,3,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	Cut                   *CutResult `protobuf:"bytes,35,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -624,6 +642,13 @@ func (x *AppendResponse) GetConfigurationRevision() uint64 {
 		return x.ConfigurationRevision
 	}
 	return 0
+}
+
+func (x *AppendResponse) GetCut() *CutResult {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
 }
 
 // The principals that a user holds in one organization.
@@ -1157,7 +1182,9 @@ type ReadChangesRequest struct {
 	SnapshotAction    SnapshotAction `protobuf:"varint,9,opt,name=snapshot_action,json=snapshotAction,proto3,enum=genswitch.v1.SnapshotAction" json:"snapshot_action,omitempty"`
 	SnapshotId        uint64         `protobuf:"fixed64,10,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// For SNAPSHOT_ACTION_CONFIRM: changes after last_timestamp, with which reads of the snapshot end.
-	Revocations   []*Change `protobuf:"bytes,11,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations []*Change `protobuf:"bytes,11,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// If set, only the changes of these keys.
+	Range         *KeyRange `protobuf:"bytes,35,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1258,6 +1285,13 @@ func (x *ReadChangesRequest) GetSnapshotId() uint64 {
 func (x *ReadChangesRequest) GetRevocations() []*Change {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *ReadChangesRequest) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
 	}
 	return nil
 }
@@ -2366,14 +2400,16 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\fgenswitch.v1\x1a\x10permission.proto\x1a\frecord.proto\x1a\vtoken.proto\"\xc3\x01\n" +
+	"data.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x10permission.proto\x1a\frecord.proto\x1a\vtoken.proto\"\xe2\x01\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12.\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x18.genswitch.v1.WriteClassR\x05class\x127\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x17.genswitch.v1.OperationR\n" +
 	"operations\x12'\n" +
-	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\"\xfd\x03\n" +
+	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\x12\x1d\n" +
+	"\n" +
+	"ends_holds\x18# \x01(\bR\tendsHolds\"\xfd\x03\n" +
 	"\vWriteResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.genswitch.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1c\n" +
@@ -2394,18 +2430,20 @@ const file_data_proto_rawDesc = "" +
 	"aclVersion\x12!\n" +
 	"\frepair_token\x18\x1a \x01(\x06R\vrepairToken\"D\n" +
 	"\rWriteResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\xc4\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\xef\x02\n" +
 	"\rAppendRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fclose_timestamp\x18\x02 \x01(\x06R\x0ecloseTimestamp\x12A\n" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12'\n" +
 	"\x0fverification_id\x18\x04 \x01(\x06R\x0everificationId\x12;\n" +
 	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12>\n" +
-	"\x1bmembership_hold_nanoseconds\x18\x06 \x01(\x03R\x19membershipHoldNanoseconds\"\x93\x01\n" +
+	"\x1bmembership_hold_nanoseconds\x18\x06 \x01(\x03R\x19membershipHoldNanoseconds\x12)\n" +
+	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutRecordR\x03cut\"\xbe\x01\n" +
 	"\x0eAppendResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x125\n" +
-	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"}\n" +
+	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\x12)\n" +
+	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutResultR\x03cut\"}\n" +
 	"\n" +
 	"Principals\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x121\n" +
@@ -2445,7 +2483,7 @@ const file_data_proto_rawDesc = "" +
 	"\x0echanged_groups\x18\x02 \x01(\v2\x1b.genswitch.v1.ChangedGroupsR\rchangedGroups\";\n" +
 	"\rChangedGroups\x12\x16\n" +
 	"\x06gained\x18\x01 \x03(\tR\x06gained\x12\x12\n" +
-	"\x04lost\x18\x02 \x03(\tR\x04lost\"\x9c\x03\n" +
+	"\x04lost\x18\x02 \x03(\tR\x04lost\"\xca\x03\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
@@ -2458,7 +2496,8 @@ const file_data_proto_rawDesc = "" +
 	"\vsnapshot_id\x18\n" +
 	" \x01(\x06R\n" +
 	"snapshotId\x126\n" +
-	"\vrevocations\x18\v \x03(\v2\x14.genswitch.v1.ChangeR\vrevocations\"~\n" +
+	"\vrevocations\x18\v \x03(\v2\x14.genswitch.v1.ChangeR\vrevocations\x12,\n" +
+	"\x05range\x18# \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\"~\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
 	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +
@@ -2644,15 +2683,17 @@ var file_data_proto_goTypes = []any{
 	(*Operation)(nil),                // 32: genswitch.v1.Operation
 	(*Configuration)(nil),            // 33: genswitch.v1.Configuration
 	(*KeyRange)(nil),                 // 34: genswitch.v1.KeyRange
-	(*ACL)(nil),                      // 35: genswitch.v1.ACL
-	(*Key)(nil),                      // 36: genswitch.v1.Key
-	(*Split)(nil),                    // 37: genswitch.v1.Split
-	(*GetRevisionRequest)(nil),       // 38: genswitch.v1.GetRevisionRequest
-	(*GetACLRequest)(nil),            // 39: genswitch.v1.GetACLRequest
-	(*ListMembersRequest)(nil),       // 40: genswitch.v1.ListMembersRequest
-	(*GetRevisionResponse)(nil),      // 41: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),           // 42: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),      // 43: genswitch.v1.ListMembersResponse
+	(*CutRecord)(nil),                // 35: genswitch.v1.CutRecord
+	(*CutResult)(nil),                // 36: genswitch.v1.CutResult
+	(*ACL)(nil),                      // 37: genswitch.v1.ACL
+	(*Key)(nil),                      // 38: genswitch.v1.Key
+	(*Split)(nil),                    // 39: genswitch.v1.Split
+	(*GetRevisionRequest)(nil),       // 40: genswitch.v1.GetRevisionRequest
+	(*GetACLRequest)(nil),            // 41: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),       // 42: genswitch.v1.ListMembersRequest
+	(*GetRevisionResponse)(nil),      // 43: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),           // 44: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),      // 45: genswitch.v1.ListMembersResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
@@ -2662,62 +2703,65 @@ var file_data_proto_depIdxs = []int32{
 	4,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
 	33, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
 	34, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	34, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
-	8,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	32, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
-	35, // 10: genswitch.v1.GetDocumentResponse.unreadable_acl:type_name -> genswitch.v1.ACL
-	32, // 11: genswitch.v1.FindRevokingPutsRequest.puts:type_name -> genswitch.v1.Operation
-	8,  // 12: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
-	15, // 13: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
-	2,  // 14: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
-	17, // 15: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
-	32, // 16: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	34, // 17: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	17, // 18: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	34, // 19: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
-	17, // 20: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
-	34, // 21: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	36, // 22: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	37, // 23: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	34, // 24: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	34, // 25: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	27, // 26: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	28, // 27: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	3,  // 28: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	6,  // 29: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	9,  // 30: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	11, // 31: genswitch.v1.Data.FindRevokingPuts:input_type -> genswitch.v1.FindRevokingPutsRequest
-	13, // 32: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	16, // 33: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	19, // 34: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
-	21, // 35: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	22, // 36: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	38, // 37: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	30, // 38: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	39, // 39: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
-	40, // 40: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	24, // 41: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	26, // 42: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	5,  // 43: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	7,  // 44: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	10, // 45: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	12, // 46: genswitch.v1.Data.FindRevokingPuts:output_type -> genswitch.v1.FindRevokingPutsResponse
-	14, // 47: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	18, // 48: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	20, // 49: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
-	23, // 50: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	23, // 51: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	41, // 52: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	31, // 53: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	42, // 54: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	43, // 55: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	25, // 56: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	29, // 57: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	43, // [43:58] is the sub-list for method output_type
-	28, // [28:43] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	35, // 7: genswitch.v1.AppendRequest.cut:type_name -> genswitch.v1.CutRecord
+	34, // 8: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	36, // 9: genswitch.v1.AppendResponse.cut:type_name -> genswitch.v1.CutResult
+	8,  // 10: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
+	32, // 11: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	37, // 12: genswitch.v1.GetDocumentResponse.unreadable_acl:type_name -> genswitch.v1.ACL
+	32, // 13: genswitch.v1.FindRevokingPutsRequest.puts:type_name -> genswitch.v1.Operation
+	8,  // 14: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
+	15, // 15: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
+	2,  // 16: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
+	17, // 17: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
+	34, // 18: genswitch.v1.ReadChangesRequest.range:type_name -> genswitch.v1.KeyRange
+	32, // 19: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	34, // 20: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	17, // 21: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	34, // 22: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
+	17, // 23: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
+	34, // 24: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	38, // 25: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	39, // 26: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	34, // 27: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	34, // 28: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	27, // 29: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	28, // 30: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	3,  // 31: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	6,  // 32: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	9,  // 33: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	11, // 34: genswitch.v1.Data.FindRevokingPuts:input_type -> genswitch.v1.FindRevokingPutsRequest
+	13, // 35: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	16, // 36: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	19, // 37: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
+	21, // 38: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	22, // 39: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	40, // 40: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	30, // 41: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	41, // 42: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	42, // 43: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	24, // 44: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	26, // 45: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	5,  // 46: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	7,  // 47: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	10, // 48: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	12, // 49: genswitch.v1.Data.FindRevokingPuts:output_type -> genswitch.v1.FindRevokingPutsResponse
+	14, // 50: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	18, // 51: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	20, // 52: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
+	23, // 53: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	23, // 54: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	43, // 55: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	31, // 56: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	44, // 57: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	45, // 58: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	25, // 59: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	29, // 60: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	46, // [46:61] is the sub-list for method output_type
+	31, // [31:46] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2725,6 +2769,7 @@ func file_data_proto_init() {
 	if File_data_proto != nil {
 		return
 	}
+	file_cut_proto_init()
 	file_permission_proto_init()
 	file_record_proto_init()
 	file_token_proto_init()

@@ -29,6 +29,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.PartitionId = m.PartitionId
 	r.Class = m.Class
 	r.FenceTimestamp = m.FenceTimestamp
+	r.EndsHolds = m.EndsHolds
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -115,6 +116,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.VerificationId = m.VerificationId
 	r.InitialRange = m.InitialRange.CloneVT()
 	r.MembershipHoldNanoseconds = m.MembershipHoldNanoseconds
+	r.Cut = m.Cut.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -134,6 +136,7 @@ func (m *AppendResponse) CloneVT() *AppendResponse {
 	r.Range = m.Range.CloneVT()
 	r.Timestamp = m.Timestamp
 	r.ConfigurationRevision = m.ConfigurationRevision
+	r.Cut = m.Cut.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -342,6 +345,7 @@ func (m *ReadChangesRequest) CloneVT() *ReadChangesRequest {
 	r.DefersLargeChange = m.DefersLargeChange
 	r.SnapshotAction = m.SnapshotAction
 	r.SnapshotId = m.SnapshotId
+	r.Range = m.Range.CloneVT()
 	if rhs := m.Revocations; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -740,6 +744,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 	if this.FenceTimestamp != that.FenceTimestamp {
 		return false
 	}
+	if this.EndsHolds != that.EndsHolds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -871,6 +878,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 	if this.MembershipHoldNanoseconds != that.MembershipHoldNanoseconds {
 		return false
 	}
+	if !this.Cut.EqualVT(that.Cut) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -894,6 +904,9 @@ func (this *AppendResponse) EqualVT(that *AppendResponse) bool {
 		return false
 	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
+	if !this.Cut.EqualVT(that.Cut) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1205,6 +1218,9 @@ func (this *ReadChangesRequest) EqualVT(that *ReadChangesRequest) bool {
 				return false
 			}
 		}
+	}
+	if !this.Range.EqualVT(that.Range) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1760,6 +1776,18 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndsHolds {
+		i--
+		if m.EndsHolds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.FenceTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FenceTimestamp))
@@ -2009,6 +2037,18 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Cut != nil {
+		size, err := m.Cut.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.MembershipHoldNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipHoldNanoseconds))
 		i--
@@ -2083,6 +2123,18 @@ func (m *AppendResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cut != nil {
+		size, err := m.Cut.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.ConfigurationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
@@ -2620,6 +2672,18 @@ func (m *ReadChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Range != nil {
+		size, err := m.Range.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x9a
 	}
 	if len(m.Revocations) > 0 {
 		for iNdEx := len(m.Revocations) - 1; iNdEx >= 0; iNdEx-- {
@@ -3695,6 +3759,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.FenceTimestamp != 0 {
 		n += 9
 	}
+	if m.EndsHolds {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3797,6 +3864,10 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.MembershipHoldNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipHoldNanoseconds))
 	}
+	if m.Cut != nil {
+		l = m.Cut.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3816,6 +3887,10 @@ func (m *AppendResponse) SizeVT() (n int) {
 	}
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
+	if m.Cut != nil {
+		l = m.Cut.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4047,6 +4122,10 @@ func (m *ReadChangesRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Range != nil {
+		l = m.Range.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4543,6 +4622,26 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FenceTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsHolds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsHolds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5167,6 +5266,42 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 35:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Cut == nil {
+				m.Cut = &CutRecord{}
+			}
+			if err := m.Cut.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5283,6 +5418,42 @@ func (m *AppendResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 35:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Cut == nil {
+				m.Cut = &CutResult{}
+			}
+			if err := m.Cut.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6666,6 +6837,42 @@ func (m *ReadChangesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Revocations = append(m.Revocations, &Change{})
 			if err := m.Revocations[len(m.Revocations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 35:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Range", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Range == nil {
+				m.Range = &KeyRange{}
+			}
+			if err := m.Range.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

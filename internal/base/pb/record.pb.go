@@ -114,112 +114,6 @@ func (OperationKind) EnumDescriptor() ([]byte, []int) {
 	return file_record_proto_rawDescGZIP(), []int{0}
 }
 
-// A point of the key space: the hashes of an organization name and a document ID.
-type Key struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OrgHash       uint64                 `protobuf:"fixed64,1,opt,name=org_hash,json=orgHash,proto3" json:"org_hash,omitempty"`
-	DocumentHash  uint64                 `protobuf:"fixed64,2,opt,name=document_hash,json=documentHash,proto3" json:"document_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Key) Reset() {
-	*x = Key{}
-	mi := &file_record_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Key) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Key) ProtoMessage() {}
-
-func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Key.ProtoReflect.Descriptor instead.
-func (*Key) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Key) GetOrgHash() uint64 {
-	if x != nil {
-		return x.OrgHash
-	}
-	return 0
-}
-
-func (x *Key) GetDocumentHash() uint64 {
-	if x != nil {
-		return x.DocumentHash
-	}
-	return 0
-}
-
-// An inclusive range of the key space.
-type KeyRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         *Key                   `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          *Key                   `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeyRange) Reset() {
-	*x = KeyRange{}
-	mi := &file_record_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeyRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeyRange) ProtoMessage() {}
-
-func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
-func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *KeyRange) GetFirst() *Key {
-	if x != nil {
-		return x.First
-	}
-	return nil
-}
-
-func (x *KeyRange) GetLast() *Key {
-	if x != nil {
-		return x.Last
-	}
-	return nil
-}
-
 // The value of a document's content register.
 type Content struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +130,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +142,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +155,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{2}
+	return file_record_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Content) GetText() []byte {
@@ -307,7 +201,7 @@ type ACL struct {
 
 func (x *ACL) Reset() {
 	*x = ACL{}
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +213,7 @@ func (x *ACL) String() string {
 func (*ACL) ProtoMessage() {}
 
 func (x *ACL) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +226,7 @@ func (x *ACL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACL.ProtoReflect.Descriptor instead.
 func (*ACL) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{3}
+	return file_record_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ACL) GetVersion() int64 {
@@ -426,7 +320,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +332,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +345,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Operation) GetKind() OperationKind {
@@ -648,7 +542,7 @@ type RepairState struct {
 
 func (x *RepairState) Reset() {
 	*x = RepairState{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +554,7 @@ func (x *RepairState) String() string {
 func (*RepairState) ProtoMessage() {}
 
 func (x *RepairState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +567,7 @@ func (x *RepairState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairState.ProtoReflect.Descriptor instead.
 func (*RepairState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RepairState) GetEpoch() uint64 {
@@ -723,7 +617,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +629,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +642,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fence) GetVersion() int64 {
@@ -780,7 +674,7 @@ type VersionBounds struct {
 
 func (x *VersionBounds) Reset() {
 	*x = VersionBounds{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +686,7 @@ func (x *VersionBounds) String() string {
 func (*VersionBounds) ProtoMessage() {}
 
 func (x *VersionBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +699,7 @@ func (x *VersionBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionBounds.ProtoReflect.Descriptor instead.
 func (*VersionBounds) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionBounds) GetAwaitedVersion() int64 {
@@ -844,7 +738,7 @@ type RegisterState struct {
 
 func (x *RegisterState) Reset() {
 	*x = RegisterState{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +750,7 @@ func (x *RegisterState) String() string {
 func (*RegisterState) ProtoMessage() {}
 
 func (x *RegisterState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +763,7 @@ func (x *RegisterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterState.ProtoReflect.Descriptor instead.
 func (*RegisterState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegisterState) GetContent() *ContentState {
@@ -921,7 +815,7 @@ type ContentState struct {
 
 func (x *ContentState) Reset() {
 	*x = ContentState{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +827,7 @@ func (x *ContentState) String() string {
 func (*ContentState) ProtoMessage() {}
 
 func (x *ContentState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +840,7 @@ func (x *ContentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentState.ProtoReflect.Descriptor instead.
 func (*ContentState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ContentState) GetVersion() int64 {
@@ -982,7 +876,7 @@ type AttributesState struct {
 
 func (x *AttributesState) Reset() {
 	*x = AttributesState{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +888,7 @@ func (x *AttributesState) String() string {
 func (*AttributesState) ProtoMessage() {}
 
 func (x *AttributesState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +901,7 @@ func (x *AttributesState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributesState.ProtoReflect.Descriptor instead.
 func (*AttributesState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AttributesState) GetVersion() int64 {
@@ -1035,7 +929,7 @@ type ACLState struct {
 
 func (x *ACLState) Reset() {
 	*x = ACLState{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +941,7 @@ func (x *ACLState) String() string {
 func (*ACLState) ProtoMessage() {}
 
 func (x *ACLState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +954,7 @@ func (x *ACLState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACLState.ProtoReflect.Descriptor instead.
 func (*ACLState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ACLState) GetAcl() *ACL {
@@ -1089,7 +983,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +995,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1008,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MembershipState) GetVersion() int64 {
@@ -1149,7 +1043,7 @@ type InstallOrder struct {
 
 func (x *InstallOrder) Reset() {
 	*x = InstallOrder{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1055,7 @@ func (x *InstallOrder) String() string {
 func (*InstallOrder) ProtoMessage() {}
 
 func (x *InstallOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1068,7 @@ func (x *InstallOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallOrder.ProtoReflect.Descriptor instead.
 func (*InstallOrder) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InstallOrder) GetFileNumber() uint32 {
@@ -1205,7 +1099,7 @@ type PastWrite struct {
 
 func (x *PastWrite) Reset() {
 	*x = PastWrite{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1111,7 @@ func (x *PastWrite) String() string {
 func (*PastWrite) ProtoMessage() {}
 
 func (x *PastWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1124,7 @@ func (x *PastWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWrite.ProtoReflect.Descriptor instead.
 func (*PastWrite) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PastWrite) GetVersion() int64 {
@@ -1281,7 +1175,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1187,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1200,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Repair) GetCount() int64 {
@@ -1366,7 +1260,7 @@ type RepairInterval struct {
 
 func (x *RepairInterval) Reset() {
 	*x = RepairInterval{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1272,7 @@ func (x *RepairInterval) String() string {
 func (*RepairInterval) ProtoMessage() {}
 
 func (x *RepairInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1285,7 @@ func (x *RepairInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairInterval.ProtoReflect.Descriptor instead.
 func (*RepairInterval) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RepairInterval) GetCount() int64 {
@@ -1445,7 +1339,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1351,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1364,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -1544,7 +1438,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1450,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1463,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -1621,7 +1515,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1527,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1540,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -1698,7 +1592,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1604,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1617,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -1786,7 +1680,7 @@ type MapOrigin struct {
 
 func (x *MapOrigin) Reset() {
 	*x = MapOrigin{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1692,7 @@ func (x *MapOrigin) String() string {
 func (*MapOrigin) ProtoMessage() {}
 
 func (x *MapOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1705,7 @@ func (x *MapOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOrigin.ProtoReflect.Descriptor instead.
 func (*MapOrigin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MapOrigin) GetVersion() uint64 {
@@ -1840,7 +1734,7 @@ type MapBranch struct {
 
 func (x *MapBranch) Reset() {
 	*x = MapBranch{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1746,7 @@ func (x *MapBranch) String() string {
 func (*MapBranch) ProtoMessage() {}
 
 func (x *MapBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1759,7 @@ func (x *MapBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapBranch.ProtoReflect.Descriptor instead.
 func (*MapBranch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MapBranch) GetFirstVersion() uint64 {
@@ -1894,7 +1788,7 @@ type RecentRevocations struct {
 
 func (x *RecentRevocations) Reset() {
 	*x = RecentRevocations{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1800,7 @@ func (x *RecentRevocations) String() string {
 func (*RecentRevocations) ProtoMessage() {}
 
 func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1813,7 @@ func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
 func (*RecentRevocations) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecentRevocations) GetBaseRevision() uint64 {
@@ -1946,7 +1840,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +1852,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +1865,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Revocation) GetTokenId() string {
@@ -2012,13 +1906,15 @@ type Record struct {
 	Cut            *CutRecord     `protobuf:"bytes,35,opt,name=cut,proto3" json:"cut,omitempty"`
 	Restore        *RestoreRecord `protobuf:"bytes,41,opt,name=restore,proto3" json:"restore,omitempty"`
 	ClusterVersion *VersionRecord `protobuf:"bytes,46,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The operations have waited for a hold, so they end any hold on their keys.
+	EndsHolds     bool `protobuf:"varint,36,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +1926,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +1939,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Record) GetTimestamp() uint64 {
@@ -2130,6 +2026,13 @@ func (x *Record) GetClusterVersion() *VersionRecord {
 	return nil
 }
 
+func (x *Record) GetEndsHolds() bool {
+	if x != nil {
+		return x.EndsHolds
+	}
+	return false
+}
+
 // The move of the end of a partition's range to a new partition.
 type Split struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2149,7 +2052,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2064,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2077,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -2230,7 +2133,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2145,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2158,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -2285,7 +2188,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2200,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2213,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -2338,13 +2241,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\rrestore.proto\x1a\rversion.proto\"E\n" +
-	"\x03Key\x12\x19\n" +
-	"\borg_hash\x18\x01 \x01(\x06R\aorgHash\x12#\n" +
-	"\rdocument_hash\x18\x02 \x01(\x06R\fdocumentHash\"Z\n" +
-	"\bKeyRange\x12'\n" +
-	"\x05first\x18\x01 \x01(\v2\x11.genswitch.v1.KeyR\x05first\x12%\n" +
-	"\x04last\x18\x02 \x01(\v2\x11.genswitch.v1.KeyR\x04last\"}\n" +
+	"\frecord.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x0ekeyspace.proto\x1a\rrestore.proto\x1a\rversion.proto\"}\n" +
 	"\aContent\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1d\n" +
 	"\n" +
@@ -2497,7 +2394,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xd9\x04\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xf8\x04\n" +
 	"\x06Record\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\n" +
@@ -2512,7 +2409,9 @@ const file_record_proto_rawDesc = "" +
 	"\x05split\x18\x14 \x01(\v2\x13.genswitch.v1.SplitR\x05split\x12)\n" +
 	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutRecordR\x03cut\x125\n" +
 	"\arestore\x18) \x01(\v2\x1b.genswitch.v1.RestoreRecordR\arestore\x12D\n" +
-	"\x0fcluster_version\x18. \x01(\v2\x1b.genswitch.v1.VersionRecordR\x0eclusterVersion\"\xb3\x01\n" +
+	"\x0fcluster_version\x18. \x01(\v2\x1b.genswitch.v1.VersionRecordR\x0eclusterVersion\x12\x1d\n" +
+	"\n" +
+	"ends_holds\x18$ \x01(\bR\tendsHolds\"\xb3\x01\n" +
 	"\x05Split\x12\x19\n" +
 	"\bchild_id\x18\x01 \x01(\rR\achildId\x127\n" +
 	"\vchild_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\n" +
@@ -2546,7 +2445,7 @@ const file_record_proto_rawDesc = "" +
 	"\x1fOPERATION_KIND_BEGIN_ACL_REPAIR\x10\f\x12&\n" +
 	"\"OPERATION_KIND_BEGIN_MEMBER_REPAIR\x10\r\x12\x1d\n" +
 	"\x19OPERATION_KIND_AWAIT_TEXT\x10\x0e\x12\x1a\n" +
-	"\x16OPERATION_KIND_INSTALL\x10\x0fB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\x16OPERATION_KIND_INSTALL\x10\x0fB1Z/github.com/genswitch/genswitch/internal/base/pbP\x01b\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -2561,87 +2460,84 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
-	(*Key)(nil),               // 1: genswitch.v1.Key
-	(*KeyRange)(nil),          // 2: genswitch.v1.KeyRange
-	(*Content)(nil),           // 3: genswitch.v1.Content
-	(*ACL)(nil),               // 4: genswitch.v1.ACL
-	(*Operation)(nil),         // 5: genswitch.v1.Operation
-	(*RepairState)(nil),       // 6: genswitch.v1.RepairState
-	(*Fence)(nil),             // 7: genswitch.v1.Fence
-	(*VersionBounds)(nil),     // 8: genswitch.v1.VersionBounds
-	(*RegisterState)(nil),     // 9: genswitch.v1.RegisterState
-	(*ContentState)(nil),      // 10: genswitch.v1.ContentState
-	(*AttributesState)(nil),   // 11: genswitch.v1.AttributesState
-	(*ACLState)(nil),          // 12: genswitch.v1.ACLState
-	(*MembershipState)(nil),   // 13: genswitch.v1.MembershipState
-	(*InstallOrder)(nil),      // 14: genswitch.v1.InstallOrder
-	(*PastWrite)(nil),         // 15: genswitch.v1.PastWrite
-	(*Repair)(nil),            // 16: genswitch.v1.Repair
-	(*RepairInterval)(nil),    // 17: genswitch.v1.RepairInterval
-	(*Generation)(nil),        // 18: genswitch.v1.Generation
-	(*Route)(nil),             // 19: genswitch.v1.Route
-	(*Rollout)(nil),           // 20: genswitch.v1.Rollout
-	(*Configuration)(nil),     // 21: genswitch.v1.Configuration
-	(*MapOrigin)(nil),         // 22: genswitch.v1.MapOrigin
-	(*MapBranch)(nil),         // 23: genswitch.v1.MapBranch
-	(*RecentRevocations)(nil), // 24: genswitch.v1.RecentRevocations
-	(*Revocation)(nil),        // 25: genswitch.v1.Revocation
-	(*Record)(nil),            // 26: genswitch.v1.Record
-	(*Split)(nil),             // 27: genswitch.v1.Split
-	(*Ancestor)(nil),          // 28: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),       // 29: genswitch.v1.SplitLimits
-	(*CutRecord)(nil),         // 30: genswitch.v1.CutRecord
-	(*RestoreRecord)(nil),     // 31: genswitch.v1.RestoreRecord
-	(*VersionRecord)(nil),     // 32: genswitch.v1.VersionRecord
+	(*Content)(nil),           // 1: genswitch.v1.Content
+	(*ACL)(nil),               // 2: genswitch.v1.ACL
+	(*Operation)(nil),         // 3: genswitch.v1.Operation
+	(*RepairState)(nil),       // 4: genswitch.v1.RepairState
+	(*Fence)(nil),             // 5: genswitch.v1.Fence
+	(*VersionBounds)(nil),     // 6: genswitch.v1.VersionBounds
+	(*RegisterState)(nil),     // 7: genswitch.v1.RegisterState
+	(*ContentState)(nil),      // 8: genswitch.v1.ContentState
+	(*AttributesState)(nil),   // 9: genswitch.v1.AttributesState
+	(*ACLState)(nil),          // 10: genswitch.v1.ACLState
+	(*MembershipState)(nil),   // 11: genswitch.v1.MembershipState
+	(*InstallOrder)(nil),      // 12: genswitch.v1.InstallOrder
+	(*PastWrite)(nil),         // 13: genswitch.v1.PastWrite
+	(*Repair)(nil),            // 14: genswitch.v1.Repair
+	(*RepairInterval)(nil),    // 15: genswitch.v1.RepairInterval
+	(*Generation)(nil),        // 16: genswitch.v1.Generation
+	(*Route)(nil),             // 17: genswitch.v1.Route
+	(*Rollout)(nil),           // 18: genswitch.v1.Rollout
+	(*Configuration)(nil),     // 19: genswitch.v1.Configuration
+	(*MapOrigin)(nil),         // 20: genswitch.v1.MapOrigin
+	(*MapBranch)(nil),         // 21: genswitch.v1.MapBranch
+	(*RecentRevocations)(nil), // 22: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 23: genswitch.v1.Revocation
+	(*Record)(nil),            // 24: genswitch.v1.Record
+	(*Split)(nil),             // 25: genswitch.v1.Split
+	(*Ancestor)(nil),          // 26: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 27: genswitch.v1.SplitLimits
+	(*KeyRange)(nil),          // 28: genswitch.v1.KeyRange
+	(*CutRecord)(nil),         // 29: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 30: genswitch.v1.RestoreRecord
+	(*VersionRecord)(nil),     // 31: genswitch.v1.VersionRecord
 }
 var file_record_proto_depIdxs = []int32{
-	1,  // 0: genswitch.v1.KeyRange.first:type_name -> genswitch.v1.Key
-	1,  // 1: genswitch.v1.KeyRange.last:type_name -> genswitch.v1.Key
-	0,  // 2: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
-	3,  // 3: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
-	4,  // 4: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
-	2,  // 5: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
-	9,  // 6: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
-	14, // 7: genswitch.v1.Operation.install_order:type_name -> genswitch.v1.InstallOrder
-	16, // 8: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
-	16, // 9: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
-	15, // 10: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
-	15, // 11: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
-	7,  // 12: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
-	10, // 13: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
-	11, // 14: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
-	12, // 15: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
-	8,  // 16: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
-	13, // 17: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
-	3,  // 18: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
-	6,  // 19: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
-	4,  // 20: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
-	6,  // 21: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
-	6,  // 22: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
-	17, // 23: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
-	20, // 24: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	18, // 25: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	19, // 26: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	24, // 27: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	22, // 28: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	23, // 29: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	25, // 30: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	5,  // 31: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	21, // 32: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	2,  // 33: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	27, // 34: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	30, // 35: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
-	31, // 36: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	32, // 37: genswitch.v1.Record.cluster_version:type_name -> genswitch.v1.VersionRecord
-	2,  // 38: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
+	1,  // 1: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
+	2,  // 2: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
+	28, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
+	7,  // 4: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
+	12, // 5: genswitch.v1.Operation.install_order:type_name -> genswitch.v1.InstallOrder
+	14, // 6: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
+	14, // 7: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
+	13, // 8: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
+	13, // 9: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
+	5,  // 10: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
+	8,  // 11: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
+	9,  // 12: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
+	10, // 13: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
+	6,  // 14: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
+	11, // 15: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
+	1,  // 16: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
+	4,  // 17: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
+	2,  // 18: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
+	4,  // 19: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
+	4,  // 20: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
+	15, // 21: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
+	18, // 22: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	16, // 23: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	17, // 24: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	22, // 25: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	20, // 26: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	21, // 27: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	23, // 28: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	3,  // 29: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	19, // 30: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	28, // 31: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	25, // 32: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	29, // 33: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	30, // 34: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	31, // 35: genswitch.v1.Record.cluster_version:type_name -> genswitch.v1.VersionRecord
+	28, // 36: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2650,6 +2546,7 @@ func file_record_proto_init() {
 		return
 	}
 	file_cut_proto_init()
+	file_keyspace_proto_init()
 	file_restore_proto_init()
 	file_version_proto_init()
 	type x struct{}
@@ -2658,7 +2555,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

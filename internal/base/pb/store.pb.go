@@ -809,7 +809,8 @@ type StoredPartition struct {
 	// Only formats before 4 set this. It moves to RaftReplicaState.diverged.
 	IsDiverged bool `protobuf:"varint,14,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// Whether digest covers the registers that earlier releases wrote.
-	HasDigestedRegisters bool `protobuf:"varint,15,opt,name=has_digested_registers,json=hasDigestedRegisters,proto3" json:"has_digested_registers,omitempty"`
+	HasDigestedRegisters bool    `protobuf:"varint,15,opt,name=has_digested_registers,json=hasDigestedRegisters,proto3" json:"has_digested_registers,omitempty"`
+	Holds                []*Hold `protobuf:"bytes,35,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -907,12 +908,20 @@ func (x *StoredPartition) GetHasDigestedRegisters() bool {
 	return false
 }
 
+func (x *StoredPartition) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 // The first frame of a partition snapshot.
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Partition     *StoredPartition       `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	Configuration *Configuration         `protobuf:"bytes,3,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	CutMarkers    *CutMarkerList         `protobuf:"bytes,35,opt,name=cut_markers,json=cutMarkers,proto3" json:"cut_markers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,11 +977,18 @@ func (x *SnapshotHeader) GetConfiguration() *Configuration {
 	return nil
 }
 
+func (x *SnapshotHeader) GetCutMarkers() *CutMarkerList {
+	if x != nil {
+		return x.CutMarkers
+	}
+	return nil
+}
+
 var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\fgenswitch.v1\x1a\frecord.proto\"\xa2\x06\n" +
+	"\vstore.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\"\xa2\x06\n" +
 	"\x0eStoredDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12+\n" +
 	"\x11content_timestamp\x18\x02 \x01(\x06R\x10contentTimestamp\x12%\n" +
@@ -1050,7 +1066,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12,\n" +
 	"\x05range\x18\x03 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x120\n" +
-	"\awriters\x18\x04 \x03(\v2\x16.genswitch.v1.AncestorR\awriters\"\xff\x02\n" +
+	"\awriters\x18\x04 \x03(\v2\x16.genswitch.v1.AncestorR\awriters\"\xa9\x03\n" +
 	"\x0fStoredPartition\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12,\n" +
@@ -1062,11 +1078,14 @@ const file_store_proto_rawDesc = "" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vis_diverged\x18\x0e \x01(\bR\n" +
 	"isDiverged\x124\n" +
-	"\x16has_digested_registers\x18\x0f \x01(\bR\x14hasDigestedRegisters\"\xb7\x01\n" +
+	"\x16has_digested_registers\x18\x0f \x01(\bR\x14hasDigestedRegisters\x12(\n" +
+	"\x05holds\x18# \x03(\v2\x12.genswitch.v1.HoldR\x05holds\"\xf5\x01\n" +
 	"\x0eSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\tpartition\x18\x02 \x01(\v2\x1d.genswitch.v1.StoredPartitionR\tpartition\x12A\n" +
-	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfigurationB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12<\n" +
+	"\vcut_markers\x18# \x01(\v2\x1b.genswitch.v1.CutMarkerListR\n" +
+	"cutMarkersB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -1102,7 +1121,9 @@ var file_store_proto_goTypes = []any{
 	(*KeyRange)(nil),              // 17: genswitch.v1.KeyRange
 	(*Ancestor)(nil),              // 18: genswitch.v1.Ancestor
 	(*Split)(nil),                 // 19: genswitch.v1.Split
-	(*Configuration)(nil),         // 20: genswitch.v1.Configuration
+	(*Hold)(nil),                  // 20: genswitch.v1.Hold
+	(*Configuration)(nil),         // 21: genswitch.v1.Configuration
+	(*CutMarkerList)(nil),         // 22: genswitch.v1.CutMarkerList
 }
 var file_store_proto_depIdxs = []int32{
 	11, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
@@ -1133,13 +1154,15 @@ var file_store_proto_depIdxs = []int32{
 	18, // 25: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
 	19, // 26: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
 	8,  // 27: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
-	9,  // 28: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	20, // 29: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 28: genswitch.v1.StoredPartition.holds:type_name -> genswitch.v1.Hold
+	9,  // 29: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	21, // 30: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	22, // 31: genswitch.v1.SnapshotHeader.cut_markers:type_name -> genswitch.v1.CutMarkerList
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1147,6 +1170,7 @@ func file_store_proto_init() {
 	if File_store_proto != nil {
 		return
 	}
+	file_cut_proto_init()
 	file_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

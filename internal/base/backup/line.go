@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/internal/base/attribute"
+)
+
+// The values of "op". All but opSetBounds are those of a bulk request.
+const (
+	opPut           = "put"
+	opDelete        = "delete"
+	opSetAttributes = "set_attributes"
+	opSetACL        = "set_acl"
+	opSetBounds     = "set_bounds"
+	opAddMember     = "add_member"
+	opRemoveMember  = "remove_member"
+	opEraseOrg      = "erase_org"
+)
+
+// lineJSON is a pb.RegisterState with its names. Op names the first register that the state has, and the further ones are
+// nested. A register without a value has version 0, and is a delete, an empty ACL or a removal.
+type lineJSON struct {
+	Op         string            `json:"op"`
+	Org        string            `json:"org"`
+	ID         string            `json:"id,omitzero"`
+	Group      string            `json:"group,omitzero"`
+	Principal  string            `json:"principal,omitzero"`
+	Version    int64             `json:"version"`
+	Title      *string           `json:"title,omitzero"`
+	Body       *string           `json:"body,omitzero"`
+	Attributes encodedAttributes `json:"attributes,omitzero"`
+	Allow      []string          `json:"allow,omitzero"`
+	Deny       []string          `json:"deny,omitzero"`
+	Repair     *repairJSON       `json:"repair_state,omitzero"`
+
+	AttributeUpdate *attributeUpdateJSON `json:"attribute_update,omitzero"`
+	ACL             *aclJSON             `json:"acl,omitzero"`
+	Bounds          *boundsJSON          `json:"bounds,omitzero"`
+}
+
+type attributeUpdateJSON struct {
+	Version    int64             `json:"version"`
+	Attributes encodedAttributes `json:"attributes"`
+}
+
+type aclJSON struct {
+	Version int64       `json:"version"`
+	Allow   []string    `json:"allow"`
+	Deny    []string    `json:"deny"`
+	Repair  *repairJSON `json:"repair_state,omitzero"`
+}
+
+type boundsJSON struct {
+	AwaitedVersion           int64 `json:"awaited_version,omitzero"`
+	AwaitedAttributesVersion int64 `json:"awaited_attributes_version,omitzero"`
+	ExactTextVersion         int64 `json:"exact_text_version,omitzero"`
+}
+
+type repairJSON struct {
+	Epoch          uint64      `json:"epoch"`
+	Token          uint64      `json:"token,string"`
+	IsRepairing    bool        `json:"repairing,omitzero"`
+	Fences         []fenceJSON `json:"fences,omitempty"`
+	RefusedVersion int64       `json:"refused_version,omitzero"`
+}
+
+type fenceJSON struct {
+	Version   int64  `json:"version"`
+	ValueHash uint64 `json:"value_hash,string"`
+}
+
+// encodedAttributes is in the encoding of package attribute.
+type encodedAttributes []byte
+
+func (a *encodedAttributes) UnmarshalJSONFrom(decoder *jsontext.Decoder) (err error) {
+	*a, err = attribute.Read(decoder)
+	return err
+}
+
+func (a encodedAttributes) MarshalJSON() ([]byte, error) { return attribute.AppendJSON(nil, a) }

@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/identifier"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// ParseLine is the inverse of FormatLine. A state with content always has attributes. The error is an *apierror.Error.
+func ParseLine(data []byte) (*pb.Operation, error) {
+	var line lineJSON
+	if err := json.Unmarshal(data, &line, json.RejectUnknownMembers(true)); err != nil {
+		return nil, apierror.New(apierror.InvalidRequest, "the line is damaged or from a later release: %.300v", err)
+	}
+	if err := cmp.Or(identifier.Validate("org", line.Org), line.checkFields()); err != nil {
+		return nil, err
+	}
+	operation := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, Org: line.Org}
+	switch line.Op {
+	case opEraseOrg:
+		operation.Kind, operation.Version = pb.OperationKind_OPERATION_KIND_ERASE_ORG, 1
+		return operation, nil
+	case opAddMember, opRemoveMember:
+		operation.Id, operation.Principal = line.Group, line.Principal
+		operation.State = &pb.RegisterState{Membership: &pb.MembershipState{Version: line.Version, IsMember: line.Op == opAddMember, Repair: line.Repair.buildState()}}
+		return operation, cmp.Or(identifier.Validate("group", line.Group), identifier.ValidatePrincipal("principal", line.Principal), checkVersion(line.Version, line.Op == opAddMember))
+	case opPut, opDelete, opSetAttributes, opSetACL, opSetBounds:
+		operation.Id, operation.State = line.ID, &pb.RegisterState{}
+		return operation, cmp.Or(identifier.Validate("id", line.ID), line.parseContent(operation.State), line.parsePermissions(operation.State))
+	default:
+		return nil, apierror.New(apierror.InvalidRequest, "op %.40q is unknown: the line is damaged or from a later release", line.Op)
+	}
+}
+
+// checkFields rejects the fields of other ops, which a restore would otherwise drop.
+func (l *lineJSON) checkFields() error {
+	isContent, isMembership := l.Op == opPut || l.Op == opDelete, l.Op == opAddMember || l.Op == opRemoveMember
+	isDocument := !isMembership && l.Op != opEraseOrg
+	for _, field := range [...]struct {
+		name        string
+		isMisplaced bool
+	}{
+		{"id or bounds", (l.ID != "" || l.Bounds != nil) && !isDocument},
+		{"group or principal", (l.Group != "" || l.Principal != "") && !isMembership},
+		{"title or body", (l.Title != nil || l.Body != nil) && l.Op != opPut},
+		{"attributes", l.Attributes != nil && l.Op != opPut && l.Op != opSetAttributes},
+		{"allow or deny", (l.Allow != nil || l.Deny != nil) && l.Op != opSetACL},
+		{"repair_state", l.Repair != nil && !isContent && !isMembership && l.Op != opSetACL},
+		{"attribute_update", l.AttributeUpdate != nil && !isContent},
+		{"acl", l.ACL != nil && !isContent && l.Op != opSetAttributes},
+	} {
+		if field.isMisplaced {
+			return apierror.New(apierror.InvalidRequest, "op %.40q has no field %s", l.Op, field.name)
+		}
+	}
+	return nil
+}
+
+func checkVersion(version int64, hasValue bool) error {
+	if version < 0 || version == 0 && hasValue {
+		return apierror.New(apierror.InvalidRequest, "version is %d, expected at least 1", version)
+	}
+	return nil
+}
+
+func (l *lineJSON) parseContent(state *pb.RegisterState) error {
+	update := cmp.Or(l.AttributeUpdate, &attributeUpdateJSON{})
+	switch l.Op {
+	case opSetAttributes:
+		update = &attributeUpdateJSON{l.Version, l.Attributes}
+	case opPut, opDelete:
+		state.Content = &pb.ContentState{Version: l.Version, Repair: l.Repair.buildState()}
+	default:
+		return nil
+	}
+	state.Attributes = &pb.AttributesState{Version: update.Version, Attributes: update.Attributes}
+	if l.Op == opPut {
+		title, body := *cmp.Or(l.Title, new("")), *cmp.Or(l.Body, new(""))
+		if textBytes := len(title) + len(body); textBytes > document.MaxTextBytes {
+			return apierror.New(apierror.TooLarge, "the text has %d bytes, the limit is %d", textBytes, document.MaxTextBytes)
+		}
+		state.Content.Content = document.EncodeContent([]byte(title), []byte(body), l.Attributes)
+	}
+	return cmp.Or(checkVersion(l.Version, l.Op == opPut), checkVersion(update.Version, len(update.Attributes) > 0))
+}
+
+func (l *lineJSON) parsePermissions(state *pb.RegisterState) error {
+	if bounds := l.Bounds; bounds != nil {
+		state.Bounds = &pb.VersionBounds{AwaitedVersion: bounds.AwaitedVersion, AwaitedAttributesVersion: bounds.AwaitedAttributesVersion, ExactTextVersion: bounds.ExactTextVersion}
+	}
+	acl := l.ACL
+	if l.Op == opSetACL {
+		acl = &aclJSON{l.Version, l.Allow, l.Deny, l.Repair}
+	}
+	if acl == nil {
+		return nil
+	}
+	principals := slices.Concat(acl.Allow, acl.Deny)
+	if len(principals) > identifier.MaxACLPrincipals {
+		return apierror.New(apierror.TooLarge, "the ACL has %d principals, the limit is %d", len(principals), identifier.MaxACLPrincipals)
+	}
+	for _, principal := range principals {
+		if err := identifier.ValidatePrincipal("the ACL", principal); err != nil {
+			return err
+		}
+	}
+	if state.Acl = (&pb.ACLState{Repair: acl.Repair.buildState()}); acl.Version != 0 {
+		slices.Sort(acl.Allow)
+		slices.Sort(acl.Deny)
+		state.Acl.Acl = &pb.ACL{Version: acl.Version, Allow: slices.Compact(acl.Allow), Deny: slices.Compact(acl.Deny)}
+	}
+	return checkVersion(acl.Version, len(principals) > 0)
+}
+
+func (r *repairJSON) buildState() *pb.RepairState {
+	if r == nil {
+		return nil
+	}
+	state := &pb.RepairState{Epoch: r.Epoch, Token: r.Token, IsRepairing: r.IsRepairing, RefusedVersion: r.RefusedVersion}
+	for _, fence := range r.Fences {
+		state.Fences = append(state.Fences, &pb.Fence{Version: fence.Version, ValueHash: fence.ValueHash})
+	}
+	return state
+}
