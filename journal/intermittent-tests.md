@@ -5,7 +5,7 @@ defect that hung.
 
 | Test | Seen | Cause | Change |
 | --- | --- | --- | --- |
-| `changelog.TestForkSendsItsInitialStateToEmptyMember` | A timeout in 1 of 3 runs of the core packages with the race detector | Ticks are 5 ms, so a late goroutine started an election. The replica whose apply the test blocks won, and acknowledged nothing. Forcing that transfer reproduced the hang. | The test returns the leadership. With the forced transfer, 10 of 10 runs pass. |
+| `changelog.TestSplitSendsItsInitialStateToEmptyMember` | A timeout in 1 of 3 runs of the core packages with the race detector | Ticks are 5 ms, so a late goroutine started an election. The replica whose apply the test blocks won, and acknowledged nothing. Forcing that transfer reproduced the hang. | The test returns the leadership. With the forced transfer, 10 of 10 runs pass. |
 | `changelog.TestLeadershipStaysWithVoterThatReachesAll` | An extra transfer in 1 of 5 runs of its package | Inferred: a late probe or an election made two voters look equally fit. | Every test of a quiescent cluster runs in `testing/synctest`: 25 of 25 runs with the race detector. |
 | `client.TestEveryAttemptOfASwitchNamesTheEpochBeforeIt` | A data race | Readiness probes call the test's handler concurrently. | A mutex. |
 

@@ -37,7 +37,7 @@ func TestNodeOfEarlierClusterStaysOutWithoutItsStoredMap(t *testing.T) {
 		})
 	}
 	waitForError("expected one cluster", func() error {
-		_, err := fetchNewestMap(t.Context(), pool, c.addresses)
+		_, err := fetchNewestMap(t.Context(), pool, c.addresses, 0)
 		return err
 	})
 
@@ -47,7 +47,7 @@ func TestNodeOfEarlierClusterStaysOutWithoutItsStoredMap(t *testing.T) {
 	earlier.Join = c.nodes[0].Join
 	earlier.startNode()
 	c.waitUntil(func() error {
-		current, err := fetchNewestMap(t.Context(), pool, earlier.Join)
+		current, err := fetchNewestMap(t.Context(), pool, earlier.Join, 0)
 		if err != nil {
 			return err
 		}

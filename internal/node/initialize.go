@@ -71,7 +71,7 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 	var refusal error
 	err := ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() (err error) {
 		addresses := expandJoinList(ctx, pool, pool.LookupHost, config.Join, layout.GetReplicaCount())
-		if current, err = fetchNewestMap(ctx, pool, addresses); current != nil {
+		if current, err = fetchNewestMap(ctx, pool, addresses, 0); current != nil {
 			if current.DeliveredConfiguration == nil {
 				return errors.New("the partitions are not initialized yet")
 			}
@@ -104,10 +104,11 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 }
 
 // fetchNewestMap returns the newest map on the nodes that answer, if any, and the others' errors.
+// wait extends the timeout of each call, and a node without a map answers only after it.
 // It returns no map if they belong to different clusters.
-func fetchNewestMap(ctx context.Context, pool *transport.Pool, addresses []string) (*pb.ClusterMap, error) {
+func fetchNewestMap(ctx context.Context, pool *transport.Pool, addresses []string, wait time.Duration) (*pb.ClusterMap, error) {
 	maps, err := callEachAddress(addresses, func(address string) (*pb.ClusterMap, error) {
-		return clustermap.FetchMap(ctx, pool, address, nil, 0)
+		return clustermap.FetchMap(ctx, pool, address, nil, wait)
 	})
 	var newest *pb.ClusterMap
 	for _, candidate := range maps {

@@ -24,7 +24,7 @@ func TestOnlyOneOfConcurrentInitializationsCreatesCluster(t *testing.T) {
 		_, err := identifyNodes(t.Context(), c.pool, c.addresses)
 		return err
 	})
-	if current, err := fetchNewestMap(t.Context(), c.pool, c.addresses); current != nil {
+	if current, err := fetchNewestMap(t.Context(), c.pool, c.addresses, 0); current != nil {
 		t.Fatalf("empty disks made the map %v (error %v)", current, err)
 	}
 	var createdCount atomic.Int32

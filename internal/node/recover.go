@@ -31,9 +31,9 @@ type RecoverConfig struct {
 	OnPlanned func(*RecoveryReport) error
 }
 
-// recovery is one run of the command. It plans each round anew from what the nodes report, and they store all its
+// recoveryRun is one run of the command. It plans each round anew from what the nodes report, and they store all its
 // progress, so another run continues an interrupted one.
-type recovery struct {
+type recoveryRun struct {
 	pool *transport.Pool
 	// number is greater than every counter of the cluster, and than those of earlier recoveries from the same disks.
 	number  uint64
@@ -44,7 +44,7 @@ type recovery struct {
 
 // PreviewRecovery returns the report that RecoverCluster would start with, and changes nothing.
 func PreviewRecovery(ctx context.Context, config RecoverConfig) (*RecoveryReport, error) {
-	r := &recovery{pool: transport.NewPool(config.Credentials)}
+	r := &recoveryRun{pool: transport.NewPool(config.Credentials)}
 	defer r.pool.Close()
 	if err := r.planFirstRound(ctx, config); err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func PreviewRecovery(ctx context.Context, config RecoverConfig) (*RecoveryReport
 // Every member must either answer or be listed as lost. It succeeds once every partition serves its range.
 // A retry is safe. The report is non-nil, even with an error, once any node may have acted.
 func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport, error) {
-	r := &recovery{pool: transport.NewPool(config.Credentials)}
+	r := &recoveryRun{pool: transport.NewPool(config.Credentials)}
 	defer r.pool.Close()
 	err := r.planFirstRound(ctx, config)
 	if err == nil && config.OnPlanned != nil {
@@ -79,7 +79,7 @@ func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport,
 	return &r.report, err
 }
 
-func (r *recovery) planFirstRound(ctx context.Context, config RecoverConfig) error {
+func (r *recoveryRun) planFirstRound(ctx context.Context, config RecoverConfig) error {
 	config.Join = expandJoinList(ctx, r.pool, r.pool.LookupHost, config.Join, 1)
 	survey, err := surveySurvivors(ctx, r.pool, config.Join, nil)
 	if err == nil && survey.getAnnouncementWait() > 0 {
@@ -105,7 +105,7 @@ func (r *recovery) planFirstRound(ctx context.Context, config RecoverConfig) err
 	return r.planRound(ctx, survey)
 }
 
-func (r *recovery) planNextRound(ctx context.Context) error {
+func (r *recoveryRun) planNextRound(ctx context.Context) error {
 	survey, err := surveySurvivors(ctx, r.pool, r.plan.listAddresses(), r.lostIDs)
 	if err != nil {
 		return err
@@ -113,7 +113,7 @@ func (r *recovery) planNextRound(ctx context.Context) error {
 	return r.planRound(ctx, survey)
 }
 
-func (r *recovery) planRound(ctx context.Context, survey *recoverySurvey) error {
+func (r *recoveryRun) planRound(ctx context.Context, survey *recoverySurvey) error {
 	for _, node := range survey.clusterMap.Nodes {
 		if survey.nodes[node.ID] == nil && !slices.Contains(r.lostIDs, uint64(node.ID)) {
 			return newRefusalError("node %s does not answer with its data and is not listed as lost: start it or list it", node.Address)
@@ -133,7 +133,7 @@ func (r *recovery) planRound(ctx context.Context, survey *recoverySurvey) error 
 }
 
 // runRound takes the steps that are possible now, and returns nil if they finished the recovery.
-func (r *recovery) runRound(ctx context.Context) error {
+func (r *recoveryRun) runRound(ctx context.Context) error {
 	if len(r.plan.deletionRequests) > 0 {
 		return cmp.Or(r.sendNodeRequests(ctx, r.plan.deletionRequests), errors.New("a replica with the membership of lost nodes has yet to be deleted"))
 	}
@@ -178,7 +178,7 @@ func (r *recovery) runRound(ctx context.Context) error {
 }
 
 // updateDetachedReplicas returns nil if exactly the planned replicas are detached. Until then, a new leader could overwrite one.
-func (r *recovery) updateDetachedReplicas(ctx context.Context) error {
+func (r *recoveryRun) updateDetachedReplicas(ctx context.Context) error {
 	isSource := map[*pb.RaftReplicaReport]bool{}
 	for _, group := range r.plan.groups {
 		isSource[group.Source] = group.hasDetachedSource
@@ -200,7 +200,7 @@ func (r *recovery) updateDetachedReplicas(ctx context.Context) error {
 	return cmp.Or(r.sendNodeRequests(ctx, requests), errors.New("a replica from before a split has yet to be detached or deleted"))
 }
 
-func (r *recovery) forceMemberships(ctx context.Context) error {
+func (r *recoveryRun) forceMemberships(ctx context.Context) error {
 	requests := map[string]*pb.RecoverNodeRequest{}
 	for _, group := range r.plan.groups {
 		if group.isRecreated {
@@ -220,7 +220,7 @@ func (r *recovery) forceMemberships(ctx context.Context) error {
 	return r.sendNodeRequests(ctx, requests)
 }
 
-func (r *recovery) sendNodeRequests(ctx context.Context, requests map[string]*pb.RecoverNodeRequest) error {
+func (r *recoveryRun) sendNodeRequests(ctx context.Context, requests map[string]*pb.RecoverNodeRequest) error {
 	_, err := callEachAddress(slices.Collect(maps.Keys(requests)), func(address string) (*pb.RecoverNodeResponse, error) {
 		return transport.Call(ctx, r.pool, transport.Target{Address: address}, recoveryCallTimeout, pb.NewNodeClient,
 			func(ctx context.Context, client pb.NodeClient) (*pb.RecoverNodeResponse, error) {
@@ -231,7 +231,7 @@ func (r *recovery) sendNodeRequests(ctx context.Context, requests map[string]*pb
 }
 
 // restoreRange returns nil if group has a leader and the map's range. Otherwise it repeats one of the splits that it lost.
-func (r *recovery) restoreRange(ctx context.Context, group *groupPlan) error {
+func (r *recoveryRun) restoreRange(ctx context.Context, group *groupPlan) error {
 	if err := group.checkLeader(); err != nil {
 		return err
 	}
@@ -243,7 +243,7 @@ func (r *recovery) restoreRange(ctx context.Context, group *groupPlan) error {
 }
 
 // repeatSplit sends request, unless it is nil, and returns why group is unfinished.
-func (r *recovery) repeatSplit(ctx context.Context, group *groupPlan, request *pb.SplitPartitionRequest) error {
+func (r *recoveryRun) repeatSplit(ctx context.Context, group *groupPlan, request *pb.SplitPartitionRequest) error {
 	if request != nil {
 		if err := callLeader(ctx, r, group, pb.NewDataClient, pb.DataClient.SplitPartition, request); err != nil {
 			return fmt.Errorf("repeat a split of partition %d: %w", group.ID, err)
@@ -253,7 +253,7 @@ func (r *recovery) repeatSplit(ctx context.Context, group *groupPlan, request *p
 }
 
 // callLeader uses the address at which the leader answered, which the map may lack.
-func callLeader[Client, Request, Reply any](ctx context.Context, r *recovery, group *groupPlan, newClient func(grpc.ClientConnInterface) Client,
+func callLeader[Client, Request, Reply any](ctx context.Context, r *recoveryRun, group *groupPlan, newClient func(grpc.ClientConnInterface) Client,
 	method func(Client, context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
 ) error {
 	_, err := transport.Call(ctx, r.pool, r.plan.nodes[clustermap.NodeID(group.Leader)].Target, recoveryCallTimeout, newClient,

@@ -53,7 +53,7 @@ func TestRecoveryTakesChildrenFromLaggingReplicaAndParentFromCurrentOne(t *testi
 			stopNodes(lagging, lost)
 			restoreDisk()
 			if c.waitUntilAnswering(lagging); isInterrupted {
-				interrupted := &recovery{pool: c.pool}
+				interrupted := &recoveryRun{pool: c.pool}
 				require.NoError(t, interrupted.planFirstRound(c.newContext(), c.newRecoverConfig(lost)))
 				c.waitUntil(func() error {
 					return errors.Join(interrupted.planNextRound(t.Context()), interrupted.updateDetachedReplicas(t.Context()))
@@ -77,7 +77,7 @@ func TestRecoveryTakesChildrenFromLaggingReplicaAndParentFromCurrentOne(t *testi
 	}
 }
 
-func TestRecoveryExcludesNoFounderThatHasYetToCreateTheChild(t *testing.T) {
+func TestRecoveryExcludesNoInitialVoterThatHasYetToCreateTheChild(t *testing.T) {
 	survey := newSurveyOfSplit(t)
 	survey.nodes[2].Replicas[1].IsProven, survey.nodes[3].Replicas[1].IsProven = false, false
 	plan, err := planRecovery(survey, 1)
@@ -85,7 +85,7 @@ func TestRecoveryExcludesNoFounderThatHasYetToCreateTheChild(t *testing.T) {
 	require.Len(t, plan.groups[2].Membership.Voters, 3)
 }
 
-func TestRecoveryDetachesFounderOnlyIfItsLogLacksTheSplit(t *testing.T) {
+func TestRecoveryDetachesInitialVoterOnlyIfItsLogLacksTheSplit(t *testing.T) {
 	for _, lastIndex := range []uint64{4, 5} {
 		survey := newSurveyOfSplit(t)
 		delete(survey.nodes, 3)

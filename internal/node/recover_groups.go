@@ -13,7 +13,7 @@ import (
 
 // planGroups plans each group that the survivors have, and adds their splits to encoded.
 //
-// Nodes apply a split, and are inspected, at different times. A founder that has yet to create its replica of the child
+// Nodes apply a split, and are inspected, at different times. An initial voter that has yet to create its replica of the child
 // counts as a survivor, so that the recovery waits for it.
 func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[keyspace.PartitionID]*changelog.RecoveryPlan {
 	reports, predicted := s.collectReports(), map[uint32][]*pb.RaftReplicaReport{}
@@ -30,7 +30,7 @@ func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[k
 		clustermap.ApplySplits(encoded, keyspace.PartitionID(id), splits)
 		for _, split := range splits {
 			for _, parent := range expected {
-				if slices.Contains(plan.Membership.Voters, parent.MemberId) && s.isFounderPending(parent.MemberId, split) {
+				if slices.Contains(plan.Membership.Voters, parent.MemberId) && s.isInitialVoterPending(parent.MemberId, split) {
 					predicted[split.ChildId] = append(predicted[split.ChildId], s.predictChildReport(parent, split))
 				}
 			}
@@ -58,7 +58,7 @@ func (s *recoverySurvey) omitAbandonedReplicas() {
 
 func (s *recoverySurvey) predictChildReport(parent *pb.RaftReplicaReport, split *pb.Split) *pb.RaftReplicaReport {
 	// The state can be more recent than the report.
-	return changelog.PredictForkReport(parent, changelog.Fork{
+	return changelog.PredictChildReport(parent, changelog.Split{
 		ID: changelog.GroupID(split.ChildId), Index: split.Index, Term: split.Term, Voters: split.Voters, HasState: hasChild(s.getState(parent), split.ChildId),
 	})
 }
@@ -152,8 +152,8 @@ func (s *recoverySurvey) collectReports() map[uint32][]*pb.RaftReplicaReport {
 	return reports
 }
 
-// isFounderPending reports whether member, whose node survives, is a founder of a child that the node has never had.
-func (s *recoverySurvey) isFounderPending(member uint64, split *pb.Split) bool {
+// isInitialVoterPending reports whether member, whose node survives, is an initial voter of a child that the node has never had.
+func (s *recoverySurvey) isInitialVoterPending(member uint64, split *pb.Split) bool {
 	node := s.nodes[clustermap.NodeID(changelog.GetMemberNodeID(member))]
 	return slices.Contains(split.Voters, member) && !slices.Contains(node.InactiveGroupIds, split.ChildId) &&
 		!slices.ContainsFunc(node.Replicas, func(report *pb.RaftReplicaReport) bool { return report.GroupId == split.ChildId })

@@ -17,7 +17,7 @@ func TestLostAddressMayHaveReplacementThatLacksNoReplica(t *testing.T) {
 		Partitions: []*pb.PartitionInfo{{Id: 1, Range: keyspace.FullRange.Encode(), Placement: &pb.Placement{NodeIds: []uint64{1}}}},
 	})
 	require.NoError(t, err)
-	survey := &recoverySurvey{clusterMap: current, nodes: map[clustermap.NodeID]*survivor{2: {InspectNodeResponse: &pb.InspectNodeResponse{Node: replacement}}}}
+	survey := &recoverySurvey{clusterMap: current, nodes: map[clustermap.NodeID]*reachableNode{2: {InspectNodeResponse: &pb.InspectNodeResponse{Node: replacement}}}}
 	_, err = survey.findLostNodes([]string{"b"})
 	require.ErrorContains(t, err, "has its data")
 

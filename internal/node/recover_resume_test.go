@@ -83,7 +83,7 @@ func TestInterruptedRecoveryBlocksChangesAndKeepsItsReport(t *testing.T) {
 	c := startCluster(t, 3)
 	c.checkReplicas()
 	stopNodes(c.nodes[1:]...)
-	interrupted := &recovery{pool: c.pool}
+	interrupted := &recoveryRun{pool: c.pool}
 	require.NoError(t, interrupted.planFirstRound(c.newContext(), c.newRecoverConfig(c.nodes[1:]...)))
 	c.waitUntil(func() error {
 		if err := interrupted.planNextRound(t.Context()); err != nil {

@@ -101,7 +101,7 @@ func newSurveyOfRanges(t *testing.T, lastCoveredIDs map[uint32]uint32) *recovery
 			node.Partitions[id] = &pb.InspectedPartition{Range: &pb.KeyRange{First: encoded.Partitions[id-1].Range.First, Last: encoded.Partitions[last-1].Range.Last}}
 		}
 	}
-	return &recoverySurvey{clusterMap: current, nodes: map[clustermap.NodeID]*survivor{1: {InspectNodeResponse: node}}}
+	return &recoverySurvey{clusterMap: current, nodes: map[clustermap.NodeID]*reachableNode{1: {InspectNodeResponse: node}}}
 }
 
 func TestRecoveryRefusesKeysThatOnlyEmptyReplicaHas(t *testing.T) {

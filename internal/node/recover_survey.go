@@ -15,10 +15,11 @@ import (
 	"github.com/genswitch/genswitch/internal/node/control"
 )
 
+// inspectionTimeout bounds the first call to an address, which may be that of a lost node. A node that has answered gets recoveryCallTimeout.
 const inspectionTimeout = 3 * time.Second
 
-// survivor is a node that answered at Target.
-type survivor struct {
+// reachableNode is a node that answered at Target.
+type reachableNode struct {
 	transport.Target
 	*pb.InspectNodeResponse
 }
@@ -26,7 +27,7 @@ type survivor struct {
 // recoverySurvey holds the newest map on any node, and the nodes in it that answer, members or replaced.
 type recoverySurvey struct {
 	clusterMap *clustermap.Map
-	nodes      map[clustermap.NodeID]*survivor
+	nodes      map[clustermap.NodeID]*reachableNode
 	// earlierReports, by group ID, precede every inspection in nodes.
 	earlierReports map[uint32][]*pb.RaftReplicaReport
 	// deletionRequests, by address, delete the replicas that omitAbandonedReplicas has removed from nodes.
@@ -36,21 +37,21 @@ type recoverySurvey struct {
 // surveySurvivors asks the seeds, and then every address that an answer names, except those of lostIDs. The map cannot
 // follow a change of address without the control group, so nodes are recognized by their IDs.
 func surveySurvivors(ctx context.Context, pool *transport.Pool, seeds []string, lostIDs []uint64) (*recoverySurvey, error) {
-	s := &recoverySurvey{nodes: map[clustermap.NodeID]*survivor{}}
-	var answers []*survivor
+	s := &recoverySurvey{nodes: map[clustermap.NodeID]*reachableNode{}}
+	var answers []*reachableNode
 	isAsked := map[string]bool{}
 	for addresses := seeds; len(addresses) > 0; {
 		// The lost nodes are expected to fail.
 		responses, err := callEachAddress(addresses, func(address string) (*pb.InspectNodeResponse, error) {
-			return inspectNode(ctx, pool, transport.Target{Address: address})
+			return inspectNode(ctx, pool, transport.Target{Address: address}, inspectionTimeout)
 		})
 		var mapAddresses []string
 		for i, response := range responses {
 			if isAsked[addresses[i]] = true; response == nil {
 				continue
 			}
-			answers = append(answers, &survivor{transport.Target{Address: addresses[i], NodeID: response.Node.GetId()}, response})
-			if s.clusterMap == nil || response.MapVersion > s.clusterMap.Version {
+			answers = append(answers, &reachableNode{transport.Target{Address: addresses[i], NodeID: response.Node.GetId()}, response})
+			if response.MapVersion > 0 && (s.clusterMap == nil || response.MapVersion > s.clusterMap.Version) {
 				mapAddresses = append(mapAddresses, addresses[i])
 			}
 		}
@@ -61,6 +62,9 @@ func surveySurvivors(ctx context.Context, pool *transport.Pool, seeds []string, 
 			if s.clusterMap, err = fetchClusterMap(ctx, pool, mapAddresses); err != nil {
 				return nil, err
 			}
+		}
+		if s.clusterMap == nil {
+			return nil, newRefusalError("none of the nodes %v knows a cluster", addresses)
 		}
 		addresses = slices.DeleteFunc(s.listKnownAddresses(answers, lostIDs), func(address string) bool { return isAsked[address] })
 	}
@@ -77,8 +81,8 @@ func surveySurvivors(ctx context.Context, pool *transport.Pool, seeds []string, 
 	return s, s.repeatInspections(ctx, pool)
 }
 
-func inspectNode(ctx context.Context, pool *transport.Pool, target transport.Target) (*pb.InspectNodeResponse, error) {
-	return transport.Call(ctx, pool, target, inspectionTimeout, pb.NewNodeClient,
+func inspectNode(ctx context.Context, pool *transport.Pool, target transport.Target, timeout time.Duration) (*pb.InspectNodeResponse, error) {
+	return transport.Call(ctx, pool, target, timeout, pb.NewNodeClient,
 		func(ctx context.Context, client pb.NodeClient) (*pb.InspectNodeResponse, error) {
 			return client.InspectNode(ctx, &pb.InspectNodeRequest{})
 		})
@@ -90,7 +94,7 @@ func (s *recoverySurvey) repeatInspections(ctx context.Context, pool *transport.
 	var inspections errgroup.Group
 	for _, node := range s.nodes {
 		inspections.Go(func() (err error) {
-			if node.InspectNodeResponse, err = inspectNode(ctx, pool, node.Target); err != nil {
+			if node.InspectNodeResponse, err = inspectNode(ctx, pool, node.Target, recoveryCallTimeout); err != nil {
 				return fmt.Errorf("inspect node %s: %w: %w", node.Address, ErrNoAnswer, err)
 			}
 			return nil
@@ -101,7 +105,7 @@ func (s *recoverySurvey) repeatInspections(ctx context.Context, pool *transport.
 
 // fetchClusterMap returns the newest map at addresses, and binds pool to its cluster.
 func fetchClusterMap(ctx context.Context, pool *transport.Pool, addresses []string) (*clustermap.Map, error) {
-	newest, err := fetchNewestMap(ctx, pool, addresses)
+	newest, err := fetchNewestMap(ctx, pool, addresses, recoveryCallTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("fetch the cluster map: %w", err)
 	}
@@ -121,10 +125,10 @@ func (s *recoverySurvey) listCandidates(lostIDs []uint64) []*pb.NodeInfo {
 }
 
 // listKnownAddresses returns the addresses that the map and the replicas have for the nodes that have not answered.
-func (s *recoverySurvey) listKnownAddresses(answers []*survivor, lostIDs []uint64) (addresses []string) {
+func (s *recoverySurvey) listKnownAddresses(answers []*reachableNode, lostIDs []uint64) (addresses []string) {
 	isSilent := map[uint64]bool{}
 	for _, node := range s.listCandidates(lostIDs) {
-		if !slices.ContainsFunc(answers, func(answer *survivor) bool { return answer.NodeID == node.Id }) {
+		if !slices.ContainsFunc(answers, func(answer *reachableNode) bool { return answer.NodeID == node.Id }) {
 			addresses, isSilent[node.Id] = append(addresses, node.Address), true
 		}
 	}
@@ -182,7 +186,7 @@ func (s *recoverySurvey) findLostNodes(lostAddresses []string) (lost []clusterma
 	return lost, nil
 }
 
-func (s *survivor) isVoterEverywhere(current *clustermap.Map) bool {
+func (s *reachableNode) isVoterEverywhere(current *clustermap.Map) bool {
 	isVoter := map[uint32]bool{}
 	for _, replica := range s.Replicas {
 		isVoter[replica.GroupId] = slices.Contains(replica.Membership.Voters, replica.MemberId)

@@ -43,7 +43,7 @@ func newSurveyOfSplit(t *testing.T) *recoverySurvey {
 	require.NoError(t, err)
 	current, err := clustermap.Decode(encoded)
 	require.NoError(t, err)
-	survey := &recoverySurvey{clusterMap: current, nodes: map[clustermap.NodeID]*survivor{}}
+	survey := &recoverySurvey{clusterMap: current, nodes: map[clustermap.NodeID]*reachableNode{}}
 	voters, keys := []uint64{1 << 24, 2 << 24, 3 << 24}, current.Partitions[0].Range
 	childKeys := keyspace.Range{First: keyspace.Key{OrgHash: 1 << 63}, Last: keys.Last}
 	for i, member := range voters {
@@ -58,20 +58,20 @@ func newSurveyOfSplit(t *testing.T) *recoverySurvey {
 				GroupId: id, MemberId: member, Membership: &pb.RaftMembership{Voters: voters}, LastIndex: 1, IsProven: true,
 			})
 		}
-		survey.nodes[clustermap.NodeID(i+1)] = &survivor{InspectNodeResponse: node}
+		survey.nodes[clustermap.NodeID(i+1)] = &reachableNode{InspectNodeResponse: node}
 	}
 	return survey
 }
 
-func TestRecoveryWaitsForFoundersThatCompleteAMajority(t *testing.T) {
+func TestRecoveryWaitsForInitialVotersThatCompleteAMajority(t *testing.T) {
 	for name, test := range map[string]struct {
-		modify   func(first, second *survivor)
+		modify   func(first, second *reachableNode)
 		isAtRisk bool
 	}{
-		"pending founder":  {func(_, _ *survivor) {}, false},
-		"no replica yet":   {func(first, _ *survivor) { first.Replicas = first.Replicas[:2] }, false},
-		"removed founder":  {func(_, second *survivor) { second.InactiveGroupIds = []uint32{2} }, true},
-		"unproven founder": {func(_, second *survivor) { second.Replicas[1].IsProven = false }, true},
+		"pending initial voter":  {func(_, _ *reachableNode) {}, false},
+		"no replica yet":         {func(first, _ *reachableNode) { first.Replicas = first.Replicas[:2] }, false},
+		"removed initial voter":  {func(_, second *reachableNode) { second.InactiveGroupIds = []uint32{2} }, true},
+		"unproven initial voter": {func(_, second *reachableNode) { second.Replicas[1].IsProven = false }, true},
 	} {
 		survey := newSurveyOfSplit(t)
 		delete(survey.nodes, 3)

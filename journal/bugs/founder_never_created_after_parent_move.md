@@ -9,6 +9,6 @@
 **Fix.** [A replica settles its forks before its removal](split_child_lost_with_one_disk.md). Tombstones list the splits too, since they also announce
 removals.
 
-**Test.** `changelog.TestRemovedFounderWithoutForkEntryCreatesEmptyVoter`.
+**Test.** `changelog.TestRemovedInitialVoterWithoutSplitEntryCreatesEmptyVoter`.
 
 **Cost.** None beyond that of the shared fix.

@@ -10,7 +10,7 @@
 to proofs. It does so after every start, and the [commit file](damaged_log_tail_and_old_disk.md) keeps the entry across a reboot. The first fix reported it only
 during the run that had found the disk old, so a second restart hid the loss again.
 
-**Test.** `changelog.TestMarkExposesLostCommitOfForkThatTheOldDiskLacks`.
+**Test.** `changelog.TestMarkExposesLostCommitOfSplitThatTheOldDiskLacks`.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@ proof as a second old disk.
 
 **Fix.** [A replica settles its forks before its removal](split_child_lost_with_one_disk.md).
 
-**Test.** `changelog.TestRemovedFounderIsNoSecondOldDisk`. The seed is among the regression seeds.
+**Test.** `changelog.TestRemovedInitialVoterIsNoSecondOldDisk`. The seed is among the regression seeds.
 
 **Cost.** None beyond that of the shared fix.

@@ -9,7 +9,7 @@
 **Fix.** A replica that has missed a split first surveys the nodes. It waits until each of its keys is in its group's leader, in a later partition or in the result of a split.
 A recovery can also detach a replica that waits for its removal.
 
-**Test.** `node.TestSnapshotOfParentWaitsUntilRecoveryHasTakenLostChild`, `TestLaterCopiesMustCoverEveryKeyOfLaggingReplica` and `changelog.TestRemovalWaitsWhileReplicaMayHoldLastCopyOfFork`.
+**Test.** `node.TestSnapshotOfParentWaitsUntilRecoveryHasTakenLostChild`, `TestLaterCopiesMustCoverEveryKeyOfLaggingReplica` and `changelog.TestRemovalWaitsWhileReplicaMayHoldLastCopyOfSplit`.
 
 **Cost.** One survey for each such snapshot or removal, which takes 50 ms beside a paused node. While no replica of a descendant runs, the lagging replica neither catches up nor learns of erasures, and a
 majority that needs its node does not commit.

@@ -8,6 +8,6 @@
 
 **Fix.** The nodes are inspected again after the map is fetched. A founder that votes in the parent, and has never had the child, counts as a survivor if the child then has a proven majority. Nodes report their tombstones, which distinguish such a founder from a removed one.
 
-**Test.** `node.TestSplitDuringSurveyIsNotLost` and `node.TestRecoveryWaitsForFoundersThatCompleteAMajority`.
+**Test.** `node.TestSplitDuringSurveyIsNotLost` and `node.TestRecoveryWaitsForInitialVotersThatCompleteAMajority`.
 
 **Cost.** One more call to each node in a round.

@@ -9,6 +9,6 @@ and acknowledge writes that the forced voter then discarded.
 
 **Fix.** They always count, and the recovery waits for them. One whose log lacks the split counts as empty.
 
-**Test.** `node.TestRecoveryExcludesNoFounderThatHasYetToCreateTheChild`.
+**Test.** `node.TestRecoveryExcludesNoInitialVoterThatHasYetToCreateTheChild`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** The recovery first *detaches* the lagging replica. That is durable, and to its group it equals a removal. The replica applies the rest of its own log, and then a
 split for each lost child, under a new ID. The recovery deletes it once the children exist. The parent keeps all writes of the later replica.
 
-**Test.** `node.TestRecoveryTakesChildrenFromLaggingReplicaAndParentFromCurrentOne` and `TestRecoveryDetachesFounderOnlyIfItsLogLacksTheSplit`.
+**Test.** `node.TestRecoveryTakesChildrenFromLaggingReplicaAndParentFromCurrentOne` and `TestRecoveryDetachesInitialVoterOnlyIfItsLogLacksTheSplit`.
 
 **Cost.** One more copy of the parent. Until `recover` runs, the lagging replica [must be kept](parent_overwrites_last_copy_of_child.md).
 

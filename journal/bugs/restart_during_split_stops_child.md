@@ -9,7 +9,7 @@
 **Fix.** A stopping replica first finishes the entries that it is applying, and the children that these create get tokens too. It then applies nothing
 until its token is settled, which decides whether later forks are proven.
 
-**Test.** `changelog.TestPlannedStopDuringForkNeedsNoDeadVoter`.
+**Test.** `changelog.TestPlannedStopDuringSplitNeedsNoDeadVoter`.
 
 **Cost.** Such a stop takes up to 2.4 s longer. A replica that is still applying after that gets no token, as after a crash.
 

@@ -1360,12 +1360,12 @@ type RaftMembership struct {
 	Learners []uint64 `protobuf:"fixed64,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// Members that a forced recovery removed. No later membership may contain them.
 	Excluded []uint64 `protobuf:"fixed64,5,rep,packed,name=excluded,proto3" json:"excluded,omitempty"`
-	// The groups that this one is a fork of, nearest first.
+	// The groups that this one was split from, nearest first.
 	Ancestors []uint32 `protobuf:"varint,20,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// The latest known incarnations of the members' nodes. A RaftReplicaState omits them.
 	Incarnations []*RaftIncarnation `protobuf:"bytes,21,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
-	// Committed forks of this group, among them all before index.
-	Forks []*RaftFork `protobuf:"bytes,22,rep,name=forks,proto3" json:"forks,omitempty"`
+	// Committed splits of this group, among them all before index.
+	Splits []*RaftSplit `protobuf:"bytes,22,rep,name=splits,proto3" json:"splits,omitempty"`
 	// The membership is joint if either is set. Its incoming half is voters without removed_voters, and its
 	// outgoing half is voters without added_voters. A quorum is a majority of each.
 	AddedVoters   []uint64 `protobuf:"fixed64,23,rep,packed,name=added_voters,json=addedVoters,proto3" json:"added_voters,omitempty"`
@@ -1457,9 +1457,9 @@ func (x *RaftMembership) GetIncarnations() []*RaftIncarnation {
 	return nil
 }
 
-func (x *RaftMembership) GetForks() []*RaftFork {
+func (x *RaftMembership) GetSplits() []*RaftSplit {
 	if x != nil {
-		return x.Forks
+		return x.Splits
 	}
 	return nil
 }
@@ -1710,32 +1710,32 @@ func (x *RaftReplicaReport) GetAppliedIndex() uint64 {
 }
 
 // A group that an entry of another group creates.
-type RaftFork struct {
+type RaftSplit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// The entry in the parent's log. The term is 0 if the entry does not carry it.
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// The members of the parent that found the group.
+	// The members of the parent that are the first voters of the group.
 	Voters        []uint64 `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RaftFork) Reset() {
-	*x = RaftFork{}
+func (x *RaftSplit) Reset() {
+	*x = RaftSplit{}
 	mi := &file_changelog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RaftFork) String() string {
+func (x *RaftSplit) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RaftFork) ProtoMessage() {}
+func (*RaftSplit) ProtoMessage() {}
 
-func (x *RaftFork) ProtoReflect() protoreflect.Message {
+func (x *RaftSplit) ProtoReflect() protoreflect.Message {
 	mi := &file_changelog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1747,33 +1747,33 @@ func (x *RaftFork) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RaftFork.ProtoReflect.Descriptor instead.
-func (*RaftFork) Descriptor() ([]byte, []int) {
+// Deprecated: Use RaftSplit.ProtoReflect.Descriptor instead.
+func (*RaftSplit) Descriptor() ([]byte, []int) {
 	return file_changelog_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *RaftFork) GetGroupId() uint32 {
+func (x *RaftSplit) GetGroupId() uint32 {
 	if x != nil {
 		return x.GroupId
 	}
 	return 0
 }
 
-func (x *RaftFork) GetIndex() uint64 {
+func (x *RaftSplit) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *RaftFork) GetTerm() uint64 {
+func (x *RaftSplit) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *RaftFork) GetVoters() []uint64 {
+func (x *RaftSplit) GetVoters() []uint64 {
 	if x != nil {
 		return x.Voters
 	}
@@ -2071,7 +2071,7 @@ type RaftReplicaState struct {
 	Diverged bool `protobuf:"varint,40,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// Set with unproven: the last entry that this node has seen committed, which its log may have lost.
 	MarkedCommit *RaftCommittedEntry `protobuf:"bytes,41,opt,name=marked_commit,json=markedCommit,proto3" json:"marked_commit,omitempty"`
-	// If not 0, this recovery has taken the replica out of its group, to create lost forks from its state.
+	// If not 0, this recovery has taken the replica out of its group, to create lost children from its state.
 	DetachingRecoveryNumber uint64 `protobuf:"varint,42,opt,name=detaching_recovery_number,json=detachingRecoveryNumber,proto3" json:"detaching_recovery_number,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
@@ -2356,7 +2356,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x12RaftCommittedEntry\x12'\n" +
 	"\x0frecovery_number\x18\x01 \x01(\x04R\x0erecoveryNumber\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd0\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd3\x03\n" +
 	"\x0eRaftMembership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x16\n" +
@@ -2364,8 +2364,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\blearners\x18\x04 \x03(\x06R\blearners\x12\x1a\n" +
 	"\bexcluded\x18\x05 \x03(\x06R\bexcluded\x12\x1c\n" +
 	"\tancestors\x18\x14 \x03(\rR\tancestors\x12A\n" +
-	"\fincarnations\x18\x15 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\fincarnations\x12,\n" +
-	"\x05forks\x18\x16 \x03(\v2\x16.genswitch.v1.RaftForkR\x05forks\x12!\n" +
+	"\fincarnations\x18\x15 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\fincarnations\x12/\n" +
+	"\x06splits\x18\x16 \x03(\v2\x17.genswitch.v1.RaftSplitR\x06splits\x12!\n" +
 	"\fadded_voters\x18\x17 \x03(\x06R\vaddedVoters\x12%\n" +
 	"\x0eremoved_voters\x18\x18 \x03(\x06R\rremovedVoters\x12\x1a\n" +
 	"\bpromoted\x18( \x03(\x06R\bpromoted\x126\n" +
@@ -2396,8 +2396,8 @@ const file_changelog_proto_rawDesc = "" +
 	"isDiverged\x12\x1f\n" +
 	"\vis_detached\x18\f \x01(\bR\n" +
 	"isDetached\x12#\n" +
-	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\"g\n" +
-	"\bRaftFork\x12\x19\n" +
+	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\"h\n" +
+	"\tRaftSplit\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
@@ -2499,7 +2499,7 @@ var file_changelog_proto_goTypes = []any{
 	(*RaftMembership)(nil),            // 17: genswitch.v1.RaftMembership
 	(*RaftRecovery)(nil),              // 18: genswitch.v1.RaftRecovery
 	(*RaftReplicaReport)(nil),         // 19: genswitch.v1.RaftReplicaReport
-	(*RaftFork)(nil),                  // 20: genswitch.v1.RaftFork
+	(*RaftSplit)(nil),                 // 20: genswitch.v1.RaftSplit
 	(*RaftSnapshotChunk)(nil),         // 21: genswitch.v1.RaftSnapshotChunk
 	(*RaftSnapshotHeader)(nil),        // 22: genswitch.v1.RaftSnapshotHeader
 	(*RaftCreateReplicaRequest)(nil),  // 23: genswitch.v1.RaftCreateReplicaRequest
@@ -2527,7 +2527,7 @@ var file_changelog_proto_depIdxs = []int32{
 	17, // 17: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
 	16, // 18: genswitch.v1.RaftStateReply.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
 	3,  // 19: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
-	20, // 20: genswitch.v1.RaftMembership.forks:type_name -> genswitch.v1.RaftFork
+	20, // 20: genswitch.v1.RaftMembership.splits:type_name -> genswitch.v1.RaftSplit
 	18, // 21: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
 	17, // 22: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
 	22, // 23: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader

@@ -465,12 +465,12 @@ func (m *RaftMembership) CloneVT() *RaftMembership {
 		}
 		r.Incarnations = tmpContainer
 	}
-	if rhs := m.Forks; rhs != nil {
-		tmpContainer := make([]*RaftFork, len(rhs))
+	if rhs := m.Splits; rhs != nil {
+		tmpContainer := make([]*RaftSplit, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Forks = tmpContainer
+		r.Splits = tmpContainer
 	}
 	if rhs := m.AddedVoters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -551,11 +551,11 @@ func (m *RaftReplicaReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RaftFork) CloneVT() *RaftFork {
+func (m *RaftSplit) CloneVT() *RaftSplit {
 	if m == nil {
-		return (*RaftFork)(nil)
+		return (*RaftSplit)(nil)
 	}
-	r := new(RaftFork)
+	r := new(RaftSplit)
 	r.GroupId = m.GroupId
 	r.Index = m.Index
 	r.Term = m.Term
@@ -571,7 +571,7 @@ func (m *RaftFork) CloneVT() *RaftFork {
 	return r
 }
 
-func (m *RaftFork) CloneMessageVT() proto.Message {
+func (m *RaftSplit) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1413,17 +1413,17 @@ func (this *RaftMembership) EqualVT(that *RaftMembership) bool {
 			}
 		}
 	}
-	if len(this.Forks) != len(that.Forks) {
+	if len(this.Splits) != len(that.Splits) {
 		return false
 	}
-	for i, vx := range this.Forks {
-		vy := that.Forks[i]
+	for i, vx := range this.Splits {
+		vy := that.Splits[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &RaftFork{}
+				p = &RaftSplit{}
 			}
 			if q == nil {
-				q = &RaftFork{}
+				q = &RaftSplit{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1559,7 +1559,7 @@ func (this *RaftReplicaReport) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *RaftFork) EqualVT(that *RaftFork) bool {
+func (this *RaftSplit) EqualVT(that *RaftSplit) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1586,8 +1586,8 @@ func (this *RaftFork) EqualVT(that *RaftFork) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *RaftFork) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RaftFork)
+func (this *RaftSplit) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RaftSplit)
 	if !ok {
 		return false
 	}
@@ -3054,9 +3054,9 @@ func (m *RaftMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
-	if len(m.Forks) > 0 {
-		for iNdEx := len(m.Forks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Forks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Splits) > 0 {
+		for iNdEx := len(m.Splits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Splits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -3330,7 +3330,7 @@ func (m *RaftReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RaftFork) MarshalVT() (dAtA []byte, err error) {
+func (m *RaftSplit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3343,12 +3343,12 @@ func (m *RaftFork) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RaftFork) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RaftSplit) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RaftFork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RaftSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4316,8 +4316,8 @@ func (m *RaftMembership) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Forks) > 0 {
-		for _, e := range m.Forks {
+	if len(m.Splits) > 0 {
+		for _, e := range m.Splits {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4411,7 +4411,7 @@ func (m *RaftReplicaReport) SizeVT() (n int) {
 	return n
 }
 
-func (m *RaftFork) SizeVT() (n int) {
+func (m *RaftSplit) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -7530,7 +7530,7 @@ func (m *RaftMembership) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 22:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Splits", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7557,8 +7557,8 @@ func (m *RaftMembership) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Forks = append(m.Forks, &RaftFork{})
-			if err := m.Forks[len(m.Forks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Splits = append(m.Splits, &RaftSplit{})
+			if err := m.Splits[len(m.Splits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8247,7 +8247,7 @@ func (m *RaftReplicaReport) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RaftFork) UnmarshalVT(dAtA []byte) error {
+func (m *RaftSplit) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8270,10 +8270,10 @@ func (m *RaftFork) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RaftFork: wiretype end group for non-group")
+			return fmt.Errorf("proto: RaftSplit: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RaftFork: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RaftSplit: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

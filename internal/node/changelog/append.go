@@ -47,11 +47,11 @@ func (g *Group) sendAppend(recipient memberID, message *pb.RaftMessage) {
 		g.log.countBytes(min(flow.acknowledgedIndex, body.Index), lastIndex) >= largeAppendBytes:
 		// If the link is only full, a report would make Raft repeat the appends in its queue. The rejection follows those.
 		flow.appendLaneIndex, isReachable = lastIndex, true
-		if !messenger.queueMessage(recipient.getNodeID(), appendLane, message) && len(body.Entries) > 0 {
+		if !messenger.queueMessage(recipient.GetNodeID(), appendLane, message) && len(body.Entries) > 0 {
 			flow.hasGap = true
 		}
 	default:
-		isReachable = messenger.queueMessage(recipient.getNodeID(), controlLane, message)
+		isReachable = messenger.queueMessage(recipient.GetNodeID(), controlLane, message)
 	}
 	if !isReachable {
 		g.node.ReportUnreachable(uint64(recipient))

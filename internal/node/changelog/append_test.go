@@ -51,7 +51,7 @@ func TestSlowLinkCarriesEachLargeEntryOnce(t *testing.T) {
 			if path.to != c.nodes[nodeC].address || len(entry.Data) < largeAppendBytes {
 				continue
 			}
-			if _, isRepeated := sentEntries.LoadOrStore(entryID{body.Term, entry.Index}, true); isRepeated {
+			if _, isRepeated := sentEntries.LoadOrStore(entryID{Term: body.Term, Index: entry.Index}, true); isRepeated {
 				t.Errorf("the leader of term %d has sent entry %d twice", body.Term, entry.Index)
 			}
 		}

@@ -34,7 +34,7 @@ func (g *Group) startApplying() {
 	}
 }
 
-// canApply is false while a shutdown token is unsettled, since that decides whether a new fork is proven.
+// canApply is false while a shutdown token is unsettled, since that decides whether a split's child is proven.
 func (g *Group) canApply() bool {
 	return len(g.applyQueue) > 0 && !g.isApplyPaused && (g.state.ShutdownToken == nil || g.isRemoved)
 }
@@ -89,7 +89,7 @@ func (g *Group) applyEntries(task applyTask) error {
 	if len(results) != len(entries) {
 		return fmt.Errorf("the state machine returned %d results for %d entries", len(results), len(entries))
 	}
-	if err := g.createForks(); err != nil {
+	if err := g.createChildren(); err != nil {
 		return err
 	}
 	g.update(func() {
@@ -97,7 +97,7 @@ func (g *Group) applyEntries(task applyTask) error {
 		g.recordDigests(entries)
 		for i, entry := range task.entries {
 			g.log.evictEntry(entry.GetIndex())
-			g.resolveProposals(entryID{entry.GetTerm(), entry.GetIndex()}, results[i])
+			g.resolveProposals(entryID{Term: entry.GetTerm(), Index: entry.GetIndex()}, results[i])
 			if entry.GetType() == raftpb.EntryConfChangeV2 {
 				g.adoptMembership(decodeMembershipChange(entry))
 			}

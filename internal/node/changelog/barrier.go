@@ -11,6 +11,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // roundTimeoutTicks bounds how long callers wait for one round, and so the number of rounds.
@@ -160,7 +161,7 @@ func (g *Group) requestReadIndex() {
 // formsMajorityWith reports whether this replica leads, and needs only follower for a majority.
 func (g *Group) formsMajorityWith(follower memberID) bool {
 	return g.isLeader() && follower != g.memberID && slices.Contains(g.state.Membership.Voters, uint64(follower)) &&
-		hasMajority(g.state.Membership, func(voter uint64) bool { return memberID(voter) == g.memberID || memberID(voter) == follower })
+		raftgroup.HasMajority(g.state.Membership, func(voter uint64) bool { return memberID(voter) == g.memberID || memberID(voter) == follower })
 }
 
 // answerReadIndex answers a follower's request at once if the two of them are a majority, and

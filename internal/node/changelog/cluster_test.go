@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 const (
@@ -291,7 +292,7 @@ func (c *testCluster) waitUntilPlaced(nodeIndexes ...int) {
 					continue
 				}
 				isPlaced := false
-				group.update(func() { isPlaced = len(listMembers(group.state.Membership)) == len(expected) })
+				group.update(func() { isPlaced = len(raftgroup.ListMembers(group.state.Membership)) == len(expected) })
 				if status := group.GetStatus(); !isPlaced || status.Unproven || !slices.Equal(slices.Sorted(slices.Values(status.Voters)), expected) {
 					return false
 				}
@@ -372,7 +373,7 @@ func (c *testCluster) requireValues(groupID GroupID, expected []uint64, nodeInde
 			values, isServed = c.readValues(nodeIndex, groupID)
 			return isServed
 		})
-		if missing := subtractMembers(expected, values...); len(missing) > 0 {
+		if missing := raftgroup.SubtractMembers(expected, values...); len(missing) > 0 {
 			c.t.Fatalf("node %d lacks %d acknowledged values of group %d", nodeIndex, len(missing), groupID)
 		}
 	}

@@ -67,7 +67,7 @@ type Config struct {
 	ListStoredGroups func() ([]GroupID, error)
 	// IsStateDamaged, if set, reports whether an error of a Snapshot means that another voter must send it.
 	IsStateDamaged func(error) bool
-	// MayHoldLastCopy, if set, reports whether a part of the state of a replica that has missed a fork is on no other running node.
+	// MayHoldLastCopy, if set, reports whether a part of the state of a replica that has missed a split is on no other running node.
 	// A snapshot or a removal waits meanwhile.
 	MayHoldLastCopy func(context.Context, GroupID) bool
 	// OnFatalError is called at most once, after the host has stopped all groups.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // Raft assumes that equal log indexes hold equal entries, and that applying them gives equal states. Every message
@@ -84,7 +85,7 @@ func (g *Group) describeDigest(recipient memberID, expectsReply bool) *pb.RaftDi
 }
 
 func (g *Group) sendDigest(recipient memberID, expectsReply bool) {
-	g.host.messenger.queueMessage(recipient.getNodeID(), controlLane, &pb.RaftMessage{
+	g.host.messenger.queueMessage(recipient.GetNodeID(), controlLane, &pb.RaftMessage{
 		GroupId: uint32(g.id), FromMemberId: uint64(g.memberID), ToMemberId: uint64(recipient), Digest: g.describeDigest(recipient, expectsReply),
 	})
 }
@@ -93,7 +94,7 @@ func (g *Group) sendDigest(recipient memberID, expectsReply bool) {
 func (g *Group) requestDigests(index uint64) {
 	if d := &g.divergence; d.requestIndex < index || g.tick-d.requestTick >= retryTicks {
 		d.requestIndex, d.requestTick = g.appliedIndex, g.tick
-		for _, voter := range subtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
+		for _, voter := range raftgroup.SubtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
 			g.sendDigest(memberID(voter), true)
 		}
 	}
@@ -124,7 +125,7 @@ func (g *Group) recordLostHistory() {
 	if g.divergence.machine == nil {
 		return
 	}
-	for _, voter := range subtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
+	for _, voter := range raftgroup.SubtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
 		g.getPeer(memberID(voter)).comparison = digestComparison{index: g.state.CommitIndex, isDifferent: true}
 	}
 	g.updateDivergence()
@@ -139,10 +140,10 @@ func (g *Group) updateDivergence() {
 			differenceIndex = max(differenceIndex, g.getPeer(memberID(voter)).comparison.index)
 		}
 	}
-	isDiverged := (differenceIndex > 0 || g.state.Diverged) && !hasMajority(membership, func(voter uint64) bool {
+	isDiverged := (differenceIndex > 0 || g.state.Diverged) && !raftgroup.HasMajority(membership, func(voter uint64) bool {
 		return memberID(voter) == g.memberID || g.getPeer(memberID(voter)).comparison.isEqualThrough(differenceIndex)
 	})
-	g.divergence.isOutvoted = hasMajority(membership, isDifferent)
+	g.divergence.isOutvoted = raftgroup.HasMajority(membership, isDifferent)
 	if isDiverged == g.state.Diverged {
 		return
 	}

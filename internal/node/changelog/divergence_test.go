@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // startWithLeaderA returns a cluster whose replicas are equal.
@@ -65,7 +66,7 @@ func TestLeaderAnswersNoReadBeforeSecondVoterHasItsDigest(t *testing.T) {
 	c := startWithLeaderA(t, 3)
 	leader, _ := c.findReplica(nodeA, 1)
 	leader.update(func() {
-		follower := newMemberID(c.nodes[nodeB].id, 0)
+		follower := raftgroup.NewMemberID(c.nodes[nodeB].id, 0)
 		for _, peer := range leader.peers {
 			peer.comparison = digestComparison{}
 		}

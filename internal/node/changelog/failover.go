@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // When a process ends, its kernel closes and refuses connections. Its followers then need not wait
@@ -21,7 +23,7 @@ func isClosedByPeer(err error) bool {
 func (h *Host) forgetLeadersOn(nodeID NodeID) {
 	for _, group := range *h.groups.Load() {
 		group.update(func() {
-			if group.role == raft.StateFollower && group.leader.getNodeID() == nodeID {
+			if group.role == raft.StateFollower && group.leader.GetNodeID() == nodeID {
 				group.forgetLeader()
 			}
 		})
@@ -30,11 +32,11 @@ func (h *Host) forgetLeadersOn(nodeID NodeID) {
 
 func (g *Group) forgetLeader() {
 	// The voters campaign one after another, since a split vote would cost a whole timeout.
-	successors := subtractMembers(g.state.Membership.GetVoters(), uint64(g.leader))
+	successors := raftgroup.SubtractMembers(g.state.Membership.GetVoters(), uint64(g.leader))
 	if rank := slices.Index(successors, uint64(g.memberID)); rank >= 0 {
 		g.failoverTick = g.tick + 1 + int64(rank)*retryTicks
 	}
-	g.host.startProbing(g.leader.getNodeID())
+	g.host.startProbing(g.leader.GetNodeID())
 	_ = g.node.ForgetLeader() // A follower accepts it.
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -94,7 +95,7 @@ func (t *incarnationTable) countStateRecord() {
 // membership thus fences the same copies as the voters that answered their successors' proofs.
 func (h *Host) attachIncarnations(membership *pb.RaftMembership) *pb.RaftMembership {
 	attached := membership.CloneVT()
-	for _, nodeID := range collectNodeIDs(listMembers(membership)) {
+	for _, nodeID := range raftgroup.CollectNodeIDs(raftgroup.ListMembers(membership)) {
 		if nodeID == h.config.NodeID {
 			attached.Incarnations = append(attached.Incarnations, h.describeIncarnation())
 		} else if latest := h.incarnations.getLatest(nodeID); latest != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // Group is this node's replica of one Raft group.
@@ -37,7 +38,7 @@ type Group struct {
 
 	mutex     sync.Mutex
 	isStopped bool
-	// isRemoved means that the replica is no member, and stops once it has settled its forks.
+	// isRemoved means that the replica is no member, and stops once it has applied its pending splits.
 	isRemoved bool
 	node      *raft.RawNode
 	// state is durable once pendingWrites is empty, except for its commit index. Its membership is
@@ -234,16 +235,16 @@ func (g *Group) GetStatus() GroupStatus {
 	defer g.mutex.Unlock()
 	membership := g.state.Membership
 	status := GroupStatus{
-		ID: g.id, Leader: g.leader.getNodeID(), IsLeader: g.isLeader(),
+		ID: g.id, Leader: g.leader.GetNodeID(), IsLeader: g.isLeader(),
 		Term: g.state.Term, CommitIndex: g.state.CommitIndex, AppliedIndex: g.appliedIndex,
-		Voters: listVoterNodes(membership.GetVoters(), g.memberID), Learners: collectNodeIDs(membership.GetLearners()),
+		Voters: listVoterNodes(membership.GetVoters(), g.memberID), Learners: raftgroup.CollectNodeIDs(membership.GetLearners()),
 		ProgressingLearners: g.listProgressingLearners(),
 		PlacementVersion:    membership.GetPlacementVersion(), RecoveryNumber: max(membership.GetRecovery().GetNumber(), g.state.DetachingRecoveryNumber),
-		Unproven: g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()), HasStaleMajority: g.hasStaleMajority(),
+		Unproven: g.proof != nil, AwaitedNodes: raftgroup.CollectNodeIDs(g.findAwaitedVoters()), HasStaleMajority: g.hasStaleMajority(),
 		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount,
 	}
-	if isJoint(membership) {
-		status.IncomingVoters, status.OutgoingVoters = collectNodeIDs(listIncomingVoters(membership)), collectNodeIDs(listOutgoingVoters(membership))
+	if raftgroup.IsJoint(membership) {
+		status.IncomingVoters, status.OutgoingVoters = raftgroup.CollectNodeIDs(raftgroup.ListIncomingVoters(membership)), raftgroup.CollectNodeIDs(raftgroup.ListOutgoingVoters(membership))
 	}
 	return status
 }

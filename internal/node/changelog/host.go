@@ -18,6 +18,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -88,7 +89,7 @@ type Host struct {
 
 // Open recovers the write-ahead log in config.Directory and starts all its groups.
 func Open(config Config) (*Host, error) {
-	if config.NodeID == 0 || config.NodeID != newMemberID(config.NodeID, 0).getNodeID() {
+	if config.NodeID == 0 || config.NodeID != raftgroup.NewMemberID(config.NodeID, 0).GetNodeID() {
 		return nil, fmt.Errorf("NodeID %d is not a nonzero value of 40 bits", config.NodeID)
 	}
 	h := &Host{
@@ -142,7 +143,7 @@ func (h *Host) recoverReplicas() (err error) {
 	}
 	// No group runs until all are open, so a state machine is never applied to if Open fails.
 	var groups []*Group
-	// A fork has a greater ID than its parent. It goes first, so that a removed parent finds it.
+	// A child has a greater ID than its parent. It goes first, so that a removed parent finds it.
 	for _, groupID := range slices.Backward(slices.Sorted(maps.Keys(replicas))) {
 		group, err := h.reopenReplica(groupID, replicas[groupID])
 		if err != nil {
@@ -154,7 +155,7 @@ func (h *Host) recoverReplicas() (err error) {
 		}
 	}
 	for _, group := range groups {
-		if err := group.createForks(); err != nil {
+		if err := group.createChildren(); err != nil {
 			return err
 		}
 	}
@@ -202,7 +203,7 @@ func (h *Host) IsRecovering() bool { return h.isRecovering.Load() }
 // Close stops all groups and waits for calls into their state machines, which it does not close.
 func (h *Host) Close() (err error) {
 	h.stopOnce.Do(h.cancelContext)
-	// An apply goroutine takes lifecycleMutex to create a fork, so it is not held while waiting for one.
+	// An apply goroutine takes lifecycleMutex to create a child, so it is not held while waiting for one.
 	h.lifecycleMutex.Lock()
 	h.stopGroups()
 	h.lifecycleMutex.Unlock()

@@ -11,13 +11,13 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-func TestRemovalWaitsWhileReplicaMayHoldLastCopyOfFork(t *testing.T) {
+func TestRemovalWaitsWhileReplicaMayHoldLastCopyOfSplit(t *testing.T) {
 	for _, isRecovered := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRecovered=", isRecovered), func(t *testing.T) {
 			c, _ := startParent(t, 1, 4)
 			c.requireValues(parentID, nil, nodeC)
 			c.stopNode(nodeC)
-			c.waitUntil("the fork is acknowledged", c.proposeFork)
+			c.waitUntil("the split is acknowledged", c.proposeSplit)
 			c.moveParent(1, nodeA, nodeB, nodeD)
 			var hasOtherCopy atomic.Bool
 			var checkCount atomic.Int64

@@ -48,7 +48,7 @@ func (g *Group) getFitness(member memberID) (result fitness) {
 	} else {
 		result = g.getPeer(member).fitness
 	}
-	result.indexingLag = g.transfers.indexingLags[member.getNodeID()]
+	result.indexingLag = g.transfers.indexingLags[member.GetNodeID()]
 	return result
 }
 
@@ -141,7 +141,7 @@ func (g *Group) yieldToFitterVoter() bool {
 	for _, voter := range g.state.Membership.Voters {
 		peer := g.getPeer(memberID(voter))
 		// A leader whose disk is stalled cannot apply, so it answers no proposal.
-		isBetter := g.isDiskStalled() || !slices.Contains(g.state.Membership.RemovedVoters, voter) && g.placement.mayContainNode(memberID(voter).getNodeID()) &&
+		isBetter := g.isDiskStalled() || !slices.Contains(g.state.Membership.RemovedVoters, voter) && g.placement.mayContainNode(memberID(voter).GetNodeID()) &&
 			(g.isApplyOverdue() && !peer.isLate() || g.getFitness(memberID(voter)).isBetterThan(own, g.host.delay.isPersistent()))
 		if isBetter && g.tryTransfer(memberID(voter), retryTicks) {
 			return true

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 func (c *testCluster) setPairCut(first, second int, isCut bool) {
@@ -21,7 +23,7 @@ func TestLeadershipStaysWithVoterThatReachesAll(t *testing.T) {
 		leader, _ := c.findReplica(nodeC, 1)
 		c.waitUntil("the preferred leader has been healthy for long", func() (isHealthy bool) {
 			leader.update(func() {
-				if isHealthy = leader.countHealthyTicks(newMemberID(c.nodes[nodeA].id, 0)) > 4*electionTicks; leader.transfers.lastTick != 0 {
+				if isHealthy = leader.countHealthyTicks(raftgroup.NewMemberID(c.nodes[nodeA].id, 0)) > 4*electionTicks; leader.transfers.lastTick != 0 {
 					t.Error("C returned the leadership to a node that cannot reach B")
 				}
 			})

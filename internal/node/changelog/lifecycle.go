@@ -9,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -29,10 +30,10 @@ func (h *Host) Bootstrap(groups map[GroupID][]NodeID) error {
 		}
 		membership := &pb.RaftMembership{Index: bootstrapIndex}
 		for _, nodeID := range nodes {
-			membership.Voters = append(membership.Voters, uint64(newMemberID(nodeID, 0)))
+			membership.Voters = append(membership.Voters, uint64(raftgroup.NewMemberID(nodeID, 0)))
 		}
 		err := h.createGroup(groupID, &pb.RaftReplicaState{
-			MemberId: uint64(newMemberID(h.config.NodeID, 0)), Membership: membership,
+			MemberId: uint64(raftgroup.NewMemberID(h.config.NodeID, 0)), Membership: membership,
 			Term: 1, TruncatedTerm: 1, TruncatedIndex: bootstrapIndex, LastIndex: bootstrapIndex, CommitIndex: bootstrapIndex,
 			// A disk from before an earlier Bootstrap has forgotten that this member existed.
 			Unproven: h.isDiskStale, Stale: h.isDiskStale,
@@ -54,7 +55,7 @@ func (h *Host) createReplica(groupID GroupID, membership *pb.RaftMembership) (me
 		group.update(func() {
 			group.learnMembership(membership)
 			// A member that was removed must not be added again.
-			isReusable = !group.isInitialized() || containsMember(membership, group.memberID)
+			isReusable = !group.isInitialized() || raftgroup.ContainsMember(membership, group.memberID)
 		})
 	}
 	group, tombstone := h.findReplica(groupID)
@@ -64,10 +65,10 @@ func (h *Host) createReplica(groupID GroupID, membership *pb.RaftMembership) (me
 	if group != nil || tombstone.GetLifecycle() == pb.RaftReplicaState_LIFECYCLE_REMOVED {
 		return 0, apierror.New(apierror.ReplicaNotReady, "the previous replica of group %d is being destroyed", groupID)
 	}
-	if tombstone == nil && h.isForkPending(membership) {
+	if tombstone == nil && h.isChildPending(membership) {
 		return 0, apierror.New(apierror.ReplicaNotReady, "the parent of group %d has yet to create its replica", groupID)
 	}
-	member := newMemberID(h.config.NodeID, drawNonzeroBits(memberSuffixBits))
+	member := raftgroup.NewMemberID(h.config.NodeID, drawNonzeroBits(raftgroup.MemberSuffixBits))
 	if err := h.createGroup(groupID, &pb.RaftReplicaState{MemberId: uint64(member), PreviousMembership: tombstone.GetMembership()}); err != nil {
 		return 0, err
 	}
@@ -135,10 +136,10 @@ func (h *Host) reopenReplica(groupID GroupID, replica *replayedReplica) (*Group,
 		return nil, err
 	}
 	if state.Lifecycle == pb.RaftReplicaState_LIFECYCLE_REMOVED {
-		forks, err := takeForks(stateMachine)
+		splits, err := takeSplits(stateMachine)
 		if err == nil {
 			// A tombstone does not say whether its disk was current.
-			err = h.createForks(forks, newForkParent(groupID, state, math.MaxUint64))
+			err = h.createChildren(splits, newSplitParent(groupID, state, math.MaxUint64))
 		}
 		if err != nil {
 			return nil, err
@@ -152,7 +153,7 @@ func (h *Host) reopenReplica(groupID GroupID, replica *replayedReplica) (*Group,
 		err = h.restoreSnapshotFile(state.SnapshotId, appliedIndex, stateMachine)
 	} else if state.TruncatedIndex > 0 {
 		appliedIndex = stateMachine.GetAppliedIndex()
-		// Only a bootstrapped group starts from the empty state. A fork without its state has lost it.
+		// Only a bootstrapped group starts from the empty state. A split's child without its state has lost it.
 		if len(state.Membership.GetAncestors()) == 0 {
 			appliedIndex = max(appliedIndex, bootstrapIndex)
 		}

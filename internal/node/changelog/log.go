@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -45,13 +46,6 @@ func (s *logSlot) loadEntry(log *wal.Log) (*raftpb.Entry, error) {
 	return decodeEntryRecord(payload)
 }
 
-// entryID names a log entry. Raft orders logs by the ID of their last entry.
-type entryID struct{ term, index uint64 }
-
-func (e entryID) isBefore(other entryID) bool {
-	return e.term < other.term || e.term == other.term && e.index < other.index
-}
-
 // logFailure is the panic value that carries a read error through Raft, which has no way to return
 // one. Group.update recovers it.
 type logFailure struct{ err error }
@@ -81,7 +75,7 @@ func (l *groupLog) getTerm(index uint64) uint64 {
 }
 
 func (l *groupLog) getLastID() entryID {
-	return entryID{l.getTerm(l.state.LastIndex), l.state.LastIndex}
+	return entryID{Term: l.getTerm(l.state.LastIndex), Index: l.state.LastIndex}
 }
 
 // countBytes returns the size of the retained entries in (afterIndex, throughIndex].
@@ -136,7 +130,7 @@ func (l *groupLog) truncatePrefix(index uint64) {
 // resetToSnapshot discards all entries, and continues after last.
 func (l *groupLog) resetToSnapshot(last entryID) {
 	l.slots = nil
-	l.state.TruncatedIndex, l.state.TruncatedTerm, l.state.LastIndex = last.index, last.term, last.index
+	l.state.TruncatedIndex, l.state.TruncatedTerm, l.state.LastIndex = last.Index, last.Term, last.Index
 }
 
 // readEntry panics with a logFailure if the entry cannot be read.
@@ -161,7 +155,7 @@ func (l *groupLog) readMemberships(afterIndex, throughIndex uint64) (memberships
 
 func (l *groupLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	hardState := &raftpb.HardState{Term: new(l.state.Term), Vote: new(l.state.Vote), Commit: new(l.state.CommitIndex)}
-	return hardState, convertToConfState(l.state.Membership), nil
+	return hardState, raftgroup.ConvertToConfState(l.state.Membership), nil
 }
 
 func (l *groupLog) Entries(firstIndex, endIndex, maxSize uint64) (entries []*raftpb.Entry, _ error) {
@@ -199,11 +193,11 @@ func (l *groupLog) FirstIndex() (uint64, error) { return l.state.TruncatedIndex 
 // Snapshot returns a placeholder. The snapshot that is sent is taken later, at a higher index, which
 // Raft permits.
 func (l *groupLog) Snapshot() (*raftpb.Snapshot, error) {
-	return newRaftSnapshot(entryID{l.state.TruncatedTerm, l.state.TruncatedIndex}, l.state.Membership), nil
+	return newRaftSnapshot(entryID{Term: l.state.TruncatedTerm, Index: l.state.TruncatedIndex}, l.state.Membership), nil
 }
 
 func newRaftSnapshot(last entryID, membership *pb.RaftMembership) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: new(last.index), Term: new(last.term), ConfState: convertToConfState(membership),
+		Index: new(last.Index), Term: new(last.Term), ConfState: raftgroup.ConvertToConfState(membership),
 	}}
 }

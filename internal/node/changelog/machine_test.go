@@ -32,7 +32,7 @@ type testMachine struct {
 	appliedIndex uint64
 	values       []uint64
 	restoreCount int
-	isForkTaken  bool
+	isSplitTaken bool
 }
 
 func openTestMachine(filesystem vfs.FS, groupID GroupID) (*testMachine, error) {
@@ -77,7 +77,7 @@ func (m *testMachine) Apply(entries []Entry) ([]any, error) {
 	m.applyGate.Lock()
 	defer m.applyGate.Unlock()
 	results, err := m.appendValues(entries)
-	if err == nil && slices.ContainsFunc(entries, isForkEntry) {
+	if err == nil && slices.ContainsFunc(entries, isSplitEntry) {
 		err = m.Sync()
 	}
 	return results, err
@@ -91,8 +91,8 @@ func (m *testMachine) appendValues(entries []Entry) ([]any, error) {
 		if entry.Index != max(m.appliedIndex, bootstrapIndex)+1 {
 			return nil, fmt.Errorf("entry %d follows entry %d", entry.Index, m.appliedIndex)
 		}
-		if m.appliedIndex = entry.Index; isForkEntry(entry) {
-			if err := m.applyFork(entry); err != nil {
+		if m.appliedIndex = entry.Index; isSplitEntry(entry) {
+			if err := m.applySplit(entry); err != nil {
 				return nil, err
 			}
 		} else if len(entry.Data) > 0 {
@@ -142,7 +142,7 @@ func (m *testMachine) replaceState(index uint64, values []uint64) error {
 
 func (m *testMachine) Restore(index uint64, r io.Reader) error {
 	m.mutex.Lock()
-	m.restoreCount, m.isForkTaken = m.restoreCount+1, false
+	m.restoreCount, m.isSplitTaken = m.restoreCount+1, false
 	m.mutex.Unlock()
 	values, err := readValues(r)
 	return errors.Join(err, m.replaceState(index, values[:len(values)/2]), m.replaceState(index, values))

@@ -99,9 +99,9 @@ func (g *Group) markCommit() {
 func (g *Group) hasLostCommit() bool {
 	membership := g.state.Membership
 	isLost := func(commit *pb.RaftCommittedEntry) bool {
-		committed := entryID{commit.GetTerm(), commit.GetIndex()}
+		committed := entryID{Term: commit.GetTerm(), Index: commit.GetIndex()}
 		return commit.GetRecoveryNumber() >= membership.Recovery.GetNumber() &&
-			g.log.getLastID().isBefore(committed) && g.proof.findGreatestLog(slices.Concat(g.listPossibleVoters(), g.proof.voters)).isBefore(committed)
+			g.log.getLastID().IsBefore(committed) && g.proof.findGreatestLog(slices.Concat(g.listPossibleVoters(), g.proof.voters)).IsBefore(committed)
 	}
 	return len(g.findAwaitedVoters()) == 0 && (isLost(g.state.MarkedCommit) ||
 		slices.ContainsFunc(membership.Voters, func(voter uint64) bool { return isLost(g.proof.replies[memberID(voter)].GetMarkedCommit()) }))

@@ -34,36 +34,36 @@ func TestOldDiskWithMarkExposesOldDiskAfterReboot(t *testing.T) {
 	}
 }
 
-// startWithLostCommitOfFork gives A and B disks from before a fork, whose last commit the stopped C lacks. Only B runs, after a reboot.
-func startWithLostCommitOfFork(t *testing.T) *testCluster {
+// startWithLostCommitOfSplit gives A and B disks from before a split, whose last commit the stopped C lacks. Only B runs, after a reboot.
+func startWithLostCommitOfSplit(t *testing.T) *testCluster {
 	c, inherited := startParent(t, 1, 3)
 	oldDiskA, oldDiskB := c.copyDisk(nodeA), c.copyDisk(nodeB)
-	c.waitUntil("the fork is acknowledged", c.proposeFork)
-	c.requireValues(forkID, inherited, nodeA, nodeB, nodeC)
+	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.requireValues(childID, inherited, nodeA, nodeB, nodeC)
 	// C gets every entry of the parent that the mark of A names.
 	c.stopReplica(nodeA, parentID)
 	c.requireValues(parentID, inherited, nodeC)
 	c.stopNode(nodeC)
-	c.requireValues(forkID, c.appendValues(forkID, 1, 0), nodeA)
+	c.requireValues(childID, c.appendValues(childID, 1, 0), nodeA)
 	c.stopNode(nodeA, nodeB)
 	c.nodes[nodeA].disk, c.nodes[nodeB].disk = oldDiskA, oldDiskB
 	c.rebootNode(nodeB)
 	return c
 }
 
-func TestMarkExposesLostCommitOfForkThatTheOldDiskLacks(t *testing.T) {
+func TestMarkExposesLostCommitOfSplitThatTheOldDiskLacks(t *testing.T) {
 	for name, restartNode := range map[string]func(*testCluster){
 		"first start": func(*testCluster) {},
 		"restart":     func(c *testCluster) { c.stopNode(nodeA); c.startNode(nodeA) },
 		"power loss":  func(c *testCluster) { c.cutPower(nodeA); c.startNode(nodeA) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startWithLostCommitOfFork(t)
+			c := startWithLostCommitOfSplit(t)
 			c.startNode(nodeA)
 			restartNode(c)
 			c.startNode(nodeC)
-			c.waitUntil("the fork reports the loss", func() bool { return c.getStatus(nodeB, forkID).HasStaleMajority })
-			c.requireNoService(forkID, nodeA, nodeB, nodeC)
+			c.waitUntil("the split reports the loss", func() bool { return c.getStatus(nodeB, childID).HasStaleMajority })
+			c.requireNoService(childID, nodeA, nodeB, nodeC)
 		})
 	}
 }

@@ -73,7 +73,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	case messageType == raftpb.MsgAppResp && !message.GetReject():
 		// An append that only advances the commit index gets the previous response again. A lost
 		// response is still repeated, after retryTicks.
-		peer, acknowledged := g.getPeer(recipient), entryID{message.GetTerm(), message.GetIndex()}
+		peer, acknowledged := g.getPeer(recipient), entryID{Term: message.GetTerm(), Index: message.GetIndex()}
 		if peer.acknowledged == acknowledged && g.tick-peer.acknowledgementTick < retryTicks {
 			return
 		}
@@ -93,7 +93,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		outgoing.Digest = g.describeDigest(recipient, false)
 	}
 	if messageType != raftpb.MsgApp {
-		g.host.messenger.queueMessage(recipient.getNodeID(), controlLane, outgoing)
+		g.host.messenger.queueMessage(recipient.GetNodeID(), controlLane, outgoing)
 		return
 	}
 	g.sendAppend(recipient, outgoing)
@@ -126,7 +126,7 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 			}
 		})
 	case raftpb.MessageType(message.GetProtocol().GetType()) == raftpb.MsgHeartbeat:
-		h.messenger.queueMessage(sender.getNodeID(), controlLane, &pb.RaftMessage{
+		h.messenger.queueMessage(sender.GetNodeID(), controlLane, &pb.RaftMessage{
 			GroupId: message.GroupId, FromMemberId: message.ToMemberId, ToMemberId: message.FromMemberId,
 			Body: &pb.RaftMessage_MemberAbsent{MemberAbsent: &pb.RaftEmpty{}},
 		})
@@ -187,7 +187,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 		g.barrier.lastResponder = sender
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.voteRequests.recordRequest(g.tick)
-		if g.proof != nil && (entryID{body.LogTerm, body.Index}).isBefore(g.proof.requiredLog) {
+		if g.proof != nil && (entryID{Term: body.LogTerm, Index: body.Index}).IsBefore(g.proof.requiredLog) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:

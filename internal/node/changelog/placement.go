@@ -10,6 +10,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/placement"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 const (
@@ -62,7 +63,7 @@ func (g *Group) isPlacementCurrent() bool {
 
 // isPlacementReached reports whether a leader has nothing left to do for the placement that it knows.
 func (g *Group) isPlacementReached() bool {
-	return !isJoint(g.state.Membership) && (!g.isPlacementCurrent() || g.placement.nodes[0] == g.host.config.NodeID && g.planPlacementStep().IsReached)
+	return !raftgroup.IsJoint(g.state.Membership) && (!g.isPlacementCurrent() || g.placement.nodes[0] == g.host.config.NodeID && g.planPlacementStep().IsReached)
 }
 
 // hasAppliedMemberships reports whether a leader has applied every membership change in its log, and all
@@ -71,19 +72,19 @@ func (g *Group) hasAppliedMemberships() bool {
 	return g.log.getTerm(g.appliedIndex) == g.state.Term && len(g.log.readMemberships(g.appliedIndex, g.state.LastIndex)) == 0
 }
 
-// canChangeMembership is false while a fork is unapplied, so every membership lists the forks before it.
+// canChangeMembership is false while a split is unapplied, so every membership lists the splits before it.
 func (g *Group) canChangeMembership() bool {
-	return g.isMembershipStable() && g.appliedIndex >= g.proposals.lastForkIndex
+	return g.isMembershipStable() && g.appliedIndex >= g.proposals.lastSplitIndex
 }
 
 // isMembershipStable reports whether this replica leads, knows the placement, and has no change in progress.
 func (g *Group) isMembershipStable() bool {
-	return g.isLeader() && g.isPlacementCurrent() && !isJoint(g.state.Membership) && g.hasAppliedMemberships()
+	return g.isLeader() && g.isPlacementCurrent() && !raftgroup.IsJoint(g.state.Membership) && g.hasAppliedMemberships()
 }
 
 // isMemberPlaced reports whether member exists and is on a node that is to vote.
 func (g *Group) isMemberPlaced(member uint64) bool {
-	return slices.Contains(g.placement.nodes, memberID(member).getNodeID()) && !g.getPeer(memberID(member)).isAbsent()
+	return slices.Contains(g.placement.nodes, memberID(member).GetNodeID()) && !g.getPeer(memberID(member)).isAbsent()
 }
 
 func (p *peerState) isAbsent() bool { return p.absentCount >= absentReportLimit }
@@ -93,11 +94,11 @@ func (p *peerState) isAbsent() bool { return p.absentCount >= absentReportLimit 
 // since it may hold the last copy of an acknowledged entry, so its leader removes it and creates another.
 func (g *Group) countBlockedQuery(sender memberID, query *pb.RaftStateQuery) {
 	membership := g.state.Membership
-	if !g.isLeader() || query.Nonce == 0 || !containsMember(membership, sender) {
+	if !g.isLeader() || query.Nonce == 0 || !raftgroup.ContainsMember(membership, sender) {
 		return
 	}
 	if slices.Contains(membership.Learners, uint64(sender)) ||
-		query.Token != nil && !slices.Contains(collectNodeIDs(membership.Voters), NodeID(query.Token.HolderNodeId)) {
+		query.Token != nil && !slices.Contains(raftgroup.CollectNodeIDs(membership.Voters), NodeID(query.Token.HolderNodeId)) {
 		g.getPeer(sender).blockedQueryCount++
 	}
 }
@@ -105,7 +106,7 @@ func (g *Group) countBlockedQuery(sender memberID, query *pb.RaftStateQuery) {
 // isMemberLost waits for a replaced identity to be silent under this leader and this placement. A voter that failed
 // with it then no longer counts as healthy, and a disk that returned with the majority has time to register.
 func (g *Group) isMemberLost(member memberID) bool {
-	isReplaced, nodeID, peer := g.host.config.IsNodeReplaced, member.getNodeID(), g.getPeer(member)
+	isReplaced, nodeID, peer := g.host.config.IsNodeReplaced, member.GetNodeID(), g.getPeer(member)
 	isSilent := g.tick-max(peer.contactTick, g.proposals.roleChangeTick, g.placement.changeTick) >= leaderlessTicks
 	return peer.blockedQueryCount >= blockedQueryLimit || g.grantsRecreation(peer) ||
 		isSilent && isReplaced != nil && !g.placement.mayContainNode(nodeID) && isReplaced(nodeID)
@@ -115,20 +116,20 @@ func (g *Group) listProgressingLearners() []NodeID {
 	if !g.isLeader() {
 		return nil
 	}
-	return collectNodeIDs(slices.DeleteFunc(slices.Clone(g.state.Membership.Learners), func(learner uint64) bool {
+	return raftgroup.CollectNodeIDs(slices.DeleteFunc(slices.Clone(g.state.Membership.Learners), func(learner uint64) bool {
 		peer := g.getPeer(memberID(learner))
 		return g.tick-peer.contactTick > leaderlessTicks || g.tick-peer.progressTick > stalledTicks
 	}))
 }
 
 func (g *Group) planPlacementStep() placement.Step[NodeID] {
-	ids := listMembers(g.state.Membership)
+	ids := raftgroup.ListMembers(g.state.Membership)
 	members := make([]placement.Member[NodeID], len(ids))
 	for i, id := range ids {
 		member := memberID(id)
 		healthyTicks := g.countHealthyTicks(member)
 		members[i] = placement.Member[NodeID]{
-			ID: id, Node: member.getNodeID(), IsVoter: i < len(g.state.Membership.Voters), IsLeader: member == g.memberID,
+			ID: id, Node: member.GetNodeID(), IsVoter: i < len(g.state.Membership.Voters), IsLeader: member == g.memberID,
 			IsAbsent: g.getPeer(member).isAbsent(), IsLost: g.isMemberLost(member), IsHealthy: healthyTicks > 0, IsStable: healthyTicks >= retryTicks,
 		}
 	}
@@ -152,7 +153,7 @@ func (g *Group) updatePeerHealth() {
 		if !isHealthy && memberID(member) != g.memberID {
 			peer.healthySinceTick = g.tick
 			if g.tick-max(peer.contactTick, g.proposals.roleChangeTick) >= suspicionTicks {
-				g.host.startProbing(memberID(member).getNodeID())
+				g.host.startProbing(memberID(member).GetNodeID())
 			}
 		}
 	})
@@ -168,7 +169,7 @@ func (g *Group) convergePlacement() {
 	if g.resignIfOverdue() || g.yieldToFitterVoter() {
 		return
 	}
-	if isJoint(g.state.Membership) {
+	if raftgroup.IsJoint(g.state.Membership) {
 		g.finishVoterChange()
 	}
 	if !g.canChangeMembership() {
@@ -181,10 +182,10 @@ func (g *Group) convergePlacement() {
 	switch {
 	case step.RemovedLearner != 0:
 		next := g.state.Membership.CloneVT()
-		next.Learners = subtractMembers(next.Learners, step.RemovedLearner)
+		next.Learners = raftgroup.SubtractMembers(next.Learners, step.RemovedLearner)
 		g.proposeMembership(next)
 	case step.AddedVoters != nil || step.RemovedVoters != nil:
-		g.proposeMembership(enterJoint(g.state.Membership, step.AddedVoters, step.RemovedVoters))
+		g.proposeMembership(raftgroup.EnterJoint(g.state.Membership, step.AddedVoters, step.RemovedVoters))
 	case step.PlacedVoters != nil:
 		g.yieldToPlacedVoter(step.PlacedVoters)
 	}
@@ -194,13 +195,13 @@ func (g *Group) convergePlacement() {
 func (g *Group) finishVoterChange() {
 	membership := g.state.Membership
 	if slices.Contains(membership.RemovedVoters, uint64(g.memberID)) {
-		for _, voter := range subtractMembers(append(g.planPlacementStep().PlacedVoters, membership.Voters...), membership.RemovedVoters...) {
+		for _, voter := range raftgroup.SubtractMembers(append(g.planPlacementStep().PlacedVoters, membership.Voters...), membership.RemovedVoters...) {
 			if g.tryTransfer(memberID(voter), retryTicks) {
 				return
 			}
 		}
 	} else if g.hasAppliedMemberships() {
-		g.proposeMembership(leaveJoint(membership))
+		g.proposeMembership(raftgroup.LeaveJoint(membership))
 	}
 }
 
@@ -219,7 +220,7 @@ func (g *Group) startReplicaCreation(nodeID NodeID) {
 		}
 		g.update(func() {
 			g.placement.creatingNodes = slices.DeleteFunc(g.placement.creatingNodes, func(other NodeID) bool { return other == nodeID })
-			isNew := !containsMember(membership, member) && !slices.Contains(membership.Excluded, uint64(member))
+			isNew := !raftgroup.ContainsMember(membership, member) && !slices.Contains(membership.Excluded, uint64(member))
 			if err == nil && isNew && g.state.Membership == membership && g.canChangeMembership() {
 				next := membership.CloneVT()
 				next.Learners = append(next.Learners, uint64(member))

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // A leader can exchange heartbeats and still commit, apply or confirm nothing. Whatever the cause, one whose oldest entry
@@ -127,16 +128,16 @@ func (g *Group) resignIfOverdue() bool {
 		return memberID(voter) != g.memberID && g.tick-peer.contactTick < 2*electionTicks && !peer.isCatchingUp &&
 			(!peer.isLate() || ignoresPenalties && peer.hasOnlyPenalty) && peer.space <= max(g.host.getSpaceLevel(), spaceForEdits)
 	}
-	if !hasMajority(g.state.Membership, isFit) {
+	if !raftgroup.HasMajority(g.state.Membership, isFit) {
 		return false
 	}
 	var successor memberID
-	for _, voter := range listIncomingVoters(g.state.Membership) {
+	for _, voter := range raftgroup.ListIncomingVoters(g.state.Membership) {
 		if isFit(voter) && (successor == 0 || g.getPeer(memberID(voter)).isBetterSuccessorThan(g.getPeer(successor))) {
 			successor = memberID(voter)
 		}
 	}
-	g.logger.Warn("resigning the leadership, since a majority does not answer in time", "successor", successor.getNodeID())
+	g.logger.Warn("resigning the leadership, since a majority does not answer in time", "successor", successor.GetNodeID())
 	p.penaltyTicks = min(max(2*recentPenaltyTicks, minPenaltyTicks), maxPenaltyTicks)
 	p.penaltyEndTime = time.Now().Add(g.host.convertToDuration(p.penaltyTicks))
 	p.nextCampaignTick = g.tick + 2*overdueTicks
@@ -168,7 +169,7 @@ func (g *Group) ListLaggingVoters() (nodes []NodeID) {
 		peer := g.getPeer(memberID(member))
 		isFarBehind := progress.Match < g.state.TruncatedIndex || peer.replicationLag.isLagging(g.tick) || g.isReplicationSuspended(peer) || g.isFarFromCommit(progress.Match)
 		if kind == raft.ProgressTypePeer && progress.Match < g.state.CommitIndex && isFarBehind {
-			nodes = append(nodes, memberID(member).getNodeID())
+			nodes = append(nodes, memberID(member).GetNodeID())
 		}
 	})
 	return nodes

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -41,7 +42,7 @@ func newDiskProof() *diskProof {
 func (p *diskProof) findGreatestLog(voters []uint64) (greatest entryID) {
 	for _, voter := range voters {
 		reply := p.replies[memberID(voter)]
-		if last := (entryID{reply.GetLastTerm(), reply.GetLastIndex()}); greatest.isBefore(last) {
+		if last := (entryID{Term: reply.GetLastTerm(), Index: reply.GetLastIndex()}); greatest.IsBefore(last) {
 			greatest = last
 		}
 	}
@@ -88,9 +89,9 @@ func (g *Group) isAwaitingPeers() bool { return g.proof != nil && !g.proof.hasAl
 func (g *Group) listPossibleVoters() []uint64 {
 	voters := slices.Clone(g.state.Membership.Voters)
 	for _, reply := range g.proof.replies {
-		voters = append(voters, subtractMembers(reply.ProposedVoters, voters...)...)
+		voters = append(voters, raftgroup.SubtractMembers(reply.ProposedVoters, voters...)...)
 	}
-	return subtractMembers(voters, g.state.Membership.Excluded...)
+	return raftgroup.SubtractMembers(voters, g.state.Membership.Excluded...)
 }
 
 // hasStaleMajority reports whether a majority of the voters is known to have lost data. An
@@ -101,10 +102,10 @@ func (g *Group) hasStaleMajority() bool {
 	}
 	isStale := func(voter uint64) bool {
 		member := memberID(voter)
-		isForgotten := member != g.memberID && member.getNodeID() == g.host.config.NodeID
+		isForgotten := member != g.memberID && member.GetNodeID() == g.host.config.NodeID
 		return member == g.memberID && g.state.Stale || isForgotten || g.proof.replies[member].GetIsStale()
 	}
-	return isMajority(listIncomingVoters(g.state.Membership), isStale) || isMajority(listOutgoingVoters(g.state.Membership), isStale) || g.hasLostCommit()
+	return raftgroup.IsMajority(raftgroup.ListIncomingVoters(g.state.Membership), isStale) || raftgroup.IsMajority(raftgroup.ListOutgoingVoters(g.state.Membership), isStale) || g.hasLostCommit()
 }
 
 // findAwaitedVoters returns the voters whose reply the first phase still needs.
@@ -115,7 +116,7 @@ func (g *Group) findAwaitedVoters() []uint64 {
 	return slices.DeleteFunc(g.listPossibleVoters(), func(voter uint64) bool {
 		member := memberID(voter)
 		// Another voter on this node is one that this disk has forgotten.
-		return member.getNodeID() == g.host.config.NodeID || g.proof.replies[member] != nil
+		return member.GetNodeID() == g.host.config.NodeID || g.proof.replies[member] != nil
 	})
 }
 
@@ -129,7 +130,7 @@ func (g *Group) queryPeers() {
 		}
 		g.evaluateReplies()
 		query.Nonce, query.Token, query.TokenHolderMemberId = g.proof.nonce, g.state.ShutdownToken, g.state.TokenHolderMemberId
-		query.LastTerm, query.LastIndex = g.log.getLastID().term, g.state.LastIndex
+		query.LastTerm, query.LastIndex = g.log.getLastID().Term, g.state.LastIndex
 	} else if g.tick-g.leaderContactTick < 2*electionTicks {
 		return
 	}
@@ -139,7 +140,7 @@ func (g *Group) queryPeers() {
 }
 
 func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
-	nodes := slices.Concat(collectNodeIDs(listMembers(g.state.Membership)), collectNodeIDs(g.findAwaitedVoters()), g.placement.nodes)
+	nodes := slices.Concat(raftgroup.CollectNodeIDs(raftgroup.ListMembers(g.state.Membership)), raftgroup.CollectNodeIDs(g.findAwaitedVoters()), g.placement.nodes)
 	if token := g.state.ShutdownToken; token != nil {
 		nodes = append(nodes, NodeID(token.HolderNodeId))
 	}
@@ -157,7 +158,7 @@ func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
 // with an empty log, and with the membership that removed its last one, if it had any.
 func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 	group, tombstone := h.findReplica(GroupID(query.GroupId))
-	sender, reply := newMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: h.attachIncarnations(tombstone.GetMembership()), IsStale: true}
+	sender, reply := raftgroup.NewMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: h.attachIncarnations(tombstone.GetMembership()), IsStale: true}
 	asker, holder := memberID(query.FromMemberId), memberID(query.GetQuery().TokenHolderMemberId)
 	isHolderAwaited := holder == 0
 	if group != nil && !group.update(func() {
@@ -166,7 +167,7 @@ func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 			return
 		}
 		sender, reply = group.memberID, group.buildStateReply()
-		isHolderAwaited = isHolderAwaited || holder == sender && group.isHolderStillMember(asker, entryID{query.GetQuery().LastTerm, query.GetQuery().LastIndex})
+		isHolderAwaited = isHolderAwaited || holder == sender && group.isHolderStillMember(asker, entryID{Term: query.GetQuery().LastTerm, Index: query.GetQuery().LastIndex})
 		group.countBlockedQuery(asker, query.GetQuery())
 	}) {
 		return
@@ -181,7 +182,7 @@ func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 	if reply.Nonce = query.GetQuery().Nonce; reply.Membership != nil || reply.Nonce != 0 {
 		// The asker's incarnation must be durable first.
 		h.wal.Append(nil, func([]wal.Location) {
-			h.messenger.queueMessage(memberID(query.FromMemberId).getNodeID(), controlLane, &pb.RaftMessage{
+			h.messenger.queueMessage(memberID(query.FromMemberId).GetNodeID(), controlLane, &pb.RaftMessage{
 				GroupId: query.GroupId, FromMemberId: uint64(sender), ToMemberId: query.FromMemberId, Body: &pb.RaftMessage_Reply{Reply: reply},
 			})
 		})
@@ -192,11 +193,11 @@ func (g *Group) buildStateReply() *pb.RaftStateReply {
 	last := g.log.getLastID()
 	membership := cmp.Or(g.findCommittedMembership(), g.state.PreviousMembership)
 	reply := &pb.RaftStateReply{
-		Term: g.state.Term, LastTerm: last.term, LastIndex: last.index, Membership: g.host.attachIncarnations(membership),
+		Term: g.state.Term, LastTerm: last.Term, LastIndex: last.Index, Membership: g.host.attachIncarnations(membership),
 		IsStale: g.state.Stale || !g.isInitialized(), MarkedCommit: g.state.MarkedCommit,
 	}
 	for _, proposed := range g.log.readMemberships(membership.GetIndex(), g.state.LastIndex) {
-		reply.ProposedVoters = append(reply.ProposedVoters, subtractMembers(proposed.Voters, membership.GetVoters()...)...)
+		reply.ProposedVoters = append(reply.ProposedVoters, raftgroup.SubtractMembers(proposed.Voters, membership.GetVoters()...)...)
 	}
 	return reply
 }
@@ -208,7 +209,7 @@ func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
 		for _, voter := range g.listPossibleVoters() {
 			// A node has one member at a time, and the reply's membership has dropped those that it removed.
 			// So any other voter on it has done nothing yet, or is forgotten, and answers as an old disk does.
-			if member := memberID(voter); member != sender && member.getNodeID() == sender.getNodeID() {
+			if member := memberID(voter); member != sender && member.GetNodeID() == sender.GetNodeID() {
 				g.proof.replies[member] = &pb.RaftStateReply{IsStale: true, MarkedCommit: reply.MarkedCommit}
 			}
 		}
@@ -236,7 +237,7 @@ func (g *Group) evaluateReplies() {
 		g.proof.hasAllReplies, g.proof.requiredLog = true, greatestLog
 		g.state.ShutdownToken, g.state.Unproven = nil, true
 		g.adoptTermAsVoted(highestTerm + 1)
-	} else if greatestLog.isBefore(g.proof.requiredLog) {
+	} else if greatestLog.IsBefore(g.proof.requiredLog) {
 		g.proof.requiredLog = greatestLog
 	}
 }
@@ -247,7 +248,7 @@ func (g *Group) evaluateReplies() {
 func (g *Group) adoptTermAsVoted(term uint64) {
 	last := g.log.getLastID()
 	g.stepRaft(convertToRaftMessage(g.memberID, g.memberID, &pb.RaftProtocolMessage{
-		Type: int32(raftpb.MsgVote), Term: term, LogTerm: last.term, Index: last.index, Context: []byte(transferContext),
+		Type: int32(raftpb.MsgVote), Term: term, LogTerm: last.Term, Index: last.Index, Context: []byte(transferContext),
 	}))
 	g.leaderContactTick, g.earlyCampaignEndTick = g.tick, g.tick+electionTicks
 }
@@ -255,7 +256,7 @@ func (g *Group) adoptTermAsVoted(term uint64) {
 // finishProof ends the second phase once the log has caught up. The record that clears the flag
 // follows the adopted term and the entries, so it is never durable without them.
 func (g *Group) finishProof() {
-	if g.proof != nil && g.proof.hasAllReplies && !g.log.getLastID().isBefore(g.proof.requiredLog) {
+	if g.proof != nil && g.proof.hasAllReplies && !g.log.getLastID().IsBefore(g.proof.requiredLog) {
 		g.logger.Info("replica is proven", "term", g.state.Term, "last_index", g.state.LastIndex)
 		if g.state.Stale && !g.proof.acceptsLoss {
 			g.state.StaleIndex = g.state.LastIndex

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 const nodeA, nodeB, nodeC = 0, 1, 2
@@ -194,7 +195,7 @@ func (c *testCluster) addLearner(nodeIndex int) {
 		member, err := c.getHost(nodeIndex).createReplica(1, nil)
 		leader, _ := c.findReplica(c.waitForLeader(1), 1)
 		leader.update(func() {
-			if next := leader.state.Membership.CloneVT(); err == nil && !containsMember(next, member) {
+			if next := leader.state.Membership.CloneVT(); err == nil && !raftgroup.ContainsMember(next, member) {
 				next.Learners = append(next.Learners, uint64(member))
 				leader.proposeMembership(next)
 			}
@@ -217,7 +218,7 @@ func TestUninitializedMemberKeepsMembershipOfEarlierTombstone(t *testing.T) {
 	c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeC].id))
 	c.startNode(nodeC)
 	_, tombstone := c.getHost(nodeC).findReplica(1)
-	if voters := collectNodeIDs(tombstone.GetMembership().GetVoters()); len(voters) != 2 || slices.Contains(voters, c.nodes[nodeC].id) {
+	if voters := raftgroup.CollectNodeIDs(tombstone.GetMembership().GetVoters()); len(voters) != 2 || slices.Contains(voters, c.nodes[nodeC].id) {
 		t.Fatalf("the tombstone's voters are %v, expected %v", voters, c.collectNodeIDs(nodeA, nodeB))
 	}
 }

@@ -25,8 +25,8 @@ type proposalQueue struct {
 	urgentBytes int64
 	// roleChangeTick is when this replica last became, or ceased to be, the leader.
 	roleChangeTick int64
-	// lastForkIndex is the index of the last entry that ProposeFork has appended since then, or 0.
-	lastForkIndex uint64
+	// lastSplitIndex is the index of the last entry that ProposeSplit has appended since then, or 0.
+	lastSplitIndex uint64
 }
 
 // Propose appends data to the log and returns the result of applying it on this replica. After
@@ -61,7 +61,7 @@ func (g *Group) runProposal(ctx context.Context, class Class, appendEntry func()
 	case <-appended.done:
 		return appended.result, appended.err
 	case <-ctx.Done():
-		return nil, apierror.New(apierror.Unavailable, "entry %d of group %d is not applied yet: %v", appended.id.index, g.id, ctx.Err())
+		return nil, apierror.New(apierror.Unavailable, "entry %d of group %d is not applied yet: %v", appended.id.Index, g.id, ctx.Err())
 	}
 }
 
@@ -129,7 +129,7 @@ func (g *Group) appendProposal(data []byte, class Class) (*proposal, error) {
 		return nil, g.newNotLeaderError(memberID(g.node.BasicStatus().LeadTransferee))
 	}
 	// Every update leaves the log equal to Raft's, so the new entry directly follows it.
-	appended := &proposal{id: entryID{g.state.Term, g.state.LastIndex + 1}, done: make(chan struct{})}
+	appended := &proposal{id: entryID{Term: g.state.Term, Index: g.state.LastIndex + 1}, done: make(chan struct{})}
 	if class == ClassUrgent {
 		appended.urgentBytes = int64(len(data) + entryOverheadBytes)
 		g.proposals.urgentBytes += appended.urgentBytes
@@ -140,7 +140,7 @@ func (g *Group) appendProposal(data []byte, class Class) (*proposal, error) {
 
 func (g *Group) newNotLeaderError(leader memberID) error {
 	err := apierror.New(apierror.NotLeader, "node %d is not the leader of group %d", g.host.config.NodeID, g.id)
-	err.LeaderNodeID = uint64(leader.getNodeID())
+	err.LeaderNodeID = uint64(leader.GetNodeID())
 	return err
 }
 
@@ -155,7 +155,7 @@ func (q *proposalQueue) finishFirst(result any, err error) {
 // resolveProposals ends the proposals whose outcome follows from an applied entry. Terms never fall
 // along a log, so a pending proposal with a lower ID than applied can no longer be committed.
 func (g *Group) resolveProposals(applied entryID, result any) {
-	for queue := &g.proposals; len(queue.pending) > 0 && !applied.isBefore(queue.pending[0].id); {
+	for queue := &g.proposals; len(queue.pending) > 0 && !applied.IsBefore(queue.pending[0].id); {
 		if queue.pending[0].id == applied {
 			queue.finishFirst(result, nil)
 		} else {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // An idle group is quiescent: its replicas receive no ticks, so they send nothing and no timeout
@@ -96,11 +97,11 @@ func (h *Host) runTicks() {
 		h.messenger.flushMessages()
 		if len(suspectedNodes) > 0 {
 			h.wakeGroups(func(g *Group) bool {
-				if suspectedNodes[g.leader.getNodeID()] {
-					h.startProbing(g.leader.getNodeID())
+				if suspectedNodes[g.leader.GetNodeID()] {
+					h.startProbing(g.leader.GetNodeID())
 				}
-				return suspectedNodes[g.leader.getNodeID()] || g.isLeader() &&
-					slices.ContainsFunc(listMembers(g.state.Membership), func(member uint64) bool { return suspectedNodes[memberID(member).getNodeID()] })
+				return suspectedNodes[g.leader.GetNodeID()] || g.isLeader() &&
+					slices.ContainsFunc(raftgroup.ListMembers(g.state.Membership), func(member uint64) bool { return suspectedNodes[memberID(member).GetNodeID()] })
 			})
 		}
 	}
@@ -140,7 +141,7 @@ func (g *Group) wakeReplica() {
 func (g *Group) sendWakeMessages() {
 	for _, voter := range g.state.Membership.GetVoters() {
 		if memberID(voter) != g.memberID {
-			g.host.messenger.queueMessage(memberID(voter).getNodeID(), controlLane, &pb.RaftMessage{
+			g.host.messenger.queueMessage(memberID(voter).GetNodeID(), controlLane, &pb.RaftMessage{
 				GroupId: uint32(g.id), FromMemberId: uint64(g.memberID), ToMemberId: voter, Body: &pb.RaftMessage_Wake{Wake: &pb.RaftEmpty{}},
 			})
 		}
@@ -183,8 +184,8 @@ func (g *Group) updateQuiescence() {
 	g.wakeReplica()
 	g.sendWakeMessages()
 	if silentTicks == suspicionTicks && g.leader != 0 {
-		g.host.suspectNode(g.leader.getNodeID())
-		g.host.startProbing(g.leader.getNodeID())
+		g.host.suspectNode(g.leader.GetNodeID())
+		g.host.startProbing(g.leader.GetNodeID())
 	}
 }
 

@@ -166,11 +166,11 @@ func TestLeaderReadsWithoutItsFastestFollower(t *testing.T) {
 		leader, _ := c.findReplica(0, 1)
 		c.requireValues(1, nil, 0)
 		var fastest NodeID
-		leader.update(func() { fastest = leader.barrier.fastestFollower.getNodeID() })
+		leader.update(func() { fastest = leader.barrier.fastestFollower.GetNodeID() })
 		c.setIsolated(slices.Index(c.collectNodeIDs(0, 1, 2), fastest), true)
 		c.requireNoError(leader.WaitForReadBarrier(t.Context()))
 		leader.update(func() {
-			if leader.barrier.fastestFollower.getNodeID() == fastest {
+			if leader.barrier.fastestFollower.GetNodeID() == fastest {
 				t.Errorf("fastestFollower is still the isolated node %d", fastest)
 			}
 		})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // listAppendedMemberships returns the memberships among the entries of message.
@@ -47,7 +48,7 @@ func (c *testCluster) newIsolatingFilter(nodeIndexes ...int) messageFilter {
 
 func hasVoterOn(nodeID NodeID) func(*pb.RaftMembership) bool {
 	return func(membership *pb.RaftMembership) bool {
-		return slices.Contains(collectNodeIDs(membership.Voters), nodeID)
+		return slices.Contains(raftgroup.CollectNodeIDs(membership.Voters), nodeID)
 	}
 }
 
@@ -58,8 +59,8 @@ func drawMembership(random *rand.Rand) *pb.RaftMembership {
 	}
 	addedCount := random.IntN(len(membership.Voters))
 	membership.AddedVoters, membership.RemovedVoters = membership.Voters[:addedCount], membership.Voters[addedCount:][:random.IntN(len(membership.Voters)-addedCount+1)]
-	removeExcluded(membership)
-	return mergeMemberships(membership, &pb.RaftMembership{Excluded: []uint64{1 + random.Uint64N(9), 1 + random.Uint64N(9)}})
+	raftgroup.RemoveExcluded(membership)
+	return raftgroup.MergeMemberships(membership, &pb.RaftMembership{Excluded: []uint64{1 + random.Uint64N(9), 1 + random.Uint64N(9)}})
 }
 
 func TestRaftReachesAnyMembershipFromAnyOther(t *testing.T) {
@@ -72,13 +73,13 @@ func TestRaftReachesAnyMembershipFromAnyOther(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	actual := convertToConfState(current)
+	actual := raftgroup.ConvertToConfState(current)
 	for range 2000 {
 		next := drawMembership(random)
-		for _, change := range planConfChanges(current, next) {
+		for _, change := range raftgroup.PlanConfChanges(current, next) {
 			actual = node.ApplyConfChange(change)
 		}
-		if err := actual.Equivalent(convertToConfState(next)); err != nil {
+		if err := actual.Equivalent(raftgroup.ConvertToConfState(next)); err != nil {
 			t.Fatalf("from %v to %v: %v", current, next, err)
 		}
 		current = next
@@ -146,7 +147,7 @@ func TestReplacedVotersThatReturnKeepTheirReplicas(t *testing.T) {
 			c.waitUntil("the leader steps down", func() bool { return !c.getStatus(leaderIndex, 1).IsLeader })
 			group, _ := c.findReplica(leaderIndex, 1)
 			group.update(func() {
-				if last := group.findMembershipAt(group.state.LastIndex); isJoint(last) {
+				if last := group.findMembershipAt(group.state.LastIndex); raftgroup.IsJoint(last) {
 					t.Errorf("the log holds the membership %v, expected no removal", last)
 				}
 			})
@@ -171,8 +172,8 @@ func TestLeaderWhoseLogHoldsItsRemovalRefusesProposals(t *testing.T) {
 			if isAppended = leader.isLeader() && leader.hasAppliedMemberships() && leader.node.BasicStatus().LeadTransferee == 0; isAppended {
 				c.setIsolated(leaderIndex, true)
 				leader.transfers.lastTick = leader.tick
-				leader.configureRaft(enterJoint(leader.state.Membership, nil, []uint64{uint64(leader.memberID)}))
-				leader.proposeMembership(leaveJoint(leader.state.Membership))
+				leader.configureRaft(raftgroup.EnterJoint(leader.state.Membership, nil, []uint64{uint64(leader.memberID)}))
+				leader.proposeMembership(raftgroup.LeaveJoint(leader.state.Membership))
 			}
 		})
 		return isAppended

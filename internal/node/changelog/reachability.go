@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // reachability holds the nodes that are being probed because a group found them silent. Followers
@@ -35,7 +36,7 @@ func (r *reachability) hasFailedProbe(nodeID NodeID) bool {
 
 func (r *reachability) countUnreachable(members []uint64) (count uint32) {
 	for _, member := range members {
-		if !r.isReachable(memberID(member).getNodeID()) {
+		if !r.isReachable(memberID(member).GetNodeID()) {
 			count++
 		}
 	}
@@ -79,10 +80,10 @@ func (h *Host) startProbing(nodeID NodeID) {
 // the request for pre-votes, which shows the other voters that it can reach them, so that the leader yields to one.
 func (g *Group) reportUnreachableLeader() {
 	voters := g.state.Membership.GetVoters()
-	if g.tick%electionTicks != 0 || !slices.Contains(voters, uint64(g.memberID)) || !g.host.reachability.hasFailedProbe(g.leader.getNodeID()) {
+	if g.tick%electionTicks != 0 || !slices.Contains(voters, uint64(g.memberID)) || !g.host.reachability.hasFailedProbe(g.leader.GetNodeID()) {
 		return
 	}
-	for _, voter := range subtractMembers(voters, uint64(g.memberID), uint64(g.leader)) {
+	for _, voter := range raftgroup.SubtractMembers(voters, uint64(g.memberID), uint64(g.leader)) {
 		g.deliverMessage(convertToRaftMessage(g.memberID, memberID(voter), &pb.RaftProtocolMessage{Type: int32(raftpb.MsgPreVote), Term: g.state.Term + 1}))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -57,10 +58,10 @@ func (g *Group) processReady() {
 
 func (g *Group) setLeader(role raft.StateType, leader memberID) {
 	if leader != g.leader && leader != 0 {
-		g.logger.Debug("leader changed", "leader", leader.getNodeID())
+		g.logger.Debug("leader changed", "leader", leader.GetNodeID())
 	}
 	if g.isLeader() != (role == raft.StateLeader) {
-		g.proposals.roleChangeTick, g.proposals.lastForkIndex = g.tick, 0
+		g.proposals.roleChangeTick, g.proposals.lastSplitIndex = g.tick, 0
 		for _, peer := range g.peers {
 			peer.resetHealth(g.tick)
 		}
@@ -77,7 +78,7 @@ func (g *Group) setLeader(role raft.StateType, leader memberID) {
 // A heartbeat response without a context confirms no barrier and no entry. It only repeats the first append.
 func (g *Group) markVotersActive() {
 	response := &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: g.node.BasicStatus().GetTerm()}
-	for _, voter := range subtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
+	for _, voter := range raftgroup.SubtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
 		g.stepRaft(convertToRaftMessage(memberID(voter), g.memberID, response))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // A recovery makes a group continue without a majority, which may lose acknowledged entries. Its coordinator
@@ -22,12 +23,12 @@ func (h *Host) InspectReplicas() (reports []*pb.RaftReplicaReport) {
 			last := g.log.getLastID()
 			report := &pb.RaftReplicaReport{
 				GroupId: uint32(g.id), MemberId: uint64(g.memberID), Membership: h.attachIncarnations(g.findCommittedMembership()),
-				LastTerm: last.term, LastIndex: last.index, CommitIndex: g.state.CommitIndex, IsProven: g.proof == nil, IsDiverged: g.state.Diverged,
+				LastTerm: last.Term, LastIndex: last.Index, CommitIndex: g.state.CommitIndex, IsProven: g.proof == nil, IsDiverged: g.state.Diverged,
 				HasLeader: g.hasRecentLeader(), IsEstablishedLeader: g.isLeader() && g.log.getTerm(g.appliedIndex) == g.state.Term,
 				IsDetached: g.isDetached(), AppliedIndex: g.appliedIndex,
 			}
-			for _, proposed := range g.log.readMemberships(report.Membership.Index, last.index) {
-				report.ProposedMembers = uniteMembers(report.ProposedMembers, listMembers(proposed))
+			for _, proposed := range g.log.readMemberships(report.Membership.Index, last.Index) {
+				report.ProposedMembers = raftgroup.UniteMembers(report.ProposedMembers, raftgroup.ListMembers(proposed))
 			}
 			reports = append(reports, report)
 		})
@@ -102,7 +103,7 @@ func (h *Host) RecreateGroup(groupID GroupID, recoveryNumber uint64, firstEntry 
 	if err := stateMachine.Sync(); err != nil {
 		return err
 	}
-	member := uint64(newMemberID(h.config.NodeID, drawNonzeroBits(memberSuffixBits)))
+	member := uint64(raftgroup.NewMemberID(h.config.NodeID, drawNonzeroBits(raftgroup.MemberSuffixBits)))
 	return h.createGroup(groupID, &pb.RaftReplicaState{
 		MemberId: member, Membership: &pb.RaftMembership{Index: recoveryNumber, Voters: []uint64{member}, Recovery: &pb.RaftRecovery{Number: recoveryNumber}},
 		Term: 1, TruncatedTerm: 1, TruncatedIndex: recoveryNumber, LastIndex: recoveryNumber, CommitIndex: recoveryNumber,
@@ -110,7 +111,7 @@ func (h *Host) RecreateGroup(groupID GroupID, recoveryNumber uint64, firstEntry 
 }
 
 // RemoveEmptyReplica deletes a replica without state, of a group that a recovery has replaced by another. It would wait
-// for a snapshot for ever, and keep this node from getting replicas of the group's forks.
+// for a snapshot for ever, and keep this node from getting replicas of the group's children.
 func (g *Group) RemoveEmptyReplica() {
 	g.update(func() {
 		if g.isEmpty() {
@@ -124,7 +125,7 @@ func (g *Group) RemoveEmptyReplica() {
 func (g *Group) removeAbandonedReplica(current *pb.RaftMembership) {
 	if !g.isRemoved && slices.Contains(current.Voters, uint64(g.memberID)) {
 		// A tombstone with the replica's own membership would refuse the replacement, and spread that membership.
-		g.state.Membership, g.isRemoved = mergeMemberships(current, nil), true
+		g.state.Membership, g.isRemoved = raftgroup.MergeMemberships(current, nil), true
 		g.removeReplica()
 	}
 }
@@ -133,14 +134,14 @@ func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
 	if !g.isInitialized() || g.isDetached() {
 		return
 	}
-	merged := mergeMemberships(g.state.Membership, membership)
+	merged := raftgroup.MergeMemberships(g.state.Membership, membership)
 	isNew := g.recoveryNumber != number || len(merged.Excluded) != len(g.state.Membership.Excluded)
-	if isNew && membership.Recovery.GetNumber() == number && containsMember(merged, g.memberID) && !g.hasRecentLeader() {
-		g.logger.Warn("operator recovery", "voters", collectNodeIDs(merged.Voters), "last_index", g.state.LastIndex)
+	if isNew && membership.Recovery.GetNumber() == number && raftgroup.ContainsMember(merged, g.memberID) && !g.hasRecentLeader() {
+		g.logger.Warn("operator recovery", "voters", raftgroup.CollectNodeIDs(merged.Voters), "last_index", g.state.LastIndex)
 		// A new proof drops the replies of lost members, and makes the survivors elect one with the greatest log.
 		g.startProof()
 		g.recoveryNumber, g.proof.acceptsLoss = number, true
-		if !slices.Contains(collectNodeIDs(merged.Voters), NodeID(g.state.ShutdownToken.GetHolderNodeId())) {
+		if !slices.Contains(raftgroup.CollectNodeIDs(merged.Voters), NodeID(g.state.ShutdownToken.GetHolderNodeId())) {
 			g.state.ShutdownToken = nil
 		}
 	}
@@ -153,20 +154,4 @@ func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
 // The proof ignores it, so that no member can be elected without knowing of the recovery.
 func (g *Group) precedesRecovery(reply *pb.RaftStateReply) bool {
 	return g.proof.acceptsLoss && reply.Membership.GetRecovery().GetNumber() < g.recoveryNumber
-}
-
-// mergeRecoveries gives merged the effects of all recoveries that either of two memberships has.
-func mergeRecoveries(merged, first, second *pb.RaftMembership) {
-	merged.Excluded, merged.Promoted = uniteMembers(first.Excluded, second.GetExcluded()), uniteMembers(first.Promoted, second.GetPromoted())
-	if merged.Recovery = first.Recovery; second.GetRecovery().GetNumber() > first.Recovery.GetNumber() {
-		merged.Recovery = second.Recovery
-	}
-	learners := subtractMembers(merged.Learners, merged.Promoted...)
-	merged.Voters, merged.Learners = subtractMembers(listMembers(merged), learners...), learners
-	removeExcluded(merged)
-}
-
-// uniteMembers returns a copy of members, followed by those of others that it lacks.
-func uniteMembers(members, others []uint64) []uint64 {
-	return slices.Concat(members, subtractMembers(others, members...))
 }

@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 func newProvenReport(nodeID NodeID, index uint64, voters ...NodeID) *pb.RaftReplicaReport {
-	result := &pb.RaftReplicaReport{MemberId: uint64(newMemberID(nodeID, 0)), IsProven: true, Membership: &pb.RaftMembership{Index: index}}
+	result := &pb.RaftReplicaReport{MemberId: uint64(raftgroup.NewMemberID(nodeID, 0)), IsProven: true, Membership: &pb.RaftMembership{Index: index}}
 	for _, voter := range voters {
-		result.Membership.Voters = append(result.Membership.Voters, uint64(newMemberID(voter, 0)))
+		result.Membership.Voters = append(result.Membership.Voters, uint64(raftgroup.NewMemberID(voter, 0)))
 	}
 	return result
 }

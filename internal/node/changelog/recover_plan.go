@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // RecoveryPlan is the next step of one group's recovery.
@@ -33,18 +34,18 @@ func PlanRecovery(reports []*pb.RaftReplicaReport, number, finishedNumber uint64
 	}
 	membership, survivors, hasLeader := reports[0].Membership, survivorSet{}, false
 	for _, report := range reports {
-		membership = mergeMemberships(membership, report.Membership)
+		membership = raftgroup.MergeMemberships(membership, report.Membership)
 	}
 	for _, report := range reports {
-		if containsMember(membership, memberID(report.MemberId)) {
+		if raftgroup.ContainsMember(membership, memberID(report.MemberId)) {
 			survivors[report.MemberId], hasLeader = report, hasLeader || report.HasLeader
 		}
 	}
-	if survivors.findGreatestLog(listMembers(membership)) == nil {
+	if survivors.findGreatestLog(raftgroup.ListMembers(membership)) == nil {
 		return nil
 	}
-	plan := &RecoveryPlan{Membership: membership, HasObsoleteLeader: hasLeader && !hasMajority(membership, survivors.hasMember)}
-	plan.IsIntact = hasMajority(membership, survivors.isProven) && survivors.findGreatestLog(membership.Voters) != nil
+	plan := &RecoveryPlan{Membership: membership, HasObsoleteLeader: hasLeader && !raftgroup.HasMajority(membership, survivors.hasMember)}
+	plan.IsIntact = raftgroup.HasMajority(membership, survivors.isProven) && survivors.findGreatestLog(membership.Voters) != nil
 	if !plan.IsIntact {
 		plan.Membership = survivors.forceMembership(membership, number, finishedNumber)
 	}
@@ -52,7 +53,7 @@ func PlanRecovery(reports []*pb.RaftReplicaReport, number, finishedNumber uint64
 	isBlocked := !plan.IsIntact && (!hasLeader || slices.ContainsFunc(reports, (*pb.RaftReplicaReport).GetIsDiverged))
 	plan.Source = survivors.findGreatestLog(plan.Membership.Voters)
 	for _, report := range reports {
-		nodeID := memberID(report.MemberId).getNodeID()
+		nodeID := memberID(report.MemberId).GetNodeID()
 		if isBlocked || plan.IsIntact && report.Membership.Recovery.GetNumber() < membership.Recovery.GetNumber() {
 			plan.Recipients = append(plan.Recipients, nodeID)
 		}
@@ -74,7 +75,7 @@ func FindConflictingHistories(earlierReports, reports []*pb.RaftReplicaReport) (
 	var excluded []uint64
 	survivors := survivorSet{}
 	for _, report := range reports {
-		survivors[report.MemberId], excluded = report, uniteMembers(excluded, report.Membership.Excluded)
+		survivors[report.MemberId], excluded = report, raftgroup.UniteMembers(excluded, report.Membership.Excluded)
 	}
 	for _, member := range excluded {
 		delete(survivors, member)
@@ -84,19 +85,19 @@ func FindConflictingHistories(earlierReports, reports []*pb.RaftReplicaReport) (
 		var others []uint64
 		for _, earlier := range earlierReports {
 			isAlternative := earlier.Membership.Index == current.Index &&
-				len(subtractMembers(listMembers(earlier.Membership), slices.Concat(listMembers(current), excluded)...)) > 0
+				len(raftgroup.SubtractMembers(raftgroup.ListMembers(earlier.Membership), slices.Concat(raftgroup.ListMembers(current), excluded)...)) > 0
 			if survivors.hasMember(earlier.MemberId) && (earlier.Membership.Index > current.Index || isAlternative) {
 				others = append(others, earlier.MemberId)
 			}
 		}
-		members := slices.DeleteFunc(subtractMembers(listMembers(current), others...), func(member uint64) bool {
+		members := slices.DeleteFunc(raftgroup.SubtractMembers(raftgroup.ListMembers(current), others...), func(member uint64) bool {
 			return !survivors.hasMember(member) || survivors[member].Membership.Index > current.Index
 		})
 		lacksSuccessor := func(voter uint64) bool {
 			return slices.Contains(members, voter) && survivors.isProven(voter) && len(survivors[voter].ProposedMembers) == 0
 		}
-		if len(others) > 0 && hasMajority(current, lacksSuccessor) {
-			return collectNodeIDs(members), collectNodeIDs(others)
+		if len(others) > 0 && raftgroup.HasMajority(current, lacksSuccessor) {
+			return raftgroup.CollectNodeIDs(members), raftgroup.CollectNodeIDs(others)
 		}
 	}
 	return nil, nil
@@ -112,12 +113,12 @@ func FindAbandonedReplicas(earlierReports, reports []*pb.RaftReplicaReport, isLo
 		case slices.Contains(otherNodes, nodeID):
 			others[report.MemberId] = report
 		case slices.Contains(majorityNodes, nodeID):
-			current = mergeMemberships(report.Membership, current)
+			current = raftgroup.MergeMemberships(report.Membership, current)
 		}
 	}
 	for member, report := range others {
-		addedNodes := collectNodeIDs(subtractMembers(listMembers(report.Membership), listMembers(current)...))
-		if !slices.Contains(current.Voters, member) || hasMajority(report.Membership, others.hasMember) ||
+		addedNodes := raftgroup.CollectNodeIDs(raftgroup.SubtractMembers(raftgroup.ListMembers(report.Membership), raftgroup.ListMembers(current)...))
+		if !slices.Contains(current.Voters, member) || raftgroup.HasMajority(report.Membership, others.hasMember) ||
 			len(addedNodes) == 0 || len(slices.DeleteFunc(addedNodes, isLost)) > 0 {
 			return nil, nil
 		}
@@ -125,21 +126,21 @@ func FindAbandonedReplicas(earlierReports, reports []*pb.RaftReplicaReport, isLo
 	return otherNodes, current
 }
 
-// PredictForkReport returns the first report of the replica that ancestor creates once it has caught up. That is
-// empty unless its log has the fork's entry or fork.HasState is set, since it may catch up by a snapshot.
-func PredictForkReport(ancestor *pb.RaftReplicaReport, fork Fork) *pb.RaftReplicaReport {
+// PredictChildReport returns the first report of the replica that ancestor creates once it has caught up. That is
+// empty unless its log has the split's entry or split.HasState is set, since it may catch up by a snapshot.
+func PredictChildReport(ancestor *pb.RaftReplicaReport, split Split) *pb.RaftReplicaReport {
 	report := &pb.RaftReplicaReport{
-		GroupId: uint32(fork.ID), MemberId: ancestor.MemberId, Membership: &pb.RaftMembership{Index: bootstrapIndex, Voters: fork.Voters},
+		GroupId: uint32(split.ID), MemberId: ancestor.MemberId, Membership: &pb.RaftMembership{Index: bootstrapIndex, Voters: split.Voters},
 		IsProven: ancestor.IsProven, IsDiverged: ancestor.IsDiverged,
 	}
-	if fork.HasState || ancestor.LastIndex >= fork.Index && ancestor.LastTerm >= fork.Term {
+	if split.HasState || ancestor.LastIndex >= split.Index && ancestor.LastTerm >= split.Term {
 		report.LastTerm, report.LastIndex, report.CommitIndex = 1, bootstrapIndex, bootstrapIndex
 	}
 	return report
 }
 
 // GetMemberNodeID returns the node of the MemberId in a report.
-func GetMemberNodeID(member uint64) NodeID { return memberID(member).getNodeID() }
+func GetMemberNodeID(member uint64) NodeID { return memberID(member).GetNodeID() }
 
 // survivorSet holds the reports of a group's members, by member ID.
 type survivorSet map[uint64]*pb.RaftReplicaReport
@@ -153,7 +154,7 @@ func (s survivorSet) isProven(member uint64) bool {
 // findGreatestLog returns the first of members with the greatest log, or nil if all are missing or empty.
 func (s survivorSet) findGreatestLog(members []uint64) (greatest *pb.RaftReplicaReport) {
 	for _, member := range members {
-		if (entryID{greatest.GetLastTerm(), greatest.GetLastIndex()}).isBefore(entryID{s[member].GetLastTerm(), s[member].GetLastIndex()}) {
+		if (entryID{Term: greatest.GetLastTerm(), Index: greatest.GetLastIndex()}).IsBefore(entryID{Term: s[member].GetLastTerm(), Index: s[member].GetLastIndex()}) {
 			greatest = s[member]
 		}
 	}
@@ -164,12 +165,12 @@ func (s survivorSet) findGreatestLog(members []uint64) (greatest *pb.RaftReplica
 // It excludes all other members, and those that uncommitted entries would add.
 func (s survivorSet) forceMembership(current *pb.RaftMembership, number, finishedNumber uint64) *pb.RaftMembership {
 	forced := &pb.RaftMembership{
-		Excluded: listMembers(current), Promoted: subtractMembers([]uint64{s.findGreatestLog(listMembers(current)).MemberId}, current.Voters...),
+		Excluded: raftgroup.ListMembers(current), Promoted: raftgroup.SubtractMembers([]uint64{s.findGreatestLog(raftgroup.ListMembers(current)).MemberId}, current.Voters...),
 		Recovery: &pb.RaftRecovery{VoterCount: uint32(len(current.Voters))},
 	}
 	voters := slices.DeleteFunc(slices.Concat(current.Voters, forced.Promoted), func(voter uint64) bool { return !s.hasMember(voter) })
 	for _, voter := range voters {
-		forced.Excluded = uniteMembers(forced.Excluded, s[voter].ProposedMembers)
+		forced.Excluded = raftgroup.UniteMembers(forced.Excluded, s[voter].ProposedMembers)
 		forced.Recovery.CommitIndex = max(forced.Recovery.CommitIndex, s[voter].CommitIndex)
 		if s.isProven(voter) && slices.Contains(current.Voters, voter) {
 			forced.Recovery.ProvenCount++
@@ -178,6 +179,6 @@ func (s survivorSet) forceMembership(current *pb.RaftMembership, number, finishe
 	if current.Recovery.GetNumber() > finishedNumber {
 		forced.Recovery = current.Recovery.CloneVT()
 	}
-	forced.Excluded, forced.Recovery.Number = subtractMembers(forced.Excluded, voters...), number
-	return mergeMemberships(current, forced)
+	forced.Excluded, forced.Recovery.Number = raftgroup.SubtractMembers(forced.Excluded, voters...), number
+	return raftgroup.MergeMemberships(current, forced)
 }

@@ -70,7 +70,7 @@ func SalvageLog(filesystem vfs.FS, directory, markDirectory string, nodeID NodeI
 // acceptSalvagedReplies answers for the awaited voters whose salvaged logs hold nothing that the others lack.
 func (g *Group) acceptSalvagedReplies() {
 	for _, voter := range g.findAwaitedVoters() {
-		nodeID := memberID(voter).getNodeID()
+		nodeID := memberID(voter).GetNodeID()
 		stored, _ := g.host.reachability.salvagedLogs.Load(nodeID)
 		salvaged, isPresent := stored.(*pb.RaftSalvagedLog)
 		if !isPresent || g.host.incarnations.isFenced(salvaged.Owner) {
@@ -81,8 +81,8 @@ func (g *Group) acceptSalvagedReplies() {
 			if GroupID(replica.GroupId) != g.id || replica.MemberId != voter {
 				continue
 			}
-			last := entryID{replica.Reply.GetLastTerm(), replica.Reply.GetLastIndex()}
-			if !g.log.getLastID().isBefore(last) || !g.proof.findGreatestLog(g.state.Membership.Voters).isBefore(last) {
+			last := entryID{Term: replica.Reply.GetLastTerm(), Index: replica.Reply.GetLastIndex()}
+			if !g.log.getLastID().IsBefore(last) || !g.proof.findGreatestLog(g.state.Membership.Voters).IsBefore(last) {
 				g.proof.replies[memberID(voter)] = replica.Reply
 			}
 		}

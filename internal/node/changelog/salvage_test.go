@@ -157,27 +157,27 @@ func TestSalvageFindsIncarnationAfterDamageToFirstSector(t *testing.T) {
 func TestSalvageBoundsLastTermDespiteLaterVotes(t *testing.T) {
 	encodeState := func(term, lastIndex uint64, truncated entryID) wal.Record {
 		return encodeStateRecord(1, &pb.RaftReplicaState{
-			Membership: &pb.RaftMembership{}, Term: term, LastIndex: lastIndex, TruncatedTerm: truncated.term, TruncatedIndex: truncated.index,
+			Membership: &pb.RaftMembership{}, Term: term, LastIndex: lastIndex, TruncatedTerm: truncated.Term, TruncatedIndex: truncated.Index,
 		})
 	}
 	encodeEntry := func(term, index uint64) wal.Record {
 		return encodeEntryRecord(1, &raftpb.Entry{Term: &term, Index: &index})
 	}
-	initial := entryID{1, bootstrapIndex}
+	initial := entryID{Term: 1, Index: bootstrapIndex}
 	first, overwriting, vote := encodeEntry(2, 2), encodeEntry(3, 3), encodeState(5, 3, initial)
 	common := []wal.Record{encodeState(1, 1, initial), first, encodeEntry(2, 3), encodeState(2, 3, initial)}
 	overwrite := []wal.Record{overwriting, encodeState(3, 3, initial), vote}
-	snapshot := []wal.Record{encodeState(4, 9, entryID{4, 9}), encodeState(5, 9, entryID{4, 9})}
+	snapshot := []wal.Record{encodeState(4, 9, entryID{Term: 4, Index: 9}), encodeState(5, 9, entryID{Term: 4, Index: 9})}
 	for name, scenario := range map[string]struct {
 		records  []wal.Record
 		damaged  wal.Record
 		expected entryID
 	}{
-		"a vote":                           {[]wal.Record{vote}, first, entryID{2, 3}},
-		"a damaged entry of an overwrite":  {overwrite, overwriting, entryID{3, 3}},
-		"a damaged record before a vote":   {overwrite, overwrite[1], entryID{5, 3}},
-		"a snapshot":                       {snapshot, first, entryID{4, 9}},
-		"an entry that compaction repeats": {append(slices.Clone(overwrite), first, vote), first, entryID{3, 3}},
+		"a vote":                           {[]wal.Record{vote}, first, entryID{Term: 2, Index: 3}},
+		"a damaged entry of an overwrite":  {overwrite, overwriting, entryID{Term: 3, Index: 3}},
+		"a damaged record before a vote":   {overwrite, overwrite[1], entryID{Term: 5, Index: 3}},
+		"a snapshot":                       {snapshot, first, entryID{Term: 4, Index: 9}},
+		"an entry that compaction repeats": {append(slices.Clone(overwrite), first, vote), first, entryID{Term: 3, Index: 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
@@ -201,7 +201,7 @@ func TestSalvageBoundsLastTermDespiteLaterVotes(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, salvaged.Replicas, 1)
 			reply := salvaged.Replicas[0].Reply
-			require.Equal(t, scenario.expected, entryID{reply.LastTerm, reply.LastIndex})
+			require.Equal(t, scenario.expected, entryID{Term: reply.LastTerm, Index: reply.LastIndex})
 			require.EqualValues(t, 5, reply.Term)
 		})
 	}

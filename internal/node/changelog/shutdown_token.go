@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // A reboot removes the high-water mark, and a proof needs every voter. So a node that stops while
@@ -62,7 +63,7 @@ func (t *heldTokens) redeemToken(origin *pb.RaftIncarnation, token *pb.RaftShutd
 func (h *Host) DepositShutdownTokens(ctx context.Context) {
 	responses, tokens := h.probeOtherVoters(ctx), map[NodeID]*pb.RaftShutdownToken{}
 	_, segment := h.wal.GetSegmentRange()
-	// An entry that is being applied can create a fork, which needs a token too.
+	// An entry that is being applied can create a child, which needs a token too.
 	for tick, isPending := 0, true; isPending && tick < leaderlessTicks && ctx.Err() == nil; tick++ {
 		groups := h.GetGroups()
 		isPending = false
@@ -75,13 +76,13 @@ func (h *Host) DepositShutdownTokens(ctx context.Context) {
 				if g.incomingSnapshot != nil {
 					g.incomingSnapshot.cancelTransfer()
 				}
-				// The forks of a snapshot exist before its restore.
+				// The children that a snapshot lists exist before its restore.
 				if (g.isApplying || g.incomingSnapshot != nil) && !g.isRestoring() {
 					isPending = true
 					return
 				}
-				token := &pb.RaftShutdownToken{HolderNodeId: uint64(holder.getNodeID()), Incarnation: uint64(h.incarnations.own), Segment: uint64(segment)}
-				tokens[holder.getNodeID()] = token
+				token := &pb.RaftShutdownToken{HolderNodeId: uint64(holder.GetNodeID()), Incarnation: uint64(h.incarnations.own), Segment: uint64(segment)}
+				tokens[holder.GetNodeID()] = token
 				g.stopWithToken(token, holder)
 			})
 		}
@@ -131,15 +132,15 @@ func (h *Host) depositToken(ctx context.Context, holder NodeID, token *pb.RaftSh
 func (g *Group) chooseTokenHolder(responses map[NodeID]*pb.RaftProbeResponse) memberID {
 	voters := g.state.Membership.GetVoters()
 	isUnreachable := func(voter uint64) bool {
-		return memberID(voter) != g.memberID && responses[memberID(voter).getNodeID()] == nil
+		return memberID(voter) != g.memberID && responses[memberID(voter).GetNodeID()] == nil
 	}
 	if g.proof != nil || g.isRemoved || !slices.ContainsFunc(voters, isUnreachable) {
 		return 0
 	}
-	candidates := listIncomingVoters(g.findMembershipAt(g.state.LastIndex))
+	candidates := raftgroup.ListIncomingVoters(g.findMembershipAt(g.state.LastIndex))
 	placed := slices.DeleteFunc(slices.Clone(candidates), func(voter uint64) bool { return !g.isMemberPlaced(voter) })
 	for _, voter := range append(placed, candidates...) {
-		if response := responses[memberID(voter).getNodeID()]; response != nil && !response.IsStopping {
+		if response := responses[memberID(voter).GetNodeID()]; response != nil && !response.IsStopping {
 			return memberID(voter)
 		}
 	}
@@ -151,7 +152,7 @@ func (g *Group) chooseTokenHolder(responses map[NodeID]*pb.RaftProbeResponse) me
 func (g *Group) stopWithToken(token *pb.RaftShutdownToken, holder memberID) {
 	last := g.findMembershipAt(g.state.LastIndex)
 	g.state.ShutdownToken, g.state.TokenHolderMemberId = token, 0
-	if needsEitherVoter(listOutgoingVoters(last), g.memberID, holder) && needsEitherVoter(listIncomingVoters(last), g.memberID, holder) {
+	if needsEitherVoter(raftgroup.ListOutgoingVoters(last), g.memberID, holder) && needsEitherVoter(raftgroup.ListIncomingVoters(last), g.memberID, holder) {
 		g.state.TokenHolderMemberId = uint64(holder)
 	}
 	g.writeState(nil)
@@ -170,7 +171,7 @@ func needsEitherVoter(voters []uint64, first, second memberID) bool {
 // one. So while owner is stopped, the holder's log gets every change up to the first for which the result is false.
 // If that log is not past ownerLast, it has got none, although it may lack the membership that the token relies on.
 func (g *Group) isHolderStillMember(owner memberID, ownerLast entryID) bool {
-	return g.proof == nil && (!ownerLast.isBefore(g.log.getLastID()) || needsEitherVoter(listOutgoingVoters(g.findMembershipAt(g.state.LastIndex)), owner, g.memberID))
+	return g.proof == nil && (!ownerLast.IsBefore(g.log.getLastID()) || needsEitherVoter(raftgroup.ListOutgoingVoters(g.findMembershipAt(g.state.LastIndex)), owner, g.memberID))
 }
 
 // probeOtherVoters returns the responses that arrive within an election timeout. It includes proposed voters.
@@ -184,12 +185,12 @@ func (h *Host) probeOtherVoters(ctx context.Context) map[NodeID]*pb.RaftProbeRes
 		var voters []uint64
 		for _, g := range h.GetGroups() {
 			g.update(func() {
-				if last := g.findMembershipAt(g.state.LastIndex); !slices.ContainsFunc(collectNodeIDs(listIncomingVoters(last)), hasResponded) {
-					voters = uniteMembers(voters, uniteMembers(g.state.Membership.GetVoters(), last.GetVoters()))
+				if last := g.findMembershipAt(g.state.LastIndex); !slices.ContainsFunc(raftgroup.CollectNodeIDs(raftgroup.ListIncomingVoters(last)), hasResponded) {
+					voters = raftgroup.UniteMembers(voters, raftgroup.UniteMembers(g.state.Membership.GetVoters(), last.GetVoters()))
 				}
 			})
 		}
-		for _, nodeID := range slices.DeleteFunc(collectNodeIDs(voters), func(nodeID NodeID) bool { return nodeID == h.config.NodeID || hasResponded(nodeID) }) {
+		for _, nodeID := range slices.DeleteFunc(raftgroup.CollectNodeIDs(voters), func(nodeID NodeID) bool { return nodeID == h.config.NodeID || hasResponded(nodeID) }) {
 			probes.Go(func() {
 				response := h.probeMember(ctx, nodeID)
 				mutex.Lock()
@@ -206,7 +207,7 @@ func (h *Host) probeOtherVoters(ctx context.Context) map[NodeID]*pb.RaftProbeRes
 // token valid for a copy of this disk.
 func (g *Group) isAwaitingTokenHolder() bool {
 	token := g.state.ShutdownToken
-	return token != nil && !slices.Contains(collectNodeIDs(g.state.Membership.Excluded), NodeID(token.HolderNodeId))
+	return token != nil && !slices.Contains(raftgroup.CollectNodeIDs(g.state.Membership.Excluded), NodeID(token.HolderNodeId))
 }
 
 // settleToken handles a reply to this replica's proof.
@@ -215,9 +216,9 @@ func (g *Group) settleToken(sender memberID, reply *pb.RaftStateReply) {
 	switch {
 	case token == nil:
 		return
-	case sender.getNodeID() == NodeID(token.HolderNodeId):
+	case sender.GetNodeID() == NodeID(token.HolderNodeId):
 		g.state.Unproven = !reply.IsTokenRedeemed
-	case holder != 0 && !containsMember(g.findMembershipAt(g.state.LastIndex), memberID(holder)):
+	case holder != 0 && !raftgroup.ContainsMember(g.findMembershipAt(g.state.LastIndex), memberID(holder)):
 		// The removed holder redeems the token for no later incarnation, so the mark alone decides.
 	default:
 		return

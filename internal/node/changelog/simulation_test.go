@@ -14,6 +14,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 var seedCount = flag.Uint64("seeds", 6, "number of seeds that TestRandomFaults runs")
@@ -197,7 +198,7 @@ func (s *simulation) injectCopyFault() {
 func (s *simulation) newMoveEntryMatcher(target, entryKind int) func(*pb.RaftMembership) bool {
 	isPromoted := hasVoterOn(s.nodes[target].id)
 	return func(membership *pb.RaftMembership) bool {
-		return []bool{len(membership.Learners) > 0, isJoint(membership), isPromoted(membership) && !isJoint(membership)}[entryKind]
+		return []bool{len(membership.Learners) > 0, raftgroup.IsJoint(membership), isPromoted(membership) && !raftgroup.IsJoint(membership)}[entryKind]
 	}
 }
 
@@ -246,17 +247,17 @@ func (s *simulation) injectMembershipFault() {
 	}
 }
 
-// runForkSimulation forks a group while its followers lag, and then truncates, moves and restarts the parent. The
-// fork copies nothing until the founder that proposed it is gone.
-func runForkSimulation(t *testing.T, seed uint64) {
+// runSplitSimulation splits a group while its followers lag, and then truncates, moves and restarts the parent. The
+// child copies nothing until the initial voter that proposed it is gone.
+func runSplitSimulation(t *testing.T, seed uint64) {
 	c, inherited := startParent(t, seed, 5)
-	founders := c.random.Perm(3)
-	lagging, unapplied := founders[0], founders[1]
+	initialVoters := c.random.Perm(3)
+	lagging, unapplied := initialVoters[0], initialVoters[1]
 	c.stopNode(lagging)
 	c.withholdCommitIndex(unapplied)
-	c.waitUntil("the fork is acknowledged", c.proposeFork)
-	c.stopNode(unapplied, founders[2])
-	c.startNode(founders[2])
+	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.stopNode(unapplied, initialVoters[2])
+	c.startNode(initialVoters[2])
 	c.network.setFilter(func(_ link, message *pb.RaftMessage) bool { return GroupID(message.GroupId) == parentID })
 	c.placement = nil
 	truncateLogs := func() {
@@ -286,19 +287,19 @@ func runForkSimulation(t *testing.T, seed uint64) {
 	}
 	c.startNode(stopped)
 	c.moveParent(3, placedNodes...)
-	// A proof needs every founder, but no entry of the fork may be copied yet.
+	// A proof needs every initial voter, but no entry of the child may be copied yet.
 	c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
 		return GroupID(message.GroupId) == parentID || message.GetProtocol() == nil
 	})
-	c.waitUntil("every founder exists and has its replies", func() bool {
-		return !slices.ContainsFunc(founders, func(nodeIndex int) bool {
-			status := c.getStatus(nodeIndex, forkID)
-			return status.ID != forkID || len(status.AwaitedNodes) > 0
+	c.waitUntil("every initial voter exists and has its replies", func() bool {
+		return !slices.ContainsFunc(initialVoters, func(nodeIndex int) bool {
+			status := c.getStatus(nodeIndex, childID)
+			return status.ID != childID || len(status.AwaitedNodes) > 0
 		})
 	})
-	c.stopNode(founders[2])
+	c.stopNode(initialVoters[2])
 	c.network.filterMessage.Store(nil)
-	c.requireValues(forkID, inherited, lagging, unapplied)
+	c.requireValues(childID, inherited, lagging, unapplied)
 }
 
 func runSimulation(t *testing.T, seed uint64, maxIdleTime time.Duration, injectFault func(*simulation)) {
@@ -357,7 +358,7 @@ func TestRandomFaults(t *testing.T) {
 			t.Parallel()
 			runSimulation(t, seed, 0, (*simulation).injectPlannedStop)
 		})
-		t.Run(fmt.Sprint("forks/seed=", seed), func(t *testing.T) { runForkSimulation(t, seed) })
+		t.Run(fmt.Sprint("splits/seed=", seed), func(t *testing.T) { runSplitSimulation(t, seed) })
 		// Between the requests of these clients, groups quiesce.
 		t.Run(fmt.Sprint("idle/seed=", seed), func(t *testing.T) {
 			t.Parallel()

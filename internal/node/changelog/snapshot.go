@@ -16,6 +16,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 const (
@@ -57,7 +58,7 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 		if isSuspended {
 			status = raft.SnapshotFailure
 		} else if err := g.sendSnapshot(recipient, &peer.snapshotProgress); err != nil {
-			g.logger.Debug("cannot send snapshot", "node", recipient.getNodeID(), "error", err)
+			g.logger.Debug("cannot send snapshot", "node", recipient.GetNodeID(), "error", err)
 			status = raft.SnapshotFailure
 			if isDamaged := g.host.config.IsStateDamaged; isDamaged != nil && isDamaged(err) {
 				g.update(g.yieldToAnyVoter)
@@ -73,7 +74,7 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 }
 
 func (g *Group) yieldToAnyVoter() {
-	for _, voter := range listIncomingVoters(g.state.Membership) {
+	for _, voter := range raftgroup.ListIncomingVoters(g.state.Membership) {
 		if !g.isLeader() || g.tryTransfer(memberID(voter), retryTicks) {
 			return
 		}
@@ -87,7 +88,7 @@ func (g *Group) captureSnapshot(header *pb.RaftSnapshotHeader) (Snapshot, error)
 	g.update(func() {
 		// The membership can be ahead of the state. It is committed, but the leader may need the recipient to apply it.
 		membership := g.state.Membership
-		// A fork has state before its first entry, which it may be unable to commit without the recipient.
+		// A split's child has state before its first entry, which it may be unable to commit without the recipient.
 		hasState := g.appliedIndex > bootstrapIndex || len(membership.GetAncestors()) > 0
 		if g.isLeader() && !g.isRestoring() && hasState {
 			header.LeaderTerm, header.Membership = g.state.Term, g.host.attachIncarnations(membership)
@@ -111,7 +112,7 @@ func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (er
 	case <-g.context.Done():
 		return g.context.Err()
 	}
-	client, envelope, err := g.host.messenger.connectToNode(recipient.getNodeID())
+	client, envelope, err := g.host.messenger.connectToNode(recipient.GetNodeID())
 	if err != nil {
 		return err
 	}
@@ -201,13 +202,13 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 		return receiveUnlessCanceled(chunkContext, readChunk)
 	}, func(fileBytes int64) error { return g.claimRestoreSpace(snapshot, fileBytes) }, g.reserveSnapshot)
 	if err == nil {
-		err = g.prepareToDiscardState(ctx, header.Membership.GetForks(), header.LastIndex)
+		err = g.prepareToDiscardState(ctx, header.Membership.GetSplits(), header.LastIndex)
 	}
 	g.update(func() {
 		if err == nil && g.acceptsMessagesFrom(sender) && !g.host.incarnations.isFenced(header.Envelope.GetSender()) {
 			g.host.learnIncarnations(header.Membership.GetIncarnations()...)
 			message := convertToRaftMessage(sender, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgSnap), Term: header.LeaderTerm})
-			message.Snapshot = newRaftSnapshot(entryID{header.LastTerm, header.LastIndex}, header.Membership)
+			message.Snapshot = newRaftSnapshot(entryID{Term: header.LastTerm, Index: header.LastIndex}, header.Membership)
 			g.stepRaft(message)
 			g.processReady()
 		}
@@ -235,9 +236,9 @@ func (g *Group) cancelObsoleteSnapshot() {
 func (g *Group) acceptSnapshot() *incomingSnapshot {
 	snapshot, previousMembership := g.incomingSnapshot, g.state.Membership
 	snapshot.isAccepted = true
-	g.log.resetToSnapshot(entryID{snapshot.header.LastTerm, snapshot.header.LastIndex})
+	g.log.resetToSnapshot(entryID{Term: snapshot.header.LastTerm, Index: snapshot.header.LastIndex})
 	g.state.SnapshotId, g.state.Membership = snapshot.id, snapshot.header.Membership
-	g.configureRaft(mergeMemberships(g.state.Membership, previousMembership))
+	g.configureRaft(raftgroup.MergeMemberships(g.state.Membership, previousMembership))
 	g.abandonProposals("a snapshot replaced the log")
 	return snapshot
 }
@@ -256,7 +257,7 @@ func (g *Group) restoreSnapshot(snapshot *incomingSnapshot) error {
 	if err := g.host.restoreSnapshotFile(snapshot.id, index, g.stateMachine); err != nil {
 		return err
 	}
-	if err := g.createForks(); err != nil {
+	if err := g.createChildren(); err != nil {
 		return err
 	}
 	g.logger.Info("restored snapshot", "index", index)

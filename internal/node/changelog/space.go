@@ -6,6 +6,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // spaceLevel says for which entries a disk has space.
@@ -75,7 +76,7 @@ func (g *Group) findSpaceLevel(member memberID) (level spaceLevel, isActive bool
 func (g *Group) hasMajorityWithSpace() bool { return g.hasMajorityWithin(spaceForEdits) }
 
 func (g *Group) hasMajorityWithin(maxLevel spaceLevel) bool {
-	return hasMajority(g.state.Membership, func(voter uint64) bool {
+	return raftgroup.HasMajority(g.state.Membership, func(voter uint64) bool {
 		level, isActive := g.findSpaceLevel(memberID(voter))
 		return isActive && level <= maxLevel
 	})
@@ -109,9 +110,9 @@ func (g *Group) checkMajoritySpace(maxLevel spaceLevel) error {
 
 // checkSpaceLevels returns an error if an active member is above maxLevel.
 func (g *Group) checkSpaceLevels(maxLevel spaceLevel) error {
-	for _, member := range listMembers(g.state.Membership) {
+	for _, member := range raftgroup.ListMembers(g.state.Membership) {
 		if level, isActive := g.findSpaceLevel(memberID(member)); isActive && level > maxLevel {
-			return apierror.New(apierror.Overloaded, "the disk of node %d, which holds group %d, is full", memberID(member).getNodeID(), g.id)
+			return apierror.New(apierror.Overloaded, "the disk of node %d, which holds group %d, is full", memberID(member).GetNodeID(), g.id)
 		}
 	}
 	return nil

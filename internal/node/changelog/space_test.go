@@ -66,14 +66,14 @@ func TestSnapshotIsRefusedUnlessItsRestoreFits(t *testing.T) {
 	}
 }
 
-func TestForkIsRefusedOnFullDisks(t *testing.T) {
+func TestSplitIsRefusedOnFullDisks(t *testing.T) {
 	c, availableBytes := startSizedCluster(t)
 	for i := range availableBytes {
 		availableBytes[i].Store(0)
 	}
-	c.waitUntil("the fork is refused", func() bool {
+	c.waitUntil("the split is refused", func() bool {
 		group := c.getHost(c.waitForLeader(1)).GetGroup(1)
-		_, err := group.ProposeFork(t.Context(), encodeValue(0, 0), group.GetForkFounders())
+		_, err := group.ProposeSplit(t.Context(), encodeValue(0, 0), group.GetInitialMembers())
 		return apierror.HasCode(err, apierror.Overloaded)
 	})
 }

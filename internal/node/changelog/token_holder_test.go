@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // D's token names B, which has left and does not answer. D then holds the only copy of the values.
@@ -13,7 +14,7 @@ func TestReplicaKeepsItsLogWhileItsTokenHolderIsAway(t *testing.T) {
 	c, acknowledged := startWithUnconfirmedRemoval(t)
 	group, _ := c.findReplica(nodeD, 1)
 	token := &pb.RaftShutdownToken{HolderNodeId: uint64(c.nodes[nodeB].id), Incarnation: uint64(group.host.incarnations.own), Segment: 1}
-	group.update(func() { group.stopWithToken(token, newMemberID(c.nodes[nodeB].id, 0)) })
+	group.update(func() { group.stopWithToken(token, raftgroup.NewMemberID(c.nodes[nodeB].id, 0)) })
 	c.requireNoError(group.host.waitUntilDurable(group.host.appendRecords()))
 	c.stopNode(nodeB, nodeD)
 	c.network.filterMessage.Store(nil)
@@ -85,7 +86,7 @@ func TestPlannedRebootDuringMoveNeedsNoDeadVoter(t *testing.T) {
 			acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
 			c.stopNode(nodeA)
 			isMissed := func(membership *pb.RaftMembership) bool {
-				return hasVoterOn(c.nodes[nodeD].id)(membership) && isJoint(membership) == scenario.isMissedJoint
+				return hasVoterOn(c.nodes[nodeD].id)(membership) && raftgroup.IsJoint(membership) == scenario.isMissedJoint
 			}
 			var hasMissed atomic.Bool
 			c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
@@ -116,7 +117,7 @@ func TestPlannedRebootOfMoveTargetNeedsNoDeadVoter(t *testing.T) {
 	acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
 	c.stopNode(nodeA)
 	c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
-		return path.to != c.nodes[nodeD].address || message.GetReply() == nil && !slices.ContainsFunc(listAppendedMemberships(message), isJoint)
+		return path.to != c.nodes[nodeD].address || message.GetReply() == nil && !slices.ContainsFunc(listAppendedMemberships(message), raftgroup.IsJoint)
 	})
 	c.setPlacement(nodeC, nodeA, nodeD)
 	c.waitUntil("the promotion is committed", func() bool { return slices.Contains(c.getStatus(nodeC, 1).Voters, c.nodes[nodeD].id) })
@@ -147,24 +148,24 @@ func TestLeaderOfFiveVotersReplacesMemberWhoseTokenHolderIsGone(t *testing.T) {
 	c.requireValues(1, acknowledged, nodeB)
 }
 
-func TestPlannedStopDuringForkNeedsNoDeadVoter(t *testing.T) {
+func TestPlannedStopDuringSplitNeedsNoDeadVoter(t *testing.T) {
 	for name, isRebooted := range map[string]bool{"restart": false, "reboot": true} {
 		t.Run(name, func(t *testing.T) {
 			c, inherited := startParent(t, 1, 3)
 			c.stopNode(nodeA)
 			c.withholdCommitIndex(nodeB)
-			c.waitUntil("the fork is acknowledged", c.proposeFork)
+			c.waitUntil("the split is acknowledged", c.proposeSplit)
 			parent, _ := c.findReplica(nodeB, parentID)
 			parent.update(func() { parent.isApplyPaused = true })
 			c.network.filterMessage.Store(nil)
-			forkIndex := c.getStatus(nodeC, parentID).AppliedIndex
-			c.waitUntil("B knows of the commit", func() bool { return parent.GetStatus().CommitIndex >= forkIndex })
+			splitIndex := c.getStatus(nodeC, parentID).AppliedIndex
+			c.waitUntil("B knows of the commit", func() bool { return parent.GetStatus().CommitIndex >= splitIndex })
 			if c.stopWithToken(); isRebooted {
 				c.rebootNode(nodeB)
 			} else {
 				c.startNode(nodeB)
 			}
-			c.requireValues(forkID, append(inherited, c.appendValues(forkID, 1, 0)...), nodeB, nodeC)
+			c.requireValues(childID, append(inherited, c.appendValues(childID, 1, 0)...), nodeB, nodeC)
 		})
 	}
 }

@@ -8,10 +8,16 @@ import (
 	"io"
 
 	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-// NodeID identifies one data directory. It is nonzero and fits in 40 bits.
-type NodeID uint64
+// NodeID identifies one data directory.
+type NodeID = raftgroup.NodeID
+
+type (
+	memberID = raftgroup.MemberID
+	entryID  = raftgroup.EntryID
+)
 
 // GroupID identifies a Raft group.
 type GroupID uint32

@@ -33,12 +33,12 @@ type splitState struct {
 
 	// startedSplitCount rises before a split changes the catalog.
 	startedSplitCount atomic.Int64
-	// reportedSplitCount is the number of splits that TakeForks has returned. applyMutex guards it.
+	// reportedSplitCount is the number of splits that TakeSplits has returned. applyMutex guards it.
 	reportedSplitCount int
 	load               loadSampler
 }
 
-var _ changelog.ForkingStateMachine = (*replica)(nil)
+var _ changelog.SplittingStateMachine = (*replica)(nil)
 
 // applySplit moves the end of the range to a child replica, and makes that durable. A repeated or
 // outdated record changes nothing.
@@ -163,8 +163,8 @@ func readWithinRange[Response any](r *replica, read func(*state) (*Response, err
 	}
 }
 
-// TakeForks implements changelog.ForkingStateMachine.
-func (r *replica) TakeForks() (forks []changelog.Fork, err error) {
+// TakeSplits implements changelog.SplittingStateMachine.
+func (r *replica) TakeSplits() (splits []changelog.Split, err error) {
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	for _, split := range r.stored.Splits[r.reportedSplitCount:] {
@@ -172,13 +172,13 @@ func (r *replica) TakeForks() (forks []changelog.Fork, err error) {
 		if err != nil {
 			return nil, err
 		}
-		forks = append(forks, changelog.Fork{ID: changelog.GroupID(split.ChildId), Index: split.Index, Term: split.Term, Voters: split.Voters, HasState: hasState})
+		splits = append(splits, changelog.Split{ID: changelog.GroupID(split.ChildId), Index: split.Index, Term: split.Term, Voters: split.Voters, HasState: hasState})
 	}
 	r.reportedSplitCount = len(r.stored.Splits)
-	return forks, nil
+	return splits, nil
 }
 
-// ReserveSnapshot implements changelog.ForkingStateMachine.
+// ReserveSnapshot implements changelog.SplittingStateMachine.
 func (r *replica) ReserveSnapshot(input io.Reader) error {
 	header, err := store.ReadSnapshotHeader(input)
 	if err != nil {

@@ -36,17 +36,17 @@ func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartition
 		if _, isSuffix := current.keys.CutSuffix(childRange); !isFound || !isSuffix {
 			return nil, apierror.New(apierror.InvalidRequest, "no key divides partition %d", r.id)
 		}
-		founders := group.GetForkFounders()
-		if founders.IgnoresPlacement = request.IsRecovery; request.DiscardsChild {
-			founders.Voters = nil
+		initial := group.GetInitialMembers()
+		if initial.IgnoresPlacement = request.IsRecovery; request.DiscardsChild {
+			initial.Voters = nil
 		}
-		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Term: founders.Term, Voters: founders.Voters}
+		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Term: initial.Term, Voters: initial.Voters}
 		result, err := submitRecord(&pb.Record{Split: split}, func(data []byte) (any, error) {
 			if isDetached {
 				group.AppendDetachedEntry(data)
 				return &applyResult{state: current}, nil
 			}
-			return group.ProposeFork(ctx, data, founders)
+			return group.ProposeSplit(ctx, data, initial)
 		})
 		if err != nil {
 			return nil, err

@@ -113,7 +113,7 @@ func (n splitNode) encodeSnapshot(r *replica) []byte {
 
 func (n splitNode) requireFork(parent *replica, expectsState bool) {
 	n.Helper()
-	forks, err := parent.TakeForks()
+	forks, err := parent.TakeSplits()
 	if require.NoError(n, err); len(forks) != 1 || forks[0].ID != splitChildID || forks[0].HasState != expectsState {
 		n.Fatalf("the forks are %+v, expected group %d with HasState=%t", forks, splitChildID, expectsState)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 const nodeD, nodeE = 3, 4
@@ -14,7 +15,7 @@ const nodeD, nodeE = 3, 4
 func (n *testNetwork) setFilter(filter messageFilter) { n.filterMessage.Store(&filter) }
 
 // withholdCommitIndex lets a node acknowledge the entries of the parent, but neither learn of their commit nor
-// be elected. The fork's messages are dropped. It lasts until the filter is replaced.
+// be elected. The child's messages are dropped. It lasts until the filter is replaced.
 func (c *testCluster) withholdCommitIndex(nodeIndex int) {
 	address := c.nodes[nodeIndex].address
 	c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
@@ -32,18 +33,18 @@ func (c *testCluster) withholdCommitIndex(nodeIndex int) {
 	c.startNode(nodeIndex)
 }
 
-// startWithUnappliedFork commits a fork that A has applied, that the stopped B holds only in its log, and
-// that the stopped C lacks. The fork on A is stopped, so it sends no snapshot.
-func startWithUnappliedFork(t *testing.T, nodeCount int) (c *testCluster, inherited []uint64) {
+// startWithUnappliedSplit commits a split that A has applied, that the stopped B holds only in its log, and
+// that the stopped C lacks. The child on A is stopped, so it sends no snapshot.
+func startWithUnappliedSplit(t *testing.T, nodeCount int) (c *testCluster, inherited []uint64) {
 	c, inherited = startParent(t, 1, nodeCount)
 	c.stopNode(nodeC)
 	c.withholdCommitIndex(nodeB)
-	c.waitUntil("the fork is acknowledged", c.proposeFork)
+	c.waitUntil("the split is acknowledged", c.proposeSplit)
 	// A leader that remembers the log of B would send the commit index in a heartbeat.
 	c.stopNode(nodeB, nodeA)
 	c.network.filterMessage.Store(nil)
 	c.startNode(nodeA)
-	c.stopReplica(nodeA, forkID)
+	c.stopReplica(nodeA, childID)
 	return c, inherited
 }
 
@@ -59,7 +60,7 @@ func (c *testCluster) truncateAppliedEntries(group *Group) {
 	group.update(func() { group.vacateSegments(0, index) })
 }
 
-// moveParent gives the parent, but not the fork, another placement, and waits until the first node has reached it.
+// moveParent gives the parent, but not the child, another placement, and waits until the first node has reached it.
 func (c *testCluster) moveParent(version uint64, nodeIndexes ...int) {
 	nodes := c.collectNodeIDs(nodeIndexes...)
 	c.waitUntil("the parent has moved", func() (hasMoved bool) {
@@ -75,8 +76,8 @@ func (c *testCluster) moveParent(version uint64, nodeIndexes ...int) {
 	})
 }
 
-func TestFounderAppliesForkEntryBeforeItAcceptsSnapshot(t *testing.T) {
-	c, inherited := startWithUnappliedFork(t, 3)
+func TestInitialVoterAppliesSplitEntryBeforeItAcceptsSnapshot(t *testing.T) {
+	c, inherited := startWithUnappliedSplit(t, 3)
 	c.truncateAppliedEntries(c.getHost(nodeA).GetGroup(parentID))
 	c.startNode(nodeC)
 	c.appendValues(parentID, 1, 0)
@@ -86,31 +87,31 @@ func TestFounderAppliesForkEntryBeforeItAcceptsSnapshot(t *testing.T) {
 	c.requireValues(parentID, nil, nodeB)
 	c.stopNode(nodeA)
 	c.startNode(nodeC)
-	c.requireValues(forkID, inherited, nodeB, nodeC)
+	c.requireValues(childID, inherited, nodeB, nodeC)
 }
 
-func TestFounderAppliesForkEntryBeforeItsRemoval(t *testing.T) {
-	c, inherited := startWithUnappliedFork(t, 4)
+func TestInitialVoterAppliesSplitEntryBeforeItsRemoval(t *testing.T) {
+	c, inherited := startWithUnappliedSplit(t, 4)
 	c.truncateAppliedEntries(c.getHost(nodeA).GetGroup(parentID))
 	c.startNode(nodeC)
 	c.moveParent(1, nodeA, nodeC, nodeD)
 	c.stopNode(nodeA)
 	c.startNode(nodeB)
-	c.requireValues(forkID, inherited, nodeB, nodeC)
+	c.requireValues(childID, inherited, nodeB, nodeC)
 	c.waitUntil("B has removed the parent", func() bool { return c.getHost(nodeB).GetGroup(parentID) == nil })
 }
 
 // C learns of its removal from the tombstone of B.
-func TestRemovedFounderWithoutForkEntryCreatesEmptyVoter(t *testing.T) {
+func TestRemovedInitialVoterWithoutSplitEntryCreatesEmptyVoter(t *testing.T) {
 	c, inherited := startParent(t, 1, 5)
 	c.stopNode(nodeC)
-	c.waitUntil("the fork is acknowledged", c.proposeFork)
+	c.waitUntil("the split is acknowledged", c.proposeSplit)
 	c.moveParent(1, nodeA, nodeB, nodeD)
 	c.moveParent(2, nodeA, nodeD, nodeE)
 	c.waitUntil("B has removed the parent", func() bool { return c.getHost(nodeB).GetGroup(parentID) == nil })
 	c.stopNode(nodeA, nodeD, nodeE)
 	c.startNode(nodeC)
-	c.requireValues(forkID, append(inherited, c.appendValues(forkID, 1, 0)...), nodeB, nodeC)
+	c.requireValues(childID, append(inherited, c.appendValues(childID, 1, 0)...), nodeB, nodeC)
 }
 
 func TestRemoveEmptyReplicaKeepsReplicaWithState(t *testing.T) {
@@ -118,61 +119,61 @@ func TestRemoveEmptyReplicaKeepsReplicaWithState(t *testing.T) {
 	c.requireValues(parentID, inherited, nodeA)
 	host := c.getHost(nodeA)
 	parent := host.GetGroup(parentID)
-	voters := parent.GetForkFounders().Voters
-	c.requireNoError(parent.settleForks(t.Context(), []*pb.RaftFork{{GroupId: uint32(forkID), Index: 1 << 20, Voters: voters}}))
-	grandchild := &pb.RaftMembership{Voters: voters, Ancestors: []uint32{uint32(forkID), uint32(parentID)}}
-	if _, err := host.createReplica(forkID+1, grandchild); !apierror.HasCode(err, apierror.ReplicaNotReady) {
+	voters := parent.GetInitialMembers().Voters
+	c.requireNoError(parent.applyPendingSplits(t.Context(), []*pb.RaftSplit{{GroupId: uint32(childID), Index: 1 << 20, Voters: voters}}))
+	grandchild := &pb.RaftMembership{Voters: voters, Ancestors: []uint32{uint32(childID), uint32(parentID)}}
+	if _, err := host.createReplica(childID+1, grandchild); !apierror.HasCode(err, apierror.ReplicaNotReady) {
 		t.Fatalf("createReplica returned %v beside an empty ancestor, expected ReplicaNotReady", err)
 	}
 	for _, group := range host.GetGroups() {
 		group.RemoveEmptyReplica()
 	}
-	_, err := host.createReplica(forkID+1, grandchild)
+	_, err := host.createReplica(childID+1, grandchild)
 	c.requireNoError(err)
 	if host.GetGroup(parentID) != parent {
 		t.Fatal("RemoveEmptyReplica removed a replica with state")
 	}
 }
 
-func TestRemovedFounderIsNoSecondOldDisk(t *testing.T) {
+func TestRemovedInitialVoterIsNoSecondOldDisk(t *testing.T) {
 	c, inherited := startParent(t, 1, 4)
 	c.stopNode(nodeC)
-	c.waitUntil("the fork is acknowledged", c.proposeFork)
-	c.requireValues(forkID, inherited, nodeB)
+	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.requireValues(childID, inherited, nodeB)
 	oldDisk := c.copyDisk(nodeB)
-	inherited = append(inherited, c.appendValues(forkID, 1, 0)...)
+	inherited = append(inherited, c.appendValues(childID, 1, 0)...)
 	c.moveParent(1, nodeA, nodeB, nodeD)
 	c.stopNode(nodeB)
 	c.nodes[nodeB].disk = oldDisk
 	c.startNode(nodeB, nodeC)
-	c.requireValues(forkID, inherited, nodeA, nodeB, nodeC)
+	c.requireValues(childID, inherited, nodeA, nodeB, nodeC)
 }
 
-// An uncommitted entry can have the index and the voters of the committed fork, but follow other values.
-func TestFounderIgnoresForkEntryOfAnotherTerm(t *testing.T) {
+// An uncommitted entry can have the index and the voters of the committed split, but follow other values.
+func TestInitialVoterIgnoresSplitEntryOfAnotherTerm(t *testing.T) {
 	c, _ := startParent(t, 1, 3)
 	var parent *Group
-	var founders ForkFounders
+	var initial InitialMembers
 	var leaderIndex int
-	var forkIndex uint64
-	c.waitUntil("an isolated leader has appended a fork", func() bool {
+	var splitIndex uint64
+	c.waitUntil("an isolated leader has appended a split", func() bool {
 		c.setIsolated(leaderIndex, false)
 		c.appendValues(parentID, 1, 0)
 		leaderIndex = c.waitForLeader(parentID)
 		c.setIsolated(leaderIndex, true)
 		parent, _ = c.findReplica(leaderIndex, parentID)
-		founders = parent.GetForkFounders()
-		return apierror.HasCode(proposeForkEntry(parent, founders), apierror.Unavailable)
+		initial = parent.GetInitialMembers()
+		return apierror.HasCode(proposeSplitEntry(parent, initial), apierror.Unavailable)
 	})
-	parent.update(func() { forkIndex = parent.state.LastIndex })
-	committed := &pb.RaftFork{GroupId: uint32(forkID), Index: forkIndex, Term: founders.Term + 1, Voters: founders.Voters}
-	c.requireNoError(parent.settleForks(t.Context(), []*pb.RaftFork{committed}))
-	if status, fork := parent.GetStatus(), c.getStatus(leaderIndex, forkID); status.CommitIndex >= forkIndex || fork.ID != forkID || fork.AppliedIndex != 0 {
-		t.Fatalf("the parent is %+v and the fork %+v, expected entry %d to be uncommitted and an empty fork", status, fork, forkIndex)
+	parent.update(func() { splitIndex = parent.state.LastIndex })
+	committed := &pb.RaftSplit{GroupId: uint32(childID), Index: splitIndex, Term: initial.Term + 1, Voters: initial.Voters}
+	c.requireNoError(parent.applyPendingSplits(t.Context(), []*pb.RaftSplit{committed}))
+	if status, split := parent.GetStatus(), c.getStatus(leaderIndex, childID); status.CommitIndex >= splitIndex || split.ID != childID || split.AppliedIndex != 0 {
+		t.Fatalf("the parent is %+v and the split %+v, expected entry %d to be uncommitted and an empty split", status, split, splitIndex)
 	}
 }
 
-func TestForkAndMembershipChangeExcludeEachOther(t *testing.T) {
+func TestSplitAndMembershipChangeExcludeEachOther(t *testing.T) {
 	c, _ := startParent(t, 1, 3)
 	var leader *Group
 	// Without acknowledgements, a leader keeps its role but commits nothing.
@@ -186,24 +187,24 @@ func TestForkAndMembershipChangeExcludeEachOther(t *testing.T) {
 		leader.update(func() { isStable = leader.canChangeMembership() })
 		return isStable
 	}
-	c.waitUntil("a fork is pending", func() bool {
-		return stallCommits() && apierror.HasCode(proposeForkEntry(leader, leader.GetForkFounders()), apierror.Unavailable)
+	c.waitUntil("a split is pending", func() bool {
+		return stallCommits() && apierror.HasCode(proposeSplitEntry(leader, leader.GetInitialMembers()), apierror.Unavailable)
 	})
 	leader.update(func() {
 		if leader.canChangeMembership() {
-			t.Error("the leader would change the membership before it has applied the fork")
+			t.Error("the leader would change the membership before it has applied the split")
 		}
 	})
 	c.waitUntil("a membership is pending", func() (isPending bool) {
 		return stallCommits() && leader.update(func() {
 			if isPending = leader.canChangeMembership() && leader.node.BasicStatus().LeadTransferee == 0; isPending {
 				next := leader.state.Membership.CloneVT()
-				next.Learners = []uint64{uint64(newMemberID(1, 1))}
+				next.Learners = []uint64{uint64(raftgroup.NewMemberID(1, 1))}
 				leader.proposeMembership(next)
 			}
 		}) && isPending
 	})
-	if err := proposeForkEntry(leader, leader.GetForkFounders()); err == nil || apierror.HasCode(err, apierror.Unavailable) {
-		t.Fatalf("ProposeFork returned %v, expected a refusal", err)
+	if err := proposeSplitEntry(leader, leader.GetInitialMembers()); err == nil || apierror.HasCode(err, apierror.Unavailable) {
+		t.Fatalf("ProposeSplit returned %v, expected a refusal", err)
 	}
 }

@@ -1,0 +1,71 @@
+package raftgroup
+
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// CollectNodeIDs returns the distinct nodes of members.
+func CollectNodeIDs(members []uint64) (nodes []NodeID) {
+	for _, member := range members {
+		if nodeID := MemberID(member).GetNodeID(); !slices.Contains(nodes, nodeID) {
+			nodes = append(nodes, nodeID)
+		}
+	}
+	return nodes
+}
+
+func ListMembers(membership *pb.RaftMembership) []uint64 {
+	return slices.Concat(membership.GetVoters(), membership.GetLearners())
+}
+
+func ContainsMember(membership *pb.RaftMembership, member MemberID) bool {
+	return slices.Contains(ListMembers(membership), uint64(member))
+}
+
+// SubtractMembers returns a copy of members without removed.
+func SubtractMembers(members []uint64, removed ...uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(members), func(member uint64) bool { return slices.Contains(removed, member) })
+}
+
+// UniteMembers returns a copy of members, followed by those of others that it lacks.
+func UniteMembers(members, others []uint64) []uint64 {
+	return slices.Concat(members, SubtractMembers(others, members...))
+}
+
+// MergeMemberships returns the newer of two committed memberships, with the recoveries
+// of both. It returns current if that leaves no voter.
+func MergeMemberships(current, other *pb.RaftMembership) *pb.RaftMembership {
+	merged := current.CloneVT()
+	if other.GetIndex() > current.Index {
+		merged = other.CloneVT()
+		merged.Splits = MergeSplits(current.Splits, merged.Splits)
+	}
+	merged.Incarnations = nil
+	if mergeRecoveries(merged, current, other); len(merged.Voters) == 0 {
+		return current
+	}
+	return merged
+}
+
+// MergeSplits returns the union of two lists.
+func MergeSplits(splits, others []*pb.RaftSplit) []*pb.RaftSplit {
+	for _, other := range others {
+		if !slices.ContainsFunc(splits, func(split *pb.RaftSplit) bool { return split.GroupId == other.GroupId }) {
+			splits = append(slices.Clip(splits), other)
+		}
+	}
+	return splits
+}
+
+// mergeRecoveries gives merged the effects of all recoveries that either of two memberships has.
+func mergeRecoveries(merged, first, second *pb.RaftMembership) {
+	merged.Excluded, merged.Promoted = UniteMembers(first.Excluded, second.GetExcluded()), UniteMembers(first.Promoted, second.GetPromoted())
+	if merged.Recovery = first.Recovery; second.GetRecovery().GetNumber() > first.Recovery.GetNumber() {
+		merged.Recovery = second.Recovery
+	}
+	learners := SubtractMembers(merged.Learners, merged.Promoted...)
+	merged.Voters, merged.Learners = SubtractMembers(ListMembers(merged), learners...), learners
+	RemoveExcluded(merged)
+}
