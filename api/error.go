@@ -24,6 +24,8 @@ const (
 	CodeEpochConflict      = "epoch_conflict"
 	CodeInsufficientDisk   = "insufficient_disk"
 	CodeUnknownDescendants = "unknown_descendants"
+	CodeRestoreConflict    = "restore_conflict"
+	CodeRestoring          = "restoring"
 	CodeOverloaded         = "overloaded"
 	CodeUnavailable        = "unavailable"
 )

@@ -29,6 +29,7 @@ var bodyTypes = map[string]any{
 	"ExplainRequest": ExplainRequest{}, "Explanation": Explanation{}, "AnalyzeRequest": AnalyzeRequest{}, "Analysis": Analysis{},
 	"CreateToken": CreateTokenRequest{}, "CreateUserToken": CreateUserTokenRequest{}, "TokenList": TokenList{},
 	"AttributeUpdate": AttributeUpdate{}, "MemberList": MemberList{}, "GroupList": GroupList{},
+	"RestoreList": RestoreList{}, "CreateRestore": CreateRestoreRequest{}, "CommitUpload": CommitUploadRequest{},
 	"Drain": Drain{}, "Cluster": Cluster{}, "Split": SplitRequest{}, "OrgPartitions": OrgPartitions{},
 	"Document": struct {
 		ID string `json:"id"`

@@ -109,6 +109,8 @@ const (
 	CodeEpochConflict      = api.CodeEpochConflict
 	CodeInsufficientDisk   = api.CodeInsufficientDisk
 	CodeUnknownDescendants = api.CodeUnknownDescendants
+	CodeRestoreConflict    = api.CodeRestoreConflict
+	CodeRestoring          = api.CodeRestoring
 	CodeOverloaded         = api.CodeOverloaded
 	CodeUnavailable        = api.CodeUnavailable
 

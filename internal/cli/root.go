@@ -62,6 +62,7 @@ func newRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newImportCommand(),
 		newExportCommand(),
+		newRestoreCommand(),
 		newRecoverCommand(),
 		newCheckCommand(),
 		newChaosCommand(),

@@ -32,6 +32,8 @@ const (
 	// classExport is the change feed and /v1/analyze, whose responses are large.
 	classExport requestClass = "export"
 	classAdmin  requestClass = "admin"
+	// classRestore is the lines of a backup.
+	classRestore requestClass = "restore"
 )
 
 // bulkExpansion is the memory of a bulk request of ordinary documents, in multiples of its body.
@@ -69,6 +71,7 @@ func newLimiters() map[requestClass]*admission.Limiter {
 	add(classRevokingText, 32, 64<<20, time.Second)
 	add(classQuery, 1024, 256<<20, 100*time.Millisecond)
 	add(classExport, 32, 512<<20, time.Second)
+	add(classRestore, 64, 256<<20, time.Second, edit, permission)
 	add(classAdmin, 512, 64<<20, time.Second)
 	return limiters
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/backup"
 )
 
 // Limits of request bodies. Each has room for its largest valid content with every byte escaped.
@@ -45,6 +46,7 @@ const (
 	documentPattern   = "/v1/orgs/{org}/documents/{id}"
 	memberPattern     = "/v1/orgs/{org}/groups/{group}/members/{principal}"
 	generationPattern = "/v1/generations/{name}"
+	restorePattern    = "/v1/restores/{id}"
 	drainPattern      = "/v1/nodes/{name}/drain"
 )
 
@@ -88,6 +90,15 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "DELETE", pattern: "/v1/tokens/{id}", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleRevokeToken, queryNames: []string{"descendants"}, isLongRunning: true},
 	{method: "POST", pattern: "/v1/orgs/{org}/user-tokens", access: accessOrgSearch, class: classQuery, handle: (*server).handleCreateUserToken, maxBodyBytes: maxSmallBodyBytes},
 	{method: "GET", pattern: "/v1/openapi.json", access: accessAnyToken, class: classQuery, handle: (*server).handleGetOpenAPI},
+
+	{method: "GET", pattern: "/v1/restores", access: accessClusterAdmin, class: classAdmin, handle: handleListRestores},
+	{method: "GET", pattern: restorePattern, access: accessClusterAdmin, class: classAdmin, handle: handleGetRestore},
+	{method: "PUT", pattern: restorePattern, access: accessClusterAdmin, class: classAdmin, handle: handleCreateRestore, maxBodyBytes: maxSmallBodyBytes},
+	{method: "DELETE", pattern: restorePattern, access: accessClusterAdmin, class: classAdmin, handle: handleCancelRestore},
+	{method: "POST", pattern: restorePattern + "/upload", access: accessClusterAdmin, class: classAdmin, handle: handleStartUpload, maxBodyBytes: maxSmallBodyBytes},
+	{method: "POST", pattern: restorePattern + "/lines", access: accessClusterAdmin, class: classRestore, handle: handleUploadLines, maxBodyBytes: backup.MaxLineBytes, queryNames: []string{"upload", "format", "stream", "offset"}, isLongRunning: true},
+	{method: "POST", pattern: restorePattern + "/commit", access: accessClusterAdmin, class: classAdmin, handle: handleCommitUpload, maxBodyBytes: maxSmallBodyBytes},
+	{method: "POST", pattern: restorePattern + "/activate", access: accessClusterAdmin, class: classAdmin, handle: handleActivateRestore},
 
 	{method: "GET", pattern: "/healthz", access: accessPublic, class: classPublic, handle: (*server).handleHealth},
 	{method: "GET", pattern: "/readyz", access: accessPublic, class: classPublic, handle: (*server).handleReadiness},

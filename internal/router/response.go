@@ -56,6 +56,8 @@ var statusByCode = map[apierror.Code]int{
 	apierror.EpochConflict:      http.StatusConflict,
 	apierror.InsufficientDisk:   http.StatusConflict,
 	apierror.UnknownDescendants: http.StatusConflict,
+	apierror.RestoreConflict:    http.StatusConflict,
+	apierror.Restoring:          http.StatusServiceUnavailable,
 	apierror.Overloaded:         http.StatusTooManyRequests,
 	apierror.Unavailable:        http.StatusServiceUnavailable,
 }

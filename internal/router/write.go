@@ -30,6 +30,8 @@ var outcomeNames = map[pb.Outcome]string{
 func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, result *pb.WriteResult) (api.WriteResult, error) {
 	const conflict = pb.Outcome_OUTCOME_VERSION_CONFLICT
 	switch {
+	case result.Outcome == pb.Outcome_OUTCOME_RESTORING:
+		return api.WriteResult{}, apierror.NewRestoring(operation.Org)
 	case result.Outcome == pb.Outcome_OUTCOME_ORG_ERASED:
 		return api.WriteResult{}, apierror.New(apierror.OrgErased, "organization %q has been erased", operation.Org)
 	case result.Outcome == pb.Outcome_OUTCOME_REPAIR_OUTDATED:

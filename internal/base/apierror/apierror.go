@@ -34,6 +34,8 @@ const (
 	EpochConflict      Code = "epoch_conflict"
 	InsufficientDisk   Code = "insufficient_disk"
 	UnknownDescendants Code = "unknown_descendants"
+	RestoreConflict    Code = "restore_conflict"
+	Restoring          Code = "restoring"
 	Overloaded         Code = "overloaded"
 	Unavailable        Code = "unavailable"
 )
@@ -66,6 +68,15 @@ type Error struct {
 // New returns an Error with a formatted detail.
 func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+// NewRestoring refuses a read or a write of org, or of the whole cluster if org is empty.
+func NewRestoring(org string) *Error {
+	target := "the cluster"
+	if org != "" {
+		target = fmt.Sprintf("organization %q", org)
+	}
+	return New(Restoring, "%s serves no reads and takes no writes until its restore is activated: see `genswitch restore status`", target)
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }

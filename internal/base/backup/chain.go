@@ -27,7 +27,7 @@ func VerifyIncrement(parent, increment Manifest) error {
 	case increment.Version != parent.Version:
 		return fmt.Errorf("its format version is %d, expected %d", increment.Version, parent.Version)
 	case increment.Org != parent.Org:
-		return fmt.Errorf("it covers %s, expected %s", describeScope(increment.Org), describeScope(parent.Org))
+		return fmt.Errorf("it covers %s, expected %s", DescribeScope(increment.Org), DescribeScope(parent.Org))
 	case increment.Version == FeedVersion:
 		return verifyFeedPositions(parent, increment)
 	case increment.ClusterID != parent.ClusterID:
@@ -38,7 +38,8 @@ func VerifyIncrement(parent, increment Manifest) error {
 	return nil
 }
 
-func describeScope(org string) string {
+// DescribeScope names what a backup or a restore with org covers.
+func DescribeScope(org string) string {
 	if org == "" {
 		return "the whole cluster"
 	}
@@ -59,4 +60,18 @@ func verifyFeedPositions(parent, increment Manifest) error {
 		return fmt.Errorf("it is older: it ends at position %s, expected at least %s", end, parentEnd)
 	}
 	return nil
+}
+
+// BuildManifest returns what VerifyIncrement needs of a backup.
+func BuildManifest(version int, org, parentPosition, position string) Manifest {
+	manifest := Manifest{Header{Version: version, Org: org}, Trailer{Position: position}}
+	if version == FeedVersion {
+		manifest.After = parentPosition
+		return manifest
+	}
+	manifest.CutID, manifest.ClusterID, _ = strings.Cut(position, ".")
+	if parentPosition != "" {
+		manifest.ParentCutID, manifest.ClusterID, _ = strings.Cut(parentPosition, ".")
+	}
+	return manifest
 }

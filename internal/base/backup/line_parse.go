@@ -18,23 +18,27 @@ func ParseLine(data []byte) (*pb.Operation, error) {
 	if err := json.Unmarshal(data, &line, json.RejectUnknownMembers(true)); err != nil {
 		return nil, apierror.New(apierror.InvalidRequest, "the line is damaged or from a later release: %.300v", err)
 	}
-	if err := cmp.Or(identifier.Validate("org", line.Org), line.checkFields()); err != nil {
+	return line.buildOperation()
+}
+
+func (l *lineJSON) buildOperation() (*pb.Operation, error) {
+	if err := cmp.Or(identifier.Validate("org", l.Org), l.checkFields()); err != nil {
 		return nil, err
 	}
-	operation := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, Org: line.Org}
-	switch line.Op {
+	operation := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, Org: l.Org}
+	switch l.Op {
 	case opEraseOrg:
 		operation.Kind, operation.Version = pb.OperationKind_OPERATION_KIND_ERASE_ORG, 1
 		return operation, nil
 	case opAddMember, opRemoveMember:
-		operation.Id, operation.Principal = line.Group, line.Principal
-		operation.State = &pb.RegisterState{Membership: &pb.MembershipState{Version: line.Version, IsMember: line.Op == opAddMember, Repair: line.Repair.buildState()}}
-		return operation, cmp.Or(identifier.Validate("group", line.Group), identifier.ValidatePrincipal("principal", line.Principal), checkVersion(line.Version, line.Op == opAddMember))
+		operation.Id, operation.Principal = l.Group, l.Principal
+		operation.State = &pb.RegisterState{Membership: &pb.MembershipState{Version: l.Version, IsMember: l.Op == opAddMember, Repair: l.Repair.buildState()}}
+		return operation, cmp.Or(identifier.Validate("group", l.Group), identifier.ValidatePrincipal("principal", l.Principal), checkVersion(l.Version, l.Op == opAddMember))
 	case opPut, opDelete, opSetAttributes, opSetACL, opSetBounds:
-		operation.Id, operation.State = line.ID, &pb.RegisterState{}
-		return operation, cmp.Or(identifier.Validate("id", line.ID), line.parseContent(operation.State), line.parsePermissions(operation.State))
+		operation.Id, operation.State = l.ID, &pb.RegisterState{}
+		return operation, cmp.Or(identifier.Validate("id", l.ID), l.parseContent(operation.State), l.parsePermissions(operation.State))
 	default:
-		return nil, apierror.New(apierror.InvalidRequest, "op %.40q is unknown: the line is damaged or from a later release", line.Op)
+		return nil, apierror.New(apierror.InvalidRequest, "op %.40q is unknown: the line is damaged or from a later release", l.Op)
 	}
 }
 

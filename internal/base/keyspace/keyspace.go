@@ -44,6 +44,14 @@ func GetOrgRange(org string) Range {
 	return Range{Key{orgHash, 0}, Key{orgHash, math.MaxUint64}}
 }
 
+// GetScopeRange is GetOrgRange, or FullRange if org is empty.
+func GetScopeRange(org string) Range {
+	if org == "" {
+		return FullRange
+	}
+	return GetOrgRange(org)
+}
+
 // GetOperationKey returns the key of the register that operation writes.
 func GetOperationKey(operation *pb.Operation) Key {
 	switch {
@@ -92,6 +100,17 @@ func (r Range) Contains(key Key) bool { return r.First.Compare(key) <= 0 && key.
 // Overlaps reports whether r and other have a key in common.
 func (r Range) Overlaps(other Range) bool {
 	return r.First.Compare(other.Last) <= 0 && other.First.Compare(r.Last) <= 0
+}
+
+// Intersect returns the keys that r and other, which must overlap, have in common.
+func (r Range) Intersect(other Range) Range {
+	if r.First.Compare(other.First) < 0 {
+		r.First = other.First
+	}
+	if r.Last.Compare(other.Last) > 0 {
+		r.Last = other.Last
+	}
+	return r
 }
 
 // IsCoveredBy reports whether parts, given in key order, cover every key of r exactly once.

@@ -467,6 +467,8 @@ type ClusterMap struct {
 	// Identities whose address and placements another has taken over. Until one is retired, groups may need its
 	// data, and it can register again.
 	ReplacedNodes []*NodeInfo `protobuf:"bytes,40,rep,name=replaced_nodes,json=replacedNodes,proto3" json:"replaced_nodes,omitempty"`
+	// The latest restores that have left the configuration, oldest first.
+	EndedRestores []*Restore `protobuf:"bytes,41,rep,name=ended_restores,json=endedRestores,proto3" json:"ended_restores,omitempty"`
 	// The last recovery that ran to its end.
 	FinishedRecoveryNumber uint64 `protobuf:"varint,45,opt,name=finished_recovery_number,json=finishedRecoveryNumber,proto3" json:"finished_recovery_number,omitempty"`
 	// The new IDs that the unfinished recovery gave to partitions which it splits from an ancestor again.
@@ -626,6 +628,13 @@ func (x *ClusterMap) GetSplitLimits() *SplitLimits {
 func (x *ClusterMap) GetReplacedNodes() []*NodeInfo {
 	if x != nil {
 		return x.ReplacedNodes
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetEndedRestores() []*Restore {
+	if x != nil {
+		return x.EndedRestores
 	}
 	return nil
 }
@@ -3819,7 +3828,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\fgenswitch.v1\x1a\x0fchangelog.proto\x1a\rcommand.proto\x1a\n" +
-	"data.proto\x1a\frecord.proto\x1a\vtoken.proto\"\xbd\x01\n" +
+	"data.proto\x1a\frecord.proto\x1a\rrestore.proto\x1a\x13restore_calls.proto\x1a\vtoken.proto\"\xbd\x01\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3851,7 +3860,7 @@ const file_control_proto_rawDesc = "" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
 	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
-	"\t_if_epoch\"\x9f\n" +
+	"\t_if_epoch\"\xdd\n" +
 	"\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
@@ -3874,7 +3883,8 @@ const file_control_proto_rawDesc = "" +
 	"\x10placement_policy\x18\x16 \x01(\v2\x1d.genswitch.v1.PlacementPolicyR\x0fplacementPolicy\x12*\n" +
 	"\x11last_partition_id\x18\x1e \x01(\rR\x0flastPartitionId\x12<\n" +
 	"\fsplit_limits\x18\x1f \x01(\v2\x19.genswitch.v1.SplitLimitsR\vsplitLimits\x12=\n" +
-	"\x0ereplaced_nodes\x18( \x03(\v2\x16.genswitch.v1.NodeInfoR\rreplacedNodes\x128\n" +
+	"\x0ereplaced_nodes\x18( \x03(\v2\x16.genswitch.v1.NodeInfoR\rreplacedNodes\x12<\n" +
+	"\x0eended_restores\x18) \x03(\v2\x15.genswitch.v1.RestoreR\rendedRestores\x128\n" +
 	"\x18finished_recovery_number\x18- \x01(\x04R\x16finishedRecoveryNumber\x126\n" +
 	"\x17recreated_partition_ids\x18. \x03(\rR\x15recreatedPartitionIds\x122\n" +
 	"\x15retired_partition_ids\x18/ \x03(\rR\x13retiredPartitionIds\x121\n" +
@@ -4146,7 +4156,7 @@ const file_control_proto_rawDesc = "" +
 	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\xaf\x01\n" +
 	"\x05Batch\x12R\n" +
 	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
-	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xfe\v\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xa1\r\n" +
 	"\aControl\x12R\n" +
 	"\vGetSequence\x12 .genswitch.v1.GetSequenceRequest\x1a!.genswitch.v1.GetSequenceResponse\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
@@ -4163,7 +4173,9 @@ const file_control_proto_rawDesc = "" +
 	"\tDrainNode\x12\x1e.genswitch.v1.DrainNodeRequest\x1a\x19.genswitch.v1.DrainStatus\x12I\n" +
 	"\vRemoveNodes\x12 .genswitch.v1.RemoveNodesRequest\x1a\x18.genswitch.v1.ClusterMap\x12O\n" +
 	"\x0eFinishRecovery\x12#.genswitch.v1.FinishRecoveryRequest\x1a\x18.genswitch.v1.ClusterMap\x12B\n" +
-	"\fSupersedeMap\x12\x18.genswitch.v1.ClusterMap\x1a\x18.genswitch.v1.ClusterMap\x12C\n" +
+	"\fSupersedeMap\x12\x18.genswitch.v1.ClusterMap\x1a\x18.genswitch.v1.ClusterMap\x12J\n" +
+	"\rChangeRestore\x12\".genswitch.v1.ChangeRestoreRequest\x1a\x15.genswitch.v1.Restore\x12U\n" +
+	"\fListRestores\x12!.genswitch.v1.ListRestoresRequest\x1a\".genswitch.v1.ListRestoresResponse\x12C\n" +
 	"\vCreateToken\x12\x19.genswitch.v1.TokenRecord\x1a\x19.genswitch.v1.TokenRecord\x12O\n" +
 	"\n" +
 	"ListTokens\x12\x1f.genswitch.v1.ListTokensRequest\x1a .genswitch.v1.ListTokensResponse\x12R\n" +
@@ -4245,26 +4257,30 @@ var file_control_proto_goTypes = []any{
 	(*KeyRange)(nil),                   // 59: genswitch.v1.KeyRange
 	(*Configuration)(nil),              // 60: genswitch.v1.Configuration
 	(*SplitLimits)(nil),                // 61: genswitch.v1.SplitLimits
-	(*TokenRecord)(nil),                // 62: genswitch.v1.TokenRecord
-	(*CommandHistory)(nil),             // 63: genswitch.v1.CommandHistory
-	(*MapBranch)(nil),                  // 64: genswitch.v1.MapBranch
-	(*RaftReplicaReport)(nil),          // 65: genswitch.v1.RaftReplicaReport
-	(*Split)(nil),                      // 66: genswitch.v1.Split
-	(*MapOrigin)(nil),                  // 67: genswitch.v1.MapOrigin
-	(*CommandIdentity)(nil),            // 68: genswitch.v1.CommandIdentity
-	(*GateResult)(nil),                 // 69: genswitch.v1.GateResult
-	(*Rollout)(nil),                    // 70: genswitch.v1.Rollout
-	(*AppendRequest)(nil),              // 71: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 72: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 73: genswitch.v1.VerifyResponse
-	(*RaftMembership)(nil),             // 74: genswitch.v1.RaftMembership
-	(*AppendResponse)(nil),             // 75: genswitch.v1.AppendResponse
-	(*GetSequenceRequest)(nil),         // 76: genswitch.v1.GetSequenceRequest
-	(*ListTokensRequest)(nil),          // 77: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),         // 78: genswitch.v1.RevokeTokenRequest
-	(*GetSequenceResponse)(nil),        // 79: genswitch.v1.GetSequenceResponse
-	(*ListTokensResponse)(nil),         // 80: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),        // 81: genswitch.v1.RevokeTokenResponse
+	(*Restore)(nil),                    // 62: genswitch.v1.Restore
+	(*TokenRecord)(nil),                // 63: genswitch.v1.TokenRecord
+	(*CommandHistory)(nil),             // 64: genswitch.v1.CommandHistory
+	(*MapBranch)(nil),                  // 65: genswitch.v1.MapBranch
+	(*RaftReplicaReport)(nil),          // 66: genswitch.v1.RaftReplicaReport
+	(*Split)(nil),                      // 67: genswitch.v1.Split
+	(*MapOrigin)(nil),                  // 68: genswitch.v1.MapOrigin
+	(*CommandIdentity)(nil),            // 69: genswitch.v1.CommandIdentity
+	(*GateResult)(nil),                 // 70: genswitch.v1.GateResult
+	(*Rollout)(nil),                    // 71: genswitch.v1.Rollout
+	(*AppendRequest)(nil),              // 72: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 73: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 74: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),             // 75: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),             // 76: genswitch.v1.AppendResponse
+	(*GetSequenceRequest)(nil),         // 77: genswitch.v1.GetSequenceRequest
+	(*ChangeRestoreRequest)(nil),       // 78: genswitch.v1.ChangeRestoreRequest
+	(*ListRestoresRequest)(nil),        // 79: genswitch.v1.ListRestoresRequest
+	(*ListTokensRequest)(nil),          // 80: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),         // 81: genswitch.v1.RevokeTokenRequest
+	(*GetSequenceResponse)(nil),        // 82: genswitch.v1.GetSequenceResponse
+	(*ListRestoresResponse)(nil),       // 83: genswitch.v1.ListRestoresResponse
+	(*ListTokensResponse)(nil),         // 84: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),        // 85: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -4280,117 +4296,122 @@ var file_control_proto_depIdxs = []int32{
 	3,  // 10: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
 	61, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
 	0,  // 12: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
-	62, // 13: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
-	63, // 14: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
-	64, // 15: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
-	6,  // 16: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
-	8,  // 17: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
-	8,  // 18: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
-	6,  // 19: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 20: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
-	6,  // 21: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	6,  // 22: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 23: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,  // 24: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
-	0,  // 25: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15, // 26: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	0,  // 27: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	6,  // 28: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	0,  // 29: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	65, // 30: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	56, // 31: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
-	0,  // 32: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	59, // 33: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	66, // 34: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	67, // 35: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
-	57, // 36: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	6,  // 37: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
-	26, // 38: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	68, // 39: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	27, // 40: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	27, // 41: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	68, // 42: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	68, // 43: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	38, // 44: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	68, // 45: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	44, // 46: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	69, // 47: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	68, // 48: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	70, // 49: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	71, // 50: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 51: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	58, // 52: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	72, // 53: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	73, // 54: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	48, // 55: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	68, // 56: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,  // 57: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 58: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 59: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 60: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
-	54, // 61: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	23, // 62: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	74, // 63: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	75, // 64: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 65: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 66: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 67: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	19, // 68: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	21, // 69: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	24, // 70: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	45, // 71: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47, // 72: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	76, // 73: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	28, // 74: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	30, // 75: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	32, // 76: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	33, // 77: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	34, // 78: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	36, // 79: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37, // 80: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40, // 81: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41, // 82: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42, // 83: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52, // 84: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50, // 85: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53, // 86: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 87: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,  // 88: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	62, // 89: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	77, // 90: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	78, // 91: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 92: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 93: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 94: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20, // 95: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22, // 96: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	25, // 97: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	46, // 98: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49, // 99: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	79, // 100: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	29, // 101: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	31, // 102: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	27, // 103: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	27, // 104: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	35, // 105: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	69, // 106: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39, // 107: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44, // 108: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44, // 109: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43, // 110: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 111: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51, // 112: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 113: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 114: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,  // 115: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	62, // 116: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	80, // 117: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	81, // 118: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	92, // [92:119] is the sub-list for method output_type
-	65, // [65:92] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	62, // 13: genswitch.v1.ClusterMap.ended_restores:type_name -> genswitch.v1.Restore
+	63, // 14: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
+	64, // 15: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
+	65, // 16: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
+	6,  // 17: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	8,  // 18: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	8,  // 19: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,  // 20: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 21: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,  // 22: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,  // 23: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 24: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,  // 25: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
+	0,  // 26: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15, // 27: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	0,  // 28: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	6,  // 29: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	0,  // 30: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	66, // 31: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	56, // 32: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	0,  // 33: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	59, // 34: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	67, // 35: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	68, // 36: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
+	57, // 37: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	6,  // 38: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
+	26, // 39: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	69, // 40: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	27, // 41: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	27, // 42: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	69, // 43: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	69, // 44: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	38, // 45: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	69, // 46: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	44, // 47: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	70, // 48: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	69, // 49: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	71, // 50: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	72, // 51: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 52: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58, // 53: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	73, // 54: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	74, // 55: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48, // 56: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	69, // 57: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,  // 58: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 59: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 60: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,  // 61: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
+	54, // 62: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	23, // 63: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	75, // 64: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	76, // 65: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 66: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 67: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 68: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	19, // 69: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	21, // 70: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	24, // 71: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	45, // 72: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47, // 73: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	77, // 74: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	28, // 75: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	30, // 76: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	32, // 77: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	33, // 78: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	34, // 79: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	36, // 80: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37, // 81: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40, // 82: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41, // 83: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42, // 84: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52, // 85: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50, // 86: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53, // 87: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 88: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,  // 89: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	78, // 90: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
+	79, // 91: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
+	63, // 92: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	80, // 93: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	81, // 94: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 95: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 96: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 97: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20, // 98: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22, // 99: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	25, // 100: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	46, // 101: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49, // 102: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	82, // 103: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	29, // 104: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	31, // 105: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	27, // 106: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	27, // 107: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	35, // 108: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	70, // 109: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39, // 110: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44, // 111: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44, // 112: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43, // 113: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 114: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51, // 115: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 116: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 117: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,  // 118: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	62, // 119: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
+	83, // 120: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
+	63, // 121: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	84, // 122: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	85, // 123: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	95, // [95:124] is the sub-list for method output_type
+	66, // [66:95] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4402,6 +4423,8 @@ func file_control_proto_init() {
 	file_command_proto_init()
 	file_data_proto_init()
 	file_record_proto_init()
+	file_restore_proto_init()
+	file_restore_calls_proto_init()
 	file_token_proto_init()
 	file_control_proto_msgTypes[5].OneofWrappers = []any{}
 	file_control_proto_msgTypes[26].OneofWrappers = []any{}

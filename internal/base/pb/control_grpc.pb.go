@@ -487,6 +487,8 @@ const (
 	Control_RemoveNodes_FullMethodName         = "/genswitch.v1.Control/RemoveNodes"
 	Control_FinishRecovery_FullMethodName      = "/genswitch.v1.Control/FinishRecovery"
 	Control_SupersedeMap_FullMethodName        = "/genswitch.v1.Control/SupersedeMap"
+	Control_ChangeRestore_FullMethodName       = "/genswitch.v1.Control/ChangeRestore"
+	Control_ListRestores_FullMethodName        = "/genswitch.v1.Control/ListRestores"
 	Control_CreateToken_FullMethodName         = "/genswitch.v1.Control/CreateToken"
 	Control_ListTokens_FullMethodName          = "/genswitch.v1.Control/ListTokens"
 	Control_RevokeToken_FullMethodName         = "/genswitch.v1.Control/RevokeToken"
@@ -524,6 +526,9 @@ type ControlClient interface {
 	FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*ClusterMap, error)
 	// Commits a map with a greater version and the revocations of this one, if this one would undo a request.
 	SupersedeMap(ctx context.Context, in *ClusterMap, opts ...grpc.CallOption) (*ClusterMap, error)
+	// Commits a change of a restore, and returns before the partitions have done its work.
+	ChangeRestore(ctx context.Context, in *ChangeRestoreRequest, opts ...grpc.CallOption) (*Restore, error)
+	ListRestores(ctx context.Context, in *ListRestoresRequest, opts ...grpc.CallOption) (*ListRestoresResponse, error)
 	// Registers a token under the ID that the caller drew.
 	CreateToken(ctx context.Context, in *TokenRecord, opts ...grpc.CallOption) (*TokenRecord, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
@@ -699,6 +704,26 @@ func (c *controlClient) SupersedeMap(ctx context.Context, in *ClusterMap, opts .
 	return out, nil
 }
 
+func (c *controlClient) ChangeRestore(ctx context.Context, in *ChangeRestoreRequest, opts ...grpc.CallOption) (*Restore, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Restore)
+	err := c.cc.Invoke(ctx, Control_ChangeRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ListRestores(ctx context.Context, in *ListRestoresRequest, opts ...grpc.CallOption) (*ListRestoresResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRestoresResponse)
+	err := c.cc.Invoke(ctx, Control_ListRestores_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) CreateToken(ctx context.Context, in *TokenRecord, opts ...grpc.CallOption) (*TokenRecord, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TokenRecord)
@@ -761,6 +786,9 @@ type ControlServer interface {
 	FinishRecovery(context.Context, *FinishRecoveryRequest) (*ClusterMap, error)
 	// Commits a map with a greater version and the revocations of this one, if this one would undo a request.
 	SupersedeMap(context.Context, *ClusterMap) (*ClusterMap, error)
+	// Commits a change of a restore, and returns before the partitions have done its work.
+	ChangeRestore(context.Context, *ChangeRestoreRequest) (*Restore, error)
+	ListRestores(context.Context, *ListRestoresRequest) (*ListRestoresResponse, error)
 	// Registers a token under the ID that the caller drew.
 	CreateToken(context.Context, *TokenRecord) (*TokenRecord, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
@@ -823,6 +851,12 @@ func (UnimplementedControlServer) FinishRecovery(context.Context, *FinishRecover
 }
 func (UnimplementedControlServer) SupersedeMap(context.Context, *ClusterMap) (*ClusterMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method SupersedeMap not implemented")
+}
+func (UnimplementedControlServer) ChangeRestore(context.Context, *ChangeRestoreRequest) (*Restore, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeRestore not implemented")
+}
+func (UnimplementedControlServer) ListRestores(context.Context, *ListRestoresRequest) (*ListRestoresResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRestores not implemented")
 }
 func (UnimplementedControlServer) CreateToken(context.Context, *TokenRecord) (*TokenRecord, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
@@ -1142,6 +1176,42 @@ func _Control_SupersedeMap_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_ChangeRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ChangeRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ChangeRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ChangeRestore(ctx, req.(*ChangeRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ListRestores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRestoresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ListRestores(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ListRestores_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ListRestores(ctx, req.(*ListRestoresRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_CreateToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TokenRecord)
 	if err := dec(in); err != nil {
@@ -1266,6 +1336,14 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SupersedeMap",
 			Handler:    _Control_SupersedeMap_Handler,
+		},
+		{
+			MethodName: "ChangeRestore",
+			Handler:    _Control_ChangeRestore_Handler,
+		},
+		{
+			MethodName: "ListRestores",
+			Handler:    _Control_ListRestores_Handler,
 		},
 		{
 			MethodName: "CreateToken",

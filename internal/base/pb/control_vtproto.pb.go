@@ -204,6 +204,13 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 		}
 		r.ReplacedNodes = tmpContainer
 	}
+	if rhs := m.EndedRestores; rhs != nil {
+		tmpContainer := make([]*Restore, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EndedRestores = tmpContainer
+	}
 	if rhs := m.RecreatedPartitionIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1682,6 +1689,23 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 			}
 			if q == nil {
 				q = &NodeInfo{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.EndedRestores) != len(that.EndedRestores) {
+		return false
+	}
+	for i, vx := range this.EndedRestores {
+		vy := that.EndedRestores[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Restore{}
+			}
+			if q == nil {
+				q = &Restore{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -3921,6 +3945,20 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xe8
+	}
+	if len(m.EndedRestores) > 0 {
+		for iNdEx := len(m.EndedRestores) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EndedRestores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if len(m.ReplacedNodes) > 0 {
 		for iNdEx := len(m.ReplacedNodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -7389,6 +7427,12 @@ func (m *ClusterMap) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.EndedRestores) > 0 {
+		for _, e := range m.EndedRestores {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.FinishedRecoveryNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishedRecoveryNumber))
 	}
@@ -9934,6 +9978,40 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplacedNodes = append(m.ReplacedNodes, &NodeInfo{})
 			if err := m.ReplacedNodes[len(m.ReplacedNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedRestores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndedRestores = append(m.EndedRestores, &Restore{})
+			if err := m.EndedRestores[len(m.EndedRestores)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

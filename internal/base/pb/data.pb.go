@@ -88,21 +88,24 @@ const (
 	Outcome_OUTCOME_FENCED Outcome = 8
 	// The epoch of a BEGIN_*_REPAIR, or a repair_token, is not the register's.
 	Outcome_OUTCOME_EPOCH_CONFLICT Outcome = 9
+	// The organization is being restored.
+	Outcome_OUTCOME_RESTORING Outcome = 41
 )
 
 // Enum value maps for Outcome.
 var (
 	Outcome_name = map[int32]string{
-		0: "OUTCOME_UNSPECIFIED",
-		1: "OUTCOME_APPLIED",
-		2: "OUTCOME_DUPLICATE",
-		3: "OUTCOME_SUPERSEDED",
-		4: "OUTCOME_VERSION_CONFLICT",
-		5: "OUTCOME_ORG_ERASED",
-		6: "OUTCOME_REPAIR_OUTDATED",
-		7: "OUTCOME_REPAIR_REQUIRED",
-		8: "OUTCOME_FENCED",
-		9: "OUTCOME_EPOCH_CONFLICT",
+		0:  "OUTCOME_UNSPECIFIED",
+		1:  "OUTCOME_APPLIED",
+		2:  "OUTCOME_DUPLICATE",
+		3:  "OUTCOME_SUPERSEDED",
+		4:  "OUTCOME_VERSION_CONFLICT",
+		5:  "OUTCOME_ORG_ERASED",
+		6:  "OUTCOME_REPAIR_OUTDATED",
+		7:  "OUTCOME_REPAIR_REQUIRED",
+		8:  "OUTCOME_FENCED",
+		9:  "OUTCOME_EPOCH_CONFLICT",
+		41: "OUTCOME_RESTORING",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":      0,
@@ -115,6 +118,7 @@ var (
 		"OUTCOME_REPAIR_REQUIRED":  7,
 		"OUTCOME_FENCED":           8,
 		"OUTCOME_EPOCH_CONFLICT":   9,
+		"OUTCOME_RESTORING":        41,
 	}
 )
 
@@ -2400,7 +2404,7 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x10permission.proto\x1a\frecord.proto\x1a\vtoken.proto\"\xe2\x01\n" +
+	"data.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x10permission.proto\x1a\frecord.proto\x1a\x13restore_calls.proto\x1a\vtoken.proto\"\xe2\x01\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12.\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x18.genswitch.v1.WriteClassR\x05class\x127\n" +
@@ -2596,7 +2600,7 @@ const file_data_proto_rawDesc = "" +
 	"WriteClass\x12\x14\n" +
 	"\x10WRITE_CLASS_EDIT\x10\x00\x12\x14\n" +
 	"\x10WRITE_CLASS_BULK\x10\x01\x12\x1a\n" +
-	"\x16WRITE_CLASS_PERMISSION\x10\x02*\x86\x02\n" +
+	"\x16WRITE_CLASS_PERMISSION\x10\x02*\x9d\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x15\n" +
@@ -2607,13 +2611,14 @@ const file_data_proto_rawDesc = "" +
 	"\x17OUTCOME_REPAIR_OUTDATED\x10\x06\x12\x1b\n" +
 	"\x17OUTCOME_REPAIR_REQUIRED\x10\a\x12\x12\n" +
 	"\x0eOUTCOME_FENCED\x10\b\x12\x1a\n" +
-	"\x16OUTCOME_EPOCH_CONFLICT\x10\t*\x98\x01\n" +
+	"\x16OUTCOME_EPOCH_CONFLICT\x10\t\x12\x15\n" +
+	"\x11OUTCOME_RESTORING\x10)*\x98\x01\n" +
 	"\x0eSnapshotAction\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_NONE\x10\x00\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_KEEP\x10\x01\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_READ\x10\x02\x12\x1b\n" +
 	"\x17SNAPSHOT_ACTION_RELEASE\x10\x03\x12\x1b\n" +
-	"\x17SNAPSHOT_ACTION_CONFIRM\x10\x042\xb5\t\n" +
+	"\x17SNAPSHOT_ACTION_CONFIRM\x10\x042\xc6\v\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
@@ -2629,7 +2634,10 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"GetErasure\x12\x1f.genswitch.v1.GetErasureRequest\x1a .genswitch.v1.GetErasureResponse\x12C\n" +
 	"\x06GetACL\x12\x1b.genswitch.v1.GetACLRequest\x1a\x1c.genswitch.v1.GetACLResponse\x12R\n" +
-	"\vListMembers\x12 .genswitch.v1.ListMembersRequest\x1a!.genswitch.v1.ListMembersResponse\x12C\n" +
+	"\vListMembers\x12 .genswitch.v1.ListMembersRequest\x1a!.genswitch.v1.ListMembersResponse\x12U\n" +
+	"\fInstallLines\x12!.genswitch.v1.InstallLinesRequest\x1a\".genswitch.v1.InstallLinesResponse\x12[\n" +
+	"\x0eAdvanceRestore\x12#.genswitch.v1.AdvanceRestoreRequest\x1a$.genswitch.v1.AdvanceRestoreResponse\x12[\n" +
+	"\x0eInspectRestore\x12#.genswitch.v1.InspectRestoreRequest\x1a$.genswitch.v1.InspectRestoreResponse\x12C\n" +
 	"\x06Verify\x12\x1b.genswitch.v1.VerifyRequest\x1a\x1c.genswitch.v1.VerifyResponse\x12L\n" +
 	"\tGetStatus\x12\x1e.genswitch.v1.GetStatusRequest\x1a\x1f.genswitch.v1.GetStatusResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
@@ -2691,9 +2699,15 @@ var file_data_proto_goTypes = []any{
 	(*GetRevisionRequest)(nil),       // 40: genswitch.v1.GetRevisionRequest
 	(*GetACLRequest)(nil),            // 41: genswitch.v1.GetACLRequest
 	(*ListMembersRequest)(nil),       // 42: genswitch.v1.ListMembersRequest
-	(*GetRevisionResponse)(nil),      // 43: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),           // 44: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),      // 45: genswitch.v1.ListMembersResponse
+	(*InstallLinesRequest)(nil),      // 43: genswitch.v1.InstallLinesRequest
+	(*AdvanceRestoreRequest)(nil),    // 44: genswitch.v1.AdvanceRestoreRequest
+	(*InspectRestoreRequest)(nil),    // 45: genswitch.v1.InspectRestoreRequest
+	(*GetRevisionResponse)(nil),      // 46: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),           // 47: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),      // 48: genswitch.v1.ListMembersResponse
+	(*InstallLinesResponse)(nil),     // 49: genswitch.v1.InstallLinesResponse
+	(*AdvanceRestoreResponse)(nil),   // 50: genswitch.v1.AdvanceRestoreResponse
+	(*InspectRestoreResponse)(nil),   // 51: genswitch.v1.InspectRestoreResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
@@ -2740,25 +2754,31 @@ var file_data_proto_depIdxs = []int32{
 	30, // 41: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
 	41, // 42: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
 	42, // 43: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	24, // 44: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	26, // 45: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	5,  // 46: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	7,  // 47: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	10, // 48: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	12, // 49: genswitch.v1.Data.FindRevokingPuts:output_type -> genswitch.v1.FindRevokingPutsResponse
-	14, // 50: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	18, // 51: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	20, // 52: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
-	23, // 53: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	23, // 54: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	43, // 55: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	31, // 56: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	44, // 57: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	45, // 58: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	25, // 59: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	29, // 60: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	46, // [46:61] is the sub-list for method output_type
-	31, // [31:46] is the sub-list for method input_type
+	43, // 44: genswitch.v1.Data.InstallLines:input_type -> genswitch.v1.InstallLinesRequest
+	44, // 45: genswitch.v1.Data.AdvanceRestore:input_type -> genswitch.v1.AdvanceRestoreRequest
+	45, // 46: genswitch.v1.Data.InspectRestore:input_type -> genswitch.v1.InspectRestoreRequest
+	24, // 47: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	26, // 48: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	5,  // 49: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	7,  // 50: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	10, // 51: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	12, // 52: genswitch.v1.Data.FindRevokingPuts:output_type -> genswitch.v1.FindRevokingPutsResponse
+	14, // 53: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	18, // 54: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	20, // 55: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
+	23, // 56: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	23, // 57: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	46, // 58: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	31, // 59: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	47, // 60: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	48, // 61: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	49, // 62: genswitch.v1.Data.InstallLines:output_type -> genswitch.v1.InstallLinesResponse
+	50, // 63: genswitch.v1.Data.AdvanceRestore:output_type -> genswitch.v1.AdvanceRestoreResponse
+	51, // 64: genswitch.v1.Data.InspectRestore:output_type -> genswitch.v1.InspectRestoreResponse
+	25, // 65: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	29, // 66: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	49, // [49:67] is the sub-list for method output_type
+	31, // [31:49] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name
@@ -2772,6 +2792,7 @@ func file_data_proto_init() {
 	file_cut_proto_init()
 	file_permission_proto_init()
 	file_record_proto_init()
+	file_restore_calls_proto_init()
 	file_token_proto_init()
 	file_data_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}

@@ -32,6 +32,9 @@ const (
 	Data_GetErasure_FullMethodName       = "/genswitch.v1.Data/GetErasure"
 	Data_GetACL_FullMethodName           = "/genswitch.v1.Data/GetACL"
 	Data_ListMembers_FullMethodName      = "/genswitch.v1.Data/ListMembers"
+	Data_InstallLines_FullMethodName     = "/genswitch.v1.Data/InstallLines"
+	Data_AdvanceRestore_FullMethodName   = "/genswitch.v1.Data/AdvanceRestore"
+	Data_InspectRestore_FullMethodName   = "/genswitch.v1.Data/InspectRestore"
 	Data_Verify_FullMethodName           = "/genswitch.v1.Data/Verify"
 	Data_GetStatus_FullMethodName        = "/genswitch.v1.Data/GetStatus"
 )
@@ -70,6 +73,12 @@ type DataClient interface {
 	GetACL(ctx context.Context, in *GetACLRequest, opts ...grpc.CallOption) (*GetACLResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ListMembers(ctx context.Context, in *ListMembersRequest, opts ...grpc.CallOption) (*ListMembersResponse, error)
+	// Leader only. Appends lines of a backup as one log record. Idempotent.
+	InstallLines(ctx context.Context, in *InstallLinesRequest, opts ...grpc.CallOption) (*InstallLinesResponse, error)
+	// Leader only. Appends a record that does a part of the work of a restore's phase.
+	AdvanceRestore(ctx context.Context, in *AdvanceRestoreRequest, opts ...grpc.CallOption) (*AdvanceRestoreResponse, error)
+	// Any replica, behind the read barrier.
+	InspectRestore(ctx context.Context, in *InspectRestoreRequest, opts ...grpc.CallOption) (*InspectRestoreResponse, error)
 	// Runs the gate's checks on this node's replica.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
 	// Reports every local replica, without a read barrier.
@@ -214,6 +223,36 @@ func (c *dataClient) ListMembers(ctx context.Context, in *ListMembersRequest, op
 	return out, nil
 }
 
+func (c *dataClient) InstallLines(ctx context.Context, in *InstallLinesRequest, opts ...grpc.CallOption) (*InstallLinesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InstallLinesResponse)
+	err := c.cc.Invoke(ctx, Data_InstallLines_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) AdvanceRestore(ctx context.Context, in *AdvanceRestoreRequest, opts ...grpc.CallOption) (*AdvanceRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdvanceRestoreResponse)
+	err := c.cc.Invoke(ctx, Data_AdvanceRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) InspectRestore(ctx context.Context, in *InspectRestoreRequest, opts ...grpc.CallOption) (*InspectRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InspectRestoreResponse)
+	err := c.cc.Invoke(ctx, Data_InspectRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *dataClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VerifyResponse)
@@ -268,6 +307,12 @@ type DataServer interface {
 	GetACL(context.Context, *GetACLRequest) (*GetACLResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
+	// Leader only. Appends lines of a backup as one log record. Idempotent.
+	InstallLines(context.Context, *InstallLinesRequest) (*InstallLinesResponse, error)
+	// Leader only. Appends a record that does a part of the work of a restore's phase.
+	AdvanceRestore(context.Context, *AdvanceRestoreRequest) (*AdvanceRestoreResponse, error)
+	// Any replica, behind the read barrier.
+	InspectRestore(context.Context, *InspectRestoreRequest) (*InspectRestoreResponse, error)
 	// Runs the gate's checks on this node's replica.
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	// Reports every local replica, without a read barrier.
@@ -320,6 +365,15 @@ func (UnimplementedDataServer) GetACL(context.Context, *GetACLRequest) (*GetACLR
 }
 func (UnimplementedDataServer) ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListMembers not implemented")
+}
+func (UnimplementedDataServer) InstallLines(context.Context, *InstallLinesRequest) (*InstallLinesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method InstallLines not implemented")
+}
+func (UnimplementedDataServer) AdvanceRestore(context.Context, *AdvanceRestoreRequest) (*AdvanceRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdvanceRestore not implemented")
+}
+func (UnimplementedDataServer) InspectRestore(context.Context, *InspectRestoreRequest) (*InspectRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method InspectRestore not implemented")
 }
 func (UnimplementedDataServer) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -582,6 +636,60 @@ func _Data_ListMembers_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Data_InstallLines_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InstallLinesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).InstallLines(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_InstallLines_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).InstallLines(ctx, req.(*InstallLinesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_AdvanceRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdvanceRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).AdvanceRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_AdvanceRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).AdvanceRestore(ctx, req.(*AdvanceRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_InspectRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InspectRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).InspectRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_InspectRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).InspectRestore(ctx, req.(*InspectRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Data_Verify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VerifyRequest)
 	if err := dec(in); err != nil {
@@ -676,6 +784,18 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListMembers",
 			Handler:    _Data_ListMembers_Handler,
+		},
+		{
+			MethodName: "InstallLines",
+			Handler:    _Data_InstallLines_Handler,
+		},
+		{
+			MethodName: "AdvanceRestore",
+			Handler:    _Data_AdvanceRestore_Handler,
+		},
+		{
+			MethodName: "InspectRestore",
+			Handler:    _Data_InspectRestore_Handler,
 		},
 		{
 			MethodName: "Verify",

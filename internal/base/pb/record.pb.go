@@ -1582,6 +1582,10 @@ type Configuration struct {
 	LastGenerationId uint64 `protobuf:"varint,4,opt,name=last_generation_id,json=lastGenerationId,proto3" json:"last_generation_id,omitempty"`
 	// Identifies the last recovery of the cluster, or is 0. It is at most revision.
 	RecoveryNumber uint64 `protobuf:"varint,40,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	// The restores that have not ended. Their scopes are disjoint.
+	Restores []*Restore `protobuf:"bytes,41,rep,name=restores,proto3" json:"restores,omitempty"`
+	// Each stays here until every partition has it. Mere absence from restores opens no scope, since a recovery can bring back an old map.
+	EndedRestoreIds []string `protobuf:"bytes,42,rep,name=ended_restore_ids,json=endedRestoreIds,proto3" json:"ended_restore_ids,omitempty"`
 	// Unset until the first change by a version that records revocations.
 	RecentRevocations *RecentRevocations `protobuf:"bytes,70,opt,name=recent_revocations,json=recentRevocations,proto3" json:"recent_revocations,omitempty"`
 	// The last cluster map in which a request advanced the revision, with its latest branches. Unset if that map has none.
@@ -1653,6 +1657,20 @@ func (x *Configuration) GetRecoveryNumber() uint64 {
 		return x.RecoveryNumber
 	}
 	return 0
+}
+
+func (x *Configuration) GetRestores() []*Restore {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
+func (x *Configuration) GetEndedRestoreIds() []string {
+	if x != nil {
+		return x.EndedRestoreIds
+	}
+	return nil
 }
 
 func (x *Configuration) GetRecentRevocations() *RecentRevocations {
@@ -2373,13 +2391,15 @@ const file_record_proto_rawDesc = "" +
 	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x02 \x01(\tR\x0egenerationName\x12\x18\n" +
 	"\apercent\x18\x03 \x01(\x01R\apercent\x12\x12\n" +
-	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xea\x02\n" +
+	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xc9\x03\n" +
 	"\rConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12:\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x18.genswitch.v1.GenerationR\vgenerations\x12)\n" +
 	"\x05route\x18\x03 \x01(\v2\x13.genswitch.v1.RouteR\x05route\x12,\n" +
 	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\x12'\n" +
-	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\x12N\n" +
+	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\x121\n" +
+	"\brestores\x18) \x03(\v2\x15.genswitch.v1.RestoreR\brestores\x12*\n" +
+	"\x11ended_restore_ids\x18* \x03(\tR\x0fendedRestoreIds\x12N\n" +
 	"\x12recent_revocations\x18F \x01(\v2\x1f.genswitch.v1.RecentRevocationsR\x11recentRevocations\x12/\n" +
 	"\x06origin\x18G \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin\"Z\n" +
 	"\tMapOrigin\x12\x18\n" +
@@ -2491,9 +2511,10 @@ var file_record_proto_goTypes = []any{
 	(*Ancestor)(nil),          // 26: genswitch.v1.Ancestor
 	(*SplitLimits)(nil),       // 27: genswitch.v1.SplitLimits
 	(*KeyRange)(nil),          // 28: genswitch.v1.KeyRange
-	(*CutRecord)(nil),         // 29: genswitch.v1.CutRecord
-	(*RestoreRecord)(nil),     // 30: genswitch.v1.RestoreRecord
-	(*VersionRecord)(nil),     // 31: genswitch.v1.VersionRecord
+	(*Restore)(nil),           // 29: genswitch.v1.Restore
+	(*CutRecord)(nil),         // 30: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 31: genswitch.v1.RestoreRecord
+	(*VersionRecord)(nil),     // 32: genswitch.v1.VersionRecord
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
@@ -2521,23 +2542,24 @@ var file_record_proto_depIdxs = []int32{
 	18, // 22: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
 	16, // 23: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
 	17, // 24: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	22, // 25: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	20, // 26: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	21, // 27: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	23, // 28: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	3,  // 29: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	19, // 30: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	28, // 31: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	25, // 32: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	29, // 33: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
-	30, // 34: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	31, // 35: genswitch.v1.Record.cluster_version:type_name -> genswitch.v1.VersionRecord
-	28, // 36: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	29, // 25: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
+	22, // 26: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	20, // 27: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	21, // 28: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	23, // 29: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	3,  // 30: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	19, // 31: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	28, // 32: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	25, // 33: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	30, // 34: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	31, // 35: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	32, // 36: genswitch.v1.Record.cluster_version:type_name -> genswitch.v1.VersionRecord
+	28, // 37: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

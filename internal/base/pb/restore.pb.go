@@ -21,16 +21,495 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A step of a restore in a partition's log.
+// Requests leave RECEIVING and IDLE. The controller ends every other phase, once all partitions have done its work.
+type RestorePhase int32
+
+const (
+	RestorePhase_RESTORE_PHASE_UNSPECIFIED RestorePhase = 0
+	// The partitions discard the lines of an unfinished upload.
+	RestorePhase_RESTORE_PHASE_PREPARING RestorePhase = 1
+	RestorePhase_RESTORE_PHASE_RECEIVING RestorePhase = 2
+	// The upload is complete, and the partitions install its staged lines.
+	RestorePhase_RESTORE_PHASE_APPLYING RestorePhase = 3
+	RestorePhase_RESTORE_PHASE_IDLE     RestorePhase = 4
+	// Like PREPARING. The restore then ends if the partitions have all lines of its backups.
+	RestorePhase_RESTORE_PHASE_ACTIVATING RestorePhase = 5
+	// The partitions delete the registers of the scope.
+	RestorePhase_RESTORE_PHASE_CANCELING RestorePhase = 6
+	// Only ClusterMap.ended_restores has these two.
+	RestorePhase_RESTORE_PHASE_ACTIVE   RestorePhase = 7
+	RestorePhase_RESTORE_PHASE_CANCELED RestorePhase = 8
+)
+
+// Enum value maps for RestorePhase.
+var (
+	RestorePhase_name = map[int32]string{
+		0: "RESTORE_PHASE_UNSPECIFIED",
+		1: "RESTORE_PHASE_PREPARING",
+		2: "RESTORE_PHASE_RECEIVING",
+		3: "RESTORE_PHASE_APPLYING",
+		4: "RESTORE_PHASE_IDLE",
+		5: "RESTORE_PHASE_ACTIVATING",
+		6: "RESTORE_PHASE_CANCELING",
+		7: "RESTORE_PHASE_ACTIVE",
+		8: "RESTORE_PHASE_CANCELED",
+	}
+	RestorePhase_value = map[string]int32{
+		"RESTORE_PHASE_UNSPECIFIED": 0,
+		"RESTORE_PHASE_PREPARING":   1,
+		"RESTORE_PHASE_RECEIVING":   2,
+		"RESTORE_PHASE_APPLYING":    3,
+		"RESTORE_PHASE_IDLE":        4,
+		"RESTORE_PHASE_ACTIVATING":  5,
+		"RESTORE_PHASE_CANCELING":   6,
+		"RESTORE_PHASE_ACTIVE":      7,
+		"RESTORE_PHASE_CANCELED":    8,
+	}
+)
+
+func (x RestorePhase) Enum() *RestorePhase {
+	p := new(RestorePhase)
+	*p = x
+	return p
+}
+
+func (x RestorePhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestorePhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_restore_proto_enumTypes[0].Descriptor()
+}
+
+func (RestorePhase) Type() protoreflect.EnumType {
+	return &file_restore_proto_enumTypes[0]
+}
+
+func (x RestorePhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestorePhase.Descriptor instead.
+func (RestorePhase) EnumDescriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{0}
+}
+
+// The control group's record of a restore.
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The scope: one organization, or the cluster if this is empty.
+	Org   string       `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
+	Phase RestorePhase `protobuf:"varint,3,opt,name=phase,proto3,enum=genswitch.v1.RestorePhase" json:"phase,omitempty"`
+	// The number of the last upload that has started.
+	UploadNumber uint64 `protobuf:"varint,4,opt,name=upload_number,json=uploadNumber,proto3" json:"upload_number,omitempty"`
+	// That upload, until it is committed or discarded.
+	Upload *RestoreUpload `protobuf:"bytes,5,opt,name=upload,proto3" json:"upload,omitempty"`
+	// The last committed upload, and the position in its trailer.
+	LastBackup *RestoreUpload `protobuf:"bytes,6,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
+	Position   string         `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`
+	// Of all committed uploads.
+	BackupCount uint64 `protobuf:"varint,8,opt,name=backup_count,json=backupCount,proto3" json:"backup_count,omitempty"`
+	LineCount   uint64 `protobuf:"varint,9,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	// The Unix time of the last commit.
+	CommitTime int64 `protobuf:"varint,10,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// ACTIVATING follows APPLYING.
+	IsActivationRequested bool `protobuf:"varint,11,opt,name=is_activation_requested,json=isActivationRequested,proto3" json:"is_activation_requested,omitempty"`
+	// The organizations of the scope that were erased before the restore began.
+	ErasedOrgCount uint64 `protobuf:"varint,12,opt,name=erased_org_count,json=erasedOrgCount,proto3" json:"erased_org_count,omitempty"`
+	// Why the controller has abandoned the last phase.
+	Failure string `protobuf:"bytes,13,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The first configuration revision without the restore, once it has ended.
+	EndRevision   uint64 `protobuf:"varint,14,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_restore_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Restore) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Restore) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *Restore) GetPhase() RestorePhase {
+	if x != nil {
+		return x.Phase
+	}
+	return RestorePhase_RESTORE_PHASE_UNSPECIFIED
+}
+
+func (x *Restore) GetUploadNumber() uint64 {
+	if x != nil {
+		return x.UploadNumber
+	}
+	return 0
+}
+
+func (x *Restore) GetUpload() *RestoreUpload {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+func (x *Restore) GetLastBackup() *RestoreUpload {
+	if x != nil {
+		return x.LastBackup
+	}
+	return nil
+}
+
+func (x *Restore) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *Restore) GetBackupCount() uint64 {
+	if x != nil {
+		return x.BackupCount
+	}
+	return 0
+}
+
+func (x *Restore) GetLineCount() uint64 {
+	if x != nil {
+		return x.LineCount
+	}
+	return 0
+}
+
+func (x *Restore) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *Restore) GetIsActivationRequested() bool {
+	if x != nil {
+		return x.IsActivationRequested
+	}
+	return false
+}
+
+func (x *Restore) GetErasedOrgCount() uint64 {
+	if x != nil {
+		return x.ErasedOrgCount
+	}
+	return 0
+}
+
+func (x *Restore) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *Restore) GetEndRevision() uint64 {
+	if x != nil {
+		return x.EndRevision
+	}
+	return 0
+}
+
+// The transfer of one backup.
+type RestoreUpload struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the backup's header. after is the position that an increment continues.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Org           string `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// Equal for two transfers only if they have the same lines.
+	Fingerprint   string `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	StreamCount   uint32 `protobuf:"varint,5,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreUpload) Reset() {
+	*x = RestoreUpload{}
+	mi := &file_restore_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreUpload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreUpload) ProtoMessage() {}
+
+func (x *RestoreUpload) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreUpload.ProtoReflect.Descriptor instead.
+func (*RestoreUpload) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RestoreUpload) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *RestoreUpload) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *RestoreUpload) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *RestoreUpload) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
+}
+
+func (x *RestoreUpload) GetStreamCount() uint32 {
+	if x != nil {
+		return x.StreamCount
+	}
+	return 0
+}
+
+// A partition's state in a restore. The partition refuses the reads and writes of the scope while it has one.
+type RestoreProgress struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RestoreId string                 `protobuf:"bytes,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	Org       string                 `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
+	// The upload for which the partition is prepared. The next three fields belong to it.
+	UploadNumber uint64           `protobuf:"varint,3,opt,name=upload_number,json=uploadNumber,proto3" json:"upload_number,omitempty"`
+	Streams      []*RestoreStream `protobuf:"bytes,4,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The organizations that it erases.
+	StagedErasures []string `protobuf:"bytes,5,rep,name=staged_erasures,json=stagedErasures,proto3" json:"staged_erasures,omitempty"`
+	// After a split, both counts stay with the parent.
+	ReceivedLineCount uint64 `protobuf:"varint,6,opt,name=received_line_count,json=receivedLineCount,proto3" json:"received_line_count,omitempty"`
+	AppliedLineCount  uint64 `protobuf:"varint,7,opt,name=applied_line_count,json=appliedLineCount,proto3" json:"applied_line_count,omitempty"`
+	// The store key from which the deletion of the scope's registers continues.
+	DeletionCursor []byte `protobuf:"bytes,8,opt,name=deletion_cursor,json=deletionCursor,proto3" json:"deletion_cursor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RestoreProgress) Reset() {
+	*x = RestoreProgress{}
+	mi := &file_restore_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreProgress) ProtoMessage() {}
+
+func (x *RestoreProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreProgress.ProtoReflect.Descriptor instead.
+func (*RestoreProgress) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RestoreProgress) GetRestoreId() string {
+	if x != nil {
+		return x.RestoreId
+	}
+	return ""
+}
+
+func (x *RestoreProgress) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *RestoreProgress) GetUploadNumber() uint64 {
+	if x != nil {
+		return x.UploadNumber
+	}
+	return 0
+}
+
+func (x *RestoreProgress) GetStreams() []*RestoreStream {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *RestoreProgress) GetStagedErasures() []string {
+	if x != nil {
+		return x.StagedErasures
+	}
+	return nil
+}
+
+func (x *RestoreProgress) GetReceivedLineCount() uint64 {
+	if x != nil {
+		return x.ReceivedLineCount
+	}
+	return 0
+}
+
+func (x *RestoreProgress) GetAppliedLineCount() uint64 {
+	if x != nil {
+		return x.AppliedLineCount
+	}
+	return 0
+}
+
+func (x *RestoreProgress) GetDeletionCursor() []byte {
+	if x != nil {
+		return x.DeletionCursor
+	}
+	return nil
+}
+
+// A sequence of lines that arrive in order. All lines of a register belong to one stream.
+type RestoreStream struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition has its lines below this index.
+	NextIndex uint64 `protobuf:"varint,1,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// Every partition has its lines below this index.
+	CompleteIndex uint64 `protobuf:"varint,2,opt,name=complete_index,json=completeIndex,proto3" json:"complete_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreStream) Reset() {
+	*x = RestoreStream{}
+	mi := &file_restore_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStream) ProtoMessage() {}
+
+func (x *RestoreStream) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStream.ProtoReflect.Descriptor instead.
+func (*RestoreStream) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RestoreStream) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *RestoreStream) GetCompleteIndex() uint64 {
+	if x != nil {
+		return x.CompleteIndex
+	}
+	return 0
+}
+
+// Marks the operations of a log record as lines of an upload. A record without operations does a bounded part of
+// the work of the phase that the partition's configuration has for the restore.
 type RestoreRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RestoreId    string                 `protobuf:"bytes,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	UploadNumber uint64                 `protobuf:"varint,2,opt,name=upload_number,json=uploadNumber,proto3" json:"upload_number,omitempty"`
+	Stream       uint32                 `protobuf:"varint,3,opt,name=stream,proto3" json:"stream,omitempty"`
+	// See RestoreStream.
+	CompleteIndex uint64 `protobuf:"varint,4,opt,name=complete_index,json=completeIndex,proto3" json:"complete_index,omitempty"`
+	// The index of each operation in the stream, ascending.
+	LineIndexes   []uint64 `protobuf:"varint,5,rep,packed,name=line_indexes,json=lineIndexes,proto3" json:"line_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_restore_proto_msgTypes[0]
+	mi := &file_restore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +521,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[0]
+	mi := &file_restore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,15 +534,105 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{0}
+	return file_restore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RestoreRecord) GetRestoreId() string {
+	if x != nil {
+		return x.RestoreId
+	}
+	return ""
+}
+
+func (x *RestoreRecord) GetUploadNumber() uint64 {
+	if x != nil {
+		return x.UploadNumber
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetStream() uint32 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetCompleteIndex() uint64 {
+	if x != nil {
+		return x.CompleteIndex
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetLineIndexes() []uint64 {
+	if x != nil {
+		return x.LineIndexes
+	}
+	return nil
 }
 
 var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
 	"\n" +
-	"\rrestore.proto\x12\fgenswitch.v1\"\x0f\n" +
-	"\rRestoreRecordB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\rrestore.proto\x12\fgenswitch.v1\"\x93\x04\n" +
+	"\aRestore\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03org\x18\x02 \x01(\tR\x03org\x120\n" +
+	"\x05phase\x18\x03 \x01(\x0e2\x1a.genswitch.v1.RestorePhaseR\x05phase\x12#\n" +
+	"\rupload_number\x18\x04 \x01(\x04R\fuploadNumber\x123\n" +
+	"\x06upload\x18\x05 \x01(\v2\x1b.genswitch.v1.RestoreUploadR\x06upload\x12<\n" +
+	"\vlast_backup\x18\x06 \x01(\v2\x1b.genswitch.v1.RestoreUploadR\n" +
+	"lastBackup\x12\x1a\n" +
+	"\bposition\x18\a \x01(\tR\bposition\x12!\n" +
+	"\fbackup_count\x18\b \x01(\x04R\vbackupCount\x12\x1d\n" +
+	"\n" +
+	"line_count\x18\t \x01(\x04R\tlineCount\x12\x1f\n" +
+	"\vcommit_time\x18\n" +
+	" \x01(\x03R\n" +
+	"commitTime\x126\n" +
+	"\x17is_activation_requested\x18\v \x01(\bR\x15isActivationRequested\x12(\n" +
+	"\x10erased_org_count\x18\f \x01(\x04R\x0eerasedOrgCount\x12\x18\n" +
+	"\afailure\x18\r \x01(\tR\afailure\x12!\n" +
+	"\fend_revision\x18\x0e \x01(\x04R\vendRevision\"\xa3\x01\n" +
+	"\rRestoreUpload\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
+	"\x03org\x18\x02 \x01(\tR\x03org\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x12 \n" +
+	"\vfingerprint\x18\x04 \x01(\tR\vfingerprint\x12!\n" +
+	"\fstream_count\x18\x05 \x01(\rR\vstreamCount\"\xce\x02\n" +
+	"\x0fRestoreProgress\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\tR\trestoreId\x12\x10\n" +
+	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
+	"\rupload_number\x18\x03 \x01(\x04R\fuploadNumber\x125\n" +
+	"\astreams\x18\x04 \x03(\v2\x1b.genswitch.v1.RestoreStreamR\astreams\x12'\n" +
+	"\x0fstaged_erasures\x18\x05 \x03(\tR\x0estagedErasures\x12.\n" +
+	"\x13received_line_count\x18\x06 \x01(\x04R\x11receivedLineCount\x12,\n" +
+	"\x12applied_line_count\x18\a \x01(\x04R\x10appliedLineCount\x12'\n" +
+	"\x0fdeletion_cursor\x18\b \x01(\fR\x0edeletionCursor\"U\n" +
+	"\rRestoreStream\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12%\n" +
+	"\x0ecomplete_index\x18\x02 \x01(\x04R\rcompleteIndex\"\xb5\x01\n" +
+	"\rRestoreRecord\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\tR\trestoreId\x12#\n" +
+	"\rupload_number\x18\x02 \x01(\x04R\fuploadNumber\x12\x16\n" +
+	"\x06stream\x18\x03 \x01(\rR\x06stream\x12%\n" +
+	"\x0ecomplete_index\x18\x04 \x01(\x04R\rcompleteIndex\x12!\n" +
+	"\fline_indexes\x18\x05 \x03(\x04R\vlineIndexes*\x8c\x02\n" +
+	"\fRestorePhase\x12\x1d\n" +
+	"\x19RESTORE_PHASE_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17RESTORE_PHASE_PREPARING\x10\x01\x12\x1b\n" +
+	"\x17RESTORE_PHASE_RECEIVING\x10\x02\x12\x1a\n" +
+	"\x16RESTORE_PHASE_APPLYING\x10\x03\x12\x16\n" +
+	"\x12RESTORE_PHASE_IDLE\x10\x04\x12\x1c\n" +
+	"\x18RESTORE_PHASE_ACTIVATING\x10\x05\x12\x1b\n" +
+	"\x17RESTORE_PHASE_CANCELING\x10\x06\x12\x18\n" +
+	"\x14RESTORE_PHASE_ACTIVE\x10\a\x12\x1a\n" +
+	"\x16RESTORE_PHASE_CANCELED\x10\bB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_restore_proto_rawDescOnce sync.Once
@@ -77,16 +646,26 @@ func file_restore_proto_rawDescGZIP() []byte {
 	return file_restore_proto_rawDescData
 }
 
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_restore_proto_goTypes = []any{
-	(*RestoreRecord)(nil), // 0: genswitch.v1.RestoreRecord
+	(RestorePhase)(0),       // 0: genswitch.v1.RestorePhase
+	(*Restore)(nil),         // 1: genswitch.v1.Restore
+	(*RestoreUpload)(nil),   // 2: genswitch.v1.RestoreUpload
+	(*RestoreProgress)(nil), // 3: genswitch.v1.RestoreProgress
+	(*RestoreStream)(nil),   // 4: genswitch.v1.RestoreStream
+	(*RestoreRecord)(nil),   // 5: genswitch.v1.RestoreRecord
 }
 var file_restore_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: genswitch.v1.Restore.phase:type_name -> genswitch.v1.RestorePhase
+	2, // 1: genswitch.v1.Restore.upload:type_name -> genswitch.v1.RestoreUpload
+	2, // 2: genswitch.v1.Restore.last_backup:type_name -> genswitch.v1.RestoreUpload
+	4, // 3: genswitch.v1.RestoreProgress.streams:type_name -> genswitch.v1.RestoreStream
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }
@@ -99,13 +678,14 @@ func file_restore_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   1,
+			NumEnums:      1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_restore_proto_goTypes,
 		DependencyIndexes: file_restore_proto_depIdxs,
+		EnumInfos:         file_restore_proto_enumTypes,
 		MessageInfos:      file_restore_proto_msgTypes,
 	}.Build()
 	File_restore_proto = out.File

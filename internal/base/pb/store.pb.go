@@ -809,8 +809,9 @@ type StoredPartition struct {
 	// Only formats before 4 set this. It moves to RaftReplicaState.diverged.
 	IsDiverged bool `protobuf:"varint,14,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// Whether digest covers the registers that earlier releases wrote.
-	HasDigestedRegisters bool    `protobuf:"varint,15,opt,name=has_digested_registers,json=hasDigestedRegisters,proto3" json:"has_digested_registers,omitempty"`
-	Holds                []*Hold `protobuf:"bytes,35,rep,name=holds,proto3" json:"holds,omitempty"`
+	HasDigestedRegisters bool               `protobuf:"varint,15,opt,name=has_digested_registers,json=hasDigestedRegisters,proto3" json:"has_digested_registers,omitempty"`
+	Holds                []*Hold            `protobuf:"bytes,35,rep,name=holds,proto3" json:"holds,omitempty"`
+	Restores             []*RestoreProgress `protobuf:"bytes,41,rep,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -915,6 +916,13 @@ func (x *StoredPartition) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *StoredPartition) GetRestores() []*RestoreProgress {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
 // The first frame of a partition snapshot.
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -988,7 +996,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\"\xa2\x06\n" +
+	"\vstore.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\x1a\rrestore.proto\"\xa2\x06\n" +
 	"\x0eStoredDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12+\n" +
 	"\x11content_timestamp\x18\x02 \x01(\x06R\x10contentTimestamp\x12%\n" +
@@ -1066,7 +1074,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12,\n" +
 	"\x05range\x18\x03 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x120\n" +
-	"\awriters\x18\x04 \x03(\v2\x16.genswitch.v1.AncestorR\awriters\"\xa9\x03\n" +
+	"\awriters\x18\x04 \x03(\v2\x16.genswitch.v1.AncestorR\awriters\"\xe4\x03\n" +
 	"\x0fStoredPartition\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12,\n" +
@@ -1079,7 +1087,8 @@ const file_store_proto_rawDesc = "" +
 	"\vis_diverged\x18\x0e \x01(\bR\n" +
 	"isDiverged\x124\n" +
 	"\x16has_digested_registers\x18\x0f \x01(\bR\x14hasDigestedRegisters\x12(\n" +
-	"\x05holds\x18# \x03(\v2\x12.genswitch.v1.HoldR\x05holds\"\xf5\x01\n" +
+	"\x05holds\x18# \x03(\v2\x12.genswitch.v1.HoldR\x05holds\x129\n" +
+	"\brestores\x18) \x03(\v2\x1d.genswitch.v1.RestoreProgressR\brestores\"\xf5\x01\n" +
 	"\x0eSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\tpartition\x18\x02 \x01(\v2\x1d.genswitch.v1.StoredPartitionR\tpartition\x12A\n" +
@@ -1122,8 +1131,9 @@ var file_store_proto_goTypes = []any{
 	(*Ancestor)(nil),              // 18: genswitch.v1.Ancestor
 	(*Split)(nil),                 // 19: genswitch.v1.Split
 	(*Hold)(nil),                  // 20: genswitch.v1.Hold
-	(*Configuration)(nil),         // 21: genswitch.v1.Configuration
-	(*CutMarkerList)(nil),         // 22: genswitch.v1.CutMarkerList
+	(*RestoreProgress)(nil),       // 21: genswitch.v1.RestoreProgress
+	(*Configuration)(nil),         // 22: genswitch.v1.Configuration
+	(*CutMarkerList)(nil),         // 23: genswitch.v1.CutMarkerList
 }
 var file_store_proto_depIdxs = []int32{
 	11, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
@@ -1155,14 +1165,15 @@ var file_store_proto_depIdxs = []int32{
 	19, // 26: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
 	8,  // 27: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
 	20, // 28: genswitch.v1.StoredPartition.holds:type_name -> genswitch.v1.Hold
-	9,  // 29: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	21, // 30: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	22, // 31: genswitch.v1.SnapshotHeader.cut_markers:type_name -> genswitch.v1.CutMarkerList
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	21, // 29: genswitch.v1.StoredPartition.restores:type_name -> genswitch.v1.RestoreProgress
+	9,  // 30: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	22, // 31: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	23, // 32: genswitch.v1.SnapshotHeader.cut_markers:type_name -> genswitch.v1.CutMarkerList
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1172,6 +1183,7 @@ func file_store_proto_init() {
 	}
 	file_cut_proto_init()
 	file_record_proto_init()
+	file_restore_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

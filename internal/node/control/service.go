@@ -99,6 +99,7 @@ func (s *Service) leadTerm(ctx context.Context, log Log, term uint64) {
 	tasks.Go(func() { c.runSplits(ctx) })
 	tasks.Go(func() { c.runDeliveryRecorder(ctx) })
 	tasks.Go(func() { c.runReadiness(ctx) })
+	tasks.Go(func() { newRestoreCoordinator(c).Run(ctx) })
 	s.current.Store(c)
 	<-ctx.Done()
 	s.current.Store(nil)

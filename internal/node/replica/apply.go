@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/restore"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -27,6 +28,7 @@ type applyResult struct {
 	// state is the state after the record.
 	state        *state
 	changedTexts []*catalog.Org
+	restoreStep  *pb.AdvanceRestoreResponse
 }
 
 // Apply implements changelog.StateMachine.
@@ -70,7 +72,7 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 			return nil, err
 		}
 		r.stored.Range, r.stored.Clock = record.InitialRange, record.Timestamp
-		if err := errors.Join(batch.SetConfiguration(record.Configuration), batch.Commit(r.stored)); err != nil {
+		if err := errors.Join(r.setConfiguration(batch, record.Configuration), batch.Commit(r.stored)); err != nil {
 			return nil, err
 		}
 		r.publishRange()
@@ -135,17 +137,26 @@ func (r *replica) checkRecord(current *state, record *pb.Record) error {
 			return err
 		}
 	}
-	return nil
+	return r.checkRestoreRecord(current, record)
 }
 
 // writeRecord commits the record's effects on the store, and advances the clock of result.state.
 func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *applyResult) error {
 	next := result.state
 	next.clock = max(next.clock, keyspace.Timestamp(record.Timestamp))
+	if record.Restore != nil {
+		if err := r.expandRestoreRecord(batch, record, result); err != nil {
+			return err
+		}
+	}
 	if err := batch.PrefetchDocuments(record.Operations); err != nil {
 		return err
 	}
 	for _, operation := range record.Operations {
+		if record.Restore == nil && next.closedScopes.Contains(operation.Org) {
+			result.writes = append(result.writes, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_RESTORING})
+			continue
+		}
 		next.clock += batch.CountPositions(operation)
 		written, err := batch.ApplyOperation(operation, next.clock)
 		if err != nil {
@@ -161,9 +172,10 @@ func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *app
 		next.clock++
 	}
 	if record.Configuration.GetRevision() > next.configuration.Revision {
-		if err := batch.SetConfiguration(record.Configuration); err != nil {
+		if err := r.setConfiguration(batch, record.Configuration); err != nil {
 			return err
 		}
+		next.closedScopes = restore.ListClosedScopes(r.stored, next.closedScopes)
 	}
 	r.stored.Clock = uint64(next.clock)
 	return batch.Commit(r.stored)

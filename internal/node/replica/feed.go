@@ -24,6 +24,9 @@ func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesReques
 		return s.readKeptChanges(ctx, request)
 	}
 	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.ReadChangesResponse, error) {
+		if err := current.closedScopes.CheckRange(current.keys.Intersect(keyspace.GetScopeRange(request.Org))); err != nil {
+			return nil, err
+		}
 		taken, err := r.takeFeedSnapshot(current, request.SnapshotId)
 		if err != nil {
 			return nil, err

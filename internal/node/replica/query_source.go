@@ -52,6 +52,7 @@ func (r *replica) ReadState(read func(query.State) error) error {
 		return nil, read(query.State{
 			Keys: current.keys, Clock: current.clock, Configuration: current.configuration, Generations: current.generations,
 			Documents: current.catalog, CatalogNumber: current.catalogNumber, SplitTime: current.splitTime,
+			ClosedScopes: current.closedScopes,
 		})
 	})
 	return err

@@ -12,7 +12,7 @@ import (
 
 // GetDocument implements pb.DataServer.
 func (s *Service) GetDocument(ctx context.Context, request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
-	return serveRead(ctx, s, request.PartitionId, func(r *replica, _ *state) (*pb.GetDocumentResponse, error) {
+	return serveOrgRead(ctx, s, request.PartitionId, request.Org, func(r *replica, _ *state) (*pb.GetDocumentResponse, error) {
 		return s.answerDocumentRead(ctx, r, request)
 	})
 }
@@ -95,7 +95,7 @@ func (s *Service) isVisible(ctx context.Context, request *pb.GetDocumentRequest,
 
 // ResolveUser implements pb.DataServer.
 func (s *Service) ResolveUser(ctx context.Context, request *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
-	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.ResolveUserResponse, error) {
+	return serveOrgRead(ctx, s, request.PartitionId, request.Org, func(r *replica, current *state) (*pb.ResolveUserResponse, error) {
 		if err := current.checkKey(keyspace.GetHomeKey(request.Org)); err != nil {
 			return nil, err
 		}

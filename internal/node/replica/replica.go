@@ -15,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/restore"
 )
 
 // replica is the state machine of one partition.
@@ -56,6 +57,8 @@ type state struct {
 	splits      []*pb.Split
 	splitTime   time.Time
 	generations map[generation.ID]*generation.Generation
+	// closedScopes is what is being restored. Every read of registers must check it.
+	closedScopes *restore.ClosedScopes
 }
 
 var lastCatalogNumber atomic.Uint64
@@ -98,6 +101,7 @@ func (r *replica) loadState() error {
 	}
 	loaded := &state{keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
 	loaded.loadTimestamp = loaded.clock
+	loaded.closedScopes = restore.ListClosedScopes(stored, nil)
 	if loaded.catalog, err = catalog.Load(r.registry.store.Reader, stored); err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}

@@ -124,6 +124,7 @@ func (r *replica) forkState(parent *state, tasks *errgroup.Group) (*state, error
 		keys: keys, clock: keyspace.Timestamp(r.stored.Clock), configuration: parent.configuration,
 		catalog: parent.catalog.CopySuffix(keys.First), catalogNumber: lastCatalogNumber.Add(1),
 		generations: map[generation.ID]*generation.Generation{}, loadTimestamp: keyspace.Timestamp(r.stored.Clock),
+		closedScopes: parent.closedScopes,
 	}
 	for id, g := range parent.generations {
 		child, attach, err := g.Fork(r.id, r, forked.catalog, forked.clock)
@@ -151,7 +152,7 @@ func readWithinRange[Response any](r *replica, read func(*state) (*Response, err
 		if err != nil {
 			return nil, err
 		}
-		if response, err := read(current); !r.hasSplitSince(current) {
+		if response, err := read(current); !r.hasSplitSince(current) && !r.hasClosedScopeSince(current) {
 			return response, err
 		}
 		r.applyMutex.RLock()

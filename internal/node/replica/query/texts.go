@@ -30,6 +30,9 @@ func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTe
 	var memberships *catalog.View
 	var documents *catalog.Org
 	err := replica.ReadState(func(current State) (err error) {
+		if err := current.ClosedScopes.CheckOrg(w.request.Org); err != nil {
+			return err
+		}
 		documents = current.Documents.GetOrg(org)
 		g, err = current.getKnownGeneration(w.request.GenerationId) // Without a barrier, its readiness may be outdated.
 		for _, reference := range read.References {

@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/restore"
 )
 
 const (
@@ -48,7 +49,8 @@ type State struct {
 	// CatalogNumber is unique to Documents and Keys within the process.
 	CatalogNumber uint64
 	// SplitTime is when this process applied the last split from or of the partition.
-	SplitTime time.Time
+	SplitTime    time.Time
+	ClosedScopes *restore.ClosedScopes
 }
 
 func (s *State) checkKey(key keyspace.Key) error {
@@ -122,6 +124,9 @@ func (c *call) pinViews(guessedID uint64) error {
 		err := replica.ReadState(func(current State) (err error) {
 			v.release()
 			v.State = current
+			if err := current.ClosedScopes.CheckOrg(org); err != nil {
+				return err
+			}
 			// Only the home partition names a generation by its ID, and without a token the replica has passed a read barrier.
 			if id := c.request.GenerationId; id > current.Configuration.GetLastGenerationId() && c.reads[i].MinTimestamp == 0 &&
 				current.isHome(org) && current.Generations[generation.ID(id)] == nil {

@@ -17,6 +17,7 @@ const (
 	tableDocuments     = 'd'
 	tableErasures      = 'e'
 	tableGarbage       = 'g'
+	tableStagedLines   = 'i'
 	tableMemberships   = 'm'
 	tablePositions     = 'p'
 	tableResets        = 'r'
@@ -114,6 +115,6 @@ func getRangeSpan(table byte, keys keyspace.Range) pebble.KeyRange {
 func getDataSpans(keys keyspace.Range) []pebble.KeyRange {
 	return []pebble.KeyRange{
 		getRangeSpan(tableACLs, keys), getRangeSpan(tableDocuments, keys), getRangeSpan(tableErasures, keys), getRangeSpan(tableGarbage, keys),
-		getRangeSpan(tableMemberships, keys), getRangeSpan(tableResets, keys), getRangeSpan(tableTexts, keys),
+		getRangeSpan(tableStagedLines, keys), getRangeSpan(tableMemberships, keys), getRangeSpan(tableResets, keys), getRangeSpan(tableTexts, keys),
 	}
 }

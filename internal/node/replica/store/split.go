@@ -34,6 +34,7 @@ func (b *Batch) CommitSplit(parent *pb.StoredPartition, configuration *pb.Config
 		AppliedIndex: 1, Clock: split.Clock, Range: split.ChildRange, Digest: parent.Digest, IsDiverged: parent.IsDiverged,
 		Ancestors:            append(slices.Clone(parent.Ancestors), &pb.Ancestor{PartitionId: uint32(b.partition), Clock: split.Clock}),
 		HasDigestedRegisters: parent.HasDigestedRegisters,
+		Restores:             inheritRestores(parent.Restores),
 	}
 	remainder, _ := keyspace.DecodeRange(parent.Range).CutSuffix(keyspace.DecodeRange(split.ChildRange))
 	parent.Range, parent.Clock, parent.Splits = remainder.Encode(), split.Clock, append(parent.Splits, split)

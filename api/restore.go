@@ -1,0 +1,98 @@
+package api
+
+import "time"
+
+// The values of Restore.State.
+const (
+	// RestoreEmpty has no complete backup and no upload.
+	RestoreEmpty = "empty"
+	// RestorePreparing closes the target, or discards an unfinished upload.
+	RestorePreparing = "preparing"
+	// RestoreReceiving takes the lines of an upload.
+	RestoreReceiving = "receiving"
+	// RestoreApplying installs a committed upload.
+	RestoreApplying = "applying"
+	// RestoreStandby holds the backup at Position, and waits for an increment or its activation.
+	RestoreStandby    = "standby"
+	RestoreActivating = "activating"
+	RestoreActive     = "active"
+	RestoreCanceling  = "canceling"
+	RestoreCanceled   = "canceled"
+)
+
+// MaxUploadStreamCount is the limit of RestoreUpload.StreamCount.
+const MaxUploadStreamCount = 256
+
+// Restore fills an empty cluster, or one absent organization, from backups. That target serves no reads and takes no writes
+// until the restore is active or canceled.
+type Restore struct {
+	ID string `json:"id"`
+	// Org is empty for a restore of the cluster.
+	Org   string `json:"org,omitzero"`
+	State string `json:"state"`
+	// Position is that of the last complete backup, which an activation would serve. CommittedAt is when the restore received it.
+	Position    string    `json:"position,omitzero"`
+	CommittedAt time.Time `json:"committed_at,omitzero"`
+	// BackupCount and LineCount cover the complete backups.
+	BackupCount int64 `json:"backup_count"`
+	LineCount   int64 `json:"line_count"`
+	// LastUploadNumber is that of the last upload that has started, or 0.
+	LastUploadNumber int64 `json:"last_upload_number"`
+	// Upload is that upload, while it is unfinished.
+	Upload *RestoreUpload `json:"upload,omitzero"`
+	// UploadProgress is set in the state RestoreReceiving, in the response that describes only this restore.
+	UploadProgress *UploadProgress `json:"upload_progress,omitzero"`
+	// ErasedOrgCount counts the organizations that the cluster had erased before. They stay erased.
+	ErasedOrgCount int64 `json:"erased_org_count,omitzero"`
+	// Failure says why the cluster has abandoned the work of the last request.
+	Failure string `json:"failure,omitzero"`
+}
+
+// IsBusy reports whether the cluster will leave the state by itself.
+func (r *Restore) IsBusy() bool {
+	return r.State == RestorePreparing || r.State == RestoreApplying || r.State == RestoreActivating || r.State == RestoreCanceling
+}
+
+// HasEnded reports whether the target is open again.
+func (r *Restore) HasEnded() bool { return r.State == RestoreActive || r.State == RestoreCanceled }
+
+// RestoreList has the latest restores that have ended, oldest first, and then the others.
+type RestoreList struct {
+	Restores []Restore `json:"restores"`
+}
+
+// CreateRestoreRequest names the target of a restore.
+type CreateRestoreRequest struct {
+	// Org is empty for the whole cluster.
+	Org string `json:"org,omitzero"`
+}
+
+// RestoreUpload is the transfer of one backup to a restore.
+type RestoreUpload struct {
+	// Number is one more than Restore.LastUploadNumber when the upload starts.
+	Number int64 `json:"number"`
+	// Format and Org are from the backup's header. After is the position that an increment continues.
+	Format int    `json:"format"`
+	Org    string `json:"org,omitzero"`
+	After  string `json:"after,omitzero"`
+	// Fingerprint is chosen by the client, which recognizes by it an upload that it can resume.
+	Fingerprint string `json:"fingerprint"`
+	// StreamCount is the number of sequences of lines that are sent in parallel.
+	StreamCount int `json:"stream_count"`
+}
+
+// UploadProgress is what the partitions have of an upload.
+type UploadProgress struct {
+	LineCount int64 `json:"line_count"`
+	// StreamOffsets has the offset from which each stream can be resumed.
+	StreamOffsets []int64 `json:"stream_offsets"`
+}
+
+// CommitUploadRequest completes an upload.
+type CommitUploadRequest struct {
+	Number int64 `json:"number"`
+	// LineCount is the number of lines in all streams.
+	LineCount int64 `json:"line_count"`
+	// Position is from the backup's trailer.
+	Position string `json:"position"`
+}

@@ -1,0 +1,244 @@
+package restore
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/backup"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// The functions of this file change a copy of the cluster map, without I/O. A repeated request changes nothing.
+
+const (
+	phasePreparing  = pb.RestorePhase_RESTORE_PHASE_PREPARING
+	phaseReceiving  = pb.RestorePhase_RESTORE_PHASE_RECEIVING
+	phaseApplying   = pb.RestorePhase_RESTORE_PHASE_APPLYING
+	phaseIdle       = pb.RestorePhase_RESTORE_PHASE_IDLE
+	phaseActivating = pb.RestorePhase_RESTORE_PHASE_ACTIVATING
+	phaseCanceling  = pb.RestorePhase_RESTORE_PHASE_CANCELING
+	phaseActive     = pb.RestorePhase_RESTORE_PHASE_ACTIVE
+	phaseCanceled   = pb.RestorePhase_RESTORE_PHASE_CANCELED
+)
+
+const (
+	// Every partition stores every running restore.
+	maxRunningCount = 64
+	maxEndedCount   = 64
+)
+
+func newConflict(format string, arguments ...any) error {
+	return apierror.New(apierror.RestoreConflict, format, arguments...)
+}
+
+func listRestores(m *pb.ClusterMap) []*pb.Restore {
+	return slices.Concat(m.EndedRestores, m.Configuration.Restores)
+}
+
+// findRestore also finds a restore that has ended recently.
+func findRestore(m *pb.ClusterMap, id string) (*pb.Restore, error) {
+	for _, restore := range listRestores(m) {
+		if restore.Id == id {
+			return restore, nil
+		}
+	}
+	return nil, apierror.New(apierror.NotFound, "no restore has the ID %q", id)
+}
+
+// reportRestore returns restore as clients see it: it has ended only once every partition has opened its scope.
+func reportRestore(m *pb.ClusterMap, restore *pb.Restore) *pb.Restore {
+	if restore.EndRevision <= m.DeliveredConfiguration.GetRevision() {
+		return restore
+	}
+	reported := restore.CloneVT()
+	if reported.Phase = phaseCanceling; restore.Phase == phaseActive {
+		reported.Phase = phaseActivating
+	}
+	return reported
+}
+
+func checkScopeIsFree(m *pb.ClusterMap, org string) error {
+	for _, other := range m.Configuration.Restores {
+		if keyspace.GetScopeRange(other.Org).Overlaps(keyspace.GetScopeRange(org)) {
+			return newConflict("restore %q of %s has not ended: activate or cancel it first", other.Id, backup.DescribeScope(other.Org))
+		}
+	}
+	if len(m.Configuration.Restores) >= maxRunningCount {
+		return newConflict("the limit is %d restores at a time: activate or cancel one first", maxRunningCount)
+	}
+	return nil
+}
+
+func addRestore(next *pb.ClusterMap, id, org string, erasedOrgCount int) error {
+	if existing, err := findRestore(next, id); err == nil {
+		if existing.Org != org {
+			return newConflict("restore %q covers %s, expected %s", id, backup.DescribeScope(existing.Org), backup.DescribeScope(org))
+		}
+		return nil
+	}
+	if err := checkScopeIsFree(next, org); err != nil {
+		return err
+	}
+	next.Configuration.Restores = append(next.Configuration.Restores, &pb.Restore{Id: id, Org: org, Phase: phasePreparing, ErasedOrgCount: uint64(erasedOrgCount)})
+	return nil
+}
+
+// describeOccupiedScope explains the refusal of a scope that has registers.
+func describeOccupiedScope(m *pb.ClusterMap, org string) string {
+	detail := "the cluster has data, and a restore never merges: restore into a new cluster, or restore one organization that this cluster lacks"
+	if org != "" {
+		detail = fmt.Sprintf("organization %q has data, and a restore never merges: restore it into a cluster that lacks it", org)
+	}
+	for _, ended := range slices.Backward(m.EndedRestores) {
+		if ended.Org == org && ended.Phase == phaseActive {
+			return fmt.Sprintf("%s; restore %q was activated here with the backup at position %s", detail, ended.Id, ended.Position)
+		}
+	}
+	return detail
+}
+
+func isActivated(restore *pb.Restore) bool {
+	return restore.Phase == phaseActivating || restore.Phase == phaseActive || restore.IsActivationRequested
+}
+
+func isCanceled(restore *pb.Restore) bool {
+	return restore.Phase == phaseCanceling || restore.Phase == phaseCanceled
+}
+
+func checkTakesUploads(restore *pb.Restore) error {
+	switch {
+	case isActivated(restore):
+		return newConflict("restore %q has been activated, so it takes no further backup", restore.Id)
+	case isCanceled(restore):
+		return newConflict("restore %q has been canceled", restore.Id)
+	}
+	return nil
+}
+
+// checkChain refuses an upload that does not continue the restore's backups. position is that of its trailer.
+func checkChain(restore *pb.Restore, upload *pb.RestoreUpload, position string) error {
+	if upload.Org != "" && upload.Org != restore.Org {
+		return newConflict("the backup covers %s, expected %s", backup.DescribeScope(upload.Org), backup.DescribeScope(restore.Org))
+	}
+	last := restore.LastBackup
+	if last == nil {
+		if upload.After != "" {
+			return newConflict("the backup is an increment after position %s, but restore %q has no full backup yet", upload.After, restore.Id)
+		}
+		return nil
+	}
+	parent := backup.BuildManifest(int(last.FormatVersion), last.Org, last.After, restore.Position)
+	if err := backup.VerifyIncrement(parent, backup.BuildManifest(int(upload.FormatVersion), upload.Org, upload.After, position)); err != nil {
+		return newConflict("the backup does not continue restore %q at position %s: %v", restore.Id, restore.Position, err)
+	}
+	return nil
+}
+
+func startUpload(restore *pb.Restore, start *pb.RestoreUploadStart) error {
+	switch err := checkTakesUploads(restore); {
+	case err != nil:
+		return err
+	case start.UploadNumber == restore.UploadNumber && start.Upload.EqualVT(restore.Upload):
+		return nil
+	case start.UploadNumber != restore.UploadNumber+1:
+		return newConflict("the upload's number is %d, expected %d: another command may be using restore %q", start.UploadNumber, restore.UploadNumber+1, restore.Id)
+	case restore.Phase == phaseApplying:
+		return apierror.New(apierror.Unavailable, "restore %q is still applying upload %d", restore.Id, restore.UploadNumber)
+	}
+	// The trailer is unknown until the commit.
+	if err := checkChain(restore, start.Upload, restore.Position); err != nil {
+		return err
+	}
+	restore.Phase, restore.UploadNumber, restore.Upload, restore.Failure = phasePreparing, start.UploadNumber, start.Upload, ""
+	return nil
+}
+
+// commitUpload advances the restore's position, if received is all lines of the upload.
+func commitUpload(restore *pb.Restore, commit *pb.RestoreCommit, received *pb.UploadProgress, unixTime int64) error {
+	switch err := checkTakesUploads(restore); {
+	case commit.UploadNumber == restore.UploadNumber && restore.Upload == nil && commit.Position == restore.Position && !isCanceled(restore):
+		return nil
+	case err != nil:
+		return err
+	case commit.UploadNumber != restore.UploadNumber || restore.Phase != phaseReceiving || received == nil:
+		return newConflict("restore %q is not receiving upload %d", restore.Id, commit.UploadNumber)
+	case received.LineCount != commit.LineCount:
+		return newConflict("the partitions have %d lines of upload %d, expected %d", received.LineCount, commit.UploadNumber, commit.LineCount)
+	}
+	if err := checkChain(restore, restore.Upload, commit.Position); err != nil {
+		return err
+	}
+	restore.Phase, restore.LastBackup, restore.Upload, restore.Position, restore.CommitTime = phaseApplying, restore.Upload, nil, commit.Position, unixTime
+	restore.BackupCount++
+	restore.LineCount += commit.LineCount
+	return nil
+}
+
+func requestActivation(restore *pb.Restore) error {
+	switch {
+	case isActivated(restore):
+	case isCanceled(restore):
+		return checkTakesUploads(restore)
+	case restore.BackupCount == 0:
+		return newConflict("restore %q has no complete backup: repeat the restore, or cancel it", restore.Id)
+	case restore.Phase == phaseApplying:
+		restore.IsActivationRequested = true
+	default:
+		restore.Phase, restore.Upload, restore.Failure = phaseActivating, nil, ""
+	}
+	return nil
+}
+
+func requestCancellation(restore *pb.Restore) error {
+	if restore.Phase == phaseActive {
+		return newConflict("restore %q is active, so it cannot be canceled", restore.Id)
+	} else if !isCanceled(restore) {
+		restore.Phase, restore.Upload, restore.IsActivationRequested, restore.Failure = phaseCanceling, nil, false, ""
+	}
+	return nil
+}
+
+// hasWork reports whether the controller ends the phase of restore.
+func hasWork(restore *pb.Restore) bool {
+	return restore.Phase != phaseReceiving && restore.Phase != phaseIdle
+}
+
+// finishPhase follows replies without further work from all partitions of the scope.
+func finishPhase(next *pb.ClusterMap, restore *pb.Restore, replies []*pb.AdvanceRestoreResponse) {
+	var isScopeOpen bool
+	var appliedLineCount uint64
+	for _, reply := range replies {
+		isScopeOpen = isScopeOpen || reply.Progress == nil
+		appliedLineCount += reply.Progress.GetAppliedLineCount()
+	}
+	abandonPhase := func(nextPhase pb.RestorePhase, failure string) {
+		restore.Phase, restore.Failure, restore.Upload, restore.IsActivationRequested = nextPhase, failure, nil, false
+	}
+	switch {
+	case restore.Phase == phaseCanceling:
+		endRestore(next, restore, phaseCanceled)
+	case isScopeOpen && restore.BackupCount == 0:
+		// A write arrived between the check of the scope and its closing.
+		abandonPhase(phaseCanceling, describeOccupiedScope(next, restore.Org))
+	case isScopeOpen || appliedLineCount < restore.LineCount:
+		abandonPhase(phaseIdle, fmt.Sprintf("the partitions have %d lines of the restore, expected %d; `recover` or old disks have lost the others: cancel the restore and repeat it",
+			appliedLineCount, restore.LineCount))
+	case restore.Phase == phaseActivating || restore.IsActivationRequested:
+		endRestore(next, restore, phaseActive)
+	case restore.Upload != nil:
+		restore.Phase = phaseReceiving
+	default:
+		restore.Phase = phaseIdle
+	}
+}
+
+// endRestore is the decision that opens the scope in every partition.
+func endRestore(next *pb.ClusterMap, restore *pb.Restore, phase pb.RestorePhase) {
+	restore.Phase, restore.IsActivationRequested, restore.EndRevision = phase, false, next.Configuration.Revision+1
+	next.Configuration.Restores = slices.DeleteFunc(next.Configuration.Restores, func(other *pb.Restore) bool { return other == restore })
+	isDelivered := func(id string) bool { return slices.Contains(next.DeliveredConfiguration.GetEndedRestoreIds(), id) }
+	next.Configuration.EndedRestoreIds = append(slices.DeleteFunc(next.Configuration.EndedRestoreIds, isDelivered), restore.Id)
+	next.EndedRestores = append(next.EndedRestores[max(0, len(next.EndedRestores)+1-maxEndedCount):], restore)
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/restore"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// setConfiguration stores configuration, and closes and opens the scopes of its restores.
+func (r *replica) setConfiguration(batch *store.Batch, configuration *pb.Configuration) error {
+	return errors.Join(batch.SetConfiguration(configuration), restore.Configure(batch.Reader, r.stored, configuration))
+}
+
+// hasClosedScopeSince reports whether a read that began with an earlier state may have seen the lines of a restore that began later.
+func (r *replica) hasClosedScopeSince(earlier *state) bool {
+	latest := r.state.Load()
+	return latest == nil || latest.closedScopes != earlier.closedScopes
+}
+
+// checkRestoreRecord returns the refusal of a record with lines of a backup, or nil. It requires applyMutex.
+func (r *replica) checkRestoreRecord(current *state, record *pb.Record) error {
+	if record.Restore == nil || len(record.Operations) == 0 {
+		return nil
+	}
+	return restore.FindPartition(r.stored, current.configuration, record.Restore.RestoreId).CheckLines(record.Restore, record.Operations)
+}
+
+// expandRestoreRecord does the restore's part of record, and replaces its operations by those to apply now.
+func (r *replica) expandRestoreRecord(batch *store.Batch, record *pb.Record, result *applyResult) (err error) {
+	partition := restore.FindPartition(r.stored, result.state.configuration, record.Restore.RestoreId)
+	if len(record.Operations) > 0 {
+		record.Operations, err = partition.ReceiveLines(batch, record.Restore, record.Operations)
+		return err
+	}
+	var step restore.Step
+	if partition != nil {
+		step, err = partition.RunStep(batch, &result.state.clock)
+	}
+	record.Operations = step.Operations
+	result.restoreStep = &pb.AdvanceRestoreResponse{
+		Range: result.state.keys.Encode(), Progress: restore.FindProgress(r.stored, record.Restore.RestoreId).CloneVT(), HasMoreWork: step.HasMoreWork,
+	}
+	return err
+}
+
+// InstallLines implements pb.DataServer.
+func (s *Service) InstallLines(ctx context.Context, request *pb.InstallLinesRequest) (*pb.InstallLinesResponse, error) {
+	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.InstallLinesResponse, error) {
+		_, err := s.proposeRestoreRecord(ctx, r, group, &pb.Record{Restore: request.Record, Operations: request.Operations}, request.Operations)
+		return &pb.InstallLinesResponse{}, err
+	})
+}
+
+// AdvanceRestore implements pb.DataServer.
+func (s *Service) AdvanceRestore(ctx context.Context, request *pb.AdvanceRestoreRequest) (*pb.AdvanceRestoreResponse, error) {
+	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.AdvanceRestoreResponse, error) {
+		lines, err := r.peekRestoreStep(request)
+		if err != nil {
+			return nil, err
+		}
+		result, err := s.proposeRestoreRecord(ctx, r, group, &pb.Record{Restore: &pb.RestoreRecord{RestoreId: request.RestoreId}}, lines)
+		if err != nil {
+			return nil, err
+		}
+		return result.restoreStep, nil
+	})
+}
+
+func (r *replica) peekRestoreStep(request *pb.AdvanceRestoreRequest) ([]*pb.Operation, error) {
+	r.applyMutex.RLock()
+	defer r.applyMutex.RUnlock()
+	current, err := r.getState()
+	if err != nil {
+		return nil, err
+	}
+	if revision := current.configuration.Revision; revision < request.MinRevision {
+		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d has configuration revision %d, expected at least %d", r.id, revision, request.MinRevision)
+	}
+	return restore.FindPartition(r.stored, current.configuration, request.RestoreId).PeekStep(r.registry.store.Reader)
+}
+
+// proposeRestoreRecord admits and paces record like a bulk write of lines, so a restore yields to the traffic of other organizations.
+func (s *Service) proposeRestoreRecord(ctx context.Context, r *replica, group *changelog.Group, record *pb.Record, lines []*pb.Operation) (*applyResult, error) {
+	current := r.state.Load()
+	if len(lines) == 0 {
+		// A cancellation must succeed on a full disk.
+		return proposeRecord(ctx, group, record, changelog.ClassUrgent)
+	}
+	writes := describeAsWrites(lines)
+	cost := estimateCost(writes)
+	if current != nil && group.GetStatus().IsLeader {
+		if err := s.checkIndexingLag(r, current, writes, maxLagForBulk); err != nil {
+			return nil, err
+		}
+		release, err := s.limiter.admitRecord(ctx, &pb.WriteRequest{Class: pb.WriteClass_WRITE_CLASS_BULK, Operations: writes}, cost, 0)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		if !s.waitForIndexingCapacity(ctx, current, cost) {
+			return nil, apierror.New(apierror.Overloaded, "the node's indexing queue is too long for lines of %d bytes", cost)
+		}
+	}
+	result, err := proposeRecord(ctx, group, record, changelog.ClassBulk)
+	if err == nil {
+		result.paceWriter(ctx, &r.lags, writes, cost)
+	}
+	return result, err
+}
+
+// describeAsWrites returns client writes that cause as much work as lines.
+func describeAsWrites(lines []*pb.Operation) []*pb.Operation {
+	writes := make([]*pb.Operation, len(lines))
+	for i, line := range lines {
+		writes[i] = &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: line.Org, Id: line.Id, Acl: line.State.GetAcl().GetAcl()}
+		if content := line.State.GetContent().GetContent(); content != nil {
+			writes[i].Kind, writes[i].Content = pb.OperationKind_OPERATION_KIND_PUT, content
+		}
+	}
+	return writes
+}
+
+// InspectRestore implements pb.DataServer.
+func (s *Service) InspectRestore(ctx context.Context, request *pb.InspectRestoreRequest) (*pb.InspectRestoreResponse, error) {
+	return serveRead(ctx, s, request.PartitionId, func(r *replica, _ *state) (*pb.InspectRestoreResponse, error) {
+		snapshot := s.store.NewSnapshot(r.id)
+		defer func() { _ = snapshot.Close() }() // It was only read.
+		return restore.InspectScope(snapshot.Reader, keyspace.PartitionID(request.PartitionId), request.Org)
+	})
+}
+
+// serveOrgRead is serveRead for the registers of org, which a restore withholds.
+func serveOrgRead[Response any](ctx context.Context, s *Service, partition uint32, org string, handle func(*replica, *state) (*Response, error)) (*Response, error) {
+	return serveRead(ctx, s, partition, func(r *replica, current *state) (*Response, error) {
+		if err := current.closedScopes.CheckOrg(org); err != nil {
+			return nil, err
+		}
+		return handle(r, current)
+	})
+}

@@ -1,0 +1,105 @@
+package restore
+
+import (
+	"cmp"
+	"math"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/backup"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// maxLabelBytes bounds positions and fingerprints, which every partition stores.
+const maxLabelBytes = 256
+
+var stateByPhase = map[pb.RestorePhase]string{
+	pb.RestorePhase_RESTORE_PHASE_PREPARING:  api.RestorePreparing,
+	pb.RestorePhase_RESTORE_PHASE_RECEIVING:  api.RestoreReceiving,
+	pb.RestorePhase_RESTORE_PHASE_APPLYING:   api.RestoreApplying,
+	pb.RestorePhase_RESTORE_PHASE_IDLE:       api.RestoreStandby,
+	pb.RestorePhase_RESTORE_PHASE_ACTIVATING: api.RestoreActivating,
+	pb.RestorePhase_RESTORE_PHASE_CANCELING:  api.RestoreCanceling,
+	pb.RestorePhase_RESTORE_PHASE_ACTIVE:     api.RestoreActive,
+	pb.RestorePhase_RESTORE_PHASE_CANCELED:   api.RestoreCanceled,
+}
+
+// FormatRestore returns the public form of restore. progress may be nil.
+func FormatRestore(restore *pb.Restore, progress *pb.UploadProgress) api.Restore {
+	formatted := api.Restore{
+		ID: restore.Id, Org: restore.Org, State: stateByPhase[restore.Phase], Position: restore.Position, Failure: restore.Failure,
+		BackupCount: int64(restore.BackupCount), LineCount: int64(restore.LineCount), LastUploadNumber: int64(restore.UploadNumber),
+		ErasedOrgCount: int64(restore.ErasedOrgCount),
+	}
+	if restore.BackupCount > 0 {
+		formatted.CommittedAt = time.Unix(restore.CommitTime, 0).UTC()
+	} else if formatted.State == api.RestoreStandby {
+		formatted.State = api.RestoreEmpty
+	}
+	if upload := restore.Upload; upload != nil {
+		formatted.Upload = &api.RestoreUpload{
+			Number: formatted.LastUploadNumber, Format: int(upload.FormatVersion), Org: upload.Org, After: upload.After,
+			Fingerprint: upload.Fingerprint, StreamCount: int(upload.StreamCount),
+		}
+	}
+	if progress != nil {
+		formatted.UploadProgress = &api.UploadProgress{LineCount: int64(progress.LineCount)}
+		for _, index := range progress.CompleteIndexes {
+			formatted.UploadProgress.StreamOffsets = append(formatted.UploadProgress.StreamOffsets, int64(index))
+		}
+	}
+	return formatted
+}
+
+func checkInteger(name string, value, minValue, maxValue int64) error {
+	if value < minValue || value > maxValue {
+		return apierror.New(apierror.InvalidRequest, "%s is %d, expected %d to %d", name, value, minValue, maxValue)
+	}
+	return nil
+}
+
+func checkLabel(name, value string, minBytes int64) error {
+	return checkInteger("the length of "+name, int64(len(value)), minBytes, maxLabelBytes)
+}
+
+// ParseUploadStart validates the request that starts an upload. The controller compares its Org with the restore's.
+func ParseUploadStart(upload api.RestoreUpload) (*pb.RestoreUploadStart, error) {
+	start := &pb.RestoreUploadStart{UploadNumber: uint64(upload.Number), Upload: &pb.RestoreUpload{
+		FormatVersion: uint32(upload.Format), Org: upload.Org, After: upload.After, Fingerprint: upload.Fingerprint, StreamCount: uint32(upload.StreamCount),
+	}}
+	return start, cmp.Or(
+		checkInteger("number", upload.Number, 1, math.MaxInt64), checkInteger("format", int64(upload.Format), backup.FeedVersion, backup.CutVersion),
+		checkInteger("stream_count", int64(upload.StreamCount), 1, api.MaxUploadStreamCount),
+		checkLabel("after", upload.After, 0), checkLabel("fingerprint", upload.Fingerprint, 1))
+}
+
+// ParseCommit validates the request that completes an upload.
+func ParseCommit(commit api.CommitUploadRequest) (*pb.RestoreCommit, error) {
+	return &pb.RestoreCommit{UploadNumber: uint64(commit.Number), LineCount: uint64(commit.LineCount), Position: commit.Position}, cmp.Or(
+		checkInteger("number", commit.Number, 1, math.MaxInt64), checkInteger("line_count", commit.LineCount, 0, math.MaxInt64),
+		checkLabel("position", commit.Position, 1))
+}
+
+// ParseBatch validates a request with lines.
+func ParseBatch(restoreID string, query url.Values, body []byte) (_ *Batch, err error) {
+	getInteger := func(name string, minValue, maxValue int64) int64 {
+		value, parseErr := strconv.ParseInt(query.Get(name), 10, 64)
+		if parseErr != nil {
+			parseErr = apierror.New(apierror.InvalidRequest, "the query parameter %s is %.40q, expected an integer", name, query.Get(name))
+		}
+		err = cmp.Or(err, parseErr, checkInteger(name, value, minValue, maxValue))
+		return value
+	}
+	batch := &Batch{
+		restoreID: restoreID, uploadNumber: uint64(getInteger("upload", 1, math.MaxInt64)),
+		stream: uint32(getInteger("stream", 0, api.MaxUploadStreamCount-1)), offset: uint64(getInteger("offset", 0, math.MaxInt64)),
+	}
+	formatVersion := getInteger("format", backup.FeedVersion, backup.CutVersion)
+	if err != nil {
+		return nil, err
+	}
+	return batch, batch.parseLines(int(formatVersion), body)
+}
