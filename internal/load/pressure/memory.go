@@ -4,7 +4,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -30,8 +29,9 @@ func readMemoryLimit(root string) uint64 {
 			limitBytes = *memory.MemTotal << 10
 		}
 	}
-	for _, path := range slices.Concat(findCgroupFiles(root, "memory", "memory.max"), findCgroupFiles(root, "memory", "memory.limit_in_bytes")) {
-		// Each version of cgroups has one of the files. Without a limit, that of version 2 holds "max".
+	// Above memory.high the kernel throttles the process.
+	for _, path := range findCgroupFiles(root, "memory", "memory.max", "memory.high", "memory.limit_in_bytes") {
+		// Only version 1 of cgroups has the last file. Without a limit, the others hold "max".
 		content, _ := os.ReadFile(path)
 		if byteCount, err := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 64); err == nil {
 			limitBytes = min(limitBytes, byteCount)

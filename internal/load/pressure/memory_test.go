@@ -9,21 +9,28 @@ import (
 )
 
 func TestMemoryLimitBoundsTheBudgetCoreCount(t *testing.T) {
+	const version2Mount = "/ /sys/fs/cgroup rw shared:9 - cgroup2 cgroup2 rw"
 	for _, test := range []struct {
-		membership, path, limit string
-		expectedCount           int
+		membership, mount, path, limit string
+		expectedCount                  int
 	}{
-		{"0::/a/b", "a/b/memory.max", "max", 16},
-		{"0::/a/b", "a/b/memory.max", "1073741824", 4},
-		{"0::/a/b", "a/memory.max", "1000", 1},
-		{"4:memory:/hidden", "memory/memory.limit_in_bytes", "536870912", 2},
-		{"4:memory:/", "memory/memory.limit_in_bytes", "9223372036854771712", 16},
+		{"0::/a/b", version2Mount, "sys/fs/cgroup/a/b/memory.max", "max", 16},
+		{"0::/a/b", version2Mount, "sys/fs/cgroup/a/b/memory.max", "1073741824", 4},
+		{"0::/a/b", version2Mount, "sys/fs/cgroup/a/memory.max", "1000", 1},
+		{"0::/a/b", version2Mount, "sys/fs/cgroup/a/memory.high", "536870912", 2},
+		{"0::/", version2Mount, "sys/fs/cgroup/memory.max", "536870912", 2},
+		{"0::/a/b", `/a /my\040groups rw - cgroup2 none rw`, "my groups/b/memory.max", "536870912", 2},
+		{"0::/a/b", "/other /mnt rw - cgroup2 none rw", "mnt/memory.max", "536870912", 16},
+		{"4:memory:/hidden", "/hidden /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory", "sys/fs/cgroup/memory/memory.limit_in_bytes", "536870912", 2},
+		{"4:cpu,memory:/a", "/ /cgroup rw - cgroup cgroup rw,cpu,memory", "cgroup/a/memory.limit_in_bytes", "536870912", 2},
+		{"4:memory:/", "/ /cgroup rw - cgroup cgroup rw,memory", "cgroup/memory.limit_in_bytes", "9223372036854771712", 16},
 	} {
 		root := t.TempDir()
 		require.NoError(t, os.CopyFS(root, fstest.MapFS{
-			"proc/meminfo":               {Data: []byte("MemTotal: 4194304 kB\n")},
-			"proc/self/cgroup":           {Data: []byte(test.membership + "\n")},
-			"sys/fs/cgroup/" + test.path: {Data: []byte(test.limit + "\n")},
+			"proc/meminfo":        {Data: []byte("MemTotal: 4194304 kB\n")},
+			"proc/self/cgroup":    {Data: []byte(test.membership + "\n")},
+			"proc/self/mountinfo": {Data: []byte("35 24 0:30 " + test.mount + "\n")},
+			test.path:             {Data: []byte(test.limit + "\n")},
 		}))
 		require.Equal(t, test.expectedCount, computeBudgetCoreCount(root, 32), "%+v", test)
 		require.Equal(t, 1, computeBudgetCoreCount(root, 1))

@@ -3,10 +3,8 @@ package pressure
 import (
 	"bytes"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -44,24 +42,6 @@ func newSystemReader() func() systemCounters {
 		}
 		return counters
 	}
-}
-
-// findCgroupFiles returns the path of name in the process's cgroup of controller and in its ancestors, any of which can hold a limit.
-func findCgroupFiles(root, controller, name string) (paths []string) {
-	memberships, _ := os.ReadFile(filepath.Join(root, "proc/self/cgroup"))
-	for line := range strings.Lines(string(memberships)) {
-		// A line is "ID:controllers:path". Version 2 has no controllers and is mounted at the root.
-		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
-		if len(fields) < 3 || fields[1] != "" && !strings.Contains(","+fields[1]+",", ","+controller+",") {
-			continue
-		}
-		for group := filepath.Join("/", fields[2]); ; group = filepath.Dir(group) {
-			if paths = append(paths, filepath.Join(root, "sys/fs/cgroup", fields[1], group, name)); group == "/" {
-				break
-			}
-		}
-	}
-	return paths
 }
 
 // adjustWorkerLimit matters only under a CPU quota, against which SCHED_IDLE does nothing: workers that run at once
