@@ -33,6 +33,10 @@ func (s *Server) RegisterDownloadService(protocol string, handle DownloadHandler
 	s.links.services[getALPNName(protocol)] = func(ctx context.Context, connection *tls.Conn) {
 		ciphertext := connection.NetConn().(*ciphertextBuffer)
 		ciphertext.isBuffering = true
+		if tcp, isTCP := ciphertext.Conn.(*socket); isTCP {
+			// A client closes its window while it waits for its disk.
+			_ = setRetransmissionTimeout(tcp.descriptor, idleConnectionTimeout) // The read fails too.
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		context.AfterFunc(ctx, func() { _ = ciphertext.Close() })

@@ -104,7 +104,7 @@ func (p *Pool) EnableBatching(clock *batching.Clock, interval time.Duration) {
 
 // tcpDialer has no Timeout, which would include the lookup: that takes 5 s for each silent name server. The
 // retransmission timeout ends an unanswered connection attempt, and handshakeTimeout bounds the whole.
-var tcpDialer = net.Dialer{Control: setRetransmissionTimeout}
+var tcpDialer = net.Dialer{Control: configureSocket}
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	connection, err := tcpDialer.DialContext(ctx, "tcp", address)

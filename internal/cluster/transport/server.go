@@ -43,7 +43,10 @@ func Listen(address string) (net.Listener, error) {
 	if host == "" {
 		host = "127.0.0.1"
 	}
-	return net.Listen("tcp", net.JoinHostPort(host, port))
+	// Accepted connections inherit the listener's options. Multipath TCP, Go's default for a listener, lacks this one.
+	config := net.ListenConfig{Control: configureSocket}
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", net.JoinHostPort(host, port))
 }
 
 // Server is a gRPC server whose unary methods can also be called through Pool.DialMultiplexed.

@@ -14,6 +14,11 @@ type socket struct {
 	descriptor syscall.RawConn
 }
 
+// configureSocket limits retransmissions: after a partition, a new connection is faster than the kernel's exponential backoff.
+func configureSocket(_, _ string, descriptor syscall.RawConn) error {
+	return setRetransmissionTimeout(descriptor, keepaliveTimeout)
+}
+
 // wrapSocket returns connection itself unless it is a TCP connection.
 func wrapSocket(connection net.Conn) net.Conn {
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {

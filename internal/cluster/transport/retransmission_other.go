@@ -1,0 +1,10 @@
+//go:build !linux
+
+package transport
+
+import (
+	"syscall"
+	"time"
+)
+
+func setRetransmissionTimeout(syscall.RawConn, time.Duration) error { return nil }
