@@ -22,40 +22,40 @@ import (
 // collectionTimeout is below the default scrape timeout of Prometheus.
 const collectionTimeout = 5 * time.Second
 
-// gaugeDescriptions lists every result of describeGauge.
-var gaugeDescriptions []*prometheus.Desc
+// metricDescriptions lists every result of describeMetric.
+var metricDescriptions []*prometheus.Desc
 
-func describeGauge(name, help string, labelNames ...string) *prometheus.Desc {
+func describeMetric(name, help string, labelNames ...string) *prometheus.Desc {
 	description := prometheus.NewDesc("genswitch_"+name, help, labelNames, nil)
-	gaugeDescriptions = append(gaugeDescriptions, description)
+	metricDescriptions = append(metricDescriptions, description)
 	return description
 }
 
 // Every node reports these.
 var (
-	replicasGauge      = describeGauge("node_replicas", "Voting replicas that the map places on this node, that of the control group included.", "state")
-	unappliedGauge     = describeGauge("node_unapplied_entries", "Committed log entries that this node has not applied.")
-	diskGauge          = describeGauge("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
-	pagingGauge        = describeGauge("node_paging", "1 while searches read their indexes from the disk, and for 30 s after that.")
-	syncDelayGauge     = describeGauge("node_log_sync_seconds", "Longest sync of the log in the last 100 ms, finished or not.")
-	budgetGauge        = describeGauge("node_background_budget_bytes_per_second", "Bandwidth that background work may use.", "resource")
-	waitGauge          = describeGauge("node_log_wait_seconds", "Mean wait of small requests for the log or the read barrier in the last 100 ms.")
-	spentGauge         = describeGauge("node_background_spent_bytes", "Part of that budget spent since the node started.", "class")
-	windowGauge        = describeGauge("node_write_window_bytes", "Cost of the large records that may be in flight.")
-	workerLimitGauge   = describeGauge("node_worker_limit", "Worker processes that a build may run.")
-	controlLeaderGauge = describeGauge("control_leader", "1 on the leader of the control group, which alone reports the cluster and its generations.")
+	replicasGauge      = describeMetric("node_replicas", "Voting replicas that the map places on this node, that of the control group included.", "state")
+	unappliedGauge     = describeMetric("node_unapplied_entries", "Committed log entries that this node has not applied.")
+	diskGauge          = describeMetric("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
+	pagingGauge        = describeMetric("node_paging", "1 while searches read their indexes from the disk, and for 30 s after that.")
+	syncDelayGauge     = describeMetric("node_log_sync_seconds", "Longest sync of the log in the last 100 ms, finished or not.")
+	budgetGauge        = describeMetric("node_background_budget_bytes_per_second", "Bandwidth that background work may use.", "resource")
+	waitGauge          = describeMetric("node_log_wait_seconds", "Mean wait of small requests for the log or the read barrier in the last 100 ms.")
+	spentCounter       = describeMetric("node_background_spent_bytes_total", "Part of that budget spent since the node started.", "class")
+	windowGauge        = describeMetric("node_write_window_bytes", "Cost of the large records that may be in flight.")
+	workerLimitGauge   = describeMetric("node_worker_limit", "Worker processes that a build may run.")
+	controlLeaderGauge = describeMetric("control_leader", "1 on the leader of the control group, which alone reports the cluster and its generations.")
 )
 
 // The leader of the control group reports these, so that a scrape surveys the cluster once.
 var (
-	nodesGauge          = describeGauge("cluster_nodes", "Members of the cluster.", "state")
-	partitionsGauge     = describeGauge("cluster_partitions", "Partitions. A degraded one has a leader and an unhealthy replica.", "state")
-	movesGauge          = describeGauge("cluster_moves", "Replicas that are being created.")
-	stateGauge          = describeGauge("generation_state", "1 for the state of each generation, which is paused for a paused one.", "generation", "state")
-	lagGauge            = describeGauge("generation_lag_seconds", "How far the generation is behind the change log.", "generation")
-	progressGauge       = describeGauge("generation_build_progress_ratio", "Share of the snapshot's bytes that is indexed.", "generation")
-	etaGauge            = describeGauge("generation_build_eta_seconds", "Estimated time until the build ends. Absent without a rate.", "generation")
-	generationDiskGauge = describeGauge("generation_disk_bytes", "Size of the generation on all reachable replicas.", "generation")
+	nodesGauge          = describeMetric("cluster_nodes", "Members of the cluster.", "state")
+	partitionsGauge     = describeMetric("cluster_partitions", "Partitions. A degraded one has a leader and an unhealthy replica.", "state")
+	movesGauge          = describeMetric("cluster_moves", "Replicas that are being created.")
+	stateGauge          = describeMetric("generation_state", "1 for the state of each generation, which is paused for a paused one.", "generation", "state")
+	lagGauge            = describeMetric("generation_lag_seconds", "How far the generation is behind the change log.", "generation")
+	progressGauge       = describeMetric("generation_build_progress_ratio", "Share of the snapshot's bytes that is indexed.", "generation")
+	etaGauge            = describeMetric("generation_build_eta_seconds", "Estimated time until the build ends. Absent without a rate.", "generation")
+	generationDiskGauge = describeMetric("generation_disk_bytes", "Size of the generation on all reachable replicas.", "generation")
 )
 
 // newFailureCounter returns an interceptor that costs a successful call one comparison. registerer may be nil.
@@ -96,13 +96,13 @@ func (c *stateCollector) registerCollector(registerer prometheus.Registerer) (un
 	}
 }
 
-type gaugeSink chan<- prometheus.Metric
+type metricSink chan<- prometheus.Metric
 
-func (s gaugeSink) emitGauge(description *prometheus.Desc, value float64, labels ...string) {
+func (s metricSink) emitGauge(description *prometheus.Desc, value float64, labels ...string) {
 	s <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 }
 
-func emitCounts[State ~string](sink gaugeSink, description *prometheus.Desc, counts map[State]int) {
+func emitCounts[State ~string](sink metricSink, description *prometheus.Desc, counts map[State]int) {
 	for state, count := range counts {
 		sink.emitGauge(description, float64(count), string(state))
 	}
@@ -110,7 +110,7 @@ func emitCounts[State ~string](sink gaugeSink, description *prometheus.Desc, cou
 
 // Describe implements prometheus.Collector.
 func (c *stateCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range gaugeDescriptions {
+	for _, description := range metricDescriptions {
 		descriptions <- description
 	}
 }
@@ -119,7 +119,7 @@ func (c *stateCollector) Describe(descriptions chan<- *prometheus.Desc) {
 func (c *stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	sink, current := gaugeSink(metrics), c.member.watcher.GetMap()
+	sink, current := metricSink(metrics), c.member.watcher.GetMap()
 	if current == nil || c.isClosed {
 		return
 	}
@@ -142,7 +142,7 @@ func (c *stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-func (c *stateCollector) collectNode(ctx context.Context, sink gaugeSink, current *clustermap.Map) {
+func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, current *clustermap.Map) {
 	counts, unappliedCount := map[clustermap.ReplicaState]int{clustermap.ReplicaLeader: 0, clustermap.ReplicaFollower: 0}, uint64(0)
 	for _, group := range current.GetGroups() {
 		if group.HasReplica(c.member.id) {
@@ -159,7 +159,7 @@ func (c *stateCollector) collectNode(ctx context.Context, sink gaugeSink, curren
 	sink.emitGauge(budgetGauge, load.NetworkBytesPerSecond, "network")
 	sink.emitGauge(waitGauge, load.MeanWait.Seconds())
 	for class, byteCount := range load.SpentBytes {
-		sink.emitGauge(spentGauge, float64(byteCount), pressure.Class(class).String())
+		sink <- prometheus.MustNewConstMetric(spentCounter, prometheus.CounterValue, float64(byteCount), pressure.Class(class).String())
 	}
 	sink.emitGauge(windowGauge, load.WindowBytes)
 	sink.emitGauge(workerLimitGauge, float64(load.WorkerLimit))
@@ -173,7 +173,7 @@ func (c *stateCollector) collectNode(ctx context.Context, sink gaugeSink, curren
 	}
 }
 
-func collectCluster(sink gaugeSink, status *api.Cluster) {
+func collectCluster(sink metricSink, status *api.Cluster) {
 	nodeCounts, partitionCounts := map[string]int{"up": 0, "down": 0}, map[string]int{"healthy": 0, "degraded": 0, "leaderless": 0}
 	for _, node := range status.Nodes {
 		if node.Healthy {
@@ -197,7 +197,7 @@ func collectCluster(sink gaugeSink, status *api.Cluster) {
 	sink.emitGauge(movesGauge, float64(status.MoveCount))
 }
 
-func collectGeneration(sink gaugeSink, generation *pb.GenerationInfo) {
+func collectGeneration(sink metricSink, generation *pb.GenerationInfo) {
 	state, progress, ratio := generation.State, generation.Progress, 1.0
 	if generation.Paused {
 		state = "paused"
