@@ -1,16 +1,14 @@
+//go:build faults
+
 package cli
 
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/base/fault"
-	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/chaos"
 )
 
@@ -36,17 +34,6 @@ Faults: ` + strings.Join(chaos.GetKindNames(), ", "),
 			if campaign.Kinds, err = chaos.FindKinds(kindNames...); err != nil {
 				return newUsageError("--faults: %v", err)
 			}
-			if config.Binary == "" && !fault.IsEnabled {
-				buildDirectory, mkdirErr := os.MkdirTemp("", "genswitch-chaos-binary-")
-				if mkdirErr != nil {
-					return mkdirErr
-				}
-				defer func() { err = errors.Join(err, os.RemoveAll(buildDirectory)) }()
-				config.Binary = filepath.Join(buildDirectory, "genswitch")
-				if err := buildFaultBinary(command, config.Binary); err != nil {
-					return err
-				}
-			}
 			return runChaosCampaign(&output, config, campaign)
 		},
 	}
@@ -56,21 +43,11 @@ Faults: ` + strings.Join(chaos.GetKindNames(), ", "),
 	flags.IntVar(&campaign.RunCount, "runs", 1, "number of runs, with consecutive seeds")
 	flags.IntVar(&campaign.Parallelism, "parallel", 1, "number of concurrent runs")
 	flags.StringSliceVar(&kindNames, "faults", nil, "draw only the faults with these `NAMES` (default all)")
-	flags.StringVar(&config.Binary, "binary", "", "`PATH` of a genswitch built with -tags faults (default: this one if it is, or else built from the source tree)")
+	flags.StringVar(&config.Binary, "binary", "", "`PATH` of a genswitch built with -tags faults (default: this one)")
 	flags.StringVar(&config.Directory, "temp-dir", "", "`DIR` in which each run creates its directory (default: the temporary directory)")
 	flags.BoolVar(&config.KeepsPassingRuns, "keep", false, "keep the history, the logs and the data of passing runs too")
 	flags.BoolVar(&output.usesJSON, "json", false, "print the summary as JSON")
 	return command
-}
-
-func buildFaultBinary(command *cobra.Command, outputPath string) error {
-	sourceRoot, err := localcluster.FindSourceRoot(command.Context())
-	if err != nil {
-		return fmt.Errorf("a release binary cannot inject faults, and building another failed: %w\n"+
-			"In the source tree, run `go build -tags faults -o genswitch-faults ./cmd/genswitch`, then pass --binary genswitch-faults", err)
-	}
-	command.PrintErrf("Building genswitch with the tag \"faults\" from %s\n", sourceRoot)
-	return localcluster.BuildFaultBinary(command.Context(), sourceRoot, outputPath)
 }
 
 func runChaosCampaign(output *printer, config chaos.Config, campaign chaos.Campaign) error {
