@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -19,19 +21,19 @@ import (
 )
 
 type importFlags struct {
-	options                                  transfer.ImportOptions
-	format, compression, encoding, delimiter string
-	columns                                  []string
+	options                                                    transfer.ImportOptions
+	format, compression, encoding, delimiter, decimalSeparator string
+	columns                                                    []string
 }
 
 func newImportCommand() *cobra.Command {
 	var f importFlags
 	command := &cobra.Command{
-		Use:   "import FILE",
+		Use:   "import FILE...",
 		Short: "Write documents from NDJSON or CSV, or restore a backup; FILE - is standard input",
 		Example: "  genswitch import tickets.csv --org acme --allow group:agents\n" +
 			"  genswitch import backup.ndjson.zst --resume",
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.options.Org, "org", "", "`ORG` of the records that name none")
@@ -42,31 +44,41 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&f.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
 	flags.StringVar(&f.delimiter, "delimiter", "", "CSV field separator (default: the header's comma, semicolon, tab or bar)")
 	flags.BoolVar(&f.options.Unquoted, "unquoted", false, "read quotes in a delimited file as ordinary characters")
+	flags.Int64Var(&f.options.SkipLineCount, "skip-lines", 0, "ignore the first `N` lines of each CSV file, such as a title above the header")
+	flags.BoolVar(&f.options.SkipFooter, "skip-footer", false, "ignore up to 10 invalid rows at the end of each CSV file, such as a row of sums")
+	flags.StringVar(&f.decimalSeparator, "decimal-separator", "", ". or , in CSV numbers (default: the one that the file's numbers show)")
+	flags.BoolVar(&f.options.PrincipalsAsText, "principals-as-text", false, "with --allow, accept CSV cells such as user:ann as text")
 	flags.StringArrayVar(&f.columns, "column", nil, "`NAME=FIELD` reads a CSV column as FIELD, and NAME=- ignores it (repeatable)")
 	flags.IntVar(&f.options.Concurrency, "concurrency", 8, "bulk requests in flight")
 	flags.BoolVar(&f.options.Resume, "resume", false, "continue from the checkpoint of an interrupted import into the same cluster")
 	flags.StringVar(&f.options.CheckpointPath, "checkpoint", "", "`PATH` of the checkpoint (default ./FILE.checkpoint)")
 	flags.StringVar(&f.options.RefusedPath, "refused", "", "`PATH` of the refused lines (default ./FILE.refused.ndjson)")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
-		if err := f.completeOptions(call.arguments[0]); err != nil {
+		if err := f.completeOptions(); err != nil {
 			return err
 		}
-		err := runImport(ctx, call, f.options, "")
+		var files importFiles
+		defer files.closeFiles()
+		if err := files.openFiles(call); err != nil {
+			return err
+		}
+		err := runImport(ctx, call, files, f.options, "")
 		if errors.Is(err, transfer.ErrStateInUse) && !f.options.Resume {
-			err = runImport(ctx, call, f.options, fmt.Sprint(".", os.Getpid()))
+			err = runImport(ctx, call, files, f.options, fmt.Sprint(".", os.Getpid()))
 		}
 		return err
 	})
 }
 
-func (f *importFlags) completeOptions(path string) (err error) {
+func (f *importFlags) completeOptions() (err error) {
 	options := &f.options
-	format, _ := transfer.ParseExtensions(path)
-	if options.Format = cmp.Or(transfer.Format(f.format), format); options.Format != transfer.FormatNDJSON && options.Format != transfer.FormatCSV {
+	if options.Format = transfer.Format(f.format); f.format != "" && options.Format != transfer.FormatNDJSON && options.Format != transfer.FormatCSV {
 		return newUsageError("--format is %q, expected ndjson or csv", f.format)
 	}
-	if options.Compression, err = resolveCompression(f.compression, path); err != nil {
-		return err
+	if f.compression != "" {
+		if options.Compression, err = resolveCompression(f.compression, ""); err != nil {
+			return err
+		}
 	}
 	if options.Encoding, err = htmlindex.Get(f.encoding); err != nil {
 		return newUsageError("--encoding is %q, expected a name such as utf-8, utf-16le, windows-1252 or shift_jis", f.encoding)
@@ -77,16 +89,29 @@ func (f *importFlags) completeOptions(path string) (err error) {
 	if err := checkConcurrency(options.Concurrency); err != nil {
 		return err
 	}
-	if delimiter := strings.ReplaceAll(f.delimiter, `\t`, "\t"); utf8.RuneCountInString(delimiter) > 1 {
-		return newUsageError(`--delimiter is %q, expected one character or \t`, f.delimiter)
-	} else if delimiter != "" {
-		options.Delimiter, _ = utf8.DecodeRuneInString(delimiter)
-	}
 	for index, principal := range options.Allow {
 		options.Allow[index] = strings.TrimSpace(principal)
 		if err := transfer.CheckPrincipal(options.Allow[index]); err != nil {
 			return newUsageError("--allow: %w", err)
 		}
+	}
+	return f.completeCSVOptions()
+}
+
+func (f *importFlags) completeCSVOptions() error {
+	options := &f.options
+	if delimiter := strings.ReplaceAll(f.delimiter, `\t`, "\t"); utf8.RuneCountInString(delimiter) > 1 {
+		return newUsageError(`--delimiter is %q, expected one character or \t`, f.delimiter)
+	} else if delimiter != "" {
+		options.Delimiter, _ = utf8.DecodeRuneInString(delimiter)
+	}
+	if options.SkipLineCount < 0 {
+		return newUsageError("--skip-lines is %d, expected 0 or more", options.SkipLineCount)
+	}
+	if f.decimalSeparator == "." || f.decimalSeparator == "," {
+		options.DecimalSeparator = f.decimalSeparator[0]
+	} else if f.decimalSeparator != "" {
+		return newUsageError("--decimal-separator is %q, expected . or ,", f.decimalSeparator)
 	}
 	options.Columns = map[string]string{}
 	for _, column := range f.columns {
@@ -99,15 +124,63 @@ func (f *importFlags) completeOptions(path string) (err error) {
 	return nil
 }
 
-// completeStatePaths derives the default paths from the input's path and suffix.
-func completeStatePaths(options *transfer.ImportOptions, path, suffix string) error {
-	name := filepath.Base(path) + suffix
-	if path == standardStreamPath {
+// importFiles is the open inputs of an import.
+type importFiles struct {
+	inputs []transfer.Input
+	opened []*os.File
+	// totalBytes is 0 if an input has no size.
+	totalBytes int64
+}
+
+func (f *importFiles) openFiles(call clientCall) error {
+	hasPipe := false
+	for index, path := range call.arguments {
+		if path == standardStreamPath {
+			if slices.Index(call.arguments, path) != index {
+				return newUsageError("FILE - is given twice, but standard input can be read only once")
+			}
+			f.inputs, hasPipe = append(f.inputs, transfer.Input{Name: "stdin", Reader: call.command.InOrStdin()}), true
+			continue
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		f.inputs, f.opened = append(f.inputs, transfer.Input{Name: path, Reader: file}), append(f.opened, file)
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		} else if info.IsDir() {
+			return newUsageError("%s is a directory; pass its files, such as %s", path, filepath.Join(path, "*.csv"))
+		}
+		f.totalBytes, hasPipe = f.totalBytes+info.Size(), hasPipe || !info.Mode().IsRegular()
+	}
+	if hasPipe {
+		f.totalBytes = 0
+	}
+	return nil
+}
+
+func (f *importFiles) closeFiles() {
+	for _, file := range f.opened {
+		_ = file.Close()
+	}
+}
+
+// completeStatePaths derives the default paths from the first input's path and suffix.
+func completeStatePaths(options *transfer.ImportOptions, paths []string, suffix string) error {
+	name := filepath.Base(paths[0]) + suffix
+	if paths[0] == standardStreamPath {
 		name = "stdin" + suffix
 	}
 	options.CheckpointPath, options.RefusedPath = cmp.Or(options.CheckpointPath, name+".checkpoint"), cmp.Or(options.RefusedPath, name+".refused.ndjson")
-	if isSameFile(path, options.CheckpointPath) || isSameFile(path, options.RefusedPath) || options.CheckpointPath == options.RefusedPath {
-		return newUsageError("FILE, --checkpoint and --refused must be different files")
+	if options.CheckpointPath == options.RefusedPath {
+		return newUsageError("--checkpoint and --refused must be different files")
+	}
+	for _, path := range paths {
+		if isSameFile(path, options.CheckpointPath) || isSameFile(path, options.RefusedPath) {
+			return newUsageError("%s is an input, so it cannot be the file of --checkpoint or --refused; omit it, or pass another path", path)
+		}
 	}
 	return nil
 }
@@ -118,31 +191,37 @@ func isSameFile(firstPath, secondPath string) bool {
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
-func runImport(ctx context.Context, call clientCall, options transfer.ImportOptions, stateSuffix string) error {
-	if err := completeStatePaths(&options, call.arguments[0], stateSuffix); err != nil {
+// showImportProgress sets the callbacks of options.
+func showImportProgress(call clientCall, options *transfer.ImportOptions, totalBytes int64) (endLine func()) {
+	display := newTransferDisplay(call.command.ErrOrStderr())
+	// The rate of the writes excludes the time of the validation.
+	validationEndTime := display.firstTime
+	options.OnValidationProgress = func(inputBytes int64) {
+		display.showProgress("validating", inputBytes, totalBytes)
+		validationEndTime = time.Now()
+	}
+	options.OnProgress = func(summary transfer.ImportSummary, inputBytes int64) {
+		display.firstTime = validationEndTime
+		display.showProgress(fmt.Sprintf("%d records, %d refused", summary.RecordCount, summary.RefusedCount), inputBytes, totalBytes)
+	}
+	options.OnSkippedFooter = func(row transfer.Refusal) {
+		display.endLine()
+		call.command.PrintErrf("Warning: %s is skipped as a footer: %.80q\n", row.FormatLocation(), row.Text)
+	}
+	return display.endLine
+}
+
+func runImport(ctx context.Context, call clientCall, files importFiles, options transfer.ImportOptions, stateSuffix string) error {
+	if err := completeStatePaths(&options, call.arguments, stateSuffix); err != nil {
 		return err
 	}
-	input, inputSize := call.command.InOrStdin(), int64(0)
-	if path := call.arguments[0]; path != standardStreamPath {
-		file, err := os.Open(path)
-		if err != nil {
-			return newUsageError("%w", err)
-		}
-		defer func() { _ = file.Close() }()
-		if info, err := file.Stat(); err == nil {
-			inputSize = info.Size()
-		}
-		input = file
+	endLine := showImportProgress(call, &options, files.totalBytes)
+	summary, err := transfer.Import(ctx, call.client, files.inputs, options)
+	if endLine(); errors.Is(err, transfer.ErrInvalidRows) {
+		first := summary.FirstRefusals[0]
+		return errors.Join(call.printResult(importResult{summary, options.RefusedPath}, nil), &exitError{exitRefused, fmt.Errorf(
+			"%s: %s (%w: %s lists %d with their reasons)", first.FormatLocation(), escapeText(first.Detail), err, options.RefusedPath, summary.RefusedCount)})
 	}
-	display := newTransferDisplay(call.command.ErrOrStderr())
-	options.OnProgress = func(summary transfer.ImportSummary, inputBytes int64) {
-		display.showProgress(fmt.Sprintf("%d records, %d refused", summary.RecordCount, summary.RefusedCount), inputBytes, inputSize)
-	}
-	options.OnTitle = func(lineNumber int64, text string) {
-		call.command.PrintErrf("Warning: line %d is above the header, and is skipped as a title: %.80q\n", lineNumber, text)
-	}
-	summary, err := transfer.Import(ctx, call.client, input, options)
-	display.endLine()
 	if err != nil && summary.RecordCount > 0 && !errors.Is(err, transfer.ErrClusterRecovered) {
 		resumeFlags := "--resume"
 		if stateSuffix != "" {
@@ -184,17 +263,20 @@ func printImportWarnings(call clientCall, summary transfer.ImportSummary) {
 	}
 }
 
+// importResult is the output with --json.
+type importResult struct {
+	transfer.ImportSummary
+	RefusedPath string `json:"refused_path,omitempty"`
+}
+
 func printImportSummary(call clientCall, summary transfer.ImportSummary, refusedPath string) error {
-	result := struct {
-		transfer.ImportSummary
-		RefusedPath string `json:"refused_path,omitempty"`
-	}{ImportSummary: summary}
+	result := importResult{ImportSummary: summary}
 	var refusal error
 	if summary.RefusedCount > 0 {
 		result.RefusedPath = refusedPath
 		first := summary.FirstRefusals[0]
-		refusal = &exitError{exitPartial, fmt.Errorf("line %d: %s (%d of %d records were refused; %s has each with its reason)",
-			first.Line, escapeText(first.Detail), summary.RefusedCount, summary.RecordCount, refusedPath)}
+		refusal = &exitError{exitPartial, fmt.Errorf("%s: %s (%d of %d records were refused; %s has each with its reason)",
+			first.FormatLocation(), escapeText(first.Detail), summary.RefusedCount, summary.RecordCount, refusedPath)}
 		if !summary.MayHaveWritten {
 			refusal = &exitError{exitRefused, refusal}
 		}

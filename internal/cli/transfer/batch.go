@@ -131,14 +131,6 @@ func (b *batch) appendRecord(next record) {
 	b.records, b.isOrdered, b.byteCount = append(b.records, next), b.isOrdered || next.isOrdered, b.byteCount+next.getSize()
 }
 
-// refuseLastRecord returns false if the batch is empty.
-func (b *batch) refuseLastRecord(err error) bool {
-	if len(b.records) > 0 && b.records[len(b.records)-1].outcome.Status == 0 {
-		b.records[len(b.records)-1].setInvalid(err)
-	}
-	return len(b.records) > 0
-}
-
 // buildRequest returns the first records without an outcome, and their lines. Only a single line exceeds maxBytes.
 func (b *batch) buildRequest(maxBytes int) (pending []*record, body []byte) {
 	for i := range b.records {

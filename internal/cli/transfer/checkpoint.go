@@ -60,8 +60,9 @@ func readCheckpoint(path string, empty checkpoint) (saved checkpoint, err error)
 // bindOptions fails if the checkpoint was saved with other options.
 func (c *checkpoint) bindOptions(options *SourceOptions) error {
 	var digest lineDigest
-	digest.addLine(fmt.Appendf(nil, "%q %v %q %d %q %q %t %q",
-		options.Format, options.Encoding, options.Org, options.Version, options.Allow, options.Delimiter, options.Unquoted, options.Columns))
+	digest.addLine(fmt.Appendf(nil, "%q %v %q %d %q %q %t %q %d %q",
+		options.Format, options.Encoding, options.Org, options.Version, options.Allow, options.Delimiter, options.Unquoted, options.Columns,
+		options.SkipLineCount, options.DecimalSeparator))
 	if c.OptionsChecksum != "" && c.OptionsChecksum != digest.formatChecksum() {
 		return errors.New("the options differ from those of the checkpoint; run without --resume to start again")
 	}
@@ -79,10 +80,20 @@ func removeFile(path string) error {
 // Refusal is a line of the file of refused lines. The file is NDJSON whatever the input, so no
 // spreadsheet or terminal interprets Text.
 type Refusal struct {
+	// File is empty if the import has one input.
+	File   string `json:"file,omitempty"`
 	Line   int64  `json:"line"`
 	Code   string `json:"code"`
 	Detail string `json:"detail"`
 	Text   string `json:"text,omitempty"`
+}
+
+// FormatLocation returns a text such as "line 7" or "tickets.csv: line 7".
+func (r Refusal) FormatLocation() string {
+	if r.File == "" {
+		return fmt.Sprint("line ", r.Line)
+	}
+	return fmt.Sprint(r.File, ": line ", r.Line)
 }
 
 // refusalFile exists only once a line has been refused.

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 )
 
 const (
@@ -31,10 +32,6 @@ const (
 
 var (
 	fieldColumns = []string{columnID, columnOrg, columnVersion, columnTitle, columnBody, columnAllow, columnDeny, columnACLVersion, columnAttributes}
-	// groupedNumber matches numbers such as 1.234, in which the point or comma may separate thousands.
-	groupedNumber = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}([.,]\d{3})+$`)
-	// decimalNumber captures the decimal separator of any other number.
-	decimalNumber = regexp.MustCompile(`^[-+]?[\d.,]+([.,])\d+$`)
 	// totalLabel matches the first cell of a row of sums.
 	totalLabel = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum):?$`)
 )
@@ -47,17 +44,17 @@ type attributeColumn struct {
 type rowLayout struct {
 	options   *SourceOptions
 	delimiter rune
-	// indexesByField has several indexes only for a list.
+	// indexesByField has several indexes only for a list and the body.
 	indexesByField map[string][]int
 	attributes     []attributeColumn
 	// unnamedIndexes are the columns with an empty name, whose cells must be empty too.
 	unnamedIndexes []int
 	// columnCount excludes unnamed columns at the end.
 	columnCount int
-	// rowCount and minFieldCount describe the rows that compareFieldCounts has seen.
-	rowCount, minFieldCount int
-	// decimalSeparator is that of the numbers so far, or empty. A comma is final.
-	decimalSeparator string
+	// fieldCount is that of the first row with a valid shape, or 0.
+	fieldCount int
+	numbers    numberParser
+	principals principalCache
 }
 
 func (o *SourceOptions) renameColumn(name string) string {
@@ -93,11 +90,15 @@ func (o *SourceOptions) areMostlyColumnNames(cells []string) bool {
 }
 
 func newRowLayout(header []string, delimiter rune, options *SourceOptions) (*rowLayout, error) {
-	layout := &rowLayout{options: options, delimiter: delimiter, indexesByField: map[string][]int{}}
+	layout := &rowLayout{options: options, delimiter: delimiter, indexesByField: map[string][]int{}, principals: principalCache{}}
+	layout.numbers = numberParser{
+		delimiter: delimiter, isUnquoted: options.Unquoted, ambiguousByMark: map[byte]error{},
+		decimalSeparator: options.DecimalSeparator, isDeclared: options.DecimalSeparator != 0,
+	}
 	for index, original := range header {
 		name := options.renameColumn(original)
 		field := strings.ToLower(name)
-		canRepeat := field == columnAllow || field == columnDeny
+		canRepeat := field == columnAllow || field == columnDeny || field == columnBody
 		switch {
 		case name == "":
 			layout.unnamedIndexes = append(layout.unnamedIndexes, index)
@@ -144,11 +145,23 @@ func (l *rowLayout) getTrimmedCell(cells []string, field string) string {
 	return strings.TrimSpace(l.getCell(cells, field))
 }
 
-// mayHoldLineBreak reports whether the column at index is for text or a list.
-func (l *rowLayout) mayHoldLineBreak(index int) bool {
-	return !slices.ContainsFunc([]string{columnID, columnOrg, columnVersion, columnACLVersion}, func(field string) bool {
-		return slices.Contains(l.indexesByField[field], index)
-	})
+// joinBodyCells makes a paragraph of each body cell that is not blank, if there are several such columns.
+func (l *rowLayout) joinBodyCells(cells []string) string {
+	indexes := l.indexesByField[columnBody]
+	if len(indexes) <= 1 {
+		return l.getCell(cells, columnBody)
+	}
+	var paragraphs []string
+	for _, index := range indexes {
+		if !isBlank(cells[index]) {
+			paragraphs = append(paragraphs, cells[index])
+		}
+	}
+	return strings.Join(paragraphs, "\n\n")
+}
+
+func (l *rowLayout) hasACLColumn() bool {
+	return len(l.indexesByField[columnAllow])+len(l.indexesByField[columnDeny]) > 0
 }
 
 func (l *rowLayout) checkShape(cells []string) error {
@@ -161,35 +174,37 @@ func (l *rowLayout) checkShape(cells []string) error {
 			return fmt.Errorf("field %d is %.40q but has no column name; name the column, or quote fields that hold %q", index+1, cell, l.delimiter)
 		}
 	}
+	// Under unnamed columns at the end of the header, only this shows an unquoted delimiter.
+	if l.fieldCount = cmp.Or(l.fieldCount, len(cells)); len(cells) != l.fieldCount {
+		return fmt.Errorf("the row has %d fields, but the first has %d; quote fields that hold %q, or end all rows alike", len(cells), l.fieldCount, l.delimiter)
+	}
 	return nil
 }
 
-func (l *rowLayout) convertRow(cells []string, result *record) error {
+func (l *rowLayout) parseRow(next row) (*client.Operation, error) {
+	cells := next.cells
 	if err := l.checkShape(cells); err != nil {
-		return err
+		return nil, err
 	}
-	put := client.Operation{Op: client.OpPut, ID: l.getTrimmedCell(cells, columnID), Title: l.getCell(cells, columnTitle), Body: l.getCell(cells, columnBody)}
+	put := &client.Operation{Op: client.OpPut, ID: l.getTrimmedCell(cells, columnID), Title: l.getCell(cells, columnTitle), Body: l.joinBodyCells(cells)}
 	for _, field := range []string{columnID, columnOrg} {
 		if err := checkIdentifier(l.getTrimmedCell(cells, field)); err != nil {
-			return fmt.Errorf("%s: %w, or import NDJSON", field, err)
+			return nil, fmt.Errorf("%s: %w, or import NDJSON", field, err)
 		}
 	}
-	if totalLabel.MatchString(put.ID) && areBlank([]string{put.Title, put.Body}) {
-		return fmt.Errorf("id is %q and there is no title or body, as in a row of sums; delete the row, or give it a title", put.ID)
+	if isBlank(put.Title) && isBlank(put.Body) && totalLabel.MatchString(put.ID) {
+		return nil, fmt.Errorf("id is %q and there is no title or body, as in a row of sums; delete the row, or give it a title", put.ID)
+	} else if l.columnCount > 1 && areBlank(cells[1:]) && strings.Contains(put.ID, " ") {
+		return nil, fmt.Errorf("id is %.80q and all other cells are empty, as in a caption; delete the row, or give it a title", put.ID)
 	}
 	var orgErr, versionErr, aclErr, attributesErr error
 	put.Org, orgErr = l.options.resolveOrg(l.getTrimmedCell(cells, columnOrg))
 	put.Version, versionErr = l.parseVersion(cells, columnVersion, l.options.Version)
 	put.ACL, aclErr = l.parseACL(cells, put.Version)
-	if put.Attributes, attributesErr = l.parseAttributes(cells); len(put.Attributes) == 0 {
+	if put.Attributes, attributesErr = l.parseAttributes(next); len(put.Attributes) == 0 {
 		put.Attributes = nil
 	}
-	err := cmp.Or(orgErr, versionErr, aclErr, attributesErr)
-	if err == nil {
-		result.hasNoACL, result.hasNoReaders = put.ACL == nil, put.ACL != nil && len(put.ACL.Allow) == 0
-		result.line, err = json.Marshal(&put, json.Deterministic(true))
-	}
-	return err
+	return put, cmp.Or(orgErr, identifier.Validate(columnOrg, put.Org), identifier.Validate(columnID, put.ID), versionErr, aclErr, attributesErr)
 }
 
 func (l *rowLayout) parseVersion(cells []string, field string, defaultVersion int64) (int64, error) {
@@ -208,8 +223,8 @@ func (l *rowLayout) parseVersion(cells []string, field string, defaultVersion in
 // allow cell means nobody.
 func (l *rowLayout) parseACL(cells []string, contentVersion int64) (*client.ACL, error) {
 	version, versionErr := l.parseVersion(cells, columnACLVersion, contentVersion)
-	allow, allowErr := l.joinLists(cells, columnAllow, parsePrincipals)
-	deny, denyErr := l.joinLists(cells, columnDeny, parsePrincipals)
+	allow, allowErr := l.joinLists(cells, columnAllow, l.principals.parseCell)
+	deny, denyErr := l.joinLists(cells, columnDeny, l.principals.parseCell)
 	if _, hasAllow := l.indexesByField[columnAllow]; !hasAllow {
 		if allow = l.options.Allow; len(allow)+len(deny) == 0 {
 			return nil, cmp.Or(versionErr, denyErr)
@@ -230,8 +245,8 @@ func (l *rowLayout) joinLists(cells []string, field string, parse func(field, ce
 	return items, nil
 }
 
-func (l *rowLayout) parseAttributes(cells []string) (client.Attributes, error) {
-	attributes := client.Attributes{}
+func (l *rowLayout) parseAttributes(next row) (client.Attributes, error) {
+	cells, attributes := next.cells, client.Attributes{}
 	if cell := l.getTrimmedCell(cells, columnAttributes); cell != "" {
 		var values map[string]jsontext.Value
 		if json.Unmarshal([]byte(cell), &values) != nil {
@@ -249,7 +264,7 @@ func (l *rowLayout) parseAttributes(cells []string) (client.Attributes, error) {
 		if _, isDuplicate := attributes[column.name]; isDuplicate {
 			return nil, fmt.Errorf("attribute %q is in its own column and in attributes; keep one", column.name)
 		}
-		value, err := l.parseAttribute(cells, field, column.valueType)
+		value, err := l.parseAttribute(next, field, column.valueType)
 		if err != nil {
 			return nil, err
 		}
@@ -258,11 +273,11 @@ func (l *rowLayout) parseAttributes(cells []string) (client.Attributes, error) {
 	return attributes, nil
 }
 
-func (l *rowLayout) parseAttribute(cells []string, field, valueType string) (any, error) {
-	cell := l.getTrimmedCell(cells, field)
+func (l *rowLayout) parseAttribute(next row, field, valueType string) (any, error) {
+	cell := l.getTrimmedCell(next.cells, field)
 	switch valueType {
 	case "list":
-		return l.joinLists(cells, field, parseList)
+		return l.joinLists(next.cells, field, parseList)
 	case "boolean":
 		value, err := strconv.ParseBool(cell)
 		if err != nil {
@@ -270,25 +285,8 @@ func (l *rowLayout) parseAttribute(cells []string, field, valueType string) (any
 		}
 		return value, nil
 	case "number":
-		return l.parseNumber(field, cell)
+		return l.numbers.parseNumber(next.lineNumber, field, cell)
 	default:
 		return cell, nil
 	}
-}
-
-func (l *rowLayout) parseNumber(field, cell string) (jsontext.Value, error) {
-	isGrouped := groupedNumber.MatchString(cell)
-	if match := decimalNumber.FindStringSubmatch(cell); match != nil && !isGrouped && l.decimalSeparator != "," {
-		l.decimalSeparator = match[1]
-	}
-	value := jsontext.Value(strings.TrimPrefix(cell, "+"))
-	if value.Kind() != '0' || !value.IsValid() {
-		return nil, fmt.Errorf("%s is %.40q, expected a number such as -1234.5, with a decimal point and no thousands separator or unit", field, cell)
-	}
-	// Spreadsheets write semicolons where the comma is the decimal separator, and tabs in every locale.
-	mayUseComma := l.delimiter == ';' || l.decimalSeparator == "," || l.delimiter == '\t' && l.decimalSeparator == "" && !l.options.Unquoted
-	if isGrouped && mayUseComma {
-		return nil, fmt.Errorf("%s is %q, which is ambiguous in a file that may have decimal commas; remove the point if it separates thousands, or else append a 0", field, cell)
-	}
-	return value, nil
 }

@@ -1,11 +1,15 @@
 package transfer
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/genswitch/genswitch/internal/base/identifier"
 )
 
 var (
@@ -13,6 +17,42 @@ var (
 	arrayElement    = regexp.MustCompile(`(?s)^\s*(?:"((?:[^"\\]|\\.)*)"|([^\s"\\{},][^"\\{},]*?))\s*(?:,|\}$)`)
 	backslashEscape = regexp.MustCompile(`(?s)\\(.)`)
 )
+
+// A principalCache holds at most maxCachedCellCount cells of maxCachedCellBytes.
+const (
+	maxCachedCellCount = 4096
+	maxCachedCellBytes = 1024
+)
+
+// principalCache has the principals of valid allow and deny cells, by field and cell. Most rows repeat those of earlier ones.
+type principalCache map[[2]string][]string
+
+// parseCell is parsePrincipals. The caller does not modify the result.
+func (c principalCache) parseCell(field, cell string) ([]string, error) {
+	if principals, isCached := c[[2]string{field, cell}]; isCached {
+		return principals, nil
+	}
+	// A cell shares the memory of its whole row.
+	cell = strings.Clone(cell)
+	principals, err := parsePrincipals(field, cell)
+	if err == nil && len(cell) <= maxCachedCellBytes {
+		if len(c) == maxCachedCellCount {
+			clear(c)
+		}
+		c[[2]string{field, cell}] = principals
+	}
+	return principals, err
+}
+
+// isPrincipalList reports whether cell has one or more principals and nothing else.
+func isPrincipalList(cell string) bool {
+	start := strings.TrimLeft(cell, "[{\",;| \t\r\n")
+	if !strings.HasPrefix(start, "user:") && !strings.HasPrefix(start, "group:") && !strings.HasPrefix(start, "everyone") {
+		return false
+	}
+	items, err := parseList(columnAllow, strings.TrimSpace(cell))
+	return err == nil && !slices.ContainsFunc(items, func(item string) bool { return identifier.ValidatePrincipal(columnAllow, item) != nil })
+}
 
 // parsePrincipals takes only a JSON array verbatim.
 func parsePrincipals(field, cell string) ([]string, error) {
@@ -24,6 +64,8 @@ func parsePrincipals(field, cell string) ([]string, error) {
 	for _, principal := range principals {
 		if err := checkPrincipal(principal); err != nil && cell[0] != '[' {
 			return nil, fmt.Errorf("%s: %w, or write a JSON array", field, err)
+		} else if err := cmp.Or(identifier.ValidatePrincipal(field, principal), identifier.RejectDoublePrefixes(field, principal)); err != nil {
+			return nil, err
 		}
 	}
 	return principals, err

@@ -18,7 +18,7 @@ func TestAlignedTableEndsTheImport(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			mock := startMockBulk(t)
-			_, err := Import(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatCSV))
+			_, err := importReader(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatCSV))
 			require.ErrorContains(t, err, "table for display")
 			require.Empty(t, mock.lines)
 		})
@@ -26,5 +26,5 @@ func TestAlignedTableEndsTheImport(t *testing.T) {
 }
 
 func TestDashesBelowUnpaddedHeaderAreSkipped(t *testing.T) {
-	requireLines(t, newImportOptions(t, FormatCSV), "id,title\r\n--,-----\r\n1,-----\r\ntitle,id\r\n-----,--\r\nb,2\r\n", formatTitleLine("1", "-----"), formatTitleLine("2", "b"))
+	requireLines(t, newImportOptions(t, FormatCSV), "id,title\r\n--,-----\r\n1,-----\r\n2,b\r\n", formatTitleLine("1", "-----"), formatTitleLine("2", "b"))
 }

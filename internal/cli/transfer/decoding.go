@@ -14,6 +14,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
+const byteOrderMark = "\ufeff"
+
 var (
 	replacementCharacter = []byte("\ufffd")
 	// nonASCIIWord matches two adjacent non-ASCII characters, or an accented Latin letter within a word.

@@ -1,14 +1,9 @@
 package transfer
 
 import (
-	"io"
 	"strconv"
 	"strings"
 	"testing"
-	"testing/iotest"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 func formatPutLine(id, fields string) string {
@@ -30,34 +25,20 @@ func TestListCellsInEachNotation(t *testing.T) {
 			requireLines(t, newImportOptions(t, FormatCSV), input, formatPutLine("1", `"attributes":{"tags":`+expected+"}"))
 			continue
 		}
-		summary, err := Import(t.Context(), startMockBulk(t).api, strings.NewReader(input), newImportOptions(t, FormatCSV))
-		if err != nil || summary.RefusedCount != 1 || !strings.Contains(summary.FirstRefusals[0].Detail, "attributes.tags") {
-			t.Errorf("cell %s gives %+v and error %v, expected a refusal", cell, summary, err)
-		}
+		requireRefusals(t, newImportOptions(t, FormatCSV), input, "attributes.tags", 2)
 	}
 }
 
-func TestConcatenatedExportsGiveOnlyTheirDocuments(t *testing.T) {
-	utf16 := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)
-	for _, input := range []string{
-		"\ufeffid,title\n1,a\n\ufeffid,title\n2,ID\n",
-		"\ufeff\"id\",\"title\"\r\n1,a\r\n\ufeff\"id\",\"title\"\r\n2,ID\r\n",
-		"id,title\n1,a\nTitle, ID\nID,2\n",
-		"\ufeffReport,\nid,title\n1,a\n\ufeffReport,\nid,title\n2,ID\n",
-		encodeText(t, utf16, "id\ttitle\r\n1\ta\r\n") + encodeText(t, utf16, "id\ttitle\r\n2\tID\r\n"),
-	} {
-		requireLines(t, newImportOptions(t, FormatCSV), input, formatTitleLine("1", "a"), formatTitleLine("2", "ID"))
-	}
+func TestConcatenatedNDJSONFilesMayEachHaveAByteOrderMark(t *testing.T) {
 	requireLines(t, newImportOptions(t, FormatNDJSON), "\ufeff{\"id\":1}\n\ufeff{\"id\":2}\n",
 		`{"op":"put","org":"acme","id":"1","version":1}`, `{"op":"put","org":"acme","id":"2","version":1}`)
 }
 
-func TestByteOrderMarkIsRemovedAcrossReads(t *testing.T) {
-	input := iotest.OneByteReader(strings.NewReader("a\n\ufeffb\ufeff\n\n\ufeff\n"))
-	text, err := io.ReadAll(transform.NewReader(input, &byteOrderMarkRemover{}))
-	if expected := "a\nb\ufeff\n\n\n"; err != nil || string(text) != expected {
-		t.Errorf("text is %q with error %v, expected %q", text, err, expected)
-	}
+func TestRepeatedBodyColumnsAreJoinedAsParagraphs(t *testing.T) {
+	options := newImportOptions(t, FormatCSV)
+	options.Columns = map[string]string{"Note": columnBody}
+	requireLines(t, options, "id,Note,body,Note\n1,Fan noisy, ,Fan replaced\n2,,Done,\n",
+		formatPutLine("1", `"body":"Fan noisy\n\nFan replaced"`), formatPutLine("2", `"body":"Done"`))
 }
 
 func TestRepeatedListColumnsAreJoined(t *testing.T) {
@@ -85,13 +66,12 @@ func TestTabSeparatedFilesWithAndWithoutQuoting(t *testing.T) {
 
 func TestFilesThatCouldBeMisreadEndTheImport(t *testing.T) {
 	for input, expected := range map[string]string{
-		"id,title\n1,a\ufefftitle,id\nb,2\n":      "line 2: the row ends with a header",
-		"id,title,body\n1,a,b\nid,title,secret\n": `line 3: column "secret" is unknown`,
+		"id,title\n1,a\ufefftitle,id\nb,2\n":      "invalid rows",
+		"id,title,body\n1,a,b\nid,title,secret\n": "starts a second file",
 		"id\ttitle\n1\t\\N\n":                     "backslash escapes",
 		"id\ttitle\n1\t\"a\"\"b\"\n2\t27\" b\n":   "line 3: the row",
 		"id,attributes.a:list,attributes.a\n":     "columns 2 and 3",
 	} {
-		_, err := Import(t.Context(), startMockBulk(t).api, strings.NewReader(input), newImportOptions(t, FormatCSV))
-		requireErrorText(t, err, expected)
+		requireNothingImported(t, newImportOptions(t, FormatCSV), input, expected)
 	}
 }

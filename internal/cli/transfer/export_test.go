@@ -35,12 +35,12 @@ func TestEveryTruncationOfBackupIsDetectedBeforeAnyWrite(t *testing.T) {
 		options.Org, options.Compression = "", compression
 		// The last byte of a plain backup is an optional newline.
 		for length := range backup.Len() - 1 {
-			summary, err := Import(t.Context(), mock.api, bytes.NewReader(backup.Bytes()[:length]), options)
+			summary, err := importReader(t.Context(), mock.api, bytes.NewReader(backup.Bytes()[:length]), options)
 			if err == nil || len(mock.lines) > 0 {
 				t.Fatalf("%s, %d of %d bytes: summary is %+v with error %v", compression, length, backup.Len(), summary, err)
 			}
 		}
-		_, err = Import(t.Context(), mock.api, &backup, options)
+		_, err = importReader(t.Context(), mock.api, &backup, options)
 		if require.NoError(t, err); !slices.Equal(mock.lines, feedLines) {
 			t.Errorf("%s: restored %q", compression, mock.lines)
 		}
@@ -55,7 +55,7 @@ func TestCanceledImportStopsVerifyingItsBackup(t *testing.T) {
 	withoutTrailer, _, _ := strings.Cut(backup.String(), trailerPrefix)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = Import(ctx, startMockBulk(t).api, strings.NewReader(withoutTrailer), newImportOptions(t, FormatNDJSON))
+	_, err = importReader(ctx, startMockBulk(t).api, strings.NewReader(withoutTrailer), newImportOptions(t, FormatNDJSON))
 	require.ErrorIs(t, err, context.Canceled)
 }
 
@@ -74,7 +74,7 @@ func TestBackupChecksumIgnoresOnlyLineEndings(t *testing.T) {
 		withoutTrailer + backup: "truncated",
 	} {
 		// A MultiReader cannot seek, like a pipe.
-		_, err := Import(t.Context(), startMockBulk(t).api, io.MultiReader(strings.NewReader(input)), options)
+		_, err := importReader(t.Context(), startMockBulk(t).api, io.MultiReader(strings.NewReader(input)), options)
 		requireErrorText(t, err, expected)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -33,6 +32,10 @@ type ImportOptions struct {
 	Resume bool
 	// OnProgress, if not nil, is called after each batch. inputBytes is the offset in the input.
 	OnProgress func(summary ImportSummary, inputBytes int64)
+	// OnValidationProgress, if not nil, is called periodically before the first write.
+	OnValidationProgress func(inputBytes int64)
+	// OnSkippedFooter, if not nil, is called before the first write for each row that SkipFooter ignores.
+	OnSkippedFooter func(Refusal)
 }
 
 // ImportSummary counts the records of a prefix of the input, those before a resumption included.
@@ -59,24 +62,14 @@ type ImportSummary struct {
 	FirstRefusals []Refusal `json:"first_refusals,omitempty"`
 }
 
-type countingReader struct {
-	input     io.Reader
-	byteCount atomic.Int64
-}
-
-func (r *countingReader) Read(destination []byte) (int, error) {
-	count, err := r.input.Read(destination)
-	r.byteCount.Add(int64(count))
-	return count, err
-}
-
 // importer has one goroutine that reads records, one that forms batches, one for each batch in flight, and
 // the caller's, which commits batches in input order.
 type importer struct {
 	api     *client.Client
 	options ImportOptions
-	input   countingReader
-	isPipe  bool
+	inputs  []*inputFile
+	// inputByteCount is the progress through all inputs, first of their validation.
+	inputByteCount atomic.Int64
 
 	// The committing goroutine owns the remaining fields.
 	committed      checkpoint
@@ -84,10 +77,10 @@ type importer struct {
 	checkpointTime time.Time
 }
 
-// Import writes the records of input. A refused line is not an error. After an error, the summary
+// Import writes the records of inputs. A refused NDJSON line is not an error. After an error, the summary
 // and the checkpoint cover the records that are certainly done, and a read of input may be pending.
-// A backup in a seekable input is verified before the first write.
-func Import(ctx context.Context, api *client.Client, input io.Reader, options ImportOptions) (_ ImportSummary, err error) {
+// Every CSV file is validated before the first write.
+func Import(ctx context.Context, api *client.Client, inputs []Input, options ImportOptions) (_ ImportSummary, err error) {
 	for _, path := range []string{options.CheckpointPath, options.RefusedPath} {
 		unlock, err := lockStatePath(path)
 		if err != nil {
@@ -95,9 +88,10 @@ func Import(ctx context.Context, api *client.Client, input io.Reader, options Im
 		}
 		defer unlock()
 	}
-	m := &importer{api: api, options: options, input: countingReader{input: input}, refusals: refusalFile{path: options.RefusedPath}, checkpointTime: time.Now()}
-	if m.isPipe, err = verifySeekableBackup(ctx, input, &options.SourceOptions); err != nil {
-		return ImportSummary{}, fmt.Errorf("%w (nothing was imported)", err)
+	m := &importer{api: api, options: options, refusals: refusalFile{path: options.RefusedPath}, checkpointTime: time.Now()}
+	defer m.closeInputs()
+	if err := m.addInputs(inputs); err != nil {
+		return ImportSummary{}, err
 	}
 	if err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {
 		if m.committed.ClusterID, err = api.GetClusterID(ctx); err == nil {
@@ -119,6 +113,9 @@ func Import(ctx context.Context, api *client.Client, input io.Reader, options Im
 	}
 	if err := m.refusals.truncate(m.committed.RefusedBytes); err != nil {
 		return ImportSummary{}, err
+	}
+	if summary, err := m.validateInputs(ctx); err != nil {
+		return summary, errors.Join(err, m.refusals.Close())
 	}
 	if err = m.runPipeline(ctx); err == nil {
 		err = m.checkHistoryID(ctx)
@@ -142,23 +139,6 @@ func (m *importer) checkHistoryID(ctx context.Context) error {
 		return ErrClusterRecovered
 	}
 	return err
-}
-
-func verifySeekableBackup(ctx context.Context, input io.Reader, options *SourceOptions) (isPipe bool, err error) {
-	seeker, canSeek := input.(io.Seeker)
-	if !canSeek {
-		return true, nil
-	}
-	offset, err := seeker.Seek(0, io.SeekCurrent)
-	// A pipe is a Seeker that always fails.
-	if isPipe = err != nil; isPipe || options.Format != FormatNDJSON {
-		return isPipe, nil
-	}
-	if err := verifyBackup(ctx, input, options); err != nil {
-		return false, err
-	}
-	_, err = seeker.Seek(offset, io.SeekStart)
-	return false, err
 }
 
 func (m *importer) runPipeline(ctx context.Context) (err error) {
@@ -236,7 +216,7 @@ func (m *importer) commitBatch(next *batch) error {
 	}
 	close(next.committed)
 	if m.options.OnProgress != nil {
-		m.options.OnProgress(summary, m.input.byteCount.Load())
+		m.options.OnProgress(summary, m.inputByteCount.Load())
 	}
 	return nil
 }
@@ -245,16 +225,17 @@ func (m *importer) countRecord(summary *ImportSummary, done *record) error {
 	summary.RecordCount++
 	switch outcome := done.outcome; {
 	case outcome.Status != http.StatusOK || outcome.LostVersion != 0:
-		refusal := Refusal{Line: done.lineNumber, Code: outcome.Code, Detail: outcome.Detail}
+		refusal := done.buildRefusal()
 		if outcome.LostVersion != 0 {
 			summary.LostCount++
 			refusal.Code, refusal.Detail = "lost_version", fmt.Sprintf(
 				"version %d of the register is not in effect because of a repair; send the source's current value again", outcome.LostVersion)
 		}
 		if summary.RefusedCount++; len(summary.FirstRefusals) < maxSampleRefusals {
-			summary.FirstRefusals = append(summary.FirstRefusals, refusal)
+			sample := refusal
+			sample.Text = ""
+			summary.FirstRefusals = append(summary.FirstRefusals, sample)
 		}
-		refusal.Text = string(done.text)
 		return m.refusals.appendRefusal(refusal)
 	case outcome.Result == client.ResultSuperseded:
 		summary.SupersededCount++

@@ -47,7 +47,7 @@ func (handle bulkTransport) newClient() *client.Client {
 func TestImportEndsAMinuteAfterTheRoutersStopResponding(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		api, startTime := bulkTransport(func([]byte) (string, time.Duration) { return appliedItem, time.Hour }).newClient(), time.Now()
-		summary, err := Import(t.Context(), api, strings.NewReader(formatDocuments(0, 1)), newImportOptions(t, FormatNDJSON))
+		summary, err := importReader(t.Context(), api, strings.NewReader(formatDocuments(0, 1)), newImportOptions(t, FormatNDJSON))
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Equal(t, retryTimeout, time.Since(startTime))
 		require.True(t, summary.MayHaveWritten)
@@ -64,7 +64,7 @@ func TestImportCompletesOverASlowLink(t *testing.T) {
 		}).newClient()
 		options := newImportOptions(t, FormatNDJSON)
 		options.Allow = slices.Repeat([]string{"user:" + strings.Repeat("a", 200)}, 100)
-		summary, err := Import(t.Context(), api, strings.NewReader(formatDocuments(0, 200)), options)
+		summary, err := importReader(t.Context(), api, strings.NewReader(formatDocuments(0, 200)), options)
 		require.NoError(t, err)
 		require.EqualValues(t, 200, summary.AppliedCount)
 	})
@@ -74,7 +74,7 @@ func TestSupersededContentIsCountedAlthoughItsACLApplies(t *testing.T) {
 	api := bulkTransport(func([]byte) (string, time.Duration) {
 		return `{"status":200,"result":"superseded","acl_result":"applied"}`, 0
 	}).newClient()
-	summary, err := Import(t.Context(), api, strings.NewReader(formatDocuments(0, 1)), newImportOptions(t, FormatNDJSON))
+	summary, err := importReader(t.Context(), api, strings.NewReader(formatDocuments(0, 1)), newImportOptions(t, FormatNDJSON))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, summary.SupersededCount)
 }
@@ -88,36 +88,26 @@ func TestImportFromAnOpenPipe(t *testing.T) {
 		}).newClient()
 		reader, writer := io.Pipe()
 		defer func() { _ = writer.Close() }()
-		options, result := newImportOptions(t, FormatCSV), make(chan error, 1)
+		options, result := newImportOptions(t, FormatNDJSON), make(chan error, 1)
 		go func() {
-			_, err := Import(t.Context(), api, reader, options)
+			_, err := importReader(t.Context(), api, reader, options)
 			result <- err
 		}()
-		_, _ = io.WriteString(writer, "id,body\n1,first\n")
+		_, _ = io.WriteString(writer, formatDocuments(0, 1))
 		time.Sleep(2 * maxBatchDelay)
 		require.EqualValues(t, 1, requestCount.Load())
 
 		overlapping := newImportOptions(t, FormatNDJSON)
 		overlapping.RefusedPath = options.RefusedPath
-		_, err := Import(t.Context(), api, strings.NewReader(formatDocuments(0, 1)), overlapping)
+		_, err := importReader(t.Context(), api, strings.NewReader(formatDocuments(0, 1)), overlapping)
 		require.ErrorIs(t, err, ErrStateInUse)
 
-		_, _ = io.WriteString(writer, "second\n")
-		require.ErrorContains(t, <-result, "record 1 has been sent")
+		require.NoError(t, writer.Close())
+		require.NoError(t, <-result)
 		lockPaths, err := filepath.Glob(filepath.Join(filepath.Dir(options.RefusedPath), "*.lock"))
 		require.NoError(t, err)
 		require.Empty(t, lockPaths)
 	})
-}
-
-func TestResumeRefusesAnOptionThatAffectsOnlyLaterRecords(t *testing.T) {
-	const input = "id,version\n1,7\n2,"
-	api, options := startMockBulk(t).api, newImportOptions(t, FormatCSV)
-	_, err := Import(t.Context(), api, strings.NewReader(input+`"`), options)
-	require.ErrorContains(t, err, "quote")
-	options.Resume, options.Version = true, 2
-	_, err = Import(t.Context(), api, strings.NewReader(input), options)
-	require.ErrorContains(t, err, "the options differ")
 }
 
 func TestBackupWithADamagedHeaderWritesNothing(t *testing.T) {
@@ -125,7 +115,7 @@ func TestBackupWithADamagedHeaderWritesNothing(t *testing.T) {
 {"op":"delete","org":"acme","id":"1","version":3,"position":"01"}
 {"genswitch_backup_end":1}`
 	mock := startMockBulk(t)
-	_, err := Import(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+	_, err := importReader(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
 	require.ErrorContains(t, err, "no header")
 	require.Empty(t, mock.lines)
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,50 +21,32 @@ type readResult struct {
 
 // readInput sends the records after resumed to results, and returns the error that follows them. It adds the
 // skipped records to digest before it sends anything.
-func (m *importer) readInput(ctx context.Context, resumed checkpoint, digest *lineDigest, results chan<- readResult) readResult {
-	text, decompressor, err := m.options.openText(&m.input)
-	if err != nil {
-		return readResult{err: err}
-	}
-	defer func() { _ = decompressor.Close() }()
-	var records source = &ndjsonSource{options: &m.options.SourceOptions, input: text}
-	if m.options.Format == FormatCSV {
-		if records, err = newCSVSource(text, &m.options.SourceOptions); err != nil {
-			return readResult{err: err}
-		}
-	}
-	if err := skipRecords(records, digest, resumed); err != nil {
-		return readResult{err: err}
-	}
+func (m *importer) readInput(ctx context.Context, resumed checkpoint, digest *lineDigest, results chan<- readResult) error {
+	errOtherPrefix := fmt.Errorf("the first %d records or the options differ from those of the checkpoint; run without --resume to start again", resumed.Summary.RecordCount)
+	skipCount := resumed.Summary.RecordCount
 	var decoder jsontext.Decoder
-	for {
-		next, err := records.readRecord()
-		if err != nil {
-			return readResult{next, err}
+	for next, err := range m.iterateRecords() {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if skipCount > 0 {
+			digest.addLine(next.line)
+			if skipCount--; skipCount == 0 && digest.formatChecksum() != resumed.Checksum {
+				return errOtherPrefix
+			}
+			continue
 		}
 		next.orgHash, next.documentHash = hashDocument(&decoder, next.line)
 		select {
 		case results <- readResult{record: next}:
 		case <-ctx.Done():
-			return readResult{err: ctx.Err()}
+			return ctx.Err()
 		}
 	}
-}
-
-func skipRecords(records source, digest *lineDigest, resumed checkpoint) error {
-	for digest.lineCount < resumed.Summary.RecordCount {
-		next, err := records.readRecord()
-		if err == io.EOF {
-			break
-		} else if err != nil {
-			return err
-		}
-		digest.addLine(next.line)
+	if skipCount > 0 {
+		return errOtherPrefix
 	}
-	if resumed.Summary.RecordCount > 0 && digest.formatChecksum() != resumed.Checksum {
-		return fmt.Errorf("the first %d records or the options differ from those of the checkpoint; run without --resume to start again", resumed.Summary.RecordCount)
-	}
-	return nil
+	return io.EOF
 }
 
 // formBatches passes the records after resumed to startBatch, until the input or ctx ends.
@@ -71,7 +54,7 @@ func (m *importer) formBatches(ctx context.Context, resumed checkpoint, startBat
 	var digest lineDigest
 	results, lastResult := make(chan readResult), make(chan readResult, 1)
 	// A read of standard input cannot be interrupted, so nothing waits for this goroutine after an error.
-	go func() { lastResult <- m.readInput(ctx, resumed, &digest, results) }()
+	go func() { lastResult <- readResult{err: m.readInput(ctx, resumed, &digest, results)} }()
 	var delayEnd <-chan time.Time
 	for current := newBatch(); ; {
 		var next readResult
@@ -83,9 +66,6 @@ func (m *importer) formBatches(ctx context.Context, resumed checkpoint, startBat
 			isDue = true
 		case <-ctx.Done():
 			return ctx.Err()
-		}
-		if next.previousErr != nil && !current.refuseLastRecord(next.previousErr) && digest.lineCount > resumed.Summary.RecordCount {
-			return fmt.Errorf("record %d has been sent, but %w, and import it with a higher version", digest.lineCount, next.previousErr)
 		}
 		if len(current.records) > 0 && (isDue || next.err != nil || !current.canAppend(&next.record)) {
 			current.checksum = digest.formatChecksum()
@@ -101,7 +81,7 @@ func (m *importer) formBatches(ctx context.Context, resumed checkpoint, startBat
 			return next.err
 		case isDue:
 			continue
-		case len(current.records) == 0 && m.isPipe:
+		case len(current.records) == 0 && next.isFromPipe:
 			delayEnd = time.After(maxBatchDelay)
 		}
 		digest.addLine(next.line)

@@ -30,7 +30,7 @@ func TestLineWaitsForAnEarlierBatchWithItsDocument(t *testing.T) {
 				return appliedItem, 0
 			}).newClient()
 			input := redaction + formatDocuments(0, 2*maxBatchRecords) + `{"op":"set_acl","id":"` + id + `","version":2,"allow":["everyone"]}`
-			_, err := Import(t.Context(), api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+			_, err := importReader(t.Context(), api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
 			require.NoError(t, err)
 			require.Equal(t, expectedDelay, grantDelay, id)
 		})
@@ -52,7 +52,7 @@ func TestNewMemberWaitsForAnACLThatMayBeRefusedWithItsEdit(t *testing.T) {
 {"op":"add_member","org":"` + row.org + `","group":"agents","principal":"user:eve","version":1}`
 			options := newImportOptions(t, FormatNDJSON)
 			options.Org = ""
-			_, err := Import(t.Context(), api, strings.NewReader(input), options)
+			_, err := importReader(t.Context(), api, strings.NewReader(input), options)
 			require.NoError(t, err)
 			require.Equal(t, expectedDelay, memberDelay, row)
 		})
@@ -74,7 +74,7 @@ func TestNewMemberWaitsForARefusedEditWhoseACLHasApplied(t *testing.T) {
 			input := `{"op":"put","id":"t","version":2,"body":"redacted"}
 {"op":"set_acl","id":"t","version":2,"allow":["group:agents"]}
 ` + formatDocuments(0, fillerCount) + `{"op":"add_member","group":"agents","principal":"user:eve","version":1}`
-			_, err := Import(t.Context(), api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+			_, err := importReader(t.Context(), api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
 			require.ErrorContains(t, err, "overloaded")
 			require.False(t, isMemberSent.Load(), fillerCount)
 		})
@@ -112,11 +112,11 @@ func TestImportFailsAcrossARecovery(t *testing.T) {
 		return http.StatusOK
 	}
 	for _, options.Resume = range []bool{false, true} {
-		_, err := Import(t.Context(), mock.api, strings.NewReader(formatDocuments(0, 1)), options)
+		_, err := importReader(t.Context(), mock.api, strings.NewReader(formatDocuments(0, 1)), options)
 		require.ErrorIs(t, err, ErrClusterRecovered)
 	}
 	options.Resume = false
-	_, err := Import(t.Context(), mock.api, strings.NewReader(formatDocuments(0, 1)), options)
+	_, err := importReader(t.Context(), mock.api, strings.NewReader(formatDocuments(0, 1)), options)
 	require.NoError(t, err)
 	require.Len(t, mock.lines, 2)
 }
@@ -128,6 +128,6 @@ func TestImportRequestsAreOrdered(t *testing.T) {
 		}
 		_, _ = writer.Write([]byte(`{"items":[{"status":200}]}`))
 	})
-	_, err := Import(t.Context(), router, strings.NewReader(formatDocuments(0, 1)), newImportOptions(t, FormatNDJSON))
+	_, err := importReader(t.Context(), router, strings.NewReader(formatDocuments(0, 1)), newImportOptions(t, FormatNDJSON))
 	require.NoError(t, err)
 }

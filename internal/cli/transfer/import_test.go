@@ -35,7 +35,7 @@ func TestResumedImportWritesAndRefusesEachRecordOnce(t *testing.T) {
 		}
 		return http.StatusOK
 	}
-	summary, err := Import(t.Context(), failing.api, strings.NewReader(input), options)
+	summary, err := importReader(t.Context(), failing.api, strings.NewReader(input), options)
 	if err == nil || summary.RecordCount != maxBatchRecords {
 		t.Fatalf("summary is %+v with error %v, expected a failure after the first batch", summary, err)
 	}
@@ -43,10 +43,10 @@ func TestResumedImportWritesAndRefusesEachRecordOnce(t *testing.T) {
 	mock := startMockBulk(t)
 	otherOptions := options
 	otherOptions.Org = "other"
-	_, err = Import(t.Context(), mock.api, strings.NewReader(input), otherOptions)
+	_, err = importReader(t.Context(), mock.api, strings.NewReader(input), otherOptions)
 	requireErrorText(t, err, "differ from those of the checkpoint")
 
-	summary, err = Import(t.Context(), mock.api, strings.NewReader(input), options)
+	summary, err = importReader(t.Context(), mock.api, strings.NewReader(input), options)
 	require.NoError(t, err)
 	if summary.ResumedCount != maxBatchRecords || summary.AppliedCount != recordCount-2 || len(mock.lines) != recordCount-maxBatchRecords-1 {
 		t.Errorf("summary is %+v after %d writes", summary, len(mock.lines))
@@ -74,7 +74,7 @@ func TestOrderedOperationWaitsForRetriedWrites(t *testing.T) {
 		}
 		return http.StatusOK
 	}
-	_, err := Import(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+	_, err := importReader(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
 	require.NoError(t, err)
 	repairIndex := slices.IndexFunc(mock.lines, func(line string) bool { return strings.Contains(line, "repaired") })
 	retriedIndex := slices.IndexFunc(mock.lines, func(line string) bool { return hasID(line, 3) })

@@ -65,7 +65,7 @@ func TestImportCompletesIfConcurrentLargeDocumentsTimeOut(t *testing.T) {
 		}
 		options := newImportOptions(t, FormatNDJSON)
 		options.Concurrency = 8
-		summary, err := Import(t.Context(), newSlowLinkClient(), strings.NewReader(input.String()), options)
+		summary, err := importReader(t.Context(), newSlowLinkClient(), strings.NewReader(input.String()), options)
 		require.NoError(t, err)
 		require.EqualValues(t, 10, summary.AppliedCount)
 	})

@@ -51,28 +51,3 @@ func (r lineEndingReplacer) Transform(destination, source []byte, atEOF bool) (w
 	}
 	return writtenCount, readCount, nil
 }
-
-const byteOrderMark = "\ufeff"
-
-// byteOrderMarkRemover removes a byte order mark at the start of a line, where concatenated files have one.
-type byteOrderMarkRemover struct{ isInsideLine bool }
-
-func (r *byteOrderMarkRemover) Reset() { r.isInsideLine = false }
-
-func (r *byteOrderMarkRemover) Transform(destination, source []byte, atEOF bool) (writtenCount, readCount int, err error) {
-	for line := range bytes.Lines(source) {
-		if text, hasMark := bytes.CutPrefix(line, []byte(byteOrderMark)); hasMark && !r.isInsideLine {
-			line, readCount = text, readCount+len(byteOrderMark)
-		} else if !r.isInsideLine && !atEOF && bytes.HasPrefix([]byte(byteOrderMark), line) {
-			return writtenCount, readCount, transform.ErrShortSrc
-		}
-		count := copy(destination[writtenCount:], line)
-		if writtenCount, readCount = writtenCount+count, readCount+count; count > 0 {
-			r.isInsideLine = line[count-1] != '\n'
-		}
-		if count < len(line) {
-			return writtenCount, readCount, transform.ErrShortDst
-		}
-	}
-	return writtenCount, readCount, nil
-}

@@ -14,11 +14,17 @@ import (
 )
 
 // requireRefusals imports input, and expects that exactly lineNumbers are refused, the first with expectedDetail.
+// The other records must be written if they are NDJSON, and must not if they are CSV.
 func requireRefusals(t *testing.T, options ImportOptions, input, expectedDetail string, lineNumbers ...int64) {
 	t.Helper()
 	mock := startMockBulk(t)
-	summary, err := Import(t.Context(), mock.api, strings.NewReader(input), options)
-	require.NoError(t, err, input)
+	summary, err := importReader(t.Context(), mock.api, strings.NewReader(input), options)
+	if options.Format == FormatCSV {
+		require.ErrorIs(t, err, ErrInvalidRows, "%.200q", input)
+		require.Empty(t, mock.lines)
+	} else {
+		require.NoError(t, err, input)
+	}
 	var refusedNumbers []int64
 	for _, refusal := range summary.FirstRefusals {
 		refusedNumbers = append(refusedNumbers, refusal.Line)
@@ -47,26 +53,16 @@ func TestRowsThatCouldBeMisreadAreRefused(t *testing.T) {
 		input, expectedDetail string
 		lineNumbers           []int64
 	}{
-		"extra empty field":         {"id,deny,allow\n1,user:a,user:b,\n", "quote fields", []int64{2}},
-		"escaped line break":        {"id\tbody\n1\ta\\nb\n2\tc\n", "backslash escapes", []int64{2}},
-		"escaped backslash":         {"id|body\n1|CORP\\\\bob\n", "backslash escapes", []int64{2}},
-		"appended separator":        {"sep=;\nid;body\n1;asep=;\nid;body\n2;b", "field 3", []int64{3}},
-		"appended title":            {"Report 1\nid;body\n1;aReport 2\nid;body\n2;b", "concatenated", []int64{3}},
-		"first of two titles":       {"Report\nMay\nid;body\n1;aReport\nMay\nid;body\n2;b", "concatenated", []int64{4}},
-		"title of an empty file":    {"id;body\n1;a\ufeffReport\nid;body\n", "concatenated", []int64{2}},
-		"titles that differ":        {"Tickets May,\nExported,1\nid,body\n1,a\nTickets June,\nExported,2\nid,body\n2,b\n", "title of a further file", []int64{5, 6}},
-		"title of the second file":  {"id,body\n1,a\nTickets,\n,\nid,body\n2,b\n", "title of a further file", []int64{3}},
-		"sorted file":               {"101,,\nabc,,user:a\nid,body,allow\nt-2,b,\n", "above the header", []int64{2}},
-		"sorted file without lists": {"101,a\nid,body\n101,a\n", "above the header", []int64{1}},
-		"rounded identifiers":       {"id,body\n1E+11,a\n1e+05,a\n1.23457E11,a\n17.0,a\n1e5,a\n1.10,a\n", "as text", []int64{2, 3, 4, 5}},
-		"rounded organization":      {"org,id\n3.60001E+11,1\n", "as text", []int64{2}},
-		"thousands with tabs":       {"id\tattributes.n:number\n1\t2.500\n2\t0.25\n3\t2.500\n", "ambiguous", []int64{2}},
-		"thousands after a comma":   {"id,attributes.n:number\n1,\"12,5\"\n2,+2.500\n", "decimal point", []int64{2, 3}},
-		"break in the last field":   {"id,allow,body\n1,,first\n\nsecond, third\n2,,b\n", "last field", []int64{2, 4}},
-		"break in the first field":  {"body,id\na,1\nfirst\nsecond,2\n", "1 fields", []int64{3, 4}},
-		"break at a batch's end":    {"id,body\n" + strings.Repeat("1,a\n", maxBatchRecords) + "b\n", "last field", []int64{maxBatchRecords + 1, maxBatchRecords + 2}},
-		"short row after a quote":   {"id,body\n1,\"a\"\n2\n", "1 fields", []int64{3}},
-		"row count of psql":         {"id|body\n1|a\n(1 row)\n", "1 fields", []int64{3}},
+		"extra empty field":        {"id,deny,allow\n1,user:a,user:b,\n", "quote fields", []int64{2}},
+		"escaped line break":       {"id\tbody\n1\ta\\nb\n2\tc\n", "backslash escapes", []int64{2}},
+		"escaped backslash":        {"id|body\n1|CORP\\\\bob\n", "backslash escapes", []int64{2}},
+		"rounded identifiers":      {"id,body\n1E+11,a\n1e+05,a\n1.23457E11,a\n17.0,a\n1e5,a\n1.10,a\n", "as text", []int64{2, 3, 4, 5}},
+		"rounded organization":     {"org,id\n3.60001E+11,1\n", "as text", []int64{2}},
+		"break in the last field":  {"id,allow,body\n1,,first\n\nsecond, third\n2,,b\n", "2 fields", []int64{4}},
+		"break in the first field": {"body,id\na,1\nfirst\nsecond,2\n", "1 fields", []int64{3}},
+		"break at a batch's end":   {"id,body\n" + strings.Repeat("1,a\n", maxBatchRecords) + "b\n", "1 fields", []int64{maxBatchRecords + 2}},
+		"short row after a quote":  {"id,body\n1,\"a\"\n2\n", "1 fields", []int64{3}},
+		"row count of psql":        {"id|body\n1|a\n(1 row)\n", "1 fields", []int64{3}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireRefusals(t, newImportOptions(t, FormatCSV), test.input, test.expectedDetail, test.lineNumbers...)
@@ -78,32 +74,16 @@ func TestBackslashesAreVerbatimAfterOneThatIsNoEscape(t *testing.T) {
 	requireLines(t, newImportOptions(t, FormatCSV), "id\ttitle\n1\tC:\\new\\App\n2\tC:\\temp\n", formatTitleLine("1", `C:\new\App`), formatTitleLine("2", `C:\temp`))
 }
 
-func TestFurtherHeaderWithUnknownColumnsEndsTheImport(t *testing.T) {
-	for _, header := range []string{"id,subject,note for level 2", "Subject,ID,Internal Note", "ticket,body,title"} {
-		mock := startMockBulk(t)
-		_, err := Import(t.Context(), mock.api, strings.NewReader("id,title,body\n1,a,b\n"+header+"\n2,c,d\n"), newImportOptions(t, FormatCSV))
-		require.ErrorContains(t, err, "not a header")
-		require.Len(t, mock.lines, 1)
-	}
-}
-
 func TestLeadingSpaceIsKeptUnlessEveryDelimiterOfTheHeaderHasOne(t *testing.T) {
 	for _, header := range []string{`id,title,"attributes.City, State"`, "id,title, body"} {
 		requireLines(t, newImportOptions(t, FormatCSV), header+"\n1,  a,\n", formatTitleLine("1", "  a"))
 	}
 }
 
-func TestTitlesAreReported(t *testing.T) {
-	options, titles := newImportOptions(t, FormatCSV), map[int64]string{}
-	options.OnTitle = func(lineNumber int64, text string) { titles[lineNumber] = text }
-	requireLines(t, options, "sep=,\nReport 2026,\n,\nExported,2026-01-01\nid,title\n1,a\n", formatTitleLine("1", "a"))
-	require.Equal(t, map[int64]string{2: "Report 2026,", 4: "Exported,2026-01-01"}, titles)
-}
-
 func TestUnquotedRowsAreNotMerged(t *testing.T) {
 	const input = "id\ttitle\n1\t\"Access denied\n2\tmonitor 27\"\n"
 	mock := startMockBulk(t)
-	_, err := Import(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatCSV))
+	_, err := importReader(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatCSV))
 	require.ErrorContains(t, err, "or several rows")
 	require.Empty(t, mock.lines)
 	requireLines(t, newImportOptions(t, FormatCSV), input+"3\tthe \"Save\" button\n",
@@ -136,7 +116,7 @@ func TestLineEndingsWithCR(t *testing.T) {
 func TestPutWithoutACLIsReported(t *testing.T) {
 	const input = `{"op":"put","id":"1","version":1}` + "\n" + `{"op":"put","id":"2","version":1,"position":"01"}`
 	options := newImportOptions(t, FormatNDJSON)
-	summary, err := Import(t.Context(), startMockBulk(t).api, strings.NewReader(input), options)
+	summary, err := importReader(t.Context(), startMockBulk(t).api, strings.NewReader(input), options)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, summary.NoACLCount)
 	options.Allow = []string{"everyone"}

@@ -47,7 +47,8 @@ func (s *ndjsonSource) readLine() ([]byte, error) {
 	for {
 		s.lineNumber++
 		line, err := readBoundedLine(s.input)
-		if line = bytes.TrimSpace(line); err == io.EOF && len(line) == 0 {
+		// Each of several concatenated files can start with a byte order mark.
+		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))); err == io.EOF && len(line) == 0 {
 			if err = s.verifier.checkEnd(); err == nil {
 				return nil, io.EOF
 			}
@@ -92,7 +93,7 @@ func verifyBackup(ctx context.Context, input io.Reader, options *SourceOptions) 
 func (s *ndjsonSource) readRecord() (record, error) {
 	text, err := s.readLine()
 	if err == io.EOF && !s.hasRecord && s.framingCount == 0 {
-		return record{}, errors.New("the input is empty; check the command that produced it")
+		return record{}, errEmptyInput
 	} else if err != nil {
 		return record{}, err
 	}

@@ -28,7 +28,7 @@ func TestResetOfAMemberSharesItsRequestWithTheNextLine(t *testing.T) {
 	for _, op := range []string{client.OpAddMember, client.OpResetMember, client.OpAddMember, client.OpAddMember, client.OpResetMember, client.OpEraseOrg} {
 		input.WriteString(opPrefix + op + "\"}\n")
 	}
-	_, err := Import(t.Context(), api, strings.NewReader(input.String()), newImportOptions(t, FormatNDJSON))
+	_, err := importReader(t.Context(), api, strings.NewReader(input.String()), newImportOptions(t, FormatNDJSON))
 	require.NoError(t, err)
 	close(lineCounts)
 	var actual []int

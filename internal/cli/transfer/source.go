@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
 const (
@@ -23,12 +24,14 @@ const (
 
 var (
 	errBareCR        = errors.New("the line has a CR without LF; save the file with one kind of line ending")
+	errEmptyInput    = errors.New("the input is empty; check the command that produced it")
 	errMissingOrg    = errors.New("org is missing; add it, or pass --org")
 	errRecordTooLong = fmt.Errorf("the record exceeds %d bytes; check the line endings and, in CSV, the closing quotes", maxRecordBytes)
 )
 
 // SourceOptions say how input becomes operations.
 type SourceOptions struct {
+	// Format and Compression, if empty, are those of each input's name.
 	Format      Format
 	Compression Compression
 	// Encoding is nil for UTF-8. A byte order mark overrides it.
@@ -45,12 +48,22 @@ type SourceOptions struct {
 	Unquoted bool
 	// Columns maps names in a CSV header to documented ones, or to "-" to ignore a column.
 	Columns map[string]string
-	// OnTitle, if not nil, is called for each title above a CSV header, before the first record is read.
-	OnTitle func(lineNumber int64, text string)
+	// SkipLineCount is the number of lines to ignore at the start of each CSV file.
+	SkipLineCount int64
+	// SkipFooter ignores up to maxFooterRowCount invalid rows at the end of each CSV file.
+	SkipFooter bool
+	// DecimalSeparator is '.' or ',', or 0 if the numbers of each CSV file determine it.
+	DecimalSeparator byte
+	// PrincipalsAsText accepts a cell such as user:ann in a CSV file whose readers are Allow.
+	PrincipalsAsText bool
 }
 
 // record is one NDJSON line or CSV row. Its slices are never reused.
 type record struct {
+	// fileName is empty if the import has one input.
+	fileName string
+	// isFromPipe means that the next record may arrive after any delay.
+	isFromPipe bool
 	// lineNumber counts from 1. It is that of the first line of a CSV row.
 	lineNumber int64
 	// text is the record as the input has it.
@@ -65,17 +78,22 @@ type record struct {
 	isACL, isMemberAddition bool
 	// hasNoACL marks a plain document that leaves its ACL unchanged, and hasNoReaders one with an empty allow list.
 	hasNoACL, hasNoReaders bool
-	// previousErr, if not nil, refuses the previous record, which this one shows to be damaged.
-	previousErr error
 	// outcome has the status 0 until the record is written or refused.
 	outcome client.BulkItem
 }
 
 func (r *record) setInvalid(err error) {
 	r.line, r.outcome = nil, client.BulkItem{Status: http.StatusBadRequest, Code: client.CodeInvalidRequest, Detail: err.Error()}
+	if typed, isTyped := err.(*apierror.Error); isTyped {
+		r.outcome.Detail = typed.Detail
+	}
 }
 
-// source yields records, and then io.EOF. Any other error ends the import. With an error, only previousErr is set.
+func (r *record) buildRefusal() Refusal {
+	return Refusal{File: r.fileName, Line: r.lineNumber, Code: r.outcome.Code, Detail: r.outcome.Detail, Text: string(r.text)}
+}
+
+// source yields records, and then io.EOF. Any other error ends the import.
 type source interface {
 	readRecord() (record, error)
 }
@@ -97,7 +115,7 @@ func (o *SourceOptions) openText(input io.Reader) (*bufio.Reader, io.Closer, err
 	if lineEnding := peekLineEnding(text); lineEnding == "\r" || lineEnding == "\r\r\n" {
 		text = bufio.NewReaderSize(transform.NewReader(text, lineEndingReplacer{lineEnding: lineEnding}), readBufferBytes)
 	}
-	return bufio.NewReaderSize(transform.NewReader(text, &byteOrderMarkRemover{}), readBufferBytes), decompressor, nil
+	return text, decompressor, nil
 }
 
 // readBoundedLine returns the next line with its terminator, in a new slice.

@@ -29,7 +29,7 @@ func encodeText(t *testing.T, target encoding.Encoding, text string) string {
 func requireLines(t *testing.T, options ImportOptions, input string, expected ...string) {
 	t.Helper()
 	mock := startMockBulk(t)
-	summary, err := Import(t.Context(), mock.api, strings.NewReader(input), options)
+	summary, err := importReader(t.Context(), mock.api, strings.NewReader(input), options)
 	if err != nil || summary.RefusedCount > 0 || !slices.Equal(mock.lines, expected) {
 		t.Errorf("input %q gives %+v, error %v and\n%s\nexpected\n%s", input, summary, err, strings.Join(mock.lines, "\n"), strings.Join(expected, "\n"))
 	}
@@ -44,8 +44,8 @@ func TestSavedFormsOfCSVGiveTheSameLines(t *testing.T) {
 		encodeText(t, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), strings.ReplaceAll(cleanCSV, ",", "\t")),
 		"sep=;\n" + strings.ReplaceAll(cleanCSV, ",", ";"),
 		strings.ReplaceAll(cleanCSV, ",", ", "),
-		"Ticket report,,\n\n" + header + "\n,,,\n" + header + "\n\n" + strings.TrimSuffix(rows, "\n"),
-		strings.NewReplacer("id,version", " ID ,Version", "number\n", "number,\n", "993\n", "993,\n", ",7,", ",7.0,").Replace(cleanCSV),
+		",,\n\n" + header + "\n,,,\n\n" + strings.TrimSuffix(rows, "\n"),
+		strings.NewReplacer("id,version", " ID ,Version", "number\n", "number,\n", "993\n", "993,\n", ",,\n", ",,,\n", ",7,", ",7.0,").Replace(cleanCSV),
 	} {
 		requireLines(t, newImportOptions(t, FormatCSV), input, cleanLines...)
 	}
@@ -78,8 +78,6 @@ func TestAmbiguousRecordsAreRefusedWithLineAndFix(t *testing.T) {
 		"id,title\n\n1.23457E+11,a":              "format the column as text",
 		"id,title\n\nTotal,":                     "row of sums",
 		"id,org\n\n1,other":                      "--org",
-		"id;attributes.n:number\n\n1;1.234":      "ambiguous",
-		"id,attributes.n:number\n\n1,\"1,5\"":    "decimal point",
 		"{\"id\":1}\n\n{\"id\":2,}":              "one JSON object",
 		"{\"id\":1}\n\n{\"id\":2,\"org\":\"x\"}": "--org",
 	} {
@@ -87,17 +85,14 @@ func TestAmbiguousRecordsAreRefusedWithLineAndFix(t *testing.T) {
 		if input[0] == '{' {
 			options.Format = FormatNDJSON
 		}
-		summary, err := Import(t.Context(), startMockBulk(t).api, strings.NewReader(input), options)
-		if err != nil || summary.RefusedCount != 1 || summary.FirstRefusals[0].Line != 3 || !strings.Contains(summary.FirstRefusals[0].Detail, expected) {
-			t.Errorf("input %q gives %+v and error %v, expected a refusal of line 3 with %q", input, summary, err, expected)
-		}
+		requireRefusals(t, options, input, expected, 3)
 	}
 }
 
 func TestPlainDocumentWithAFieldOfTheFeedIsRefused(t *testing.T) {
 	for _, field := range []string{"position", "repair", "acl_repair", "past_writes", "acl_past_writes", "deleted_version", "empty_acl_version"} {
 		mock := startMockBulk(t)
-		summary, err := Import(t.Context(), mock.api, strings.NewReader(`{"id":1,"attributes":{"a":1},"`+field+`":"3"}`), newImportOptions(t, FormatNDJSON))
+		summary, err := importReader(t.Context(), mock.api, strings.NewReader(`{"id":1,"attributes":{"a":1},"`+field+`":"3"}`), newImportOptions(t, FormatNDJSON))
 		require.NoError(t, err)
 		require.Empty(t, mock.lines)
 		require.Contains(t, summary.FirstRefusals[0].Detail, `unknown field "`+field+`"`)
@@ -109,7 +104,7 @@ func TestUnreadableFilesEndTheImport(t *testing.T) {
 		"name,title\n1,a":                 "--column NAME=id",
 		"id,Remarks\n1,a":                 `line 1: column "Remarks" is unknown`,
 		"id,title,Title\n1,a,b":           "columns 2 and 3",
-		"Report\nid,title\r1,a\r":         "line 2: the line has a CR without LF",
+		"sep=,\nid,title\r1,a\r":          "line 2: the line has a CR without LF",
 		"id,body\n1,\"a\nb\"\n2,\"c\n3,d": "line 4: the row",
 		"{\n\"id\": 1\n}":                 "jq -c",
 		"\n{\"id\":1}\r{\"id\":2}":        "line 2: the line has a CR without LF",
@@ -119,7 +114,7 @@ func TestUnreadableFilesEndTheImport(t *testing.T) {
 		if input[0] == '{' || input[0] == '\n' {
 			options.Format = FormatNDJSON
 		}
-		_, err := Import(t.Context(), startMockBulk(t).api, strings.NewReader(input), options)
+		_, err := importReader(t.Context(), startMockBulk(t).api, strings.NewReader(input), options)
 		requireErrorText(t, err, expected)
 	}
 }

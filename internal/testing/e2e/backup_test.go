@@ -84,7 +84,7 @@ func restoreBackup(f *fixture, path string) {
 	require.NoError(f.t, err)
 	options := transfer.ImportOptions{Concurrency: 4, CheckpointPath: path + ".checkpoint", RefusedPath: path + ".refused"}
 	options.Format, options.Compression = transfer.ParseExtensions(path)
-	summary, err := transfer.Import(f.ctx, f.api, file, options)
+	summary, err := transfer.Import(f.ctx, f.api, []transfer.Input{{Reader: file}}, options)
 	if require.NoError(f.t, errors.Join(err, file.Close())); summary.RefusedCount > 0 {
 		f.t.Fatalf("the restore refused lines: %+v", summary)
 	}

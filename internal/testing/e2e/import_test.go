@@ -36,7 +36,7 @@ func TestImportCommand(t *testing.T) {
 func checkImportedDialects(f *fixture, path string) {
 	for id, input := range []struct{ extension, content, expected string }{
 		{".csv", "id,title,attributes.tags:list\n0,a,\"{vpn,urgent}\"\n", "a map[tags:[vpn urgent]]"},
-		{".csv", "\ufeffid,title\n1,a\n\ufeffid,title\n", "a map[]"},
+		{".csv", "\ufeffsep=;\nid;title\n1;a\n;\n", "a map[]"},
 		{".csv", "id,title,Labels,Labels\n2,a,vpn,urgent\n", "a map[labels:[vpn urgent]]"},
 		{".tsv", "id\ttitle\n3\t27\" monitor\n", `27" monitor map[]`},
 		{".ndjson", `{"id":4,"title":"\ud83d\ude00 \\ud83d \ud83d","body":"\ude00","attributes":{"a":"\ud83d"}}`, "😀 \\ud83d \ufffd map[a:\ufffd]"},
@@ -80,12 +80,15 @@ func checkImportedACLs(f *fixture, path string) {
 }
 
 func checkCheckpointBelongsToOneCluster(f *fixture, path string) {
-	const complete = "id,title\nfirst,a\nsecond,\"b\"\n"
-	path += ".csv"
-	f.importFile(path, complete[:len(complete)-2], 1)
+	// The import of both files ends at the second one while it is empty.
+	const first = `{"id":"first"}`
+	secondPath := path + ".second"
+	require.NoError(f.t, os.WriteFile(secondPath, nil, 0o600))
+	f.importFile(path, first, 1, secondPath)
+	require.NoError(f.t, os.WriteFile(secondPath, []byte(`{"id":"second"}`), 0o600))
 	other := startFixture(f.t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
-	other.importFile(path, complete, 1, "--resume")
-	if summary := f.importFile(path, complete, 0, "--resume"); summary.ResumedCount != 1 || summary.AppliedCount != 2 {
+	other.importFile(path, first, 1, secondPath, "--resume")
+	if summary := f.importFile(path, first, 0, secondPath, "--resume"); summary.ResumedCount != 1 || summary.AppliedCount != 2 {
 		f.t.Errorf("summary is %+v, expected 1 resumed and 2 applied records", summary)
 	}
 }

@@ -33,7 +33,7 @@ func TestImportedRepairRestoresOrReportsTheNewerWriteOfACopy(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "feed.ndjson")
 		options := transfer.ImportOptions{Concurrency: 1, CheckpointPath: path + ".checkpoint", RefusedPath: path + ".refused"}
 		options.Format, options.Compression = transfer.ParseExtensions(path)
-		summary, err := transfer.Import(destination.ctx, destination.api, &lines, options)
+		summary, err := transfer.Import(destination.ctx, destination.api, []transfer.Input{{Reader: &lines}}, options)
 		require.NoError(t, err)
 		return summary
 	}

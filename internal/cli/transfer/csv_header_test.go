@@ -1,0 +1,88 @@
+package transfer
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+)
+
+// requireNothingImported expects an error with expectedText, and no write.
+func requireNothingImported(t *testing.T, options ImportOptions, input, expectedText string) ImportSummary {
+	t.Helper()
+	mock := startMockBulk(t)
+	summary, err := importReader(t.Context(), mock.api, strings.NewReader(input), options)
+	require.ErrorContains(t, err, expectedText, "%.200q", input)
+	require.ErrorContains(t, err, "nothing was imported")
+	require.Empty(t, mock.lines, "%.200q", input)
+	return summary
+}
+
+func TestTitleAboveTheHeaderNamesTheFlagThatSkipsIt(t *testing.T) {
+	for title, lineCount := range map[string]int64{
+		"Ticket report\n": 1, "Report 2026,\n,\nExported,2026-01-01\n": 3, "sep=,\nThe 27\" report\n\n": 3, "\"Two\nlines\",\n": 2, "101,a sorted row\n": 1,
+	} {
+		options, input := newImportOptions(t, FormatCSV), title+"id,title\n1,a\n"
+		requireNothingImported(t, options, input, "pass --skip-lines "+string(rune('0'+lineCount)))
+		options.SkipLineCount = lineCount
+		requireLines(t, options, input, formatTitleLine("1", "a"))
+		options.SkipLineCount++
+		requireNothingImported(t, options, input, `"1,a" is not a header`)
+		options.SkipLineCount++
+		requireNothingImported(t, options, input, "no header follows")
+	}
+}
+
+func TestUnusualDelimiterIsNamedWithItsFlag(t *testing.T) {
+	options := newImportOptions(t, FormatCSV)
+	requireNothingImported(t, options, "id^title\n1^a\n", "pass --delimiter '^'")
+	requireLines(t, options, "sep=^\nid^title\n1^a\n", formatTitleLine("1", "a"))
+	options.Delimiter = '^'
+	requireLines(t, options, "id^title\n1^a\n", formatTitleLine("1", "a"))
+	requireNothingImported(t, options, "id\ttitle\n1\ta\n", `pass --delimiter '\t'`)
+}
+
+func TestSecondHeaderRefusesTheFile(t *testing.T) {
+	for _, header := range []string{
+		"id,title,body", `"id","title","body"`, "Title, ID,body", "id,subject,note for level 2", "\x1aid,title,body", "\ufeffTunnus,Aihe,Muistiinpano", "\x1a\ufeffReport,,",
+	} {
+		requireNothingImported(t, newImportOptions(t, FormatCSV), "id,title,body\n1,a,b\n"+header+"\n2,c,d\n", "line 3: "+`"`)
+		requireNothingImported(t, newImportOptions(t, FormatCSV), "id,title,body\n"+header+"\n", "starts a second file")
+	}
+	utf16 := encodeText(t, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), "id\ttitle\r\n1\ta\r\n")
+	requireNothingImported(t, newImportOptions(t, FormatCSV), utf16+utf16, "starts a second file")
+}
+
+func TestSecondHeaderOfAnyNamesRefusesAFileWithAnACLOrATypedColumn(t *testing.T) {
+	for column, cell := range map[string]string{"allow": "everyone", "deny": "user:a", "version": "2", "attributes.n:number": "2", "attributes.b:boolean": "true"} {
+		for _, header := range []string{"Tunnus,Aihe,Muistiinpano", ",title,deny", "番号,件名,メモ", "id;title;deny", "a,b", "a,b,c,d"} {
+			requireRefusals(t, newImportOptions(t, FormatCSV), "id,title,"+column+"\n1,VPN,"+cell+"\n"+header+"\n2,Refund,"+cell+"\n", "", 3)
+		}
+	}
+}
+
+func TestPrincipalsInATextColumnAreNotOverriddenByTheAllowOption(t *testing.T) {
+	for _, cell := range []string{"group:hr", `"user:ann, user:bob"`, `"[""group:hr""]"`, "{group:hr}", "everyone"} {
+		options, input := newImportOptions(t, FormatCSV), "id,title,body\n1,VPN,everyone is offline\nTunnus,Aihe,Lukijat\n2,Refund,"+cell+"\n"
+		options.Allow = []string{"everyone"}
+		requireRefusals(t, options, input, "--principals-as-text", 4)
+		options.PrincipalsAsText = true
+		summary, err := importReader(t.Context(), startMockBulk(t).api, strings.NewReader(input), options)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, summary.AppliedCount)
+	}
+}
+
+func TestRowOfUsualColumnNamesIsADocument(t *testing.T) {
+	for _, line := range []string{
+		"case,Subject,Notes", "FAQ,Questions,None", "a,Title,Body", "17,Email,id", "boise,Boise office,ID", "version,Version,Build number", "title,Title,", "2,ID,id", "notes,,",
+	} {
+		mock, options := startMockBulk(t), newImportOptions(t, FormatCSV)
+		options.Allow = []string{"everyone"}
+		_, err := importReader(t.Context(), mock.api, strings.NewReader("id,title,body\n1,VPN,Reset the token.\n"+line+"\n2,Refund,Done\n"), options)
+		require.NoError(t, err, line)
+		require.Len(t, mock.lines, 3, line)
+	}
+	requireLines(t, newImportOptions(t, FormatCSV), "id,allow\nid,everyone\n", formatPutLine("id", `"acl":{"version":1,"allow":["everyone"]}`))
+}

@@ -1,0 +1,95 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/identifier"
+)
+
+// maxFooterRowCount limits the invalid rows at the end of a file that SourceOptions.SkipFooter skips.
+const maxFooterRowCount = 10
+
+// csvValidation is what validateRows has learned of a file.
+type csvValidation struct {
+	validRowCount int64
+	// footer is the invalid rows after the last valid one, unless they exceed maxFooterRowCount.
+	footer []record
+	// decimalSeparator is that of all numbers in the file.
+	decimalSeparator byte
+}
+
+// validateRows reads the whole file, and calls refuseRow for each invalid row that is not in the footer.
+func (t *csvTable) validateRows(ctx context.Context, refuseRow func(record)) (result csvValidation, err error) {
+	consecutiveInvalidCount := 0
+	for ctx.Err() == nil {
+		next, err := t.readRow()
+		if err == io.EOF {
+			result.decimalSeparator, err = t.layout.numbers.resolveDecimalSeparator()
+			return result, err
+		} else if err != nil {
+			return result, err
+		}
+		if err = t.validateRow(next); err == nil {
+			result.validRowCount++
+			consecutiveInvalidCount = 0
+		} else {
+			invalid := record{lineNumber: next.lineNumber, text: next.text}
+			invalid.setInvalid(err)
+			result.footer = append(result.footer, invalid)
+			consecutiveInvalidCount++
+		}
+		if err == nil || result.validRowCount == 0 || consecutiveInvalidCount > maxFooterRowCount || len(next.text) > readBufferBytes {
+			for _, invalid := range result.footer {
+				refuseRow(invalid)
+			}
+			result.footer = nil
+		}
+	}
+	return result, ctx.Err()
+}
+
+func (t *csvTable) validateRow(next row) error {
+	put, err := t.parseRow(next)
+	if err != nil {
+		return err
+	} else if err := checkPutLimits(put); err != nil {
+		return err
+	}
+	// An ACL column refuses a second header, whose cell is no principal. Without one, a second file's ACL would be read as text.
+	if t.layout.hasACLColumn() || len(t.layout.options.Allow) == 0 || t.layout.options.PrincipalsAsText {
+		return nil
+	}
+	if index := slices.IndexFunc(next.cells, isPrincipalList); index >= 0 {
+		name := strings.TrimSpace(t.header[index])
+		return fmt.Errorf("column %.80q has the principals %.80q, which --allow would override; pass --column %.80q if they are the readers, "+
+			"each file as its own argument if this is a concatenation, or else --principals-as-text", name, next.cells[index], name+"="+columnAllow)
+	}
+	return nil
+}
+
+// checkPutLimits refuses a put that a router would refuse whatever the cluster holds.
+func checkPutLimits(put *client.Operation) error {
+	if byteCount := len(put.Title) + len(put.Body); byteCount > document.MaxTextBytes {
+		return fmt.Errorf("title and body have %d bytes together, the limit is %d", byteCount, document.MaxTextBytes)
+	}
+	if put.ACL != nil && len(put.ACL.Allow)+len(put.ACL.Deny) > identifier.MaxACLPrincipals {
+		return fmt.Errorf("allow and deny have %d principals together, the limit is %d", len(put.ACL.Allow)+len(put.ACL.Deny), identifier.MaxACLPrincipals)
+	}
+	if put.Attributes == nil {
+		return nil
+	}
+	attributes, err := json.Marshal(put.Attributes)
+	if err == nil {
+		_, err = attribute.Encode(attributes)
+	}
+	return err
+}

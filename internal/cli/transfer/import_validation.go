@@ -1,0 +1,134 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+)
+
+const validationProgressInterval = 200 * time.Millisecond
+
+// ErrInvalidRows means that a CSV file has invalid rows, and that the import has sent nothing. Its summary counts only those rows.
+var ErrInvalidRows = errors.New("nothing was imported, because of invalid rows")
+
+// validateInputs reads every CSV file to its end, and lists the invalid rows in the file of refused lines.
+func (m *importer) validateInputs(ctx context.Context) (summary ImportSummary, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	invalidRows, result := make(chan record), make(chan error, 1)
+	// A read of standard input cannot be interrupted, so nothing waits for this goroutine after an error.
+	go func() {
+		for _, input := range m.inputs {
+			if err := input.validateContent(ctx, func(invalid record) {
+				invalid.fileName = input.displayName
+				select {
+				case invalidRows <- invalid:
+				case <-ctx.Done():
+				}
+			}); err != nil {
+				result <- input.wrapError(err)
+				return
+			}
+		}
+		result <- nil
+	}()
+	for progress := time.Tick(validationProgressInterval); err == nil; {
+		select {
+		case invalid := <-invalidRows:
+			err = m.countRecord(&summary, &invalid)
+		case <-progress:
+			if m.options.OnValidationProgress != nil {
+				m.options.OnValidationProgress(m.inputByteCount.Load())
+			}
+		case <-ctx.Done():
+			err = fmt.Errorf("validate the input: %w", ctx.Err())
+		case err = <-result:
+			if err == nil && summary.RefusedCount > 0 {
+				return summary, ErrInvalidRows
+			} else if err == nil {
+				m.inputByteCount.Store(0)
+				m.reportSkippedFooters()
+				return summary, nil
+			}
+		}
+	}
+	return ImportSummary{}, fmt.Errorf("%w (nothing was imported)", err)
+}
+
+func (m *importer) reportSkippedFooters() {
+	for _, input := range m.inputs {
+		for _, skipped := range input.validation.footer {
+			if skipped.fileName = input.displayName; m.options.OnSkippedFooter != nil {
+				m.options.OnSkippedFooter(skipped.buildRefusal())
+			}
+		}
+	}
+}
+
+// validateContent leaves the input ready to be read from its start.
+func (f *inputFile) validateContent(ctx context.Context, refuseRow func(record)) error {
+	var err error
+	switch {
+	case f.options.Format == FormatCSV && f.seeker == nil:
+		err = f.spoolCSV(ctx, refuseRow)
+	case f.options.Format == FormatCSV:
+		err = f.validateCSV(ctx, refuseRow)
+	case f.seeker == nil:
+		return nil
+	default:
+		err = verifyBackup(ctx, f, &f.options)
+	}
+	if err == nil {
+		_, err = f.seeker.Seek(f.startOffset, io.SeekStart)
+	}
+	return err
+}
+
+// spoolCSV validates a pipe, and replaces it by a temporary file with its bytes.
+func (f *inputFile) spoolCSV(ctx context.Context, refuseRow func(record)) error {
+	f.reader = io.TeeReader(f.reader, f.spool)
+	if err := f.validateCSV(ctx, refuseRow); err != nil {
+		if failure, isPathError := errors.AsType[*os.PathError](err); isPathError && failure.Path == f.spool.Name() {
+			return newSpoolError(failure)
+		}
+		return err
+	}
+	f.reader, f.seeker = f.spool, f.spool
+	return nil
+}
+
+// createSpool returns a file without a name, so that no copy of the input outlives the process.
+func createSpool() (*os.File, error) {
+	spool, err := os.CreateTemp("", "genswitch-import-")
+	if err != nil {
+		return nil, newSpoolError(err)
+	}
+	return spool, os.Remove(spool.Name())
+}
+
+func newSpoolError(err error) error {
+	return fmt.Errorf("copy the pipe to a temporary file (TMPDIR chooses its directory): %w", err)
+}
+
+func (f *inputFile) validateCSV(ctx context.Context, refuseRow func(record)) error {
+	text, decompressor, err := f.options.openText(f)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = decompressor.Close() }()
+	table, err := newCSVTable(text, &f.options)
+	if err != nil {
+		return err
+	}
+	if f.validation, err = table.validateRows(ctx, refuseRow); err != nil || f.options.SkipFooter {
+		return err
+	}
+	for _, invalid := range f.validation.footer {
+		invalid.outcome.Detail += "; pass --skip-footer if the file ends with a footer"
+		refuseRow(invalid)
+	}
+	return nil
+}
