@@ -204,9 +204,9 @@ func showImportProgress(call clientCall, options *transfer.ImportOptions, totalB
 		display.firstTime = validationEndTime
 		display.showProgress(fmt.Sprintf("%d records, %d refused", summary.RecordCount, summary.RefusedCount), inputBytes, totalBytes)
 	}
-	options.OnSkippedFooter = func(row transfer.Refusal) {
+	options.OnSkippedLine = func(row transfer.Refusal) {
 		display.endLine()
-		call.command.PrintErrf("Warning: %s is skipped as a footer: %.80q\n", row.FormatLocation(), row.Text)
+		call.command.PrintErrf("Warning: %s is skipped as a title or footer: %.80q\n", row.FormatLocation(), row.Text)
 	}
 	return display.endLine
 }

@@ -24,7 +24,7 @@ func TestImportExitCodes(t *testing.T) {
 		{"import -", `{"genswitch_backup":1}`, exitFailure, "truncated"},
 		{"import - --org a --format csv --json", "id\n1\n\"", exitFailure, "nothing was imported"},
 		{"import - --org a --format csv --json", "id,version\n1,1\n2,x\n3,1", exitRefused, `line 3: version is "x"`},
-		{"import - --org a --format csv --skip-lines 1 --skip-footer", "Report\nid,title\n1,a\n(1 row)", exitSuccess, "line 4 is skipped as a footer"},
+		{"import - --org a --format csv --skip-lines 1 --skip-footer", "Report\nid,title\n1,a\n(1 row)", exitSuccess, "line 4 is skipped as a title or footer"},
 		{"import - -", "", exitUsage, "only once"},
 		{"import .", "", exitUsage, "is a directory"},
 		{"import - --skip-lines -1", "", exitUsage, "--skip-lines is -1"},

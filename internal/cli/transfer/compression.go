@@ -1,5 +1,5 @@
 // Package transfer imports files into a cluster and exports a cluster to a backup, through the
-// public client. docs/import-export.md describes the input formats.
+// public client. docs/import.md describes the input formats.
 package transfer
 
 import (

@@ -22,7 +22,7 @@ const endOfFileMark = "\x1a"
 // examines all of it, and csvSource then converts it.
 type csvTable struct {
 	rows    rowReader
-	header  []string
+	header  csvHeader
 	layout  *rowLayout
 	escapes escapeDetector
 	// rowCount is the number of rows that readRow has returned.
@@ -34,7 +34,7 @@ func newCSVTable(input *bufio.Reader, options *SourceOptions) (*csvTable, error)
 	if err != nil {
 		return nil, err
 	}
-	table := &csvTable{header: header.names, rows: rowReader{
+	table := &csvTable{header: header, rows: rowReader{
 		input: input, delimiter: header.delimiter, isUnquoted: options.Unquoted, lineCount: header.lineNumber,
 		columnCount: len(header.names), idIndex: slices.IndexFunc(header.names, options.isIDColumn),
 		trimLeadingSpace: header.hasSpaceAfterEveryDelimiter(),

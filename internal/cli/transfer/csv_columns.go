@@ -194,8 +194,8 @@ func (l *rowLayout) parseRow(next row) (*client.Operation, error) {
 	}
 	if isBlank(put.Title) && isBlank(put.Body) && totalLabel.MatchString(put.ID) {
 		return nil, fmt.Errorf("id is %q and there is no title or body, as in a row of sums; delete the row, or give it a title", put.ID)
-	} else if l.columnCount > 1 && areBlank(cells[1:]) && strings.Contains(put.ID, " ") {
-		return nil, fmt.Errorf("id is %.80q and all other cells are empty, as in a caption; delete the row, or give it a title", put.ID)
+	} else if isCaption(cells, l.columnCount) {
+		return nil, fmt.Errorf("the row has only the caption %.80q; delete it, or fill another cell", cells[0])
 	}
 	var orgErr, versionErr, aclErr, attributesErr error
 	put.Org, orgErr = l.options.resolveOrg(l.getTrimmedCell(cells, columnOrg))

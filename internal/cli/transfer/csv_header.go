@@ -3,7 +3,6 @@ package transfer
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -12,8 +11,8 @@ import (
 	"unicode"
 )
 
-// maxHeaderDistance is the number of lines after a wrong header in which its error message looks for the right one.
-const maxHeaderDistance = 100
+// maxLinesAboveHeader limits the search for the header. Empty rows and those of SkipLineCount do not count.
+const maxLinesAboveHeader = 50
 
 const (
 	usualDelimiters = ",;\t|"
@@ -34,44 +33,46 @@ type csvHeader struct {
 	delimiter  rune
 	// names is nil if the line has no id column.
 	names []string
+	// linesAbove are the lines that precede it, other than empty rows and those of SkipLineCount.
+	linesAbove []record
 }
 
-// readHeader reads the first line after options.SkipLineCount that is neither an empty row nor a declaration of the delimiter.
+// readHeader reads up to the first line with an id column after options.SkipLineCount. Only captions may precede that line.
 func readHeader(input *bufio.Reader, options *SourceOptions) (csvHeader, error) {
 	delimiters := usualDelimiters
 	if options.Delimiter != 0 {
 		delimiters = string(options.Delimiter)
 	}
-	for lineNumber := int64(1); ; lineNumber++ {
+	var linesAbove []record
+	for lineNumber := int64(1); len(linesAbove) <= maxLinesAboveHeader; lineNumber++ {
 		line, err := readBoundedLine(input)
-		switch declaration := delimiterDeclaration.FindSubmatch(line); {
-		case err == io.EOF && len(line) == 0 && options.SkipLineCount > 0:
-			return csvHeader{}, fmt.Errorf("no header follows the %d lines of --skip-lines", options.SkipLineCount)
+		text := bytes.TrimPrefix(bytes.TrimRight(line, "\r\n"), []byte(byteOrderMark))
+		switch declaration := delimiterDeclaration.FindSubmatch(text); {
 		case err == io.EOF && len(line) == 0:
-			return csvHeader{}, errEmptyInput
+			return csvHeader{}, newMissingHeaderError(linesAbove, options)
 		case err != nil && err != io.EOF:
 			return csvHeader{}, newLineError(lineNumber, err)
-		case declaration != nil:
+		case declaration != nil && lineNumber == 1:
 			delimiters += string(declaration[1])
-		case bytes.ContainsRune(bytes.TrimSpace(line), '\r'):
+		case bytes.ContainsRune(text, '\r'):
 			return csvHeader{}, newLineError(lineNumber, errBareCR)
-		case lineNumber <= options.SkipLineCount, len(bytes.Trim(line, delimiters+"\" \t\r\n")) == 0:
+		case lineNumber <= options.SkipLineCount, len(bytes.Trim(text, delimiters+"\" \t")) == 0:
+		case len(text) > readBufferBytes:
+			return csvHeader{}, newLineError(lineNumber, fmt.Errorf("the line has %d bytes, but the limit for a header is %d", len(text), readBufferBytes))
 		default:
-			header := parseHeader(lineNumber, bytes.TrimPrefix(line, []byte(byteOrderMark)), delimiters, options)
-			if header.names == nil {
-				return header, newLineError(lineNumber, explainMissingIDColumn(header, input, delimiters, options))
+			if header := parseHeader(lineNumber, text, delimiters, options); header.names != nil {
+				header.linesAbove = linesAbove
+				return header, header.checkLinesAbove()
 			}
-			return header, nil
+			linesAbove = append(linesAbove, record{lineNumber: lineNumber, text: text})
 		}
 	}
+	return csvHeader{}, newMissingHeaderError(linesAbove, options)
 }
 
 // parseHeader splits line at the first of delimiters that gives it an id column.
 func parseHeader(lineNumber int64, line []byte, delimiters string, options *SourceOptions) csvHeader {
-	header := csvHeader{lineNumber: lineNumber, text: bytes.TrimRight(line, "\r\n")}
-	if len(line) > readBufferBytes {
-		return header
-	}
+	header := csvHeader{lineNumber: lineNumber, text: line}
 	for _, delimiter := range delimiters {
 		names, err := newCSVReader(bytes.NewReader(line), delimiter, !unicode.IsSpace(delimiter)).Read()
 		if err == nil && slices.ContainsFunc(names, options.isIDColumn) {
@@ -82,20 +83,38 @@ func parseHeader(lineNumber int64, line []byte, delimiters string, options *Sour
 	return header
 }
 
-// explainMissingIDColumn names the flag and the value with which the file has a header, if there is one. It consumes input.
-func explainMissingIDColumn(first csvHeader, input *bufio.Reader, delimiters string, options *SourceOptions) error {
-	cause := fmt.Sprintf("%.80q is not a header with an id column", first.text)
-	if header := parseHeader(first.lineNumber, first.text, usualDelimiters+rareDelimiters, options); header.names != nil {
-		return fmt.Errorf("%s; pass --delimiter %q", cause, header.delimiter)
+func newMissingHeaderError(lines []record, options *SourceOptions) error {
+	if len(lines) == 0 && options.SkipLineCount > 0 {
+		return fmt.Errorf("no header follows the %d lines of --skip-lines", options.SkipLineCount)
+	} else if len(lines) == 0 {
+		return errEmptyInput
 	}
-	var err error
-	for lineNumber := first.lineNumber + 1; err == nil && lineNumber <= first.lineNumber+maxHeaderDistance; lineNumber++ {
-		var line []byte
-		if line, err = readBoundedLine(input); parseHeader(lineNumber, line, delimiters, options).names != nil {
-			return fmt.Errorf("%s, but line %d is; pass --skip-lines %d if the lines above it are a title", cause, lineNumber, lineNumber-1)
+	remedy := "add one, or pass --column NAME=id, --skip-lines, --delimiter or --encoding"
+	for _, line := range slices.Backward(lines) {
+		if header := parseHeader(line.lineNumber, line.text, usualDelimiters+rareDelimiters, options); header.names != nil {
+			remedy = fmt.Sprintf("pass --delimiter %q", header.delimiter)
 		}
 	}
-	return errors.New(cause + "; add one, or pass --column NAME=id, --skip-lines, --delimiter or --encoding")
+	return newLineError(lines[0].lineNumber, fmt.Errorf("%.80q is not a header with an id column; %s", lines[0].text, remedy))
+}
+
+// checkLinesAbove refuses a line that may be a row, as in a sorted file.
+func (h csvHeader) checkLinesAbove() error {
+	for _, line := range h.linesAbove {
+		reader := newCSVReader(bytes.NewReader(line.text), h.delimiter, false)
+		reader.LazyQuotes = true
+		if cells, err := reader.Read(); err != nil || !isCaption(cells, len(h.names)) {
+			return newLineError(line.lineNumber, fmt.Errorf("%.80q is above the header in line %d, and may be a row; pass --skip-lines %d if it is a title",
+				line.text, h.lineNumber, h.lineNumber-1))
+		}
+	}
+	return nil
+}
+
+// isCaption reports whether only the first of several columns has text, and the others are missing or that text has several words.
+// Such a line is invalid as a row, so skipping it loses no document.
+func isCaption(cells []string, columnCount int) bool {
+	return columnCount > 1 && areBlank(cells[1:]) && (len(cells) == 1 || strings.Contains(strings.TrimSpace(cells[0]), " "))
 }
 
 // hasSpaceAfterEveryDelimiter reports whether a space after a delimiter is formatting, and so no part of any field.

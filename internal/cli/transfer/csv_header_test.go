@@ -19,9 +19,16 @@ func requireNothingImported(t *testing.T, options ImportOptions, input, expected
 	return summary
 }
 
-func TestTitleAboveTheHeaderNamesTheFlagThatSkipsIt(t *testing.T) {
+func TestCaptionsAboveTheHeaderAreSkippedAndReported(t *testing.T) {
+	options, skipped := newImportOptions(t, FormatCSV), map[int64]string{}
+	options.OnSkippedLine = func(line Refusal) { skipped[line.Line] = line.Text }
+	requireLines(t, options, "sep=,\nReport 2026,\n,\n27\"\nid,title\n1,a\n", formatTitleLine("1", "a"))
+	require.Equal(t, map[int64]string{2: "Report 2026,", 4: `27"`}, skipped)
+}
+
+func TestPossibleRowAboveTheHeaderNamesTheFlagThatSkipsIt(t *testing.T) {
 	for title, lineCount := range map[string]int64{
-		"Ticket report\n": 1, "Report 2026,\n,\nExported,2026-01-01\n": 3, "sep=,\nThe 27\" report\n\n": 3, "\"Two\nlines\",\n": 2, "101,a sorted row\n": 1,
+		"101,\n": 1, "Report 2026,\n,\nExported,2026-01-01\n": 3, "sep=,\n27\",report\n\n": 3, "\"Two\nlines\",\n": 2, "101,a sorted row\n": 1,
 	} {
 		options, input := newImportOptions(t, FormatCSV), title+"id,title\n1,a\n"
 		requireNothingImported(t, options, input, "pass --skip-lines "+string(rune('0'+lineCount)))

@@ -18,7 +18,7 @@ func (t *csvTable) isHeaderRule(candidate row) bool {
 
 // underlinesNames reports whether each cell is as wide as its column's name, as from sqlcmd -W, which pads no cell.
 func (t *csvTable) underlinesNames(cells []string) bool {
-	return slices.EqualFunc(cells, t.header, func(cell, name string) bool {
+	return slices.EqualFunc(cells, t.header.names, func(cell, name string) bool {
 		return cell == strings.Repeat("-", utf8.RuneCountInString(strings.TrimSpace(name)))
 	})
 }

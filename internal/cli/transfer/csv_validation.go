@@ -21,6 +21,7 @@ const maxFooterRowCount = 10
 // csvValidation is what validateRows has learned of a file.
 type csvValidation struct {
 	validRowCount int64
+	titles        []record
 	// footer is the invalid rows after the last valid one, unless they exceed maxFooterRowCount.
 	footer []record
 	// decimalSeparator is that of all numbers in the file.
@@ -30,6 +31,7 @@ type csvValidation struct {
 // validateRows reads the whole file, and calls refuseRow for each invalid row that is not in the footer.
 func (t *csvTable) validateRows(ctx context.Context, refuseRow func(record)) (result csvValidation, err error) {
 	consecutiveInvalidCount := 0
+	result.titles = t.header.linesAbove
 	for ctx.Err() == nil {
 		next, err := t.readRow()
 		if err == io.EOF {
@@ -69,7 +71,7 @@ func (t *csvTable) validateRow(next row) error {
 		return nil
 	}
 	if index := slices.IndexFunc(next.cells, isPrincipalList); index >= 0 {
-		name := strings.TrimSpace(t.header[index])
+		name := strings.TrimSpace(t.header.names[index])
 		return fmt.Errorf("column %.80q has the principals %.80q, which --allow would override; pass --column %.80q if they are the readers, "+
 			"each file as its own argument if this is a concatenation, or else --principals-as-text", name, next.cells[index], name+"="+columnAllow)
 	}

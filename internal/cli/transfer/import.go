@@ -34,8 +34,8 @@ type ImportOptions struct {
 	OnProgress func(summary ImportSummary, inputBytes int64)
 	// OnValidationProgress, if not nil, is called periodically before the first write.
 	OnValidationProgress func(inputBytes int64)
-	// OnSkippedFooter, if not nil, is called before the first write for each row that SkipFooter ignores.
-	OnSkippedFooter func(Refusal)
+	// OnSkippedLine, if not nil, is called before the first write for each caption above a header, and each row that SkipFooter ignores.
+	OnSkippedLine func(Refusal)
 }
 
 // ImportSummary counts the records of a prefix of the input, those before a resumption included.

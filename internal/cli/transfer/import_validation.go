@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -50,7 +51,7 @@ func (m *importer) validateInputs(ctx context.Context) (summary ImportSummary, e
 				return summary, ErrInvalidRows
 			} else if err == nil {
 				m.inputByteCount.Store(0)
-				m.reportSkippedFooters()
+				m.reportSkippedLines()
 				return summary, nil
 			}
 		}
@@ -58,11 +59,11 @@ func (m *importer) validateInputs(ctx context.Context) (summary ImportSummary, e
 	return ImportSummary{}, fmt.Errorf("%w (nothing was imported)", err)
 }
 
-func (m *importer) reportSkippedFooters() {
+func (m *importer) reportSkippedLines() {
 	for _, input := range m.inputs {
-		for _, skipped := range input.validation.footer {
-			if skipped.fileName = input.displayName; m.options.OnSkippedFooter != nil {
-				m.options.OnSkippedFooter(skipped.buildRefusal())
+		for _, skipped := range slices.Concat(input.validation.titles, input.validation.footer) {
+			if skipped.fileName = input.displayName; m.options.OnSkippedLine != nil {
+				m.options.OnSkippedLine(skipped.buildRefusal())
 			}
 		}
 	}

@@ -133,7 +133,7 @@ func TestFooterNamesTheFlagThatSkipsIt(t *testing.T) {
 		options, input := newImportOptions(t, FormatCSV), "id,title\n1,a\n\n"+footer+"\n,\n"
 		requireRefusals(t, options, input, "pass --skip-footer", 4)
 		var skipped []string
-		options.SkipFooter, options.OnSkippedFooter = true, func(row Refusal) { skipped = append(skipped, row.FormatLocation(), row.Text) }
+		options.SkipFooter, options.OnSkippedLine = true, func(row Refusal) { skipped = append(skipped, row.FormatLocation(), row.Text) }
 		requireLines(t, options, input, formatTitleLine("1", "a"))
 		require.Equal(t, []string{"line 4", footer}, skipped)
 		requireRefusals(t, options, input+"2,b\n", "", 4)
