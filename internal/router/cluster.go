@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/router/feed"
 )
 
 func (s *server) handleGetOpenAPI(context.Context, *exchange) (response, error) {
@@ -39,5 +40,5 @@ func (s *server) handleReadiness(ctx context.Context, _ *exchange) (response, er
 	if !s.lease.WaitUntilValid(ctx, leaseTimeout) {
 		return response{}, s.addRefusal(errNoPartition)
 	}
-	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId), "history_id": formatHistoryID(current)}}, nil
+	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId), "history_id": feed.FormatHistoryID(current)}}, nil
 }

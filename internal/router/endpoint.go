@@ -63,7 +63,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "PUT", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version"}},
 	{method: "DELETE", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version", "verbatim"}},
 	{method: "POST", pattern: "/v1/bulk", access: accessBulk, class: classBulk, handle: (*server).handleBulk, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true},
-	{method: "GET", pattern: "/v1/changes", access: accessFeed, class: classExport, handle: (*server).handleChanges, queryNames: []string{"after", "limit", "org", "shard", "snapshot"}, isLongRunning: true},
+	{method: "GET", pattern: "/v1/changes", access: accessFeed, class: classExport, handle: handleChanges, queryNames: []string{"after", "limit", "org", "shard", "snapshot"}, isLongRunning: true},
 	{method: "POST", pattern: "/v1/analyze", access: accessClusterAdmin, class: classExport, handle: (*server).handleAnalyze, maxBodyBytes: maxTextBodyBytes},
 
 	{method: "POST", pattern: "/v1/generations", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCreateGeneration, maxBodyBytes: maxSmallBodyBytes},

@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/router/feed"
 )
 
 // hasAccessExisted reports whether, after some prefix of writes, the documents of partition had their replayed
@@ -84,7 +85,7 @@ func TestSlowFirstReadStillAdvancesFeed(t *testing.T) {
 	m := newFeedModel(1)
 	m.writeDocuments(1)
 	m.clocks[m.writes[0].Operation.Id[0]-'0'] += 10
-	delay := pageTimeout
+	delay := feed.PageTimeout
 	m.onReadChanges = func(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
 		time.Sleep(delay)
 		delay = 0

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
+	"github.com/genswitch/genswitch/internal/router/feed"
 )
 
 func TestFeedHoldsMembershipsAfterFindingNoCut(t *testing.T) {
@@ -48,7 +49,7 @@ func checkMembershipHold(t *testing.T, snapshot string) {
 	m.runLocked(func() {
 		require.Len(t, holds, 1)
 		require.EqualValues(t, 1, holds[0].PartitionId)
-		require.LessOrEqual(t, time.Duration(holds[0].MembershipHoldNanoseconds), maxMembershipHold)
+		require.LessOrEqual(t, time.Duration(holds[0].MembershipHoldNanoseconds), feed.MaxMembershipHold)
 	})
 }
 

@@ -15,7 +15,7 @@ func TestPageReadsPresentStateIfItsNewSnapshotIsUnreachable(t *testing.T) {
 	m := newFeedModel(1)
 	m.writeDocuments(1)
 	m.onReadChanges = func(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
-		if request.SnapshotAction == confirmSnapshot {
+		if request.SnapshotAction == pb.SnapshotAction_SNAPSHOT_ACTION_CONFIRM {
 			return nil, apierror.New(apierror.ReplicaNotReady, "the replica with the snapshot is silent")
 		}
 		return m.answerRead(request)

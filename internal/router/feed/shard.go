@@ -1,10 +1,11 @@
-package router
+package feed
 
 import (
 	"math/bits"
 	"strconv"
 	"strings"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
@@ -17,7 +18,7 @@ func parseShard(text string) (keyspace.Range, error) {
 	index, indexErr := strconv.ParseUint(indexText, 10, 64)
 	count, countErr := strconv.ParseUint(countText, 10, 64)
 	if indexErr != nil || countErr != nil || index >= count || count > maxShardCount {
-		return keyspace.Range{}, newInvalidError("shard is %.40q, expected I/N with 0 <= I < N <= %d", text, maxShardCount)
+		return keyspace.Range{}, apierror.New(apierror.InvalidRequest, "shard is %.40q, expected I/N with 0 <= I < N <= %d", text, maxShardCount)
 	}
 	keys := keyspace.FullRange
 	keys.First.OrgHash, _ = bits.Div64(index, 0, count)

@@ -1,4 +1,4 @@
-package router
+package feed
 
 import (
 	"cmp"
@@ -32,9 +32,9 @@ const (
 	exactCutTimeout  = 100 * time.Millisecond
 	// A source that has not reached its end after maxTailReads has more changes than a page is likely to take.
 	maxTailReads = 3
-	// A hold lasts for minMembershipHold and two attempts. maxMembershipHold leaves a held write most of requestTimeout.
+	// A hold lasts for minMembershipHold and two attempts. MaxMembershipHold leaves a held write most of its timeout.
 	minMembershipHold = 50 * time.Millisecond
-	maxMembershipHold = 3 * time.Second
+	MaxMembershipHold = 3 * time.Second
 )
 
 var (
@@ -46,18 +46,16 @@ var (
 // a page that ended in the past of a partition would lack the registers that were written again, while it
 // had later changes of others. Another partition can still commit a change before those of the tail, so they
 // get provisional positions, next does not pass them, and the following page repeats them.
-func (p *feedPage) appendTail(ctx context.Context) (bool, error) {
+func (p *pageBuilder) appendTail(ctx context.Context) (bool, error) {
 	if err := p.readCut(ctx); errors.Is(err, errNoCut) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	if err := p.moveChanges(); err != nil {
-		return false, err
-	}
+	p.moveChanges()
 	p.advanceNext()
 	for chain := range p.iterateChains {
-		hasMembershipChange := slices.ContainsFunc(chain, func(source *feedSource) bool { return source.hasSplitMembershipChange })
+		hasMembershipChange := slices.ContainsFunc(chain, func(source *partitionSource) bool { return source.hasSplitMembershipChange })
 		for _, source := range chain {
 			source.buffer, source.scanned = append(source.buffer, source.revocations...), math.MaxUint64
 			if !hasMembershipChange && !source.hasDependentChange {
@@ -71,15 +69,15 @@ func (p *feedPage) appendTail(ctx context.Context) (bool, error) {
 	}
 	extended := *p
 	extended.tailStart = &p.next
-	if err := extended.moveChanges(); err != nil || extended.findFirstChange() != nil {
-		return false, err
+	if extended.moveChanges(); extended.findFirstChange() != nil {
+		return false, nil
 	}
 	p.changes, p.delivered = extended.changes, extended.delivered
 	return true, nil
 }
 
 // readCut reads each source up to its state in a cut. Chains are independent.
-func (p *feedPage) readCut(ctx context.Context) error {
+func (p *pageBuilder) readCut(ctx context.Context) error {
 	chains, ctx := errgroup.WithContext(ctx)
 	for chain := range p.iterateChains {
 		if len(chain) > 1 || chain[0].hasDependentChange && chain[0].scanned < chain[0].clock || p.snapshotAction == keepSnapshot {
@@ -90,9 +88,9 @@ func (p *feedPage) readCut(ctx context.Context) error {
 }
 
 // iterateChains yields each run of sources that split organizations connect.
-func (p *feedPage) iterateChains(yield func([]*feedSource) bool) {
+func (p *pageBuilder) iterateChains(yield func([]*partitionSource) bool) {
 	for sources := p.sources; len(sources) > 0; {
-		chain := takeSources(sources, func(source *feedSource) bool { return source.partition.Range.First.DocumentHash != 0 })
+		chain := takeSources(sources, func(source *partitionSource) bool { return source.partition.Range.First.DocumentHash != 0 })
 		if sources = sources[len(chain):]; !yield(chain) {
 			return
 		}
@@ -100,7 +98,7 @@ func (p *feedPage) iterateChains(yield func([]*feedSource) bool) {
 }
 
 // recordDependencies must precede the update of isComplete from reply.
-func (f *feedSource) recordDependencies(reply *pb.ReadChangesResponse) {
+func (f *partitionSource) recordDependencies(reply *pb.ReadChangesResponse) {
 	if !f.isComplete {
 		f.completeClock = reply.Clock
 	}
@@ -108,13 +106,13 @@ func (f *feedSource) recordDependencies(reply *pb.ReadChangesResponse) {
 	if home, isSplit := f.partition.Range.FindSplitHome(); isSplit && !f.hasSplitMembershipChange {
 		f.hasSplitMembershipChange = slices.ContainsFunc(reply.Changes, func(change *pb.Change) bool {
 			operation := change.Operation
-			return (operation.Principal != "" || operation.Kind == kindEraseOrg) && keyspace.GetHomeKey(operation.Org) == home
+			return (operation.Principal != "" || operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG) && keyspace.GetHomeKey(operation.Org) == home
 		})
 	}
 }
 
 // takeSources returns the first source, and the following ones while isTaken accepts them.
-func takeSources(sources []*feedSource, isTaken func(*feedSource) bool) []*feedSource {
+func takeSources(sources []*partitionSource, isTaken func(*partitionSource) bool) []*partitionSource {
 	count := 1
 	for count < len(sources) && isTaken(sources[count]) {
 		count++
@@ -122,9 +120,9 @@ func takeSources(sources []*feedSource, isTaken func(*feedSource) bool) []*feedS
 	return sources[:count]
 }
 
-func (p *feedPage) retryChain(ctx context.Context, chain []*feedSource) error {
+func (p *pageBuilder) retryChain(ctx context.Context, chain []*partitionSource) error {
 	startTime, attemptCount := time.Now(), 0
-	for ; attemptCount < maxCutAttempts && time.Since(startTime) < pageTimeout; attemptCount++ {
+	for ; attemptCount < maxCutAttempts && time.Since(startTime) < PageTimeout; attemptCount++ {
 		isExact, err := p.readChain(ctx, chain)
 		prefersExactCut := attemptCount < exactCutAttempts && time.Since(startTime) < exactCutTimeout
 		if !errors.Is(err, errUnorderedMemberships) && (err != nil || isExact || !prefersExactCut) {
@@ -132,15 +130,16 @@ func (p *feedPage) retryChain(ctx context.Context, chain []*feedSource) error {
 		}
 	}
 	attemptDuration := time.Since(startTime) / time.Duration(max(attemptCount, 1))
-	if attemptDuration > maxMembershipHold {
+	if attemptDuration > MaxMembershipHold {
 		return errNoCut
 	}
-	holdDuration := min(minMembershipHold+2*attemptDuration, maxMembershipHold)
-	err := forEachSource(ctx, chain, func(ctx context.Context, home *feedSource) error {
+	holdDuration := min(minMembershipHold+2*attemptDuration, MaxMembershipHold)
+	err := forEachSource(ctx, chain, func(ctx context.Context, home *partitionSource) error {
 		if !home.hasPreventedCut {
 			return nil
 		}
-		return p.server.appendRecord(ctx, home.partition.ID, &pb.AppendRequest{MembershipHoldNanoseconds: int64(holdDuration)})
+		_, err := p.reader.AppendRecord(ctx, home.partition.ID, &pb.AppendRequest{MembershipHoldNanoseconds: int64(holdDuration)})
+		return err
 	})
 	if err == nil {
 		_, err = p.readChain(ctx, chain)
@@ -150,17 +149,17 @@ func (p *feedPage) retryChain(ctx context.Context, chain []*feedSource) error {
 
 // readChain reports whether no organization's memberships and documents both changed around its reads.
 // The last partition of one organization is the home of the next.
-func (p *feedPage) readChain(ctx context.Context, chain []*feedSource) (isExact bool, orderErr error) {
+func (p *pageBuilder) readChain(ctx context.Context, chain []*partitionSource) (isExact bool, orderErr error) {
 	if _, err := p.readToEnd(ctx, chain[0]); err != nil {
 		return false, err
 	}
 	for isExact = true; len(chain) > 1; {
 		home := chain[0]
-		parts := takeSources(chain[1:], func(source *feedSource) bool {
+		parts := takeSources(chain[1:], func(source *partitionSource) bool {
 			return source.partition.Range.First.OrgHash == home.partition.Range.Last.OrgHash
 		})
 		var hasPartChanged atomic.Bool
-		err := forEachSource(ctx, parts, func(ctx context.Context, part *feedSource) error {
+		err := forEachSource(ctx, parts, func(ctx context.Context, part *partitionSource) error {
 			hadErasure := part.hasErasure
 			hasChanged, err := p.readToEnd(ctx, part)
 			hasPartChanged.CompareAndSwap(false, hasChanged)
@@ -189,7 +188,7 @@ func (p *feedPage) readChain(ctx context.Context, chain []*feedSource) (isExact 
 
 // readToEnd reads the present state of source, and reports whether it differs from that of the previous read.
 // With keepSnapshot, a replica keeps that state instead.
-func (p *feedPage) readToEnd(ctx context.Context, source *feedSource) (hasChanged bool, err error) {
+func (p *pageBuilder) readToEnd(ctx context.Context, source *partitionSource) (hasChanged bool, err error) {
 	if p.snapshotAction == keepSnapshot {
 		source.limit, source.buffer = 1, nil
 		err := p.readSource(ctx, source, true)
@@ -198,7 +197,7 @@ func (p *feedPage) readToEnd(ctx context.Context, source *feedSource) (hasChange
 	}
 	previousCount := len(source.buffer)
 	for range maxTailReads {
-		source.limit = maxPageLimit
+		source.limit = maxReadLimit
 		if err := p.readSource(ctx, source, false); err != nil || source.scanned >= source.clock {
 			return len(source.buffer) > previousCount, err
 		}
@@ -206,12 +205,12 @@ func (p *feedPage) readToEnd(ctx context.Context, source *feedSource) (hasChange
 	return true, errNoCut
 }
 
-func (p *feedPage) readRevocations(ctx context.Context, home *feedSource, parts []*feedSource) (*pb.ReadRevocationsResponse, error) {
+func (p *pageBuilder) readRevocations(ctx context.Context, home *partitionSource, parts []*partitionSource) (*pb.ReadRevocationsResponse, error) {
 	request := &pb.ReadRevocationsRequest{PartitionId: uint32(home.partition.ID), AfterTimestamp: home.clock, GroupFilters: [][]byte{home.groupFilter}}
 	for _, part := range parts {
 		request.GroupFilters = append(request.GroupFilters, part.groupFilter)
 	}
-	reply, err := dispatch.CallAnyReplica(ctx, p.server.dispatcher, home.partition.ID, func(ctx context.Context, client pb.DataClient) (*pb.ReadRevocationsResponse, error) {
+	reply, err := dispatch.CallAnyReplica(ctx, p.reader.Dispatcher, home.partition.ID, func(ctx context.Context, client pb.DataClient) (*pb.ReadRevocationsResponse, error) {
 		return client.ReadRevocations(ctx, request)
 	})
 	if err != nil {

@@ -1,4 +1,4 @@
-package router
+package feed
 
 import (
 	"context"
@@ -16,23 +16,23 @@ import (
 // maxClockSkew is less than a recovery or a restore takes.
 const maxClockSkew = 2 * time.Second
 
-// formatHistoryID names the sequence of positions that the cluster continues. Another cluster can
+// FormatHistoryID names the sequence of positions that the cluster continues. Another cluster can
 // use the same positions for other changes, and so can this one once a recovery or a restore has discarded entries.
-func formatHistoryID(current *clustermap.Map) string {
+func FormatHistoryID(current *clustermap.Map) string {
 	return fmt.Sprintf("%016x-%x", current.Encoded.ClusterId, current.Configuration.GetRecoveryNumber()^current.Encoded.SupersededNonce)
 }
 
 // checkRecoveryNumbers refuses a page that has read a later history than that of current, whose history_id it would get.
-func (p *feedPage) checkRecoveryNumbers(ctx context.Context, current *clustermap.Map) error {
-	index := slices.IndexFunc(p.sources, func(source *feedSource) bool {
+func (p *pageBuilder) checkRecoveryNumbers(ctx context.Context, current *clustermap.Map) error {
+	index := slices.IndexFunc(p.sources, func(source *partitionSource) bool {
 		return source.recoveryNumber > current.Configuration.GetRecoveryNumber()
 	})
 	if index < 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, PageTimeout)
 	defer cancel()
-	_, _ = p.server.watcher.FetchNewerMap(ctx, current) // Only the client's retry uses the map.
+	_, _ = p.reader.Watcher.FetchNewerMap(ctx, current) // Only the client's retry uses the map.
 	source := p.sources[index]
 	return apierror.New(apierror.Unavailable, "partition %d is from recovery %d, whose cluster map the router had not received", source.partition.ID, source.recoveryNumber)
 }
@@ -50,17 +50,17 @@ func formatResumePosition(position keyspace.FeedPosition, historyID string) stri
 	return position.String()
 }
 
-// checkFeedPosition refuses a position that neither the time nor any partition has reached: its reader would miss new changes.
-func (s *server) checkFeedPosition(ctx context.Context, current *clustermap.Map, selected []*clustermap.Partition, after keyspace.Position) error {
+// checkPosition refuses a position that neither the time nor any partition has reached: its reader would miss new changes.
+func (r *Reader) checkPosition(ctx context.Context, current *clustermap.Map, selected []*clustermap.Partition, after keyspace.Position) error {
 	if !isInFuture(after) {
 		return nil
 	}
 	for _, partitions := range [][]*clustermap.Partition{selected[:1], current.FindPartitions(keyspace.FullRange)} {
 		for _, partition := range partitions {
-			if reply, err := s.readChanges(ctx, partition, &pb.ReadChangesRequest{}); err != nil || reply.Clock >= uint64(after.Timestamp) {
+			if reply, err := r.ReadPartition(ctx, partition, &pb.ReadChangesRequest{}); err != nil || reply.Clock >= uint64(after.Timestamp) {
 				return err
 			}
 		}
 	}
-	return newInvalidError("after is %s, which is beyond the end of the feed: it is mistyped, from another cluster or from before a recovery", after)
+	return apierror.New(apierror.InvalidRequest, "after is %s, which is beyond the end of the feed: it is mistyped, from another cluster or from before a recovery", after)
 }

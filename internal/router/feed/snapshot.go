@@ -1,4 +1,4 @@
-package router
+package feed
 
 import (
 	"context"
@@ -6,15 +6,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
-	"github.com/genswitch/genswitch/internal/cluster/dispatch"
-	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
 // A snapshot of the feed is a cut of which one replica of each partition keeps its part. Routers store
@@ -56,7 +53,7 @@ func (c snapshotCursor) getNext() keyspace.Position {
 }
 
 // parseSnapshot requires that next is set.
-func (p *feedPage) parseSnapshot(text string) error {
+func (p *pageBuilder) parseSnapshot(text string) error {
 	switch text {
 	case "":
 	case "new":
@@ -68,14 +65,14 @@ func (p *feedPage) parseSnapshot(text string) error {
 			p.snapshot.position, err = keyspace.ParsePosition(position)
 		}
 		if p.snapshotAction = readSnapshot; err != nil || p.snapshot.getNext() != p.next {
-			return newInvalidError(`snapshot is %.80q, expected "new" or the snapshot of the page whose next is after`, text)
+			return apierror.New(apierror.InvalidRequest, `snapshot is %.80q, expected "new" or the snapshot of the page whose next is after`, text)
 		}
 	}
 	return nil
 }
 
 // formatSnapshot returns "" unless the page has a snapshot.
-func (p *feedPage) formatSnapshot() string {
+func (p *pageBuilder) formatSnapshot() string {
 	if p.snapshotAction != readSnapshot {
 		return ""
 	}
@@ -83,7 +80,7 @@ func (p *feedPage) formatSnapshot() string {
 }
 
 // openSnapshot has the partitions keep a cut. If it finds none, the page reads their present states.
-func (p *feedPage) openSnapshot(ctx context.Context, partitions []*clustermap.Partition) error {
+func (p *pageBuilder) openSnapshot(ctx context.Context, partitions []*clustermap.Partition) error {
 	p.snapshotAction = noSnapshot
 	probe := *p
 	probe.addSources(partitions)
@@ -93,8 +90,8 @@ func (p *feedPage) openSnapshot(ctx context.Context, partitions []*clustermap.Pa
 	probe.snapshotAction, probe.snapshot = keepSnapshot, snapshotCursor{rand.Uint64(), probe.horizon, p.next}
 	err := probe.readCut(ctx)
 	if err == nil {
-		err = forEachSource(ctx, probe.sources, func(ctx context.Context, source *feedSource) error {
-			_, err := probe.readKeptChanges(ctx, source.partition, &pb.ReadChangesRequest{SnapshotAction: confirmSnapshot, LastTimestamp: source.clock, Revocations: source.revocations})
+		err = forEachSource(ctx, probe.sources, func(ctx context.Context, source *partitionSource) error {
+			_, err := p.reader.ReadPartition(ctx, source.partition, &pb.ReadChangesRequest{SnapshotId: probe.snapshot.id, SnapshotAction: confirmSnapshot, LastTimestamp: source.clock, Revocations: source.revocations})
 			if apierror.HasCode(err, apierror.Unavailable) {
 				return errNoCut // Only the replica that kept the snapshot may be unavailable.
 			}
@@ -110,8 +107,8 @@ func (p *feedPage) openSnapshot(ctx context.Context, partitions []*clustermap.Pa
 }
 
 // closeSources sets horizon to the latest clock, and closes every source up to it without reading changes.
-func (p *feedPage) closeSources(ctx context.Context) error {
-	err := forEachSource(ctx, p.sources, func(ctx context.Context, source *feedSource) error {
+func (p *pageBuilder) closeSources(ctx context.Context) error {
+	err := forEachSource(ctx, p.sources, func(ctx context.Context, source *partitionSource) error {
 		source.limit = 0
 		return p.readSource(ctx, source, false)
 	})
@@ -126,7 +123,7 @@ func (p *feedPage) closeSources(ctx context.Context) error {
 
 // mergeSnapshot reports whether the page reaches the end of its snapshot, and releases it then.
 // If a part of the snapshot is lost or unreachable, it resets the page to read the present state: next is valid in every later state.
-func (p *feedPage) mergeSnapshot(ctx context.Context, partitions []*clustermap.Partition) (hasReachedEnd bool, err error) {
+func (p *pageBuilder) mergeSnapshot(ctx context.Context, partitions []*clustermap.Partition) (hasReachedEnd bool, err error) {
 	emptyPage := *p
 	p.next, p.tailStart = p.snapshot.position, new(p.snapshot.getClosedPosition())
 	p.addSources(partitions)
@@ -141,33 +138,10 @@ func (p *feedPage) mergeSnapshot(ctx context.Context, partitions []*clustermap.P
 	if hasReachedEnd || p.snapshotAction == noSnapshot {
 		ctx, cancel := context.WithTimeout(ctx, snapshotReleaseTimeout)
 		defer cancel()
-		_ = forEachSource(ctx, sources, func(ctx context.Context, source *feedSource) error {
-			_, _ = p.readKeptChanges(ctx, source.partition, &pb.ReadChangesRequest{SnapshotAction: releaseSnapshot})
+		_ = forEachSource(ctx, sources, func(ctx context.Context, source *partitionSource) error {
+			_, _ = p.reader.ReadPartition(ctx, source.partition, &pb.ReadChangesRequest{SnapshotId: p.snapshot.id, SnapshotAction: releaseSnapshot})
 			return nil
 		})
 	}
 	return hasReachedEnd, err
-}
-
-// readKeptChanges sends request to the replica that keeps the page's snapshot. The error is NotFound if no reachable one does.
-func (p *feedPage) readKeptChanges(ctx context.Context, partition *clustermap.Partition, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
-	request.PartitionId, request.SnapshotId = uint32(partition.ID), p.snapshot.id
-	var runningCount, missCount atomic.Int64
-	reply, err := dispatch.CallAnyReplica(ctx, p.server.dispatcher, partition.ID, func(ctx context.Context, client pb.DataClient) (*pb.ReadChangesResponse, error) {
-		runningCount.Add(1)
-		reply, err := client.ReadChanges(ctx, request)
-		// A slow or overloaded replica may be the one that has the snapshot.
-		isAnotherRunning := runningCount.Add(-1) > 0
-		if apierror.HasCode(err, apierror.Overloaded) {
-			missCount.Store(0)
-		}
-		if apierror.HasCode(err, apierror.NotFound) && (isAnotherRunning || missCount.Add(1) < int64(snapshotLookupRounds*len(partition.GetServingNodes()))) {
-			return nil, apierror.New(apierror.ReplicaNotReady, "%v", err)
-		}
-		return reply, err
-	})
-	if err != nil || request.SnapshotAction != readSnapshot {
-		return nil, err
-	}
-	return reply, coordinator.CheckRange(partition, reply.Range)
 }
