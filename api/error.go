@@ -7,27 +7,28 @@ import (
 
 // The stable values of Error.Code and BulkItem.Code.
 const (
-	CodeInvalidRequest     = "invalid_request"
-	CodeTooLarge           = "too_large"
-	CodeUnauthenticated    = "unauthenticated"
-	CodeForbidden          = "forbidden"
-	CodeNotFound           = "not_found"
-	CodeGenerationGone     = "generation_gone"
-	CodeOrgErased          = "org_erased"
-	CodeVersionConflict    = "version_conflict"
-	CodeVersionFenced      = "version_fenced"
-	CodeGenerationExists   = "generation_exists"
-	CodeGenerationNotReady = "generation_not_ready"
-	CodeGenerationInUse    = "generation_in_use"
-	CodeGateFailed         = "gate_failed"
-	CodeNoRollbackTarget   = "no_rollback_target"
-	CodeEpochConflict      = "epoch_conflict"
-	CodeInsufficientDisk   = "insufficient_disk"
-	CodeUnknownDescendants = "unknown_descendants"
-	CodeRestoreConflict    = "restore_conflict"
-	CodeRestoring          = "restoring"
-	CodeOverloaded         = "overloaded"
-	CodeUnavailable        = "unavailable"
+	CodeInvalidRequest       = "invalid_request"
+	CodeTooLarge             = "too_large"
+	CodeUnauthenticated      = "unauthenticated"
+	CodeForbidden            = "forbidden"
+	CodeNotFound             = "not_found"
+	CodeGenerationGone       = "generation_gone"
+	CodeOrgErased            = "org_erased"
+	CodeVersionConflict      = "version_conflict"
+	CodeVersionFenced        = "version_fenced"
+	CodeGenerationExists     = "generation_exists"
+	CodeGenerationNotReady   = "generation_not_ready"
+	CodeGenerationInUse      = "generation_in_use"
+	CodeGateFailed           = "gate_failed"
+	CodeNoRollbackTarget     = "no_rollback_target"
+	CodeEpochConflict        = "epoch_conflict"
+	CodePreconditionRequired = "precondition_required"
+	CodeInsufficientDisk     = "insufficient_disk"
+	CodeUnknownDescendants   = "unknown_descendants"
+	CodeRestoreConflict      = "restore_conflict"
+	CodeRestoring            = "restoring"
+	CodeOverloaded           = "overloaded"
+	CodeUnavailable          = "unavailable"
 )
 
 // Error is an error response. Failures without a response, such as a timeout, have other types.
@@ -39,6 +40,9 @@ type Error struct {
 	Checks []Check `json:"checks,omitempty"`
 	// ACLResult is set for a put whose ACL is durable although its content has failed.
 	ACLResult string `json:"acl_result,omitempty"`
+	// Sequence and Epoch are the current values of SequenceHeader and Route.Epoch. They are set for CodePreconditionRequired.
+	Sequence *uint64 `json:"sequence,omitempty"`
+	Epoch    *uint64 `json:"epoch,omitempty"`
 	// RetryAfter is the value of the Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -15,6 +15,7 @@ const (
 	// RequestIDHeader is any unique text that all attempts of one request share.
 	RequestIDHeader = "Genswitch-Request-Id"
 	// SequenceHeader is returned by GET /v1/route. A request that repeats it cannot undo a change made since.
+	// It is required, except for a switch with if_epoch and a drop with if_epoch and if_id.
 	SequenceHeader = "Genswitch-Sequence"
 )
 

@@ -54,7 +54,7 @@ func WithHTTPClient(httpClient *http.Client) Option {
 // WithMaxAttempts limits the attempts of one call. The default is 8.
 func WithMaxAttempts(count int) Option { return func(c *Client) { c.maxAttempts = max(count, 1) } }
 
-// WithoutRetries makes every call exactly one HTTP request.
+// WithoutRetries gives every request one attempt. A change of a generation, the route or a drain still reads the route first.
 func WithoutRetries() Option { return WithMaxAttempts(1) }
 
 // WithAttemptTimeout limits the duration of one HTTP request. The default is 60 s, except that CutOver, VerifyGeneration

@@ -12,8 +12,7 @@ import (
 // once, and not after a conflicting change that followed sequence.
 type command struct {
 	requestID string
-	// sequence is empty if the router is to read it.
-	sequence string
+	sequence  string
 }
 
 type sequenceKey struct{}
@@ -63,11 +62,10 @@ func (c *Client) readRoute(ctx context.Context) (_ *Route, sequence string, _ er
 }
 
 // newCommand reads the route if it needs the sequence, or if ifEpoch points to nil. It then stores the epoch there.
-// A client without retries sends no request for the sequence alone.
 func (c *Client) newCommand(ctx context.Context, ifEpoch **uint64) (command, error) {
 	sequence, isPinned := ctx.Value(sequenceKey{}).(string)
 	needsEpoch := ifEpoch != nil && *ifEpoch == nil
-	if needsEpoch || !isPinned && c.maxAttempts > 1 {
+	if needsEpoch || !isPinned {
 		route, current, err := c.readRoute(ctx)
 		if err != nil {
 			return command{}, err

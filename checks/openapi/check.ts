@@ -24,6 +24,11 @@ async function requireData<Data>(call: Promise<{ data?: Data; error?: Schemas["P
   return data;
 }
 
+async function readSequenceHeader(): Promise<{ "Genswitch-Sequence": number }> {
+  const { response } = await api.GET("/v1/route");
+  return { "Genswitch-Sequence": Number(response.headers.get("Genswitch-Sequence")) };
+}
+
 async function waitUntil<Value>(read: () => Promise<Value>, isExpected: (value: Value) => boolean): Promise<Value> {
   for (const deadline = Date.now() + timeoutMilliseconds; ; await sleep(50)) {
     const value = await read();
@@ -90,7 +95,7 @@ async function checkCutover(): Promise<void> {
     chunker: { type: "window", size: 200, overlap: 40 },
     scorer: { type: "bm25" },
   };
-  await requireData(api.POST("/v1/generations", { body: { name: "g2", scheme } }));
+  await requireData(api.POST("/v1/generations", { params: { header: await readSequenceHeader() }, body: { name: "g2", scheme } }));
   await waitUntil(() => requireData(api.GET("/v1/generations/{name}", { params })), (generation) => generation.state === "ready");
   await waitUntil(() => requireData(api.POST("/v1/generations/{name}/verify", { params })), (gate) => gate.passed);
   await requireHits(stemmedQuery, "g1", ["a"]);
@@ -100,9 +105,9 @@ async function checkCutover(): Promise<void> {
   assert.deepEqual([route.active, route.previous, route.pending_partitions], ["g2", "g1", []]);
   await requireHits(stemmedQuery, "g2", ["a", id]);
 
-  await requireData(api.POST("/v1/rollback", { body: { from: "g2" } }));
+  await requireData(api.POST("/v1/rollback", { body: { from: "g2", if_epoch: route.epoch } }));
   await requireHits(stemmedQuery, "g1", ["a"]);
-  const dropped = await api.DELETE("/v1/generations/{name}", { params: { ...params, query: { force: true } } });
+  const dropped = await api.DELETE("/v1/generations/{name}", { params: { ...params, header: await readSequenceHeader(), query: { force: true } } });
   assert.equal(dropped.response.status, 204);
 }
 

@@ -1,4 +1,4 @@
-"""An HTTP client that never retries, and the record of its requests."""
+"""An HTTP client that retries no failure, and the record of its requests."""
 
 import http.client
 import json
@@ -6,7 +6,7 @@ import select
 import threading
 import time
 import urllib.parse
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 Json = dict[str, Any]
@@ -48,6 +48,13 @@ class Client:
         self.thread_state = threading.local()
 
     def send_request(self, method: str, path: str, body: Any = None) -> Response:
+        """Repeats a control change with the sequence that its 428 has. The response starts with the first attempt."""
+        response = self.send_attempt(method, path, body, {})
+        if response.status != 428:
+            return response
+        return replace(self.send_attempt(method, path, body, {"Genswitch-Sequence": response.headers["genswitch-sequence"]}), start=response.start)
+
+    def send_attempt(self, method: str, path: str, body: Any, extra_headers: dict[str, str]) -> Response:
         """Sends body verbatim if it is bytes, and otherwise as JSON."""
         if body is not None and not isinstance(body, bytes):
             body = json.dumps(body, ensure_ascii=False).encode()
@@ -59,7 +66,7 @@ class Client:
         start = time.monotonic()
         try:
             try:
-                connection.request(method, path, body, self.headers)
+                connection.request(method, path, body, self.headers | extra_headers)
             except (BrokenPipeError, ConnectionResetError):
                 pass  # A router may respond before it has read the whole body.
             reply = connection.getresponse()

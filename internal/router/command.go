@@ -6,11 +6,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -19,18 +17,23 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-const (
-	requestIDBytes = 16
-	// inferSequence starts no third call after sequenceReadTimeout.
-	maxSequenceReadCount, sequenceReadTimeout = 8, time.Second
-)
+const requestIDBytes = 16
+
+// missingPreconditionError is a refusal with the code PreconditionRequired.
+type missingPreconditionError struct {
+	error
+	// route has the current sequence and epoch.
+	route *pb.RouteInfo
+}
+
+func (e *missingPreconditionError) Unwrap() error { return e.error }
 
 // callCommand is callControl for a request that changes a generation, the route or a drain. It stores the identity
 // that all attempts share in *identity, which is a field of request.
 func callCommand[Request, Reply any](ctx context.Context, s *server, x *exchange,
 	method func(pb.ControlClient, context.Context, *Request, ...grpc.CallOption) (*Reply, error), request *Request, identity **pb.CommandIdentity,
 ) (*Reply, error) {
-	sequence, err := s.resolveSequence(ctx, x)
+	sequence, err := resolveSequence(ctx, s, x, request)
 	if err != nil {
 		return nil, err
 	}
@@ -75,35 +78,44 @@ func parseSequence(subject, text string) (uint64, error) {
 	return sequence, nil
 }
 
-// resolveSequence returns the client's sequence, or else the one at the time when the request reached this machine.
-func (s *server) resolveSequence(ctx context.Context, x *exchange) (uint64, error) {
+// resolveSequence returns the client's sequence, or the current one if the if_epoch of request rules out a late attempt.
+func resolveSequence(ctx context.Context, s *server, x *exchange, request any) (uint64, error) {
 	if text := x.request.Header.Get(api.SequenceHeader); text != "" {
 		return parseSequence("the header "+api.SequenceHeader, text)
 	}
-	arrivalTime := x.getArrivalTime()
-	return inferSequence(arrivalTime, func() (*pb.GetSequenceResponse, error) {
-		return callControl(ctx, s, func(client pb.ControlClient, ctx context.Context, _ *struct{}, _ ...grpc.CallOption) (*pb.GetSequenceResponse, error) {
-			return client.GetSequence(ctx, &pb.GetSequenceRequest{AgeNanoseconds: int64(time.Since(arrivalTime))})
-		}, nil)
-	})
+	route, err := callControl(ctx, s, pb.ControlClient.GetRoute, &pb.GetRouteRequest{IncludesSequence: true})
+	if err != nil {
+		return 0, err
+	}
+	cause := explainMissingSequence(request, route)
+	if cause == "" {
+		return route.Sequence, nil
+	}
+	x.setSequence(route.Sequence)
+	return 0, &missingPreconditionError{route: route, error: apierror.New(apierror.PreconditionRequired,
+		"%s, so a delayed attempt could undo a later change: repeat it with the header of GET /v1/route, as in curl -H '%s: %d'",
+		cause, api.SequenceHeader, route.Sequence)}
 }
 
-// inferSequence returns the sequence at arrivalTime. The transit times of a call are unknown, so its reply only bounds that
-// sequence. Further calls narrow the bounds, and the lower one is safe but can refuse a request that has no conflict.
-func inferSequence(arrivalTime time.Time, readSequence func() (*pb.GetSequenceResponse, error)) (lowerBound uint64, _ error) {
-	upperBound, start := uint64(math.MaxUint64), time.Now()
-	for readCount := 0; lowerBound < upperBound && readCount < maxSequenceReadCount && (readCount < 2 || time.Since(start) < sequenceReadTimeout); readCount++ {
-		reply, err := readSequence()
-		if err != nil {
-			return 0, err
+// explainMissingSequence returns why request needs a sequence, or "" if its if_epoch suffices.
+func explainMissingSequence(request any, route *pb.RouteInfo) string {
+	var ifEpoch *uint64
+	switch request := request.(type) {
+	case *pb.CutoverRequest:
+		if ifEpoch = request.IfEpoch; ifEpoch != nil && *ifEpoch == route.Epoch && slices.Contains(route.CanceledGenerations, request.Name) {
+			return fmt.Sprintf("the request has only if_epoch, and a request that conflicts with a cutover to %q may have succeeded within epoch %d", request.Name, route.Epoch)
 		}
-		minAge := int64(time.Since(arrivalTime) - maxKernelTick)
-		// A negative age is from the clock of another controller.
-		laterCount := slices.IndexFunc(reply.AgeNanoseconds, func(age int64) bool { return age >= minAge || age < 0 })
-		if laterCount < 0 {
-			laterCount = len(reply.AgeNanoseconds) + 1 // A discarded record may be later too.
+	case *pb.RollbackRequest:
+		ifEpoch = request.IfEpoch
+	case *pb.DropGenerationRequest:
+		if ifEpoch = request.IfEpoch; ifEpoch == nil || request.IfId == 0 {
+			return fmt.Sprintf("the request has neither %s nor both if_id and if_epoch (now %d)", api.SequenceHeader, route.Epoch)
 		}
-		lowerBound, upperBound = max(lowerBound, reply.Sequence-min(reply.Sequence, uint64(laterCount))), min(upperBound, reply.Sequence)
+	default:
+		return "the request has no " + api.SequenceHeader
 	}
-	return min(lowerBound, upperBound), nil
+	if ifEpoch == nil {
+		return fmt.Sprintf("the request has neither %s nor if_epoch (now %d)", api.SequenceHeader, route.Epoch)
+	}
+	return ""
 }

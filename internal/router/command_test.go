@@ -2,46 +2,42 @@ package router
 
 import (
 	"context"
+	"net/http"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/testing/fakeclock"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
-func TestInferredSequenceExcludesCommandsDuringItsOwnCall(t *testing.T) {
-	for name, c := range map[string]struct {
-		requestDelay, replyDelay time.Duration
-		isPersistent             bool
-		expected                 uint64
-	}{
-		"lost request":  {time.Second, 0, false, 2},
-		"lost reply":    {0, time.Second, false, 2},
-		"slow requests": {time.Second, 0, true, 2},
-		"slow replies":  {0, time.Second, true, 1},
+func (*fakeNode) GetRoute(context.Context, *pb.GetRouteRequest) (*pb.RouteInfo, error) {
+	return &pb.RouteInfo{Epoch: 4, Sequence: 7, CanceledGenerations: []string{"canceled"}}, nil
+}
+
+func TestControlChangesRequireAPrecondition(t *testing.T) {
+	f := startFixture(t, &fakeNode{})
+	for target, body := range map[string]string{
+		"POST /v1/generations":                  `{"name": "g2", "scheme": ` + analysis.BenchmarkSchemeJSON + `}`,
+		"POST /v1/generations/g2/pause?if_id=2": "",
+		"POST /v1/generations/g2/resume":        "",
+		"POST /v1/generations/g2/cutover":       `{"if_id": 2, "if_epoch": null}`,
+		"POST /v1/generations/canceled/cutover": `{"if_epoch": 4}`,
+		"DELETE /v1/generations/g2?if_id=2":     "",
+		"DELETE /v1/generations/g2?if_epoch=4":  "",
+		"POST /v1/rollback":                     `{"from": "g2"}`,
+		"POST /v1/nodes/a/drain":                "",
+		"DELETE /v1/nodes/a/drain":              "",
 	} {
-		fakeclock.RunTest(t, func(t *testing.T) {
-			arrivalTime := time.Now()
-			actual, err := inferSequence(arrivalTime, func() (*pb.GetSequenceResponse, error) {
-				age, reply := time.Since(arrivalTime), &pb.GetSequenceResponse{}
-				time.Sleep(c.requestDelay)
-				for _, offset := range []time.Duration{300 * time.Millisecond, -100 * time.Millisecond, -time.Minute} {
-					if recordAge := time.Since(arrivalTime.Add(offset)); recordAge >= age {
-						reply.Sequence, reply.AgeNanoseconds = reply.Sequence+1, append(reply.AgeNanoseconds, int64(recordAge))
-					}
-				}
-				if time.Sleep(c.replyDelay); !c.isPersistent {
-					c.requestDelay, c.replyDelay = 0, 0
-				}
-				return reply, nil
-			})
-			require.NoError(t, err)
-			require.Equal(t, c.expected, actual, name)
-		})
+		reply, text := f.sendRequest(target, strings.NewReader(body))
+		require.Equal(t, http.StatusPreconditionRequired, reply.StatusCode, "%s: %s", target, text)
+		require.Equal(t, "7", reply.Header.Get(api.SequenceHeader))
+		require.Contains(t, text, `curl -H 'Genswitch-Sequence: 7'","sequence":7,"epoch":4`)
 	}
+	f.expectProblem("DELETE /v1/generations/g2?if_epoch=", nil, http.StatusBadRequest, "if_epoch")
 }
 
 // sequenceClient answers a rollback with its attempt_sequence.

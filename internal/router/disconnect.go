@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -24,6 +25,16 @@ type tcpConnection interface {
 	net.Conn
 	syscall.Conn
 	CloseWrite() error
+}
+
+type socketKey struct{}
+
+// attachSocket is the ConnContext of the HTTP server.
+func attachSocket(ctx context.Context, connection net.Conn) context.Context {
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn()
+	}
+	return context.WithValue(ctx, socketKey{}, connection)
 }
 
 // clientSocket is a connection of the API, below any TLS, that can send the first byte of the next response early.

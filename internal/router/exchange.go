@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -140,6 +141,18 @@ func (x *exchange) getQueryBoolean(name string) (bool, error) {
 		return false, newInvalidError("%s is %.40q, expected true or false", name, value)
 	}
 	return value == "true", nil
+}
+
+// getQueryPositiveInteger returns nil if the parameter is absent.
+func (x *exchange) getQueryPositiveInteger(name string) (value *uint64, _ error) {
+	if x.query.Has(name) {
+		parsed, err := strconv.ParseUint(x.query.Get(name), 10, 64)
+		if err != nil || parsed == 0 {
+			return nil, newInvalidError("%s is %.40q, expected a positive integer", name, x.query.Get(name))
+		}
+		value = &parsed
+	}
+	return value, nil
 }
 
 func (x *exchange) checkBodyLength(maxBytes int64) error {

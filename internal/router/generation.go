@@ -1,10 +1,10 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"net/http"
-	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -130,23 +130,24 @@ func (s *server) handleResumeGeneration(ctx context.Context, x *exchange) (respo
 }
 
 func (s *server) setGenerationPaused(ctx context.Context, x *exchange, paused bool) (response, error) {
-	request := &pb.SetGenerationPausedRequest{Name: x.name, Paused: paused}
+	ifID, err := x.getQueryPositiveInteger("if_id")
+	if err != nil {
+		return response{}, err
+	}
+	request := &pb.SetGenerationPausedRequest{Name: x.name, Paused: paused, IfId: getValue(ifID)}
 	info, err := callCommand(ctx, s, x, pb.ControlClient.SetGenerationPaused, request, &request.Identity)
 	return response{body: formatGeneration(info)}, err
 }
 
 func (s *server) handleDropGeneration(ctx context.Context, x *exchange) (response, error) {
-	force, err := x.getQueryBoolean("force")
-	if err != nil {
+	force, forceErr := x.getQueryBoolean("force")
+	ifID, idErr := x.getQueryPositiveInteger("if_id")
+	ifEpoch, epochErr := x.getQueryPositiveInteger("if_epoch")
+	if err := cmp.Or(forceErr, idErr, epochErr); err != nil {
 		return response{}, err
 	}
-	request := &pb.DropGenerationRequest{Name: x.name, Force: force}
-	if x.query.Has("if_id") {
-		if request.IfId, err = strconv.ParseUint(x.query.Get("if_id"), 10, 64); err != nil || request.IfId == 0 {
-			return response{}, newInvalidError("if_id is %.40q, expected a positive integer", x.query.Get("if_id"))
-		}
-	}
-	_, err = callCommand(ctx, s, x, pb.ControlClient.DropGeneration, request, &request.Identity)
+	request := &pb.DropGenerationRequest{Name: x.name, Force: force, IfId: getValue(ifID), IfEpoch: ifEpoch}
+	_, err := callCommand(ctx, s, x, pb.ControlClient.DropGeneration, request, &request.Identity)
 	return response{status: http.StatusNoContent}, err
 }
 

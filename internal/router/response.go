@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"errors"
 	"net/http"
 	"strconv"
 	"sync"
@@ -39,27 +40,28 @@ type problem struct {
 }
 
 var statusByCode = map[apierror.Code]int{
-	apierror.InvalidRequest:     http.StatusBadRequest,
-	apierror.TooLarge:           http.StatusRequestEntityTooLarge,
-	apierror.Unauthenticated:    http.StatusUnauthorized,
-	apierror.Forbidden:          http.StatusForbidden,
-	apierror.NotFound:           http.StatusNotFound,
-	apierror.GenerationGone:     http.StatusGone,
-	apierror.OrgErased:          http.StatusGone,
-	apierror.VersionConflict:    http.StatusConflict,
-	apierror.VersionFenced:      http.StatusConflict,
-	apierror.GenerationExists:   http.StatusConflict,
-	apierror.GenerationNotReady: http.StatusConflict,
-	apierror.GenerationInUse:    http.StatusConflict,
-	apierror.GateFailed:         http.StatusConflict,
-	apierror.NoRollbackTarget:   http.StatusConflict,
-	apierror.EpochConflict:      http.StatusConflict,
-	apierror.InsufficientDisk:   http.StatusConflict,
-	apierror.UnknownDescendants: http.StatusConflict,
-	apierror.RestoreConflict:    http.StatusConflict,
-	apierror.Restoring:          http.StatusServiceUnavailable,
-	apierror.Overloaded:         http.StatusTooManyRequests,
-	apierror.Unavailable:        http.StatusServiceUnavailable,
+	apierror.InvalidRequest:       http.StatusBadRequest,
+	apierror.TooLarge:             http.StatusRequestEntityTooLarge,
+	apierror.Unauthenticated:      http.StatusUnauthorized,
+	apierror.Forbidden:            http.StatusForbidden,
+	apierror.NotFound:             http.StatusNotFound,
+	apierror.GenerationGone:       http.StatusGone,
+	apierror.OrgErased:            http.StatusGone,
+	apierror.VersionConflict:      http.StatusConflict,
+	apierror.VersionFenced:        http.StatusConflict,
+	apierror.GenerationExists:     http.StatusConflict,
+	apierror.GenerationNotReady:   http.StatusConflict,
+	apierror.GenerationInUse:      http.StatusConflict,
+	apierror.GateFailed:           http.StatusConflict,
+	apierror.NoRollbackTarget:     http.StatusConflict,
+	apierror.EpochConflict:        http.StatusConflict,
+	apierror.PreconditionRequired: http.StatusPreconditionRequired,
+	apierror.InsufficientDisk:     http.StatusConflict,
+	apierror.UnknownDescendants:   http.StatusConflict,
+	apierror.RestoreConflict:      http.StatusConflict,
+	apierror.Restoring:            http.StatusServiceUnavailable,
+	apierror.Overloaded:           http.StatusTooManyRequests,
+	apierror.Unavailable:          http.StatusServiceUnavailable,
 }
 
 // classifyError returns the HTTP status and the public form of err. Codes that have a meaning only
@@ -72,7 +74,14 @@ func classifyError(err error) (int, *apierror.Error) {
 	return http.StatusServiceUnavailable, &apierror.Error{Code: apierror.Unavailable, Detail: converted.Detail}
 }
 
-func buildProblem(err error) response { return buildProblemWithStatus(classifyError(err)) }
+func buildProblem(err error) response {
+	result := buildProblemWithStatus(classifyError(err))
+	if missing, isMissing := errors.AsType[*missingPreconditionError](err); isMissing {
+		body := result.body.(*problem)
+		body.Sequence, body.Epoch = &missing.route.Sequence, &missing.route.Epoch
+	}
+	return result
+}
 
 func buildProblemWithStatus(status int, err *apierror.Error, checks ...api.Check) response {
 	public := api.Error{Status: status, Code: string(err.Code), Detail: err.Detail, Checks: checks}

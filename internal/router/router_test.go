@@ -175,7 +175,7 @@ func TestCutoverStatus(t *testing.T) {
 		"behind": `409 {"type":"about:blank","title":"Conflict","status":409,"code":"gate_failed","detail":"generation \"behind\" failed these checks: lag",` +
 			`"checks":[{"name":"built","passed":true,"detail":"","measured":0,"threshold":0,"unit":"failures"},{"name":"lag","passed":false,"detail":"9 s","measured":9,"threshold":5,"unit":"seconds"}]}`,
 	} {
-		reply, text := f.sendRequest("POST /v1/generations/"+name+"/cutover", nil)
+		reply, text := f.sendRequest("POST /v1/generations/"+name+"/cutover", strings.NewReader(`{"if_epoch":1}`))
 		if actual := fmt.Sprint(reply.StatusCode, " ", text); actual != expected {
 			t.Errorf("cutover = %s, expected %s", actual, expected)
 		}

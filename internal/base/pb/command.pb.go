@@ -80,8 +80,6 @@ func (x *CommandIdentity) GetSequence() uint64 {
 type CommandRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The controller's wall time in Unix nanoseconds, from before the commit.
-	Timestamp int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The checks of a cutover that its gate refused. Only the latest such record has their details.
 	FailedGate *GateResult `protobuf:"bytes,21,opt,name=failed_gate,json=failedGate,proto3" json:"failed_gate,omitempty"`
 	// A refused command has no later field.
@@ -98,8 +96,10 @@ type CommandRecord struct {
 	// The generations that the route named before or after the command, if it changed the epoch.
 	RoutedGenerationIds []uint64 `protobuf:"varint,20,rep,packed,name=routed_generation_ids,json=routedGenerationIds,proto3" json:"routed_generation_ids,omitempty"`
 	IsCutover           bool     `protobuf:"varint,22,opt,name=is_cutover,json=isCutover,proto3" json:"is_cutover,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A switch whose if_epoch shows that it repeats the one that began the epoch.
+	IsRetry       bool `protobuf:"varint,46,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandRecord) Reset() {
@@ -137,13 +137,6 @@ func (x *CommandRecord) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
-}
-
-func (x *CommandRecord) GetTimestamp() int64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
 }
 
 func (x *CommandRecord) GetFailedGate() *GateResult {
@@ -219,6 +212,13 @@ func (x *CommandRecord) GetRoutedGenerationIds() []uint64 {
 func (x *CommandRecord) GetIsCutover() bool {
 	if x != nil {
 		return x.IsCutover
+	}
+	return false
+}
+
+func (x *CommandRecord) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
 	}
 	return false
 }
@@ -416,11 +416,9 @@ func (x *CommandHistory) GetRecords() []*CommandRecord {
 }
 
 type GetSequenceRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time since the caller received its command. Later commands are not counted.
-	AgeNanoseconds int64 `protobuf:"varint,1,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSequenceRequest) Reset() {
@@ -453,19 +451,9 @@ func (*GetSequenceRequest) Descriptor() ([]byte, []int) {
 	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *GetSequenceRequest) GetAgeNanoseconds() int64 {
-	if x != nil {
-		return x.AgeNanoseconds
-	}
-	return 0
-}
-
 type GetSequenceResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// It can include the commands that ended while the request was in transit.
-	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The age of each record up to sequence when the response was sent, newest first.
-	AgeNanoseconds []int64 `protobuf:"varint,2,rep,packed,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The version of the committed map.
 	MapVersion    uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -509,13 +497,6 @@ func (x *GetSequenceResponse) GetSequence() uint64 {
 	return 0
 }
 
-func (x *GetSequenceResponse) GetAgeNanoseconds() []int64 {
-	if x != nil {
-		return x.AgeNanoseconds
-	}
-	return nil
-}
-
 func (x *GetSequenceResponse) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -531,11 +512,10 @@ const file_command_proto_rawDesc = "" +
 	"\x0fCommandIdentity\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x84\x04\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x87\x04\n" +
 	"\rCommandRecord\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x129\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x129\n" +
 	"\vfailed_gate\x18\x15 \x01(\v2\x18.genswitch.v1.GateResultR\n" +
 	"failedGate\x12!\n" +
 	"\frefusal_code\x18\x03 \x01(\tR\vrefusalCode\x12%\n" +
@@ -549,7 +529,8 @@ const file_command_proto_rawDesc = "" +
 	" \x01(\bR\x0fhasChangedEpoch\x122\n" +
 	"\x15routed_generation_ids\x18\x14 \x03(\x04R\x13routedGenerationIds\x12\x1d\n" +
 	"\n" +
-	"is_cutover\x18\x16 \x01(\bR\tisCutover\"\xaf\x01\n" +
+	"is_cutover\x18\x16 \x01(\bR\tisCutover\x12\x19\n" +
+	"\bis_retry\x18. \x01(\bR\aisRetryJ\x04\b\x02\x10\x03\"\xaf\x01\n" +
 	"\tGateCheck\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
@@ -564,12 +545,10 @@ const file_command_proto_rawDesc = "" +
 	"\x06checks\x18\x02 \x03(\v2\x17.genswitch.v1.GateCheckR\x06checks\"c\n" +
 	"\x0eCommandHistory\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
-	"\arecords\x18\x02 \x03(\v2\x1b.genswitch.v1.CommandRecordR\arecords\"=\n" +
-	"\x12GetSequenceRequest\x12'\n" +
-	"\x0fage_nanoseconds\x18\x01 \x01(\x03R\x0eageNanoseconds\"{\n" +
+	"\arecords\x18\x02 \x03(\v2\x1b.genswitch.v1.CommandRecordR\arecords\"\x14\n" +
+	"\x12GetSequenceRequest\"R\n" +
 	"\x13GetSequenceResponse\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fage_nanoseconds\x18\x02 \x03(\x03R\x0eageNanoseconds\x12\x1f\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
 	"mapVersionB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 

@@ -48,7 +48,6 @@ func (m *CommandRecord) CloneVT() *CommandRecord {
 		return (*CommandRecord)(nil)
 	}
 	r := new(CommandRecord)
-	r.Timestamp = m.Timestamp
 	r.FailedGate = m.FailedGate.CloneVT()
 	r.RefusalCode = m.RefusalCode
 	r.RefusalDetail = m.RefusalDetail
@@ -59,6 +58,7 @@ func (m *CommandRecord) CloneVT() *CommandRecord {
 	r.HasChangedMap = m.HasChangedMap
 	r.HasChangedEpoch = m.HasChangedEpoch
 	r.IsCutover = m.IsCutover
+	r.IsRetry = m.IsRetry
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -158,7 +158,6 @@ func (m *GetSequenceRequest) CloneVT() *GetSequenceRequest {
 		return (*GetSequenceRequest)(nil)
 	}
 	r := new(GetSequenceRequest)
-	r.AgeNanoseconds = m.AgeNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -177,11 +176,6 @@ func (m *GetSequenceResponse) CloneVT() *GetSequenceResponse {
 	r := new(GetSequenceResponse)
 	r.Sequence = m.Sequence
 	r.MapVersion = m.MapVersion
-	if rhs := m.AgeNanoseconds; rhs != nil {
-		tmpContainer := make([]int64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.AgeNanoseconds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -224,9 +218,6 @@ func (this *CommandRecord) EqualVT(that *CommandRecord) bool {
 	if string(this.RequestId) != string(that.RequestId) {
 		return false
 	}
-	if this.Timestamp != that.Timestamp {
-		return false
-	}
 	if this.RefusalCode != that.RefusalCode {
 		return false
 	}
@@ -264,6 +255,9 @@ func (this *CommandRecord) EqualVT(that *CommandRecord) bool {
 		return false
 	}
 	if this.IsCutover != that.IsCutover {
+		return false
+	}
+	if this.IsRetry != that.IsRetry {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -388,9 +382,6 @@ func (this *GetSequenceRequest) EqualVT(that *GetSequenceRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.AgeNanoseconds != that.AgeNanoseconds {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -409,15 +400,6 @@ func (this *GetSequenceResponse) EqualVT(that *GetSequenceResponse) bool {
 	}
 	if this.Sequence != that.Sequence {
 		return false
-	}
-	if len(this.AgeNanoseconds) != len(that.AgeNanoseconds) {
-		return false
-	}
-	for i, vx := range this.AgeNanoseconds {
-		vy := that.AgeNanoseconds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if this.MapVersion != that.MapVersion {
 		return false
@@ -506,6 +488,18 @@ func (m *CommandRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRetry {
+		i--
+		if m.IsRetry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsCutover {
 		i--
@@ -614,11 +608,6 @@ func (m *CommandRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusalCode)))
 		i--
 		dAtA[i] = 0x1a
-	}
-	if m.Timestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
-		i--
-		dAtA[i] = 0x10
 	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
@@ -841,11 +830,6 @@ func (m *GetSequenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AgeNanoseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeNanoseconds))
-		i--
-		dAtA[i] = 0x8
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -884,27 +868,6 @@ func (m *GetSequenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.AgeNanoseconds) > 0 {
-		var pksize2 int
-		for _, num := range m.AgeNanoseconds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num1 := range m.AgeNanoseconds {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x12
-	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
@@ -939,9 +902,6 @@ func (m *CommandRecord) SizeVT() (n int) {
 	l = len(m.RequestId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Timestamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
 	}
 	l = len(m.RefusalCode)
 	if l > 0 {
@@ -982,6 +942,9 @@ func (m *CommandRecord) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsCutover {
+		n += 3
+	}
+	if m.IsRetry {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1063,9 +1026,6 @@ func (m *GetSequenceRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.AgeNanoseconds != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeNanoseconds))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1078,13 +1038,6 @@ func (m *GetSequenceResponse) SizeVT() (n int) {
 	_ = l
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
-	}
-	if len(m.AgeNanoseconds) > 0 {
-		l = 0
-		for _, e := range m.AgeNanoseconds {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
@@ -1260,25 +1213,6 @@ func (m *CommandRecord) UnmarshalVT(dAtA []byte) error {
 				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
-			}
-			m.Timestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Timestamp |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusalCode", wireType)
@@ -1596,6 +1530,26 @@ func (m *CommandRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCutover = bool(v != 0)
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2046,25 +2000,6 @@ func (m *GetSequenceRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetSequenceRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AgeNanoseconds", wireType)
-			}
-			m.AgeNanoseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AgeNanoseconds |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2134,82 +2069,6 @@ func (m *GetSequenceResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 2:
-			if wireType == 0 {
-				var v int64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= int64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.AgeNanoseconds = append(m.AgeNanoseconds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.AgeNanoseconds) == 0 {
-					m.AgeNanoseconds = make([]int64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= int64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.AgeNanoseconds = append(m.AgeNanoseconds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field AgeNanoseconds", wireType)
 			}
 		case 3:
 			if wireType != 0 {

@@ -2488,10 +2488,12 @@ func (x *GetGenerationRequest) GetCutoverSequence() uint64 {
 }
 
 type SetGenerationPausedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Paused        bool                   `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
-	Identity      *CommandIdentity       `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Paused bool                   `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	// If not 0, the ID that the generation must have.
+	IfId          uint64           `protobuf:"varint,46,opt,name=if_id,json=ifId,proto3" json:"if_id,omitempty"`
+	Identity      *CommandIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2540,6 +2542,13 @@ func (x *SetGenerationPausedRequest) GetPaused() bool {
 	return false
 }
 
+func (x *SetGenerationPausedRequest) GetIfId() uint64 {
+	if x != nil {
+		return x.IfId
+	}
+	return 0
+}
+
 func (x *SetGenerationPausedRequest) GetIdentity() *CommandIdentity {
 	if x != nil {
 		return x.Identity
@@ -2553,6 +2562,7 @@ type DropGenerationRequest struct {
 	Force bool                   `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// If not 0, the ID that the generation must have.
 	IfId          uint64           `protobuf:"varint,3,opt,name=if_id,json=ifId,proto3" json:"if_id,omitempty"`
+	IfEpoch       *uint64          `protobuf:"varint,46,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	Identity      *CommandIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2605,6 +2615,13 @@ func (x *DropGenerationRequest) GetForce() bool {
 func (x *DropGenerationRequest) GetIfId() uint64 {
 	if x != nil {
 		return x.IfId
+	}
+	return 0
+}
+
+func (x *DropGenerationRequest) GetIfEpoch() uint64 {
+	if x != nil && x.IfEpoch != nil {
+		return *x.IfEpoch
 	}
 	return 0
 }
@@ -3107,9 +3124,11 @@ type RouteInfo struct {
 	// rollback_target was left by a rollback.
 	IsTargetRejected bool `protobuf:"varint,8,opt,name=is_target_rejected,json=isTargetRejected,proto3" json:"is_target_rejected,omitempty"`
 	// CommandHistory.sequence, if it was requested.
-	Sequence      uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// With sequence: the generations to which a cutover from the start of this epoch would be refused.
+	CanceledGenerations []string `protobuf:"bytes,46,rep,name=canceled_generations,json=canceledGenerations,proto3" json:"canceled_generations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RouteInfo) Reset() {
@@ -3203,6 +3222,13 @@ func (x *RouteInfo) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *RouteInfo) GetCanceledGenerations() []string {
+	if x != nil {
+		return x.CanceledGenerations
+	}
+	return nil
 }
 
 type AppendBatchRequest struct {
@@ -4051,16 +4077,19 @@ const file_control_proto_rawDesc = "" +
 	"\x14GetGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x10cutover_sequence\x18< \x01(\x04H\x00R\x0fcutoverSequence\x88\x01\x01B\x13\n" +
-	"\x11_cutover_sequence\"\x83\x01\n" +
+	"\x11_cutover_sequence\"\x98\x01\n" +
 	"\x1aSetGenerationPausedRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06paused\x18\x02 \x01(\bR\x06paused\x129\n" +
-	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"\x91\x01\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x13\n" +
+	"\x05if_id\x18. \x01(\x04R\x04ifId\x129\n" +
+	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"\xbe\x01\n" +
 	"\x15DropGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x13\n" +
-	"\x05if_id\x18\x03 \x01(\x04R\x04ifId\x129\n" +
-	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"\x18\n" +
+	"\x05if_id\x18\x03 \x01(\x04R\x04ifId\x12\x1e\n" +
+	"\bif_epoch\x18. \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x129\n" +
+	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentityB\v\n" +
+	"\t_if_epoch\"\x18\n" +
 	"\x16DropGenerationResponse\"-\n" +
 	"\x17VerifyGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xcc\x01\n" +
@@ -4091,7 +4120,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\"7\n" +
 	"\x10SplitOrgResponse\x12#\n" +
-	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\xce\x02\n" +
+	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\x81\x03\n" +
 	"\tRouteInfo\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\tR\x06active\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\tR\bprevious\x12\x14\n" +
@@ -4101,7 +4130,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0frollback_target\x18\x06 \x01(\tR\x0erollbackTarget\x12$\n" +
 	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\x12,\n" +
 	"\x12is_target_rejected\x18\b \x01(\bR\x10isTargetRejected\x12\x1a\n" +
-	"\bsequence\x18\t \x01(\x04R\bsequence\"\x86\x01\n" +
+	"\bsequence\x18\t \x01(\x04R\bsequence\x121\n" +
+	"\x14canceled_generations\x18. \x03(\tR\x13canceledGenerations\"\x86\x01\n" +
 	"\x12AppendBatchRequest\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.genswitch.v1.AppendRequestR\x06record\x12;\n" +
 	"\n" +
@@ -4429,6 +4459,7 @@ func file_control_proto_init() {
 	file_control_proto_msgTypes[5].OneofWrappers = []any{}
 	file_control_proto_msgTypes[26].OneofWrappers = []any{}
 	file_control_proto_msgTypes[32].OneofWrappers = []any{}
+	file_control_proto_msgTypes[34].OneofWrappers = []any{}
 	file_control_proto_msgTypes[37].OneofWrappers = []any{}
 	file_control_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}

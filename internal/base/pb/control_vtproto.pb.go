@@ -916,6 +916,7 @@ func (m *SetGenerationPausedRequest) CloneVT() *SetGenerationPausedRequest {
 	r := new(SetGenerationPausedRequest)
 	r.Name = m.Name
 	r.Paused = m.Paused
+	r.IfId = m.IfId
 	r.Identity = m.Identity.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -937,6 +938,10 @@ func (m *DropGenerationRequest) CloneVT() *DropGenerationRequest {
 	r.Force = m.Force
 	r.IfId = m.IfId
 	r.Identity = m.Identity.CloneVT()
+	if rhs := m.IfEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.IfEpoch = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1144,6 +1149,11 @@ func (m *RouteInfo) CloneVT() *RouteInfo {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.PendingPartitions = tmpContainer
+	}
+	if rhs := m.CanceledGenerations; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CanceledGenerations = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2771,6 +2781,9 @@ func (this *SetGenerationPausedRequest) EqualVT(that *SetGenerationPausedRequest
 	if this.Paused != that.Paused {
 		return false
 	}
+	if this.IfId != that.IfId {
+		return false
+	}
 	if !this.Identity.EqualVT(that.Identity) {
 		return false
 	}
@@ -2797,6 +2810,9 @@ func (this *DropGenerationRequest) EqualVT(that *DropGenerationRequest) bool {
 		return false
 	}
 	if this.IfId != that.IfId {
+		return false
+	}
+	if p, q := this.IfEpoch, that.IfEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if !this.Identity.EqualVT(that.Identity) {
@@ -3060,6 +3076,15 @@ func (this *RouteInfo) EqualVT(that *RouteInfo) bool {
 	}
 	if this.Sequence != that.Sequence {
 		return false
+	}
+	if len(this.CanceledGenerations) != len(that.CanceledGenerations) {
+		return false
+	}
+	for i, vx := range this.CanceledGenerations {
+		vy := that.CanceledGenerations[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5951,6 +5976,13 @@ func (m *SetGenerationPausedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.IfId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Paused {
 		i--
 		if m.Paused {
@@ -6012,6 +6044,13 @@ func (m *DropGenerationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.IfEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IfId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfId))
@@ -6520,6 +6559,17 @@ func (m *RouteInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CanceledGenerations) > 0 {
+		for iNdEx := len(m.CanceledGenerations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CanceledGenerations[iNdEx])
+			copy(dAtA[i:], m.CanceledGenerations[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CanceledGenerations[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
@@ -8149,6 +8199,9 @@ func (m *SetGenerationPausedRequest) SizeVT() (n int) {
 	if m.Paused {
 		n += 2
 	}
+	if m.IfId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfId))
+	}
 	if m.Identity != nil {
 		l = m.Identity.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8172,6 +8225,9 @@ func (m *DropGenerationRequest) SizeVT() (n int) {
 	}
 	if m.IfId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfId))
+	}
+	if m.IfEpoch != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.IfEpoch))
 	}
 	if m.Identity != nil {
 		l = m.Identity.SizeVT()
@@ -8381,6 +8437,12 @@ func (m *RouteInfo) SizeVT() (n int) {
 	}
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if len(m.CanceledGenerations) > 0 {
+		for _, s := range m.CanceledGenerations {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14990,6 +15052,25 @@ func (m *SetGenerationPausedRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Paused = bool(v != 0)
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfId", wireType)
+			}
+			m.IfId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
@@ -15148,6 +15229,26 @@ func (m *DropGenerationRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfEpoch = &v
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
@@ -16525,6 +16626,38 @@ func (m *RouteInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanceledGenerations", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CanceledGenerations = append(m.CanceledGenerations, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
@@ -56,36 +55,11 @@ func conflictsWithCutover(record, later *pb.CommandRecord) bool {
 }
 
 // GetSequence returns the sequence for a new command.
-func (s *Service) GetSequence(ctx context.Context, request *pb.GetSequenceRequest) (*pb.GetSequenceResponse, error) {
-	// The instant is taken before the barrier, which can be slow.
-	now := fault.GetWallTime().UnixNano()
+func (s *Service) GetSequence(ctx context.Context, _ *pb.GetSequenceRequest) (*pb.GetSequenceResponse, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.GetSequenceResponse, error) {
 		current, err := c.readMap(ctx)
-		if err != nil {
-			return nil, err
-		}
-		response := &pb.GetSequenceResponse{Sequence: current.Commands.GetSequence(), MapVersion: current.Version}
-		for i, record := range slices.Backward(current.Commands.GetRecords()) {
-			// A timestamp in the future is from another clock. A lower sequence is always safe, but refuses more.
-			if record.Timestamp <= now-request.AgeNanoseconds || record.Timestamp > fault.GetWallTime().UnixNano() {
-				response.AgeNanoseconds = listRecordAges(current.Commands.Records[:i+1])
-				return response, nil
-			}
-			response.Sequence--
-		}
-		// If any record was discarded, the request may precede it, and gets an expired sequence.
-		response.Sequence = max(response.Sequence, 1) - 1
-		return response, nil
+		return &pb.GetSequenceResponse{Sequence: current.GetCommands().GetSequence(), MapVersion: current.GetVersion()}, err
 	})
-}
-
-// listRecordAges starts with the last record.
-func listRecordAges(records []*pb.CommandRecord) (ages []int64) {
-	now := fault.GetWallTime().UnixNano()
-	for _, record := range slices.Backward(records) {
-		ages = append(ages, now-record.Timestamp)
-	}
-	return ages
 }
 
 // commitCommand applies or refuses the command and records that, unless an earlier attempt is recorded.
@@ -109,7 +83,7 @@ func (c *controller) commitCommand(ctx context.Context, attempt command) (update
 				clearGateDetails(next.Commands)
 			}
 		}
-		record.RequestId, record.Timestamp = attempt.identity.GetRequestId(), fault.GetWallTime().UnixNano()
+		record.RequestId = attempt.identity.GetRequestId()
 		records := append(next.Commands.GetRecords(), record)
 		next.Commands = &pb.CommandHistory{Sequence: next.Commands.GetSequence() + 1, Records: records[max(len(records)-maxCommandCount, 0):]}
 		return nil

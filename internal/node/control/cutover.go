@@ -150,7 +150,7 @@ func (c *cutover) planRoute(m *pb.ClusterMap, candidate *pb.Generation) (*pb.Rou
 // commitSwitch commits the cutover or its refusal. It calls applyGate only if the route needs a change.
 func (c *cutover) commitSwitch(ctx context.Context, applyGate func(next *pb.ClusterMap) error) (*pb.ClusterMap, *pb.CommandRecord, error) {
 	apply := func(next *pb.ClusterMap, record *pb.CommandRecord) error {
-		record.IsCutover = true
+		record.IsCutover, record.IsRetry = true, hasOtherEpoch(next, c.request.IfEpoch)
 		candidate, err := findTarget(next.Configuration, c.request.Name, record)
 		if err != nil {
 			return err

@@ -230,6 +230,9 @@ func (s *Service) SetGenerationPaused(ctx context.Context, request *pb.SetGenera
 		if err != nil {
 			return err
 		}
+		if err := checkID(generation, request.IfId); err != nil {
+			return err
+		}
 		if generation.Paused = request.Paused; !request.Paused {
 			return nil
 		}
@@ -274,7 +277,7 @@ func applyDrop(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.DropGe
 		_, err = findTarget(next.DeliveredConfiguration, request.Name, record)
 		return err
 	}
-	if err := cmp.Or(checkID(generation, request.IfId), checkUnused(configuration.Route, generation, request.Force)); err != nil {
+	if err := cmp.Or(checkID(generation, request.IfId), checkEpoch(next, request.IfEpoch, false), checkUnused(configuration.Route, generation, request.Force)); err != nil {
 		return err
 	}
 	if configuration.Route.PreviousGenerationId == generation.Id {

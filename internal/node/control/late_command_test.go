@@ -3,7 +3,6 @@ package control
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -12,21 +11,18 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-func TestRequestThatArrivedBeforeTheHistoryIsRefused(t *testing.T) {
+func TestRequestThatWasIssuedBeforeTheHistoryIsRefused(t *testing.T) {
 	for _, discardHistory := range []func(*fixture){(*fixture).overflowHistory, func(f *fixture) {
 		_, err := f.RemoveNodes(f.t.Context(), &pb.RemoveNodesRequest{RecoveryNumber: 1})
 		require.NoError(f.t, err)
 	}} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.createReadyGeneration("g2")
-			arrivalTime := time.Now()
-			time.Sleep(time.Second)
+			late := f.issueCommand("late")
 			require.NoError(t, f.sendAttempt("cutover", nil))
 			require.NoError(t, f.sendAttempt("rollback", nil))
 			discardHistory(f)
-			response, err := f.GetSequence(t.Context(), &pb.GetSequenceRequest{AgeNanoseconds: int64(time.Since(arrivalTime))})
-			require.NoError(t, err)
-			f.expectCode(apierror.CommandExpired)(nil, f.sendAttempt("cutover", &pb.CommandIdentity{RequestId: []byte("late"), Sequence: response.Sequence}))
+			f.expectCode(apierror.CommandExpired)(nil, f.sendAttempt("cutover", late))
 			require.NoError(t, f.sendAttempt("cutover", f.issueCommand("new")))
 		})
 	}
@@ -60,5 +56,37 @@ func TestRollbackDuringVerificationCancelsTheCutoverAfterIt(t *testing.T) {
 		close(release)
 		require.NoError(t, verification.Wait())
 		f.expectCode(apierror.EpochConflict)(nil, f.sendAttempt("cutover", pinned))
+	})
+}
+
+func TestRouteListsConflictsThatTheEpochDoesNotShow(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		expectCanceled := func(expected ...string) {
+			t.Helper()
+			route, err := f.GetRoute(t.Context(), &pb.GetRouteRequest{IncludesSequence: true})
+			require.NoError(t, err)
+			require.Equal(t, expected, route.CanceledGenerations)
+		}
+		f.createReadyGeneration("g2")
+		expectCanceled()
+		require.NoError(t, f.sendAttempt("drop", nil))
+		f.createReadyGeneration("g2")
+		expectCanceled("g2")
+		for range 2 {
+			f.expectRoute("g2", "g1", 2)(f.cutOver("g2", new(uint64(1))))
+			expectCanceled()
+		}
+		f.expectRoute("g2", "g1", 2)(f.cutOver("g2", new(uint64(2))))
+		expectCanceled("g1")
+		for range 2 {
+			f.expectRollback("g1", "g2", 3)(f.rollBack("g2", new(uint64(2))))
+			expectCanceled()
+		}
+		f.expectRollback("g1", "g2", 3)(f.rollBack("g2", new(uint64(3))))
+		expectCanceled("g2")
+		f.overflowHistory()
+		expectCanceled("g1", "g2")
+		require.NoError(t, f.sendAttempt("cutover", nil))
+		expectCanceled()
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -85,8 +84,7 @@ func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 // the same values to two recoveries from the same disks.
 func skipLostCounters(next *pb.ClusterMap, recoveryNumber uint64) {
 	configuration := next.Configuration
-	// The record without a target separates new requests from those that preceded the discarded records. See GetSequence.
-	next.Commands = &pb.CommandHistory{Sequence: next.Commands.GetSequence(), Records: []*pb.CommandRecord{{Timestamp: fault.GetWallTime().UnixNano()}}}
+	next.Commands = &pb.CommandHistory{Sequence: next.Commands.GetSequence()}
 	for _, counter := range []*uint64{&next.Version, &next.Commands.Sequence, &configuration.Revision, &configuration.LastGenerationId, &configuration.Route.Epoch} {
 		*counter = max(*counter+RecoveryGap, recoveryNumber)
 	}

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -26,10 +27,32 @@ func (s *Service) GetRoute(ctx context.Context, request *pb.GetRouteRequest) (*p
 		}
 		info := c.describeRoute(current)
 		if request.GetIncludesSequence() {
-			info.Sequence = current.Commands.GetSequence()
+			info.Sequence, info.CanceledGenerations = current.Commands.GetSequence(), listCanceledGenerations(current)
 		}
 		return info, nil
 	})
+}
+
+// listCanceledGenerations returns the generations to which a cutover from the start of this epoch would be refused. Conflicting
+// commands can succeed without a new epoch, such as a drop, or a rollback that only cancels a cutover.
+func listCanceledGenerations(m *pb.ClusterMap) (names []string) {
+	var later []*pb.CommandRecord
+	// A full history may have discarded the start of the epoch.
+	isComplete := len(m.Commands.GetRecords()) < maxCommandCount
+	for _, record := range slices.Backward(m.Commands.GetRecords()) {
+		if record.HasChangedEpoch {
+			isComplete = true
+			break
+		} else if !record.IsRetry {
+			later = append(later, record)
+		}
+	}
+	for _, generation := range m.Configuration.Generations {
+		if !isComplete || checkConflicts(&pb.CommandRecord{GenerationName: generation.Name}, later, conflictsWithCutover) != nil {
+			names = append(names, generation.Name)
+		}
+	}
+	return names
 }
 
 func (c *controller) describeRoute(m *pb.ClusterMap) *pb.RouteInfo {
@@ -78,12 +101,16 @@ func switchRoute(next *pb.ClusterMap, route *pb.Route, change *pb.RouteChange) {
 	change.Revision = next.Configuration.Revision + 1
 }
 
+func hasOtherEpoch(m *pb.ClusterMap, ifEpoch *uint64) bool {
+	return ifEpoch != nil && *ifEpoch != m.Configuration.Route.Epoch
+}
+
 // checkEpoch enforces if_epoch. isRepeated says that the last route change had the effect that
 // this request asks for. If it also had the same if_epoch, this is its retry, and a conflict would
 // wrongly tell the client that the request was not applied.
 func checkEpoch(m *pb.ClusterMap, ifEpoch *uint64, isRepeated bool) error {
 	epoch, lastIfEpoch := m.Configuration.Route.Epoch, m.RouteChange.IfEpoch
-	if ifEpoch == nil || *ifEpoch == epoch || isRepeated && lastIfEpoch != nil && *lastIfEpoch == *ifEpoch {
+	if !hasOtherEpoch(m, ifEpoch) || isRepeated && lastIfEpoch != nil && *lastIfEpoch == *ifEpoch {
 		return nil
 	}
 	return apierror.New(apierror.EpochConflict, "if_epoch is %d, but the route is at epoch %d", *ifEpoch, epoch)
@@ -163,6 +190,7 @@ func applyRollback(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.Ro
 	record.IsWithdrawal = true
 	route := next.Configuration.Route
 	isRepeated := next.RouteChange.IsRollback && from.Id == getLastLeftID(route)
+	record.IsRetry = hasOtherEpoch(next, request.IfEpoch)
 	if err := checkEpoch(next, request.IfEpoch, isRepeated); err != nil || isRepeated {
 		return err
 	}

@@ -72,11 +72,12 @@ func (f *proxyFixture) submitSearch(query, filter string) {
 	f.waitUntil(`(document.querySelector("#search").requestSubmit(), true)`)
 }
 
-func TestConsoleShowsTrueState(t *testing.T) {
+// startProxyFixture returns a console that shows g1 as active and g2 as ready.
+func startProxyFixture(t *testing.T) *proxyFixture {
 	f := &proxyFixture{operatorFixture: &operatorFixture{browser: startBrowser(t)}}
 	f.cluster = testcluster.Start(t, localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 1})
 	f.api = client.New(f.cluster.GetRouterURLs(), f.cluster.Token)
-	defer f.api.Close()
+	t.Cleanup(f.api.Close)
 	routerURL, err := url.Parse(f.cluster.GetRouterURLs()[0])
 	require.NoError(t, err)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -86,14 +87,18 @@ func TestConsoleShowsTrueState(t *testing.T) {
 		}
 		handler.(http.Handler).ServeHTTP(writer, request)
 	}))
-	defer proxy.Close()
-	defer proxy.CloseClientConnections()
+	t.Cleanup(proxy.Close)
+	t.Cleanup(proxy.CloseClientConnections)
 	f.url = proxy.URL
 	f.putTicket(1)
 	f.loadPage()
 	f.signIn(f.cluster.Token)
 	f.buildGeneration("g2")
+	return f
+}
 
+func TestConsoleShowsTrueState(t *testing.T) {
+	f := startProxyFixture(t)
 	for _, step := range []struct {
 		name  string
 		check func()

@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"bufio"
+	"errors"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,45 +16,80 @@ import (
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
-// queueRequest writes a request to the socket of a router. The result waits for its status.
-func (f *fixture) queueRequest(method, url, token, requestID string) (readStatus func() int) {
-	request, err := http.NewRequestWithContext(f.t.Context(), method, url, nil)
+// rawCommand is a control request that bypasses the Go client. Empty fields are not sent.
+type rawCommand struct{ method, url, body, sequence, requestID string }
+
+// queueRequest writes a request to the socket of a router. The result waits for its status and its sequence.
+func (f *fixture) queueRequest(command rawCommand) (readResponse func() (status int, sequence string)) {
+	request, err := http.NewRequestWithContext(f.t.Context(), command.method, command.url, strings.NewReader(command.body))
 	require.NoError(f.t, err)
-	request.Header.Set("Authorization", "Bearer "+token)
-	request.Header.Set(api.RequestIDHeader, requestID)
+	for name, value := range map[string]string{"Authorization": "Bearer " + f.Token, api.RequestIDHeader: command.requestID, api.SequenceHeader: command.sequence} {
+		if value != "" {
+			request.Header.Set(name, value)
+		}
+	}
 	connection, err := net.Dial("tcp", request.Host)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connection.Close() })
 	require.NoError(f.t, request.Write(connection))
-	return func() int {
+	return func() (int, string) {
 		response, err := http.ReadResponse(bufio.NewReader(connection), request)
 		require.NoError(f.t, err)
 		require.NoError(f.t, response.Body.Close())
-		return response.StatusCode
+		return response.StatusCode, response.Header.Get(api.SequenceHeader)
 	}
 }
 
-func TestLateCommandsUndoNothing(t *testing.T) {
-	cluster := startParallelFixture(t, localcluster.Config{RouterCount: 2, PartitionCount: 1})
-	urls := cluster.GetRouterURLs()
-	f := connectFixture(t, urls[:1], cluster.Token)
-	f.buildNewGeneration()
-	path := "/v1/generations/" + f.getNewGeneration().Name
+func (f *fixture) requireStatus(expected int, command rawCommand) (sequence string) {
+	f.t.Helper()
+	status, sequence := f.queueRequest(command)()
+	require.Equal(f.t, expected, status, "%+v", command)
+	return sequence
+}
 
-	require.NoError(t, cluster.Routers[1].Pause())
+func TestLateCommandsUndoNothing(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, PartitionCount: 1})
+	f.api = f.routerClients[0]
+	f.buildNewGeneration()
+	urls, path := f.GetRouterURLs(), "/v1/generations/"+newGeneration
+	readSequence := func() string {
+		return f.requireStatus(http.StatusOK, rawCommand{method: http.MethodGet, url: urls[0] + "/v1/route"})
+	}
+	newCutover := func(body, sequence string) rawCommand {
+		return rawCommand{method: http.MethodPost, url: urls[1] + path + "/cutover", body: body, sequence: sequence}
+	}
+	statusByCutover := map[rawCommand]int{
+		newCutover("", ""): http.StatusPreconditionRequired, newCutover(`{"if_epoch": 1}`, ""): http.StatusConflict, newCutover("", readSequence()): http.StatusConflict,
+	}
+
+	require.NoError(t, f.Routers[1].Pause())
 	// The signal is asynchronous.
 	for probe := client.New(urls[1:], "", client.WithoutRetries(), client.WithAttemptTimeout(time.Second)); probe.CheckReady(t.Context()) == nil; {
 	}
-	readStatus := f.queueRequest(http.MethodPost, urls[1]+path+"/cutover", cluster.Token, "")
-	time.Sleep(time.Second) // The request's age must exceed the rounding of the kernel and the latency of one call.
+	queued := map[rawCommand]func() (int, string){}
+	for cutover := range statusByCutover {
+		queued[cutover] = f.queueRequest(cutover)
+	}
 	f.cutOver()
 	f.rollBack()
-	require.NoError(t, cluster.Routers[1].Resume())
-	require.Equal(t, http.StatusConflict, readStatus())
+	require.NoError(t, f.Routers[1].Resume())
+	for cutover, expected := range statusByCutover {
+		status, _ := queued[cutover]()
+		require.Equal(t, expected, status, "%+v", cutover)
+		// This attempt has waited in a proxy, and not in the router's socket.
+		f.requireStatus(expected, cutover)
+	}
+	// A further rollback succeeds without a new epoch.
+	f.rollBack()
+	f.requireStatus(http.StatusPreconditionRequired, newCutover(`{"if_epoch": 3}`, ""))
+	route, err := f.api.GetRoute(f.ctx)
+	require.NoError(t, errors.Join(err, checkRoute(route, oldGeneration)))
 
 	ids := []uint64{f.getNewGeneration().ID}
+	drop := rawCommand{method: http.MethodDelete, url: urls[0] + path + "?force=true", requestID: "drop"}
+	drop.sequence = f.requireStatus(http.StatusPreconditionRequired, drop)
 	for range 2 {
-		require.Equal(t, http.StatusNoContent, f.queueRequest(http.MethodDelete, urls[0]+path+"?force=true", cluster.Token, "drop")())
+		f.requireStatus(http.StatusNoContent, drop)
 		f.createNewGeneration(true)
 		ids = append(ids, f.getNewGeneration().ID)
 	}

@@ -18,8 +18,8 @@ const PROBE_TIMEOUT_MILLISECONDS = 5000;
 
 /** @type {Record<string, string>} The cause and the next step, for codes whose detail names parameters that the operator never typed. */
 const MESSAGE_BY_CODE = {
-  epoch_conflict: "Someone else has changed the route or this generation in the meantime, so nothing was changed. Review them first.",
-  generation_gone: "That generation has been dropped, and its name now belongs to a newer one, which was kept. Close this dialog and review it.",
+  epoch_conflict: "Someone else has changed the route or this generation in the meantime, so nothing was changed. Close any dialog, and review them first.",
+  generation_gone: "That generation has been dropped, and its name now belongs to a newer one, which is unchanged. Close any dialog, and review it.",
 };
 
 /** An error response, or with the status 0, no response. */
@@ -69,11 +69,11 @@ async function abortIfUnresponsive(request) {
  * @param {string} method
  * @param {string[]} segments The path after /v1, without percent-encoding.
  * @param {object} [body]
- * @param {{parameters?: Record<string, string>, signal?: AbortSignal, onStatus?: (status: number) => void, isCommand?: boolean}} [options]
- *   A command takes effect at most once, and not after a conflicting change, however late the network delivers it.
+ * @param {{parameters?: Record<string, string>, signal?: AbortSignal, onResponse?: (response: Response) => void, sequence?: string}} [options]
+ *   A change needs sequence. It then takes effect at most once, and not after a conflicting change that followed readSequence.
  * @returns {Promise<any>} The JSON of the response, or null if it has none.
  */
-export async function callApi(method, segments, body, {parameters, signal, onStatus, isCommand} = {}) {
+export async function callApi(method, segments, body, {parameters, signal, onResponse, sequence} = {}) {
   // A browser resolves these segments, even percent-encoded, so the request would reach another resource.
   if (segments.some((segment) => segment === "." || segment === "..")) {
     throw new Error('A browser cannot address the identifiers "." and "..". Use the command line.');
@@ -85,18 +85,17 @@ export async function callApi(method, segments, body, {parameters, signal, onSta
   let problem;
   try {
     const headers = new Headers({Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json"});
-    const route = isCommand ? await fetch("../v1/route", {headers, cache: "no-store", signal: AbortSignal.any(signals)}) : undefined;
-    if (route) {
-      headers.set("Genswitch-Sequence", route.headers.get("Genswitch-Sequence") ?? "");
+    if (sequence !== undefined) {
+      headers.set("Genswitch-Sequence", sequence);
       headers.set("Genswitch-Request-Id", crypto.getRandomValues(new Uint32Array(4)).join("-"));
     }
-    const response = route && !route.ok ? route : await fetch(`../v1/${segments.map(encodeURIComponent).join("/")}${parameters ? `?${new URLSearchParams(parameters)}` : ""}`, {
+    const response = await fetch(`../v1/${segments.map(encodeURIComponent).join("/")}${parameters ? `?${new URLSearchParams(parameters)}` : ""}`, {
       method,
       headers,
       body: JSON.stringify(body),
       signal: AbortSignal.any(signals),
     });
-    onStatus?.(response.status);
+    onResponse?.(response);
     if (response.ok) return response.status === 204 ? null : parseJson(await response.text());
     // A proxy's error is not JSON.
     problem = await response.json().catch(() => ({status: response.status, detail: `HTTP status ${response.status}`}));
@@ -109,4 +108,18 @@ export async function callApi(method, segments, body, {parameters, signal, onSta
   }
   if (problem.status === 401) document.dispatchEvent(new CustomEvent("token-refusal", {detail: problem.detail}));
   throw new ApiError(problem);
+}
+
+/**
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<string>} The sequence for a change that counts as issued now.
+ */
+export async function readSequence(signal) {
+  let sequence = "";
+  const timeout = AbortSignal.timeout(PROBE_INTERVAL_MILLISECONDS + PROBE_TIMEOUT_MILLISECONDS);
+  await callApi("GET", ["route"], undefined, {
+    signal: AbortSignal.any([timeout, ...signal ? [signal] : []]),
+    onResponse: ({headers}) => { sequence = headers.get("Genswitch-Sequence") ?? ""; },
+  });
+  return sequence;
 }

@@ -1,7 +1,7 @@
-// The changes that need confirmation. A switch carries the epoch of the route that the operator saw,
-// so that it is refused if someone else has changed the route since.
+// The changes that need confirmation. Each carries the epoch and the generation ID that the operator saw, and counts
+// as issued when its dialog opened. So it is refused if someone else has made a conflicting change since.
 
-import {ApiError, callApi} from "./api.js";
+import {ApiError, callApi, readSequence} from "./api.js";
 import {createBadge, createElement, createNote, findElement, formatDuration, runAction} from "./dom.js";
 
 /** @typedef {import("./api.js").Route} Route */
@@ -27,24 +27,32 @@ export function reportInterruptedChange() {
   });
 }
 
-/** @type {typeof callApi} callApi for a request that changes the cluster. */
-async function sendChange(method, segments, body, options) {
-  try {
-    return await callApi(method, segments, body, {...options, isCommand: true});
-  } catch (error) {
-    if (!(error instanceof ApiError) || error.status > 0 && error.status < 500) throw error;
-    throw new Error(`The outcome is unknown: the change may have been applied, or may still be. ${error.message}`);
-  }
+/** @returns {typeof callApi} callApi for changes that count as issued now. */
+function createChangeSender() {
+  /** @type {string | undefined} */
+  let sequence;
+  // After a failure, the change repeats the read and reports its error.
+  readSequence().then((value) => { sequence ??= value; }, () => {});
+  return async (method, segments, body, options) => {
+    try {
+      sequence ??= await readSequence(options?.signal);
+      return await callApi(method, segments, body, {...options, sequence});
+    } catch (error) {
+      if (!(error instanceof ApiError) || error.status > 0 && error.status < 500) throw error;
+      throw new Error(`The outcome is unknown: the change may have been applied, or may still be. ${error.message}`);
+    }
+  };
 }
 
 /**
  * Shows the new route before the next poll, so that a dialog that opens at once has its epoch.
+ * @param {typeof callApi} sendChange
  * @param {string[]} segments
  * @param {object} body
  * @param {AbortSignal} signal
  * @returns {Promise<void>}
  */
-async function switchRoute(segments, body, signal) {
+async function switchRoute(sendChange, segments, body, signal) {
   document.dispatchEvent(new CustomEvent("route-change", {detail: await sendChange("POST", segments, body, {signal})}));
 }
 
@@ -72,10 +80,11 @@ async function findUnknownOrgs(orgs, signal) {
  * @param {"primary" | "danger"} tone
  * @param {string} confirmText
  * @param {Node[]} body
- * @param {(signal: AbortSignal) => Promise<unknown>} action
+ * @param {(signal: AbortSignal, sendChange: typeof callApi) => Promise<unknown>} action
  */
 function openDialog(title, tone, confirmText, body, action) {
   const dialog = findElement("dialog");
+  const sendChange = createChangeSender();
   const confirm = Object.assign(findElement("#dialog-confirm"), {textContent: confirmText, className: tone});
   const cancel = findElement("#dialog-cancel");
   findElement("#dialog-title").textContent = title;
@@ -94,7 +103,7 @@ function openDialog(title, tone, confirmText, body, action) {
     const {signal} = request = new AbortController();
     cancel.textContent = "Stop waiting";
     await runAction(confirm, findElement("#dialog-error"), async () => {
-      await action(signal).finally(() => { request = undefined; });
+      await action(signal, sendChange).finally(() => { request = undefined; });
       dialog.close();
       return [];
     });
@@ -118,10 +127,10 @@ export function openCreateDialog(existingNames) {
     presetError ? createElement("p", {className: "error"}, presetError) : createElement("label", {}, "Preset", preset),
     createElement("label", {}, "Scheme (JSON)", scheme),
     createNote("The build runs beside live traffic, and changes no answer until a cutover."),
-  ], async (signal) => {
+  ], async (signal, sendChange) => {
     const body = {name: name.value.trim(), scheme: JSON.parse(scheme.value)};
     let isCreated = false;
-    await sendChange("POST", ["generations"], body, {signal, onStatus: (status) => { isCreated = status === 201; }});
+    await sendChange("POST", ["generations"], body, {signal, onResponse: ({status}) => { isCreated = status === 201; }});
     if (!isCreated) throw new Error(`${body.name} already exists with this scheme, so no build was started. Choose another name.`);
   });
 }
@@ -162,7 +171,7 @@ export function openCutoverDialog({id, name}, route) {
   openDialog(`Cut over to ${name}`, "primary", "Run the gate and switch", [
     createElement("label", {}, "Move", scope), percentLabel, orgsLabel, orgList, unknownLabel,
     createNote(`Nothing changes unless the gate passes. Organizations already moved stay on ${name}. One rollback returns them all to ${route.active}.`),
-  ], async (signal) => {
+  ], async (signal, sendChange) => {
     const names = listOrgs();
     const body = {if_epoch: route.epoch, if_id: id, percent: percent.disabled ? undefined : percent.valueAsNumber, orgs: orgs.disabled ? undefined : names};
     const unknownOrgs = allowsUnknown.checked ? [] : await findUnknownOrgs(names, signal);
@@ -170,7 +179,7 @@ export function openCutoverDialog({id, name}, route) {
       renderOrgs(unknownOrgs);
       throw new Error(`Nothing was switched. Unknown organizations: ${unknownOrgs.length} of ${names.length}. Names are case-sensitive, one on each line.`);
     }
-    await switchRoute(["generations", name, "cutover"], body, signal);
+    await switchRoute(sendChange, ["generations", name, "cutover"], body, signal);
   });
 }
 
@@ -185,7 +194,7 @@ export function openRollbackDialog(route, generations) {
   openDialog(`Roll back from ${from}`, "danger", `Switch to ${target}`, [
     createElement("p", {}, `Every organization that ${from} answers switches to ${target}, ${lagNote}. ${from} is kept.`),
     createElement("p", {className: "error"}, route.rolled_back ? `${route.previous} has already been rolled back. This is a further switch.` : ""),
-  ], (signal) => switchRoute(["rollback"], {from, if_epoch: route.epoch}, signal));
+  ], (signal, sendChange) => switchRoute(sendChange, ["rollback"], {from, if_epoch: route.epoch}, signal));
 }
 
 /**
@@ -200,5 +209,6 @@ export function openDropDialog({id, name}, route) {
     createElement("p", {}, `This deletes the index of ${name}. Documents are kept, but only a rebuild brings the index back.`),
     createElement("p", {className: "error"}, isRollbackTarget && !route.rollback_target_rejected ? `${name} is the rollback target: no rollback from ${route.active} will be possible.` : ""),
     createElement("label", {}, `Type ${name} to confirm`, typedName),
-  ], (signal) => sendChange("DELETE", ["generations", name], undefined, {parameters: {force: `${isRollbackTarget}`, if_id: `${id}`}, signal}));
+  ], (signal, sendChange) => sendChange("DELETE", ["generations", name], undefined,
+    {parameters: {force: `${isRollbackTarget}`, if_id: `${id}`, if_epoch: `${route.epoch}`}, signal}));
 }

@@ -1,6 +1,6 @@
 // The route, and a card for each generation. Cards are updated in place, so that polling does not disturb focus.
 
-import {callApi} from "./api.js";
+import {callApi, readSequence} from "./api.js";
 import {createChart} from "./chart.js";
 import {openCreateDialog, openCutoverDialog, openDropDialog, openRollbackDialog} from "./dialogs.js";
 import {createBadge, createCheckTable, createNote, findElement, formatDuration, formatShare, formatTime, runAction} from "./dom.js";
@@ -124,7 +124,7 @@ function updateStatus({element, samples}, {state, paused, progress, disk_bytes: 
  * @param {Route} route
  */
 function updateActions(element, generation, route) {
-  const {name, state, paused} = generation;
+  const {id, name, state, paused} = generation;
   const [isActive, isRolledOut, isRollbackTarget] = [route.active, route.rollout?.generation, route.rollback_target].map((other) => other === name);
   findElement(".actions", element).hidden = false;
   const [output, verify, pause] = [".gate", ".verify", ".pause"].map((selector) => findElement(selector, element));
@@ -138,7 +138,7 @@ function updateActions(element, generation, route) {
   Object.assign(findElement(".drop", element), {hidden: isActive || isRolledOut, onclick: () => openDropDialog(generation, route)});
   Object.assign(pause, {hidden: isActive || isRolledOut || isRollbackTarget, textContent: paused ? "Resume" : "Pause"});
   pause.onclick = () => runAction(pause, output, async () => {
-    await callApi("POST", ["generations", name, paused ? "resume" : "pause"], undefined, {isCommand: true});
+    await callApi("POST", ["generations", name, paused ? "resume" : "pause"], undefined, {parameters: {if_id: `${id}`}, sequence: await readSequence()});
     return [];
   });
   verify.onclick = () => runAction(verify, output, async () => {
