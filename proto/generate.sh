@@ -14,4 +14,4 @@ protoc --proto_path=proto \
 # The gate decodes every register of the store without copying it.
 protoc --proto_path=proto --plugin=protoc-gen-go-vtproto="$(go tool -n protoc-gen-go-vtproto)" \
   --go-vtproto_out=. --go-vtproto_opt=module="$module",features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal \
-  proto/{keyspace,record,store,cut,restore,version}.proto
+  proto/{keyspace,record,store,cut,restore}.proto

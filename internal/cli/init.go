@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/node"
 )
 
@@ -24,7 +25,10 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Bootstrap a new cluster, once",
 		Long: `Bootstrap a new cluster on the running nodes in --join, and wait until every partition answers. Empty
-disks never bootstrap by themselves. A cluster that is already initialized is left unchanged.`,
+disks never bootstrap by themselves. A cluster that is already initialized is left unchanged.
+
+The cluster's ID is written to the file cluster-id of the credentials, by this command and by each node.
+Routers and empty nodes wait for that file, so add it to each copy that is read-only or that no node uses.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := checkPositiveFlags(command, "partitions", "replicas"); err != nil {
@@ -52,11 +56,16 @@ disks never bootstrap by themselves. A cluster that is already initialized is le
 			if err != nil {
 				return classifyMemberError(err)
 			}
-			if !result.Created {
-				return &exitError{exitRefused, errors.New("the cluster is already initialized; its partitions are unchanged")}
+			if err := credentials.RecordClusterID(result.ClusterID); err != nil {
+				command.PrintErrln("Cannot record the cluster ID in the credentials:", err)
 			}
-			return output.printResult(map[string]int{"partitions": result.PartitionCount, "replicas": result.ReplicaCount, "nodes": result.NodeCount},
-				table{{fmt.Sprintf("Initialized %d partitions with %d replicas each on %d nodes.", result.PartitionCount, result.ReplicaCount, result.NodeCount)}})
+			clusterID := fmt.Sprintf("%016x", result.ClusterID)
+			if !result.Created {
+				return &exitError{exitRefused, fmt.Errorf("the cluster is already initialized, with the ID %s; its partitions are unchanged", clusterID)}
+			}
+			return output.printResult(map[string]any{"cluster_id": clusterID, "partitions": result.PartitionCount, "replicas": result.ReplicaCount, "nodes": result.NodeCount},
+				table{{fmt.Sprintf("Initialized %d partitions with %d replicas each on %d nodes.", result.PartitionCount, result.ReplicaCount, result.NodeCount)},
+					{fmt.Sprintf("The cluster ID is %s. Every copy of the credentials needs it in the file %s.", clusterID, transport.ClusterIDFileName)}})
 		},
 	}
 	flags.registerFlags(command)

@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 func TestMemberCommandsReportUnknownOutcomeAsJSON(t *testing.T) {
 	t.Chdir(t.TempDir())
 	code, _, _ := runArguments(t, "credentials create credentials", "")
+	require.NoError(t, os.WriteFile("credentials/cluster-id", []byte("0000000000000001"), 0o600))
 	require.Equal(t, exitSuccess, code)
 	ports, err := localcluster.ReservePorts(1)
 	require.NoError(t, err)

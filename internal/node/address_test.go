@@ -93,5 +93,4 @@ func TestMovedNodesFindEachOtherThroughSeedOutsideControlGroup(t *testing.T) {
 	c.startWatcher()
 	c.waitUntilHealthy(0)
 	c.checkReplicas()
-	require.Len(t, c.watcher.GetMap().Encoded.FormerAddresses, len(c.nodes))
 }

@@ -41,6 +41,9 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 			return err
 		}
 	}
+	if err := m.Credentials.RecordClusterID(current.Encoded.ClusterId); err != nil {
+		m.Logger.Warn("cannot record the cluster ID in the credentials", "error", err)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -49,6 +49,8 @@ type InitializeResult struct {
 	// Created is false if an earlier call had created the cluster, whose layout then stays.
 	Created                                 bool
 	NodeCount, PartitionCount, ReplicaCount int
+	// ClusterID belongs in every copy of the credentials.
+	ClusterID uint64
 }
 
 // InitializeCluster creates a cluster from nodes of which none knows one yet. It waits for the
@@ -70,8 +72,19 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 	var created, current *pb.ClusterMap
 	var refusal error
 	err := ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() (err error) {
+		// A node has the map before the credentials get its ID, so this read must precede that of the maps.
+		namedID, err := config.Credentials.ReadClusterID()
+		if err != nil && !errors.Is(err, transport.ErrNoClusterID) {
+			refusal = err
+			return nil
+		}
 		addresses := expandJoinList(ctx, pool, pool.LookupHost, config.Join, layout.GetReplicaCount())
 		if current, err = fetchNewestMap(ctx, pool, addresses, 0); current != nil {
+			if err := config.Credentials.CheckClusterID(current.ClusterId); err != nil {
+				refusal = &RefusalError{err}
+				return nil
+			}
+			completeDistribution(ctx, pool, current)
 			if current.DeliveredConfiguration == nil {
 				return errors.New("the partitions are not initialized yet")
 			}
@@ -79,6 +92,11 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 		}
 		if err != nil {
 			return err
+		}
+		if namedID != 0 {
+			refusal = newRefusalError("%s names the cluster %016x, of which these nodes have no data: mount their volumes, "+
+				"or give a new cluster its own credentials with `genswitch credentials create`", config.Credentials.GetClusterIDPath(), namedID)
+			return nil
 		}
 		nodes, err := identifyNodes(ctx, pool, addresses)
 		if err != nil {
@@ -98,7 +116,7 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 		return nil, fmt.Errorf("initialize the cluster: %w", err)
 	}
 	return &InitializeResult{
-		Created:   created != nil && created.ClusterId == current.ClusterId,
+		Created: created != nil && created.ClusterId == current.ClusterId, ClusterID: current.ClusterId,
 		NodeCount: len(current.Nodes), PartitionCount: len(current.Partitions), ReplicaCount: int(current.ReplicaCount),
 	}, nil
 }
@@ -112,8 +130,8 @@ func fetchNewestMap(ctx context.Context, pool *transport.Pool, addresses []strin
 	})
 	var newest *pb.ClusterMap
 	for _, candidate := range maps {
-		if err := clustermap.CheckSameCluster(newest, candidate); err != nil {
-			return nil, err
+		if newest != nil && candidate != nil && newest.ClusterId != candidate.ClusterId {
+			return nil, fmt.Errorf("--join names nodes of the clusters %016x and %016x, expected one cluster", newest.ClusterId, candidate.ClusterId)
 		}
 		if candidate.GetVersion() > newest.GetVersion() {
 			newest = candidate
@@ -146,18 +164,31 @@ func identifyNodes(ctx context.Context, pool *transport.Pool, addresses []string
 // distributeFirstMap offers the map to the node with the least ID before any other. That node
 // accepts one cluster only, which decides between concurrent calls.
 func distributeFirstMap(ctx context.Context, pool *transport.Pool, first *pb.ClusterMap) error {
-	offerMap := func(address string) (*pb.BootstrapResponse, error) {
-		return transport.Call(ctx, pool, transport.Target{Address: address}, bootstrapTimeout, pb.NewNodeClient,
-			func(ctx context.Context, client pb.NodeClient) (*pb.BootstrapResponse, error) {
-				return client.Bootstrap(ctx, &pb.BootstrapRequest{Map: first})
-			})
-	}
 	arbiter := slices.MinFunc(first.Nodes, func(a, b *pb.NodeInfo) int { return cmp.Compare(a.Id, b.Id) })
-	if _, err := offerMap(arbiter.Address); err != nil {
+	if _, err := offerMap(ctx, pool, arbiter.Address, first); err != nil {
 		return fmt.Errorf("node %s: %w", arbiter.Address, err)
 	}
-	_, err := callEachAddress(clustermap.ListAddresses(first), offerMap)
-	return err
+	completeDistribution(ctx, pool, first)
+	return nil
+}
+
+// completeDistribution gives current to those of its members that have no map. They dial no other node while their credentials
+// lack the cluster ID. A member that misses this call joins once they have it, so failures are ignored.
+func completeDistribution(ctx context.Context, pool *transport.Pool, current *pb.ClusterMap) {
+	_, _ = callEachAddress(clustermap.ListAddresses(current), func(address string) (*pb.BootstrapResponse, error) {
+		described, err := clustermap.DescribeNode(ctx, pool, transport.Target{Address: address}, &pb.DescribeNodeRequest{})
+		if err != nil || described.MapVersion != 0 || !slices.ContainsFunc(current.Nodes, func(node *pb.NodeInfo) bool { return node.Id == described.Node.GetId() }) {
+			return nil, err
+		}
+		return offerMap(ctx, pool, address, current)
+	})
+}
+
+func offerMap(ctx context.Context, pool *transport.Pool, address string, offered *pb.ClusterMap) (*pb.BootstrapResponse, error) {
+	return transport.Call(ctx, pool, transport.Target{Address: address}, bootstrapTimeout, pb.NewNodeClient,
+		func(ctx context.Context, client pb.NodeClient) (*pb.BootstrapResponse, error) {
+			return client.Bootstrap(ctx, &pb.BootstrapRequest{Map: offered})
+		})
 }
 
 // callEachAddress runs all calls in parallel, and returns their replies and the first error.

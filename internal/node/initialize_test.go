@@ -18,5 +18,6 @@ func TestInitializationRefusesFewerNodesThanReplicas(t *testing.T) {
 		_, err := InitializeCluster(c.newContext(), config)
 		require.ErrorAs(t, err, new(*RefusalError))
 	}
-	require.Equal(t, &InitializeResult{Created: true, NodeCount: 3, PartitionCount: 2, ReplicaCount: 3}, c.initializeCluster())
+	result := c.initializeCluster()
+	require.Equal(t, &InitializeResult{Created: true, NodeCount: 3, PartitionCount: 2, ReplicaCount: 3, ClusterID: result.ClusterID}, result)
 }

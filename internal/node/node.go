@@ -90,6 +90,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	p := &process{Config: config, directory: directory, pool: transport.NewPool(config.Credentials), countFailures: newFailureCounter(config.Metrics),
 		queryMetrics: query.NewMetrics(config.Metrics)}
 	defer p.pool.Close()
+	p.pool.MarkAsNode()
 	p.watcher = clustermap.NewWatcher(p.pool, config.Join, config.Logger)
 	p.dispatcher = dispatch.New(p.pool, p.watcher.GetMap)
 	defer p.dispatcher.Close()
@@ -144,7 +145,7 @@ func (p *process) discardIdentity(cause error) error {
 	return p.directory.discardState()
 }
 
-// loadCluster binds the process to the cluster that its data belongs to, before it opens any connection.
+// loadCluster binds the process to the cluster of its data or its credentials, before it opens any connection.
 func (p *process) loadCluster() error {
 	clusterID, err := p.directory.loadClusterID()
 	if err == nil {
@@ -154,11 +155,20 @@ func (p *process) loadCluster() error {
 		return err
 	}
 	stored, err := p.directory.loadMap()
-	if err != nil || stored == nil {
+	if err != nil {
 		return err
 	}
-	if err := p.watcher.OfferMap(stored); err != nil {
-		return fmt.Errorf("load %s in %s: %w", mapFileName, p.directory.root, err)
+	if stored != nil {
+		if err := p.watcher.OfferMap(stored); err != nil {
+			return fmt.Errorf("load %s in %s: %w", mapFileName, p.directory.root, err)
+		}
+	}
+	if clusterID := p.pool.GetClusterID(); clusterID != 0 {
+		return p.Credentials.CheckClusterID(clusterID)
+	}
+	// The watcher would do this too, but possibly after the node has accepted the first map of another cluster.
+	if err := p.pool.BindFromCredentials(); !errors.Is(err, transport.ErrNoClusterID) {
+		return err
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ func TestOnlyOneOfConcurrentInitializationsCreatesCluster(t *testing.T) {
 		})
 	}
 	calls.Wait()
-	if result := c.initializeCluster(); createdCount.Load() != 1 || *result != (InitializeResult{NodeCount: 3, PartitionCount: 12, ReplicaCount: 3}) {
+	if result := c.initializeCluster(); createdCount.Load() != 1 || *result != (InitializeResult{NodeCount: 3, PartitionCount: 12, ReplicaCount: 3, ClusterID: result.ClusterID}) {
 		t.Fatalf("%d calls created a cluster, and the next returned %+v", createdCount.Load(), result)
 	}
 	c.waitUntilHealthy(0)

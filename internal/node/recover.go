@@ -80,6 +80,9 @@ func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport,
 }
 
 func (r *recoveryRun) planFirstRound(ctx context.Context, config RecoverConfig) error {
+	if err := r.pool.BindFromCredentials(); err != nil {
+		return &RefusalError{err}
+	}
 	config.Join = expandJoinList(ctx, r.pool, r.pool.LookupHost, config.Join, 1)
 	survey, err := surveySurvivors(ctx, r.pool, config.Join, nil)
 	if err == nil && survey.getAnnouncementWait() > 0 {

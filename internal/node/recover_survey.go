@@ -103,7 +103,7 @@ func (s *recoverySurvey) repeatInspections(ctx context.Context, pool *transport.
 	return inspections.Wait()
 }
 
-// fetchClusterMap returns the newest map at addresses, and binds pool to its cluster.
+// fetchClusterMap returns the newest map at addresses.
 func fetchClusterMap(ctx context.Context, pool *transport.Pool, addresses []string) (*clustermap.Map, error) {
 	newest, err := fetchNewestMap(ctx, pool, addresses, recoveryCallTimeout)
 	if err != nil {
@@ -111,9 +111,6 @@ func fetchClusterMap(ctx context.Context, pool *transport.Pool, addresses []stri
 	}
 	if newest == nil {
 		return nil, newRefusalError("none of the nodes %v knows a cluster", addresses)
-	}
-	if err := pool.BindCluster(newest.ClusterId); err != nil {
-		return nil, err
 	}
 	return clustermap.Decode(newest)
 }

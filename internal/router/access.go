@@ -108,12 +108,12 @@ func (s *server) waitForMapOfToken(ctx context.Context, claims *pb.TokenClaims) 
 
 var errNoPartition = apierror.New(apierror.Unavailable, "the router reaches no partition that has a majority")
 
-// addRefusal extends an error of a router that reaches no node, if the nodes run another version, or belong to another cluster or history.
+// addRefusal extends an error of a router that reaches no node, if it has no cluster ID, or if the nodes run another version or belong to another cluster or history.
 func (s *server) addRefusal(err error) error {
 	if errors.Is(s.lease.GetRenewalError(), errLostMap) {
 		return apierror.New(apierror.Unavailable, "the router cannot confirm that tokens are not revoked: %v", errLostMap)
 	}
-	if refusal := cmp.Or(s.watcher.GetJoinRefusal(), s.pool.GetRecentRefusal()); refusal != nil {
+	if refusal := cmp.Or(s.pool.BindFromCredentials(), s.pool.GetRecentRefusal()); refusal != nil {
 		return apierror.New(apierror.Unavailable, "%s: %v", apierror.Convert(err).Detail, refusal)
 	}
 	return err

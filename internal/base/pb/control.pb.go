@@ -478,8 +478,6 @@ type ClusterMap struct {
 	// The token registry, in ID order.
 	Tokens   []*TokenRecord  `protobuf:"bytes,50,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	Commands *CommandHistory `protobuf:"bytes,60,opt,name=commands,proto3" json:"commands,omitempty"`
-	// The latest addresses that members have left, oldest first. A --join list may still name them.
-	FormerAddresses []string `protobuf:"bytes,61,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
 	// The latest branches of this map's history, oldest first.
 	Branches []*MapBranch `protobuf:"bytes,70,rep,name=branches,proto3" json:"branches,omitempty"`
 	// The last version that changed tokens or commands.
@@ -670,13 +668,6 @@ func (x *ClusterMap) GetTokens() []*TokenRecord {
 func (x *ClusterMap) GetCommands() *CommandHistory {
 	if x != nil {
 		return x.Commands
-	}
-	return nil
-}
-
-func (x *ClusterMap) GetFormerAddresses() []string {
-	if x != nil {
-		return x.FormerAddresses
 	}
 	return nil
 }
@@ -3886,7 +3877,7 @@ const file_control_proto_rawDesc = "" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
 	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
-	"\t_if_epoch\"\xdd\n" +
+	"\t_if_epoch\"\xb8\n" +
 	"\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
@@ -3915,11 +3906,10 @@ const file_control_proto_rawDesc = "" +
 	"\x17recreated_partition_ids\x18. \x03(\rR\x15recreatedPartitionIds\x122\n" +
 	"\x15retired_partition_ids\x18/ \x03(\rR\x13retiredPartitionIds\x121\n" +
 	"\x06tokens\x182 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\x128\n" +
-	"\bcommands\x18< \x01(\v2\x1c.genswitch.v1.CommandHistoryR\bcommands\x12)\n" +
-	"\x10former_addresses\x18= \x03(\tR\x0fformerAddresses\x123\n" +
+	"\bcommands\x18< \x01(\v2\x1c.genswitch.v1.CommandHistoryR\bcommands\x123\n" +
 	"\bbranches\x18F \x03(\v2\x17.genswitch.v1.MapBranchR\bbranches\x120\n" +
 	"\x14last_request_version\x18G \x01(\x04R\x12lastRequestVersion\x12)\n" +
-	"\x10superseded_nonce\x18H \x01(\x06R\x0fsupersededNonce\"\x97\x02\n" +
+	"\x10superseded_nonce\x18H \x01(\x06R\x0fsupersededNonceJ\x04\b=\x10>\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
 	"\n" +

@@ -228,11 +228,6 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 		}
 		r.Tokens = tmpContainer
 	}
-	if rhs := m.FormerAddresses; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.FormerAddresses = tmpContainer
-	}
 	if rhs := m.Branches; rhs != nil {
 		tmpContainer := make([]*MapBranch, len(rhs))
 		for k, v := range rhs {
@@ -1762,15 +1757,6 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 	}
 	if !this.Commands.EqualVT(that.Commands) {
 		return false
-	}
-	if len(this.FormerAddresses) != len(that.FormerAddresses) {
-		return false
-	}
-	for i, vx := range this.FormerAddresses {
-		vy := that.FormerAddresses[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if len(this.Branches) != len(that.Branches) {
 		return false
@@ -3881,17 +3867,6 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4
 			i--
 			dAtA[i] = 0xb2
-		}
-	}
-	if len(m.FormerAddresses) > 0 {
-		for iNdEx := len(m.FormerAddresses) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.FormerAddresses[iNdEx])
-			copy(dAtA[i:], m.FormerAddresses[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerAddresses[iNdEx])))
-			i--
-			dAtA[i] = 0x3
-			i--
-			dAtA[i] = 0xea
 		}
 	}
 	if m.Commands != nil {
@@ -7510,12 +7485,6 @@ func (m *ClusterMap) SizeVT() (n int) {
 		l = m.Commands.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.FormerAddresses) > 0 {
-		for _, s := range m.FormerAddresses {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if len(m.Branches) > 0 {
 		for _, e := range m.Branches {
 			l = e.SizeVT()
@@ -10317,38 +10286,6 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 			if err := m.Commands.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 61:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FormerAddresses = append(m.FormerAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {

@@ -1586,6 +1586,8 @@ type Configuration struct {
 	Restores []*Restore `protobuf:"bytes,41,rep,name=restores,proto3" json:"restores,omitempty"`
 	// Each stays here until every partition has it. Mere absence from restores opens no scope, since a recovery can bring back an old map.
 	EndedRestoreIds []string `protobuf:"bytes,42,rep,name=ended_restore_ids,json=endedRestoreIds,proto3" json:"ended_restore_ids,omitempty"`
+	// See package version. 0 means 1. It never falls, in the map or in a partition.
+	ClusterVersion uint32 `protobuf:"varint,46,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Unset until the first change by a version that records revocations.
 	RecentRevocations *RecentRevocations `protobuf:"bytes,70,opt,name=recent_revocations,json=recentRevocations,proto3" json:"recent_revocations,omitempty"`
 	// The last cluster map in which a request advanced the revision, with its latest branches. Unset if that map has none.
@@ -1671,6 +1673,13 @@ func (x *Configuration) GetEndedRestoreIds() []string {
 		return x.EndedRestoreIds
 	}
 	return nil
+}
+
+func (x *Configuration) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 func (x *Configuration) GetRecentRevocations() *RecentRevocations {
@@ -1920,10 +1929,9 @@ type Record struct {
 	// Only before version 4: the request was sent after the repairs up to this timestamp.
 	FenceTimestamp uint64 `protobuf:"fixed64,15,opt,name=fence_timestamp,json=fenceTimestamp,proto3" json:"fence_timestamp,omitempty"`
 	// A record with a split has no other effect.
-	Split          *Split         `protobuf:"bytes,20,opt,name=split,proto3" json:"split,omitempty"`
-	Cut            *CutRecord     `protobuf:"bytes,35,opt,name=cut,proto3" json:"cut,omitempty"`
-	Restore        *RestoreRecord `protobuf:"bytes,41,opt,name=restore,proto3" json:"restore,omitempty"`
-	ClusterVersion *VersionRecord `protobuf:"bytes,46,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Split   *Split         `protobuf:"bytes,20,opt,name=split,proto3" json:"split,omitempty"`
+	Cut     *CutRecord     `protobuf:"bytes,35,opt,name=cut,proto3" json:"cut,omitempty"`
+	Restore *RestoreRecord `protobuf:"bytes,41,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The operations have waited for a hold, so they end any hold on their keys.
 	EndsHolds     bool `protobuf:"varint,36,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2033,13 +2041,6 @@ func (x *Record) GetCut() *CutRecord {
 func (x *Record) GetRestore() *RestoreRecord {
 	if x != nil {
 		return x.Restore
-	}
-	return nil
-}
-
-func (x *Record) GetClusterVersion() *VersionRecord {
-	if x != nil {
-		return x.ClusterVersion
 	}
 	return nil
 }
@@ -2259,7 +2260,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x0ekeyspace.proto\x1a\rrestore.proto\x1a\rversion.proto\"}\n" +
+	"\frecord.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x0ekeyspace.proto\x1a\rrestore.proto\"}\n" +
 	"\aContent\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1d\n" +
 	"\n" +
@@ -2391,7 +2392,7 @@ const file_record_proto_rawDesc = "" +
 	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x02 \x01(\tR\x0egenerationName\x12\x18\n" +
 	"\apercent\x18\x03 \x01(\x01R\apercent\x12\x12\n" +
-	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xc9\x03\n" +
+	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xf2\x03\n" +
 	"\rConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12:\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x18.genswitch.v1.GenerationR\vgenerations\x12)\n" +
@@ -2399,7 +2400,8 @@ const file_record_proto_rawDesc = "" +
 	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\x12'\n" +
 	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\x121\n" +
 	"\brestores\x18) \x03(\v2\x15.genswitch.v1.RestoreR\brestores\x12*\n" +
-	"\x11ended_restore_ids\x18* \x03(\tR\x0fendedRestoreIds\x12N\n" +
+	"\x11ended_restore_ids\x18* \x03(\tR\x0fendedRestoreIds\x12'\n" +
+	"\x0fcluster_version\x18. \x01(\rR\x0eclusterVersion\x12N\n" +
 	"\x12recent_revocations\x18F \x01(\v2\x1f.genswitch.v1.RecentRevocationsR\x11recentRevocations\x12/\n" +
 	"\x06origin\x18G \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin\"Z\n" +
 	"\tMapOrigin\x12\x18\n" +
@@ -2414,7 +2416,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xf8\x04\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xb2\x04\n" +
 	"\x06Record\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\n" +
@@ -2428,8 +2430,7 @@ const file_record_proto_rawDesc = "" +
 	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\x12)\n" +
 	"\x05split\x18\x14 \x01(\v2\x13.genswitch.v1.SplitR\x05split\x12)\n" +
 	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutRecordR\x03cut\x125\n" +
-	"\arestore\x18) \x01(\v2\x1b.genswitch.v1.RestoreRecordR\arestore\x12D\n" +
-	"\x0fcluster_version\x18. \x01(\v2\x1b.genswitch.v1.VersionRecordR\x0eclusterVersion\x12\x1d\n" +
+	"\arestore\x18) \x01(\v2\x1b.genswitch.v1.RestoreRecordR\arestore\x12\x1d\n" +
 	"\n" +
 	"ends_holds\x18$ \x01(\bR\tendsHolds\"\xb3\x01\n" +
 	"\x05Split\x12\x19\n" +
@@ -2514,7 +2515,6 @@ var file_record_proto_goTypes = []any{
 	(*Restore)(nil),           // 29: genswitch.v1.Restore
 	(*CutRecord)(nil),         // 30: genswitch.v1.CutRecord
 	(*RestoreRecord)(nil),     // 31: genswitch.v1.RestoreRecord
-	(*VersionRecord)(nil),     // 32: genswitch.v1.VersionRecord
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
@@ -2553,13 +2553,12 @@ var file_record_proto_depIdxs = []int32{
 	25, // 33: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
 	30, // 34: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
 	31, // 35: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	32, // 36: genswitch.v1.Record.cluster_version:type_name -> genswitch.v1.VersionRecord
-	28, // 37: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	28, // 36: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2570,7 +2569,6 @@ func file_record_proto_init() {
 	file_cut_proto_init()
 	file_keyspace_proto_init()
 	file_restore_proto_init()
-	file_version_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

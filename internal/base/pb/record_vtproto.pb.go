@@ -479,6 +479,7 @@ func (m *Configuration) CloneVT() *Configuration {
 	r.Route = m.Route.CloneVT()
 	r.LastGenerationId = m.LastGenerationId
 	r.RecoveryNumber = m.RecoveryNumber
+	r.ClusterVersion = m.ClusterVersion
 	r.RecentRevocations = m.RecentRevocations.CloneVT()
 	r.Origin = m.Origin.CloneVT()
 	if rhs := m.Generations; rhs != nil {
@@ -610,7 +611,6 @@ func (m *Record) CloneVT() *Record {
 	r.Split = m.Split.CloneVT()
 	r.Cut = m.Cut.CloneVT()
 	r.Restore = m.Restore.CloneVT()
-	r.ClusterVersion = m.ClusterVersion.CloneVT()
 	r.EndsHolds = m.EndsHolds
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
@@ -1398,6 +1398,9 @@ func (this *Configuration) EqualVT(that *Configuration) bool {
 			return false
 		}
 	}
+	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
 	if !this.RecentRevocations.EqualVT(that.RecentRevocations) {
 		return false
 	}
@@ -1584,9 +1587,6 @@ func (this *Record) EqualVT(that *Record) bool {
 		return false
 	}
 	if !this.Restore.EqualVT(that.Restore) {
-		return false
-	}
-	if !this.ClusterVersion.EqualVT(that.ClusterVersion) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3022,6 +3022,13 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.EndedRestoreIds) > 0 {
 		for iNdEx := len(m.EndedRestoreIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.EndedRestoreIds[iNdEx])
@@ -3307,18 +3314,6 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ClusterVersion != nil {
-		size, err := m.ClusterVersion.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xf2
 	}
 	if m.Restore != nil {
 		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
@@ -4145,6 +4140,9 @@ func (m *Configuration) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
 	if m.RecentRevocations != nil {
 		l = m.RecentRevocations.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4276,10 +4274,6 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ClusterVersion != nil {
-		l = m.ClusterVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7783,6 +7777,25 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EndedRestoreIds = append(m.EndedRestoreIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecentRevocations", wireType)
@@ -8596,42 +8609,6 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				m.Restore = &RestoreRecord{}
 			}
 			if err := m.Restore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 46:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.ClusterVersion == nil {
-				m.ClusterVersion = &VersionRecord{}
-			}
-			if err := m.ClusterVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12499,6 +12476,25 @@ func (m *Configuration) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EndedRestoreIds = append(m.EndedRestoreIds, stringValue)
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecentRevocations", wireType)
@@ -13316,42 +13312,6 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Restore = &RestoreRecord{}
 			}
 			if err := m.Restore.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 46:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.ClusterVersion == nil {
-				m.ClusterVersion = &VersionRecord{}
-			}
-			if err := m.ClusterVersion.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

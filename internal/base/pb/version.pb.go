@@ -21,27 +21,29 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A change of the cluster version in a partition's log.
-type VersionRecord struct {
+// An inclusive range of cluster versions.
+type VersionRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Min           uint32                 `protobuf:"varint,1,opt,name=min,proto3" json:"min,omitempty"`
+	Max           uint32                 `protobuf:"varint,2,opt,name=max,proto3" json:"max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *VersionRecord) Reset() {
-	*x = VersionRecord{}
+func (x *VersionRange) Reset() {
+	*x = VersionRange{}
 	mi := &file_version_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VersionRecord) String() string {
+func (x *VersionRange) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VersionRecord) ProtoMessage() {}
+func (*VersionRange) ProtoMessage() {}
 
-func (x *VersionRecord) ProtoReflect() protoreflect.Message {
+func (x *VersionRange) ProtoReflect() protoreflect.Message {
 	mi := &file_version_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -53,17 +55,33 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
-func (*VersionRecord) Descriptor() ([]byte, []int) {
+// Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
+func (*VersionRange) Descriptor() ([]byte, []int) {
 	return file_version_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *VersionRange) GetMin() uint32 {
+	if x != nil {
+		return x.Min
+	}
+	return 0
+}
+
+func (x *VersionRange) GetMax() uint32 {
+	if x != nil {
+		return x.Max
+	}
+	return 0
 }
 
 var File_version_proto protoreflect.FileDescriptor
 
 const file_version_proto_rawDesc = "" +
 	"\n" +
-	"\rversion.proto\x12\fgenswitch.v1\"\x0f\n" +
-	"\rVersionRecordB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\rversion.proto\x12\fgenswitch.v1\"2\n" +
+	"\fVersionRange\x12\x10\n" +
+	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
+	"\x03max\x18\x02 \x01(\rR\x03maxB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_version_proto_rawDescOnce sync.Once
@@ -79,7 +97,7 @@ func file_version_proto_rawDescGZIP() []byte {
 
 var file_version_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_version_proto_goTypes = []any{
-	(*VersionRecord)(nil), // 0: genswitch.v1.VersionRecord
+	(*VersionRange)(nil), // 0: genswitch.v1.VersionRange
 }
 var file_version_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type

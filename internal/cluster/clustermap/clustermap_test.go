@@ -11,16 +11,20 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
 )
 
+const testClusterID = 7
+
 // buildTestMap returns two partitions that meet inside the organization with hash 5.
 func buildTestMap(version uint64, addresses ...string) *pb.ClusterMap {
 	boundary, placement := keyspace.Key{OrgHash: 5, DocumentHash: 100}, &pb.Placement{}
-	encoded := &pb.ClusterMap{ClusterId: 7, Version: version, Control: placement, Partitions: []*pb.PartitionInfo{
+	encoded := &pb.ClusterMap{ClusterId: testClusterID, Version: version, Control: placement, Partitions: []*pb.PartitionInfo{
 		{Id: 1, Range: keyspace.Range{Last: boundary}.Encode(), Placement: placement},
 		{Id: 2, Range: keyspace.Range{First: boundary.GetNext(), Last: keyspace.FullRange.Last}.Encode(), Placement: placement},
 	}}
@@ -116,7 +120,7 @@ func TestWatcherLearnsFromMembersAndNeverGoesBack(t *testing.T) {
 	failing := transporttest.StartServer(t, credentials, func(grpc.ServiceRegistrar) {})
 	member := startFakeNode(t, credentials, &fakeNode{encoded: buildTestMap(3, failing)})
 	first := buildTestMap(2, member)
-	first.FormerAddresses = []string{failing}
+	require.NoError(t, credentials.RecordClusterID(testClusterID))
 	seed := startFakeNode(t, credentials, &fakeNode{encoded: first})
 	watcher := NewWatcher(pool, []string{failing, seed}, slog.Default())
 	go watcher.Run(t.Context())

@@ -185,3 +185,12 @@ func (m *Map) FindPartitions(keys keyspace.Range) []*Partition {
 func (m *Map) findIndex(key keyspace.Key) int {
 	return sort.Search(len(m.Partitions), func(i int) bool { return key.Compare(m.Partitions[i].Range.Last) <= 0 })
 }
+
+// ListAddresses returns the address of each member of m.
+func ListAddresses(m *pb.ClusterMap) []string {
+	addresses := make([]string, len(m.Nodes))
+	for i, node := range m.Nodes {
+		addresses[i] = node.Address
+	}
+	return addresses
+}

@@ -24,6 +24,7 @@ func TestEveryAddressOfSeedNameIsAsked(t *testing.T) {
 		}
 		watcher := NewWatcher(network.NewPool(), []string{hosts[0] + ":1"}, slog.New(slog.DiscardHandler))
 		watcher.lookupHost = func(context.Context, string) ([]string, error) { return []string{hosts[0], hosts[1]}, nil }
+		require.NoError(t, watcher.pool.BindCluster(testClusterID))
 		go watcher.Run(t.Context())
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

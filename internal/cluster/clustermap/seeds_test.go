@@ -1,8 +1,11 @@
 package clustermap
 
 import (
+	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -12,26 +15,30 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
-func TestFirstMapIsNotThatOfOneForeignSeed(t *testing.T) {
-	for _, c := range []struct {
-		// 0 is a seed without a map, and a watcher without one.
-		seedClusterIDs    []uint64
-		expectedClusterID uint64
-	}{{[]uint64{2, 1, 1}, 1}, {[]uint64{2, 1, 0}, 0}, {[]uint64{2, 1}, 0}, {[]uint64{1, 0, 0}, 1}} {
-		fakeclock.RunTest(t, func(t *testing.T) {
-			network := transporttest.NewNetwork(t)
-			var seeds []string
-			for _, id := range c.seedClusterIDs {
-				node := &fakeNode{}
-				if id != 0 {
-					node.encoded = buildTestMap(1, "node.invalid:1")
-					node.encoded.ClusterId = id
-				}
-				seeds = append(seeds, network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, node) }))
-			}
-			watcher := NewWatcher(network.NewPool(), seeds, slog.New(slog.DiscardHandler))
-			require.Equal(t, c.expectedClusterID != 0, watcher.pollNode(t.Context(), seeds[0]), c)
-			require.Equal(t, c.expectedClusterID, watcher.pool.GetClusterID(), c)
-		})
-	}
+func TestOneSeedOfTheClusterInTheCredentialsSuffices(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		const ownID, otherID = 1, 2
+		network := transporttest.NewNetwork(t)
+		seeds := []string{"silent1.invalid:1", "silent2.invalid:1", "silent3.invalid:1", "silent4.invalid:1"}
+		for _, id := range []uint64{otherID, otherID, otherID, ownID} {
+			node := &fakeNode{encoded: buildTestMap(1, "node.invalid:1")}
+			node.encoded.ClusterId = id
+			seeds = append(seeds, network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, pollHoldingNode{node}) }))
+		}
+		var dialCount atomic.Int64
+		watcher := NewWatcher(network.NewPartitionedPool(func(string) bool {
+			dialCount.Add(1)
+			return false
+		}), seeds, slog.New(slog.DiscardHandler))
+		go watcher.Run(t.Context())
+		time.Sleep(time.Minute)
+		require.Zero(t, dialCount.Load())
+
+		require.NoError(t, network.GetCredentials().RecordClusterID(ownID))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		first, err := watcher.WaitForMap(ctx, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, ownID, first.Encoded.ClusterId)
+	})
 }

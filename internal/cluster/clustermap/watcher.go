@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 const (
@@ -20,8 +21,9 @@ const (
 	// firstPollWait is shorter, since another seed may have a map already.
 	firstPollWait = 250 * time.Millisecond
 	// pollSlack is how much longer a node may take before the next one is asked.
-	pollSlack  = time.Second
-	retryDelay = 50 * time.Millisecond
+	pollSlack                = time.Second
+	retryDelay               = 50 * time.Millisecond
+	clusterIDWarningInterval = 10 * time.Second
 	// One in fallbackPollInterval polls goes to a node outside the control group, even without a failure.
 	fallbackPollInterval = 16
 	// historyLength is the number of earlier maps from which a node can send a delta.
@@ -40,7 +42,6 @@ type Watcher struct {
 	seedNames     []string
 	seeds         atomic.Pointer[[]string]
 	hasPollFailed atomic.Bool
-	joinRefusal   atomic.Pointer[error]
 	lookupHost    LookupFunc
 	logger        *slog.Logger
 
@@ -92,7 +93,7 @@ func (w *Watcher) WaitForMap(ctx context.Context, afterVersion uint64) (*Map, er
 }
 
 // OfferMap adopts a committed map if it is newer than the current one. It refuses a map that is
-// invalid or belongs to another cluster. The first map binds the pool to its cluster.
+// invalid, belongs to another cluster or has an unsupported cluster version. The first map binds the pool to its cluster.
 func (w *Watcher) OfferMap(encoded *pb.ClusterMap) error {
 	offered, err := w.GetMap().decodeNext(encoded)
 	if err != nil {
@@ -103,10 +104,14 @@ func (w *Watcher) OfferMap(encoded *pb.ClusterMap) error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if current := w.GetMap(); current != nil {
-		if offered.Version <= current.Version {
-			return nil
-		}
+	current := w.GetMap()
+	if current != nil && offered.Version <= current.Version {
+		return nil
+	}
+	if err := w.pool.RaiseClusterVersion(version.GetVersion(encoded.Configuration)); err != nil {
+		return err
+	}
+	if current != nil {
 		w.history = append(slices.Delete(w.history, 0, max(0, len(w.history)+1-historyLength)), earlierMap{encoded: current.Encoded})
 		for i := range w.history {
 			w.history[i].delta = nil
@@ -139,8 +144,24 @@ func (w *Watcher) ServeMap(ctx context.Context, request *pb.WatchMapRequest) *pb
 	return &pb.WatchMapResponse{Map: current}
 }
 
-// Run polls one node after another until ctx ends.
+// waitForClusterID returns once the pool is bound, by the credentials or by the map of `init`, or once ctx has ended.
+func (w *Watcher) waitForClusterID(ctx context.Context) {
+	// The first warning is delayed, since `init` usually follows the start.
+	for warningTime := time.Now(); ctx.Err() == nil; ctxtime.TrySleep(ctx, retryDelay) {
+		err := w.pool.BindFromCredentials()
+		if err == nil {
+			return
+		}
+		if time.Since(warningTime) >= clusterIDWarningInterval {
+			w.logger.Warn("waiting for the cluster ID", "error", err)
+			warningTime = time.Now()
+		}
+	}
+}
+
+// Run polls one node after another until ctx ends. It dials none before the process knows its cluster.
 func (w *Watcher) Run(ctx context.Context) {
+	w.waitForClusterID(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { w.updateSeeds(ctx) })
@@ -152,11 +173,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		}
 		failureCount++
 		w.hasPollFailed.Store(true)
-		delay := retryDelay
-		if w.GetJoinRefusal() != nil {
-			delay = firstPollWait // Each refusal costs lookups and a log entry.
-		}
-		ctxtime.TrySleep(ctx, delay)
+		ctxtime.TrySleep(ctx, retryDelay)
 	}
 }
 
@@ -203,14 +220,7 @@ func (w *Watcher) pollNode(ctx context.Context, address string) bool {
 	if err != nil || encoded == nil {
 		return err == nil
 	}
-	if w.pool.GetClusterID() == 0 {
-		encoded, err = w.chooseFirstMap(ctx, encoded)
-		w.joinRefusal.Store(new(err))
-	}
-	if err == nil {
-		err = w.OfferMap(encoded)
-	}
-	if err != nil {
+	if err := w.OfferMap(encoded); err != nil {
 		w.logger.Warn("ignoring a cluster map", "address", address, "error", err)
 		return false
 	}

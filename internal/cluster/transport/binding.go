@@ -2,97 +2,131 @@ package transport
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"sync"
+
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
-// clusterBinding keeps the connections of a process within one cluster. A process that has no cluster yet connects
-// to anyone, in order to learn one. Once it has, it closes the connections on which neither side can rule out another.
+// clusterBinding keeps the connections of a process within one cluster and its version.
 type clusterBinding struct {
+	// These do not change after the first connection.
+	supported version.Range
+	isNode    bool
+
 	mutex sync.Mutex
 	// clusterID changes once, from 0.
 	clusterID uint64
-	// provisional holds the open connections that must be checked once clusterID is known.
-	provisional map[net.Conn]provisionalConnection
-}
-
-type provisionalConnection struct {
-	socket        net.Conn
-	peerClusterID uint64
+	// clusterVersion is the highest that the process knows to be committed, or 0.
+	clusterVersion version.Version
+	// peers holds the handshake of each open connection.
+	peers map[*ciphertextBuffer]handshakeMessage
 }
 
 func newClusterBinding() *clusterBinding {
-	return &clusterBinding{provisional: map[net.Conn]provisionalConnection{}}
+	return &clusterBinding{supported: version.Current.GetRange(), peers: map[*ciphertextBuffer]handshakeMessage{}}
 }
 
-// BindCluster restricts the pool, and each server that shares it through SetIdentity, to the cluster with
-// clusterID. It fails if the pool is bound to another.
+// MarkAsNode keeps the pool's process out of the ListClients of its peers. Call it before the first connection.
+func (p *Pool) MarkAsNode() { p.binding.isNode = true }
+
+// SetSupportedVersions replaces the range of version.Current. Call it before the first connection.
+func (p *Pool) SetSupportedVersions(supported version.Range) { p.binding.supported = supported }
+
+// BindCluster restricts the pool, and each server that shares it through SetIdentity, to the cluster with clusterID.
+// It fails if the pool is bound to another. An unbound pool reaches every cluster, so only `init` may dial with one.
 func (p *Pool) BindCluster(clusterID uint64) error {
 	b := p.binding
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.clusterID == clusterID {
-		return nil
-	}
-	if b.clusterID != 0 {
+	if b.clusterID != 0 && b.clusterID != clusterID {
 		return fmt.Errorf("the cluster ID is %016x, but this process belongs to cluster %016x", clusterID, b.clusterID)
 	}
 	b.clusterID = clusterID
-	for _, connection := range b.provisional {
-		if connection.peerClusterID != clusterID {
-			_ = connection.socket.Close() // Its user sees the failure.
-		}
-	}
-	clear(b.provisional)
 	return nil
 }
 
+// BindFromCredentials binds an unbound pool to the cluster of its credentials. It returns ErrNoClusterID if they name none yet.
+func (p *Pool) BindFromCredentials() error {
+	if p.GetClusterID() != 0 {
+		return nil
+	}
+	clusterID, err := p.credentials.ReadClusterID()
+	if err != nil {
+		return err
+	}
+	return p.BindCluster(clusterID)
+}
+
 // GetClusterID returns the argument of BindCluster, or 0 before that.
-func (p *Pool) GetClusterID() uint64 { return p.binding.getClusterID() }
+func (p *Pool) GetClusterID() uint64 { return p.binding.buildHandshake().ClusterID }
 
-func (b *clusterBinding) getClusterID() uint64 {
+// RaiseClusterVersion records that the cluster has committed at least the version committed, and disconnects the peers
+// that lack it. It returns version.ErrUnsupported if this process does.
+func (p *Pool) RaiseClusterVersion(committed version.Version) error {
+	b := p.binding
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.clusterID
-}
-
-// admitClient leaves the check to a client without a cluster, which makes it once it has one.
-func (b *clusterBinding) admitClient(connection *tls.Conn, clientClusterID uint64) error {
-	if clientClusterID == 0 {
+	if committed <= b.clusterVersion {
 		return nil
 	}
-	return b.requireCluster(connection, clientClusterID)
-}
-
-// admitServer leaves the check to a server without a cluster, if that server was sent the client's.
-func (b *clusterBinding) admitServer(connection *tls.Conn, sentClusterID, serverClusterID uint64) error {
-	if serverClusterID == 0 && sentClusterID != 0 {
-		return nil
+	if err := b.supported.CheckVersion(committed); err != nil {
+		return err
 	}
-	return b.requireCluster(connection, serverClusterID)
+	b.clusterVersion = committed
+	for ciphertext, peer := range b.peers {
+		if peer.Versions.Max < committed {
+			_ = ciphertext.Conn.Close() // Its user sees the failure.
+		}
+	}
+	return nil
 }
 
-// requireCluster compares peerClusterID with the process's own, now or once that is known.
-func (b *clusterBinding) requireCluster(connection *tls.Conn, peerClusterID uint64) error {
+// Client describes the routers or commands on one host that run one release.
+type Client struct {
+	Host       string
+	MaxVersion version.Version
+}
+
+// ListClients returns one element for each open connection of a router or command to a server that shares the pool.
+func (p *Pool) ListClients() (clients []Client) {
+	b := p.binding
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	switch {
-	case b.clusterID == 0:
-		ciphertext := connection.NetConn().(*ciphertextBuffer)
-		b.provisional[ciphertext] = provisionalConnection{ciphertext.Conn, peerClusterID}
-	case peerClusterID == 0:
-		return errors.New("the process joined a cluster during the handshake")
-	case peerClusterID != b.clusterID:
-		return fmt.Errorf("%w: this one to %016x, and its peer to %016x; to change its cluster, a router needs a restart, "+
-			"and a node an empty data directory", errOtherCluster, b.clusterID, peerClusterID)
+	for ciphertext, peer := range b.peers {
+		if !peer.IsNode {
+			host, _, _ := net.SplitHostPort(ciphertext.RemoteAddr().String()) // A TCP address always has a port.
+			clients = append(clients, Client{host, peer.Versions.Max})
+		}
 	}
+	return clients
+}
+
+func (b *clusterBinding) buildHandshake() handshakeMessage {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return handshakeMessage{ClusterID: b.clusterID, Versions: b.getUsableVersions(), IsNode: b.isNode}
+}
+
+// getUsableVersions requires mutex.
+func (b *clusterBinding) getUsableVersions() version.Range {
+	return version.Range{Min: max(b.supported.Min, b.clusterVersion), Max: b.supported.Max}
+}
+
+// addConnection fails unless the peer has a version that this process can use.
+func (b *clusterBinding) addConnection(connection *tls.Conn, peer handshakeMessage) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if usable := b.getUsableVersions(); !usable.Overlaps(peer.Versions) {
+		return fmt.Errorf("%w: this one can use %s, and its peer %s; upgrade the one with the lower versions", errNoCommonVersion, usable, peer.Versions)
+	}
+	b.peers[connection.NetConn().(*ciphertextBuffer)] = peer
 	return nil
 }
 
 func (b *clusterBinding) removeConnection(ciphertext *ciphertextBuffer) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	delete(b.provisional, ciphertext)
+	delete(b.peers, ciphertext)
 }

@@ -39,6 +39,7 @@ const memberName = "member.genswitch.invalid"
 type Credentials struct {
 	// AdminToken is the bearer token of the HTTP API.
 	AdminToken  string
+	directory   string
 	authority   *x509.CertPool
 	certificate tls.Certificate
 	encodedKey  []byte
@@ -74,13 +75,12 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
 	}
 	authority, authorityErr := os.ReadFile(filepath.Join(directory, authorityFileName))
-	token, tokenErr := os.ReadFile(filepath.Join(directory, tokenFileName))
-	token, _, decodeErr := transform.Bytes(unicode.BOMOverride(transform.Nop), token)
+	token, tokenErr := readTrimmedText(filepath.Join(directory, tokenFileName))
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	if err := errors.Join(authorityErr, tokenErr, decodeErr, keyErr); err != nil {
+	if err := errors.Join(authorityErr, tokenErr, keyErr); err != nil {
 		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
 	}
-	credentials := &Credentials{AdminToken: strings.TrimSpace(string(token)), authority: x509.NewCertPool(), certificate: certificate, encodedKey: encodedKey}
+	credentials := &Credentials{AdminToken: token, directory: directory, authority: x509.NewCertPool(), certificate: certificate, encodedKey: encodedKey}
 	if !credentials.authority.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("load credentials from %s: %s holds no certificate", directory, authorityFileName)
 	}
@@ -88,6 +88,15 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		return nil, fmt.Errorf("load credentials from %s: %s is empty", directory, tokenFileName)
 	}
 	return credentials, nil
+}
+
+// readTrimmedText ignores the byte order mark and the whitespace that an editor can add.
+func readTrimmedText(path string) (string, error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	}
+	return strings.TrimSpace(string(content)), err
 }
 
 // DeriveSecret returns a 32-byte key that all processes of the cluster share, and that holders of

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -9,11 +10,13 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 const (
-	// protocolVersion is part of every ALPN name. It must rise whenever a process of the last release could
-	// misread a message or a token, as by ignoring a new field.
+	// protocolVersion is part of every ALPN name, and fixes only the handshake. Raising it would stop the cluster for an
+	// upgrade, so every later change of a message takes a cluster version instead.
 	protocolVersion = 6
 	// fallbackProtocol is the last choice of both sides, and the name under which earlier versions call gRPC. It
 	// lets a peer of any other version authenticate, so that it is refused with the reason.
@@ -25,7 +28,8 @@ const (
 var (
 	errOtherVersion = fmt.Errorf("the processes run different versions of genswitch, and only one has protocol version %d: "+
 		"run the same version on every node, router and command", protocolVersion)
-	errOtherCluster = errors.New("the processes belong to different clusters")
+	errNoCommonVersion = errors.New("the processes have no cluster version in common")
+	errOtherCluster    = errors.New("the processes belong to different clusters")
 )
 
 // Target is the server that a connection must reach.
@@ -44,11 +48,29 @@ type Identity struct {
 	PredecessorID uint64
 }
 
-// greeting is the first message in each direction of every connection. Its fields are little-endian.
-type greeting struct {
-	// ClusterID is 0 until the process knows its cluster.
+// handshakeMessage is the first message in each direction of every connection. Its fields are little-endian.
+type handshakeMessage struct {
+	// ClusterID is 0 for `init`, and for an empty node that waits for it.
 	ClusterID uint64
+	// Identity is set by a server.
 	Identity
+	// Versions are those that the process supports, without those that the cluster has left behind.
+	Versions version.Range
+	IsNode   bool
+}
+
+// checkClusterIDs lets only `init` reach a node of another cluster or of none.
+func checkClusterIDs(client, server handshakeMessage) error {
+	switch {
+	case client.ClusterID == 0 || client.ClusterID == server.ClusterID:
+		return nil
+	case server.ClusterID != 0:
+		return fmt.Errorf("%w: the client to %016x, and the server to %016x; check --join and the file %s of the credentials",
+			errOtherCluster, client.ClusterID, server.ClusterID, ClusterIDFileName)
+	case server.IsNode:
+		return fmt.Errorf("the node has joined no cluster, and its credentials lack the file %s", ClusterIDFileName)
+	}
+	return nil
 }
 
 func getALPNName(protocol string) string {
@@ -73,7 +95,7 @@ func (p *Pool) connectTLS(ctx context.Context, target Target, protocol string) (
 	defer context.AfterFunc(ctx, func() { _ = plain.Close() })()
 	ciphertext := &ciphertextBuffer{Conn: plain, binding: p.binding}
 	connection := tls.Client(ciphertext, p.credentials.buildTLSConfig(getALPNName(protocol), fallbackProtocol))
-	if err := p.greetServer(ctx, connection, target); err != nil {
+	if err := p.runClientHandshake(ctx, connection, target); err != nil {
 		p.refusals.logRefusal(target.Address, err)
 		_ = ciphertext.Close() // The end of ctx may have closed it.
 		return nil, fmt.Errorf("connect to %s: %w", target.Address, err)
@@ -81,36 +103,41 @@ func (p *Pool) connectTLS(ctx context.Context, target Target, protocol string) (
 	return connection, nil
 }
 
-func (p *Pool) greetServer(ctx context.Context, connection *tls.Conn, target Target) error {
+func (p *Pool) runClientHandshake(ctx context.Context, connection *tls.Conn, target Target) error {
 	if err := connection.HandshakeContext(ctx); err != nil {
 		return err
 	}
 	if connection.ConnectionState().NegotiatedProtocol == fallbackProtocol {
 		return errOtherVersion
 	}
-	var server greeting
-	client := greeting{ClusterID: p.binding.getClusterID()}
+	var server handshakeMessage
+	client := p.binding.buildHandshake()
 	if err := binary.Write(connection, binary.LittleEndian, client); err != nil {
 		return err
 	}
 	if err := binary.Read(connection, binary.LittleEndian, &server); err != nil {
 		return err
 	}
-	if err := p.binding.admitServer(connection, client.ClusterID, server.ClusterID); err != nil {
+	if err := cmp.Or(checkClusterIDs(client, server), target.checkIdentity(server.Identity)); err != nil {
 		return err
 	}
-	return target.checkIdentity(server.Identity)
+	return p.binding.addConnection(connection, server)
 }
 
-// greetClient also answers a client that it refuses, which can then name the reason.
-func (a *linkAcceptor) greetClient(connection *tls.Conn) error {
+// runServerHandshake also answers a client that it refuses, which can then name the reason.
+func (a *linkAcceptor) runServerHandshake(connection *tls.Conn) error {
 	defer context.AfterFunc(a.ctx, func() { _ = connection.NetConn().Close() })()
-	var client greeting
+	var client handshakeMessage
 	if err := binary.Read(connection, binary.LittleEndian, &client); err != nil {
 		return err
 	}
-	err := a.binding.admitClient(connection, client.ClusterID)
-	return errors.Join(err, binary.Write(connection, binary.LittleEndian, greeting{a.binding.getClusterID(), a.identity}))
+	server := a.binding.buildHandshake()
+	server.Identity = a.identity
+	err := checkClusterIDs(client, server)
+	if err == nil {
+		err = a.binding.addConnection(connection, client)
+	}
+	return errors.Join(err, binary.Write(connection, binary.LittleEndian, server))
 }
 
 // refusalLog warns of peers of another version or cluster.
@@ -122,7 +149,7 @@ type refusalLog struct {
 
 // logRefusal ignores any other failure of a handshake.
 func (l *refusalLog) logRefusal(address string, err error) {
-	if !errors.Is(err, errOtherVersion) && !errors.Is(err, errOtherCluster) {
+	if !errors.Is(err, errOtherVersion) && !errors.Is(err, errNoCommonVersion) && !errors.Is(err, errOtherCluster) {
 		return
 	}
 	l.mutex.Lock()

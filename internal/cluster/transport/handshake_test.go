@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	grpccredentials "google.golang.org/grpc/credentials"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 func newBoundPool(t *testing.T, credentials *Credentials, clusterID uint64) *Pool {
@@ -80,23 +82,39 @@ func requireRefused(t *testing.T, pool *Pool, target Target, message string) {
 
 func TestConnectionsStayWithinOneCluster(t *testing.T) {
 	credentials := createTestCredentials(t)
-	for name, initial := range map[string]struct{ clientID, serverID uint64 }{
-		"both are bound": {1, 2}, "the client binds later": {0, 2}, "the server binds later": {1, 0}, "both bind later": {0, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			client, server := newBoundPool(t, credentials, initial.clientID), newBoundPool(t, credentials, initial.serverID)
-			target := Target{Address: startIdentifiedServer(t, server, Identity{})}
-			if initial.clientID == 0 || initial.serverID == 0 {
-				waitUntilAccepted(t, client, target)
-			}
-			require.NoError(t, client.BindCluster(1))
-			require.NoError(t, server.BindCluster(2))
-			requireRefused(t, client, target, "this one to 0000000000000001, and its peer to 0000000000000002")
-			require.ErrorIs(t, client.GetRecentRefusal(), errOtherCluster)
-			require.Error(t, client.BindCluster(2))
-			waitUntilAccepted(t, newBoundPool(t, credentials, 2), target)
-		})
+	client, initClient, server := newBoundPool(t, credentials, 1), newBoundPool(t, credentials, 0), newBoundPool(t, credentials, 0)
+	server.MarkAsNode()
+	target := Target{Address: startIdentifiedServer(t, server, Identity{})}
+	requireRefused(t, client, target, "the node has joined no cluster")
+	waitUntilAccepted(t, initClient, target)
+
+	require.NoError(t, server.BindCluster(2))
+	requireRefused(t, client, target, "the client to 0000000000000001, and the server to 0000000000000002")
+	require.ErrorIs(t, client.GetRecentRefusal(), errOtherCluster)
+	require.Error(t, client.BindCluster(2))
+	waitUntilAccepted(t, newBoundPool(t, credentials, 2), target)
+}
+
+func TestPeersNeedACommonClusterVersion(t *testing.T) {
+	credentials := createTestCredentials(t)
+	newPool := func(minVersion, maxVersion version.Version) *Pool {
+		pool := newBoundPool(t, credentials, 1)
+		pool.SetSupportedVersions(version.Range{Min: minVersion, Max: maxVersion})
+		return pool
 	}
+	older, newer := newPool(1, 1), newPool(1, 2)
+	olderTarget, newerTarget := Target{Address: startIdentifiedServer(t, older, Identity{})}, Target{Address: startIdentifiedServer(t, newer, Identity{})}
+	waitUntilAccepted(t, older, newerTarget)
+	require.Contains(t, newer.ListClients(), Client{Host: "127.0.0.1", MaxVersion: 1})
+	waitUntilAccepted(t, newer, olderTarget)
+	requireRefused(t, newPool(2, 3), olderTarget, "this one can use 2 to 3, and its peer 1")
+
+	require.ErrorIs(t, older.RaiseClusterVersion(2), version.ErrUnsupported)
+	require.ErrorContains(t, newPool(2, 3).RaiseClusterVersion(1), "upgrade finalize")
+	require.NoError(t, errors.Join(newer.RaiseClusterVersion(2), newer.RaiseClusterVersion(1)))
+	requireRefused(t, older, newerTarget, "this one can use 1, and its peer 2")
+	requireRefused(t, newer, olderTarget, "this one can use 2, and its peer 1")
+	waitUntilAccepted(t, newPool(2, 3), newerTarget)
 }
 
 func TestConnectionReachesOnlyItsNode(t *testing.T) {

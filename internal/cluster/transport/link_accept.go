@@ -69,7 +69,7 @@ func (a *linkAcceptor) ServerHandshake(plain net.Conn) (net.Conn, grpccredential
 	if !isLink && state.NegotiatedProtocol != getALPNName(grpcProtocol) {
 		// refuseOtherVersion answers the calls of this connection.
 		a.refusals.logRefusal(plain.RemoteAddr().String(), errOtherVersion)
-	} else if err := a.greetClient(connection); err != nil {
+	} else if err := a.runServerHandshake(connection); err != nil {
 		a.refusals.logRefusal(plain.RemoteAddr().String(), err)
 		return nil, nil, errors.Join(err, connection.NetConn().Close())
 	}

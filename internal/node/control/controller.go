@@ -118,7 +118,6 @@ func (c *controller) updateMap(ctx context.Context, modify func(next *pb.Cluster
 		if next.EqualVT(unmodified) {
 			return current, nil
 		}
-		clustermap.RecordFormerAddresses(next, current)
 		if !next.Configuration.EqualVT(current.Configuration) {
 			next.Configuration.Revision++
 			access.RecordRevocations(next, current.Configuration)

@@ -27,6 +27,9 @@ func NewNetwork(t testing.TB) *Network {
 	return &Network{t, CreateCredentials(t), map[string]*bufconn.Listener{}}
 }
 
+// GetCredentials returns those of all pools and servers of the network.
+func (n *Network) GetCredentials() *transport.Credentials { return n.credentials }
+
 // GetAddress returns the address of a network's server. The first has the nodeID 1.
 func GetAddress(nodeID uint64) string { return fmt.Sprintf("server%d.invalid:1", nodeID-1) }
 

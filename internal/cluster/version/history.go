@@ -1,0 +1,11 @@
+package version
+
+// Current is what this binary supports. docs/development/versions.md says when and how to add a version.
+var Current = &Support{
+	Min: 1,
+	History: []Definition{
+		// 1: repair epochs, awaited versions, cuts, restores and generation UUIDs. Data from before cluster versions
+		// counts as version 1, and can hold log records of the formats 0 to 3.
+		{RecordFormat: 4},
+	},
+}
