@@ -35,6 +35,7 @@ func (s *server) searchPartition(ctx context.Context, partition *clustermap.Part
 	if err != nil {
 		return nil, err
 	}
+	answers[0].Stale = answers[0].Stale || answers[0].OmitsAwaitingDocuments
 	return answers[0], coordinator.CheckRange(partition, answers[0].Range)
 }
 

@@ -856,8 +856,10 @@ type SearchResponse struct {
 	CountTimestamp uint64 `protobuf:"fixed64,14,opt,name=count_timestamp,json=countTimestamp,proto3" json:"count_timestamp,omitempty"`
 	// A match may be missing because of max_write_timestamp.
 	OmitsRecentWrites bool `protobuf:"varint,15,opt,name=omits_recent_writes,json=omitsRecentWrites,proto3" json:"omits_recent_writes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The user passes the ACL of a document that awaits another version of its content. Unlike with stale, every replica would answer so.
+	OmitsAwaitingDocuments bool `protobuf:"varint,21,opt,name=omits_awaiting_documents,json=omitsAwaitingDocuments,proto3" json:"omits_awaiting_documents,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -998,6 +1000,13 @@ func (x *SearchResponse) GetCountTimestamp() uint64 {
 func (x *SearchResponse) GetOmitsRecentWrites() bool {
 	if x != nil {
 		return x.OmitsRecentWrites
+	}
+	return false
+}
+
+func (x *SearchResponse) GetOmitsAwaitingDocuments() bool {
+	if x != nil {
+		return x.OmitsAwaitingDocuments
 	}
 	return false
 }
@@ -1755,7 +1764,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
-	"\tis_paging\x18\x02 \x01(\bR\bisPaging\"\xf3\x04\n" +
+	"\tis_paging\x18\x02 \x01(\bR\bisPaging\"\xad\x05\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1775,7 +1784,8 @@ const file_query_proto_rawDesc = "" +
 	"\x04node\x18\f \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\x12+\n" +
 	"\x06facets\x18\r \x03(\v2\x13.genswitch.v1.FacetR\x06facets\x12'\n" +
 	"\x0fcount_timestamp\x18\x0e \x01(\x06R\x0ecountTimestamp\x12.\n" +
-	"\x13omits_recent_writes\x18\x0f \x01(\bR\x11omitsRecentWrites\"\x87\x01\n" +
+	"\x13omits_recent_writes\x18\x0f \x01(\bR\x11omitsRecentWrites\x128\n" +
+	"\x18omits_awaiting_documents\x18\x15 \x01(\bR\x16omitsAwaitingDocuments\"\x87\x01\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\x12.\n" +

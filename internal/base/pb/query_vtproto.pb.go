@@ -296,6 +296,7 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 	r.Node = m.Node.CloneVT()
 	r.CountTimestamp = m.CountTimestamp
 	r.OmitsRecentWrites = m.OmitsRecentWrites
+	r.OmitsAwaitingDocuments = m.OmitsAwaitingDocuments
 	if rhs := m.Hits; rhs != nil {
 		tmpContainer := make([]*Hit, len(rhs))
 		for k, v := range rhs {
@@ -1005,6 +1006,9 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 		return false
 	}
 	if this.OmitsRecentWrites != that.OmitsRecentWrites {
+		return false
+	}
+	if this.OmitsAwaitingDocuments != that.OmitsAwaitingDocuments {
 		return false
 	}
 	if this.LagMilliseconds != that.LagMilliseconds {
@@ -2222,6 +2226,18 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.OmitsAwaitingDocuments {
+		i--
+		if m.OmitsAwaitingDocuments {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.OmitsRecentWrites {
 		i--
 		if m.OmitsRecentWrites {
@@ -3372,6 +3388,9 @@ func (m *SearchResponse) SizeVT() (n int) {
 	}
 	if m.OmitsRecentWrites {
 		n += 2
+	}
+	if m.OmitsAwaitingDocuments {
+		n += 3
 	}
 	if m.LagMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMilliseconds))
@@ -6074,6 +6093,26 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsRecentWrites = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsAwaitingDocuments", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsAwaitingDocuments = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LagMilliseconds", wireType)

@@ -43,7 +43,7 @@ const (
 	OperationKind_OPERATION_KIND_BEGIN_MEMBER_REPAIR  OperationKind = 13
 	// Hides a document until its text has reached version, and its attributes awaited_attributes_version. Either may be 0.
 	OperationKind_OPERATION_KIND_AWAIT_TEXT OperationKind = 14
-	// Replaces each register in state that was not installed with a higher install_order.
+	// Overwrites each register in state, whatever its version and epoch.
 	OperationKind_OPERATION_KIND_INSTALL OperationKind = 15
 )
 
@@ -298,8 +298,7 @@ type Operation struct {
 	// For an ACL: it does not apply to a text above the awaited version.
 	ExactText bool `protobuf:"varint,26,opt,name=exact_text,json=exactText,proto3" json:"exact_text,omitempty"`
 	// For INSTALL.
-	State        *RegisterState `protobuf:"bytes,27,opt,name=state,proto3" json:"state,omitempty"`
-	InstallOrder *InstallOrder  `protobuf:"bytes,28,opt,name=install_order,json=installOrder,proto3" json:"install_order,omitempty"`
+	State *RegisterState `protobuf:"bytes,27,opt,name=state,proto3" json:"state,omitempty"`
 	// The next three fields are set in a change that is replayed from a feed: the repairs of its register,
 	// those of a put's ACL, and the timestamp of its position.
 	Repair        *Repair `protobuf:"bytes,10,opt,name=repair,proto3" json:"repair,omitempty"`
@@ -456,13 +455,6 @@ func (x *Operation) GetExactText() bool {
 func (x *Operation) GetState() *RegisterState {
 	if x != nil {
 		return x.State
-	}
-	return nil
-}
-
-func (x *Operation) GetInstallOrder() *InstallOrder {
-	if x != nil {
-		return x.InstallOrder
 	}
 	return nil
 }
@@ -1032,59 +1024,6 @@ func (x *MembershipState) GetRepair() *RepairState {
 	return nil
 }
 
-// The location of a line in a chain of backup files. line_number starts at 1.
-type InstallOrder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileNumber    uint32                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
-	LineNumber    uint64                 `protobuf:"varint,2,opt,name=line_number,json=lineNumber,proto3" json:"line_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InstallOrder) Reset() {
-	*x = InstallOrder{}
-	mi := &file_record_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InstallOrder) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InstallOrder) ProtoMessage() {}
-
-func (x *InstallOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InstallOrder.ProtoReflect.Descriptor instead.
-func (*InstallOrder) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *InstallOrder) GetFileNumber() uint32 {
-	if x != nil {
-		return x.FileNumber
-	}
-	return 0
-}
-
-func (x *InstallOrder) GetLineNumber() uint64 {
-	if x != nil {
-		return x.LineNumber
-	}
-	return 0
-}
-
 // An acknowledged write without its payload.
 type PastWrite struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1099,7 +1038,7 @@ type PastWrite struct {
 
 func (x *PastWrite) Reset() {
 	*x = PastWrite{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1050,7 @@ func (x *PastWrite) String() string {
 func (*PastWrite) ProtoMessage() {}
 
 func (x *PastWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1063,7 @@ func (x *PastWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWrite.ProtoReflect.Descriptor instead.
 func (*PastWrite) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PastWrite) GetVersion() int64 {
@@ -1175,7 +1114,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1126,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1139,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Repair) GetCount() int64 {
@@ -1260,7 +1199,7 @@ type RepairInterval struct {
 
 func (x *RepairInterval) Reset() {
 	*x = RepairInterval{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1211,7 @@ func (x *RepairInterval) String() string {
 func (*RepairInterval) ProtoMessage() {}
 
 func (x *RepairInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1224,7 @@ func (x *RepairInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairInterval.ProtoReflect.Descriptor instead.
 func (*RepairInterval) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RepairInterval) GetCount() int64 {
@@ -1339,7 +1278,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1290,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1303,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -1438,7 +1377,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1389,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1402,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -1515,7 +1454,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1466,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1479,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -1598,7 +1537,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1549,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1562,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -1707,7 +1646,7 @@ type MapOrigin struct {
 
 func (x *MapOrigin) Reset() {
 	*x = MapOrigin{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1658,7 @@ func (x *MapOrigin) String() string {
 func (*MapOrigin) ProtoMessage() {}
 
 func (x *MapOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1671,7 @@ func (x *MapOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOrigin.ProtoReflect.Descriptor instead.
 func (*MapOrigin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MapOrigin) GetVersion() uint64 {
@@ -1761,7 +1700,7 @@ type MapBranch struct {
 
 func (x *MapBranch) Reset() {
 	*x = MapBranch{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1712,7 @@ func (x *MapBranch) String() string {
 func (*MapBranch) ProtoMessage() {}
 
 func (x *MapBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1725,7 @@ func (x *MapBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapBranch.ProtoReflect.Descriptor instead.
 func (*MapBranch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MapBranch) GetFirstVersion() uint64 {
@@ -1815,7 +1754,7 @@ type RecentRevocations struct {
 
 func (x *RecentRevocations) Reset() {
 	*x = RecentRevocations{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1766,7 @@ func (x *RecentRevocations) String() string {
 func (*RecentRevocations) ProtoMessage() {}
 
 func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1779,7 @@ func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
 func (*RecentRevocations) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecentRevocations) GetBaseRevision() uint64 {
@@ -1867,7 +1806,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1818,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1831,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Revocation) GetTokenId() string {
@@ -1940,7 +1879,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +1891,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +1904,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Record) GetTimestamp() uint64 {
@@ -2071,7 +2010,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2022,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2035,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -2152,7 +2091,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2103,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2116,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -2207,7 +2146,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2158,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2171,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -2276,7 +2215,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\x95\b\n" +
+	"listsBytes\"\xd4\a\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -2294,8 +2233,7 @@ const file_record_proto_rawDesc = "" +
 	"\x1aawaited_attributes_version\x18\x19 \x01(\x03R\x18awaitedAttributesVersion\x12\x1d\n" +
 	"\n" +
 	"exact_text\x18\x1a \x01(\bR\texactText\x121\n" +
-	"\x05state\x18\x1b \x01(\v2\x1b.genswitch.v1.RegisterStateR\x05state\x12?\n" +
-	"\rinstall_order\x18\x1c \x01(\v2\x1a.genswitch.v1.InstallOrderR\finstallOrder\x12,\n" +
+	"\x05state\x18\x1b \x01(\v2\x1b.genswitch.v1.RegisterStateR\x05state\x12,\n" +
 	"\x06repair\x18\n" +
 	" \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x123\n" +
 	"\n" +
@@ -2346,12 +2284,7 @@ const file_record_proto_rawDesc = "" +
 	"\x0fMembershipState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1b\n" +
 	"\tis_member\x18\x02 \x01(\bR\bisMember\x121\n" +
-	"\x06repair\x18\x03 \x01(\v2\x19.genswitch.v1.RepairStateR\x06repair\"P\n" +
-	"\fInstallOrder\x12\x1f\n" +
-	"\vfile_number\x18\x01 \x01(\rR\n" +
-	"fileNumber\x12\x1f\n" +
-	"\vline_number\x18\x02 \x01(\x04R\n" +
-	"lineNumber\"\x95\x01\n" +
+	"\x06repair\x18\x03 \x01(\v2\x19.genswitch.v1.RepairStateR\x06repair\"\x95\x01\n" +
 	"\tPastWrite\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1f\n" +
 	"\vmin_version\x18\x02 \x01(\x03R\n" +
@@ -2481,7 +2414,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
 	(*Content)(nil),           // 1: genswitch.v1.Content
@@ -2495,70 +2428,68 @@ var file_record_proto_goTypes = []any{
 	(*AttributesState)(nil),   // 9: genswitch.v1.AttributesState
 	(*ACLState)(nil),          // 10: genswitch.v1.ACLState
 	(*MembershipState)(nil),   // 11: genswitch.v1.MembershipState
-	(*InstallOrder)(nil),      // 12: genswitch.v1.InstallOrder
-	(*PastWrite)(nil),         // 13: genswitch.v1.PastWrite
-	(*Repair)(nil),            // 14: genswitch.v1.Repair
-	(*RepairInterval)(nil),    // 15: genswitch.v1.RepairInterval
-	(*Generation)(nil),        // 16: genswitch.v1.Generation
-	(*Route)(nil),             // 17: genswitch.v1.Route
-	(*Rollout)(nil),           // 18: genswitch.v1.Rollout
-	(*Configuration)(nil),     // 19: genswitch.v1.Configuration
-	(*MapOrigin)(nil),         // 20: genswitch.v1.MapOrigin
-	(*MapBranch)(nil),         // 21: genswitch.v1.MapBranch
-	(*RecentRevocations)(nil), // 22: genswitch.v1.RecentRevocations
-	(*Revocation)(nil),        // 23: genswitch.v1.Revocation
-	(*Record)(nil),            // 24: genswitch.v1.Record
-	(*Split)(nil),             // 25: genswitch.v1.Split
-	(*Ancestor)(nil),          // 26: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),       // 27: genswitch.v1.SplitLimits
-	(*KeyRange)(nil),          // 28: genswitch.v1.KeyRange
-	(*Restore)(nil),           // 29: genswitch.v1.Restore
-	(*CutRecord)(nil),         // 30: genswitch.v1.CutRecord
-	(*RestoreRecord)(nil),     // 31: genswitch.v1.RestoreRecord
+	(*PastWrite)(nil),         // 12: genswitch.v1.PastWrite
+	(*Repair)(nil),            // 13: genswitch.v1.Repair
+	(*RepairInterval)(nil),    // 14: genswitch.v1.RepairInterval
+	(*Generation)(nil),        // 15: genswitch.v1.Generation
+	(*Route)(nil),             // 16: genswitch.v1.Route
+	(*Rollout)(nil),           // 17: genswitch.v1.Rollout
+	(*Configuration)(nil),     // 18: genswitch.v1.Configuration
+	(*MapOrigin)(nil),         // 19: genswitch.v1.MapOrigin
+	(*MapBranch)(nil),         // 20: genswitch.v1.MapBranch
+	(*RecentRevocations)(nil), // 21: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 22: genswitch.v1.Revocation
+	(*Record)(nil),            // 23: genswitch.v1.Record
+	(*Split)(nil),             // 24: genswitch.v1.Split
+	(*Ancestor)(nil),          // 25: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 26: genswitch.v1.SplitLimits
+	(*KeyRange)(nil),          // 27: genswitch.v1.KeyRange
+	(*Restore)(nil),           // 28: genswitch.v1.Restore
+	(*CutRecord)(nil),         // 29: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 30: genswitch.v1.RestoreRecord
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
 	1,  // 1: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	2,  // 2: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
-	28, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
+	27, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
 	7,  // 4: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
-	12, // 5: genswitch.v1.Operation.install_order:type_name -> genswitch.v1.InstallOrder
-	14, // 6: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
-	14, // 7: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
-	13, // 8: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
-	13, // 9: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
-	5,  // 10: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
-	8,  // 11: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
-	9,  // 12: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
-	10, // 13: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
-	6,  // 14: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
-	11, // 15: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
-	1,  // 16: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
-	4,  // 17: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
-	2,  // 18: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
-	4,  // 19: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
-	4,  // 20: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
-	15, // 21: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
-	18, // 22: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	16, // 23: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	17, // 24: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	29, // 25: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
-	22, // 26: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	20, // 27: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	21, // 28: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	23, // 29: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	3,  // 30: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	19, // 31: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	28, // 32: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	25, // 33: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	30, // 34: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
-	31, // 35: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	28, // 36: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	13, // 5: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
+	13, // 6: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
+	12, // 7: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
+	12, // 8: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
+	5,  // 9: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
+	8,  // 10: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
+	9,  // 11: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
+	10, // 12: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
+	6,  // 13: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
+	11, // 14: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
+	1,  // 15: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
+	4,  // 16: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
+	2,  // 17: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
+	4,  // 18: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
+	4,  // 19: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
+	14, // 20: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
+	17, // 21: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	15, // 22: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	16, // 23: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	28, // 24: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
+	21, // 25: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	19, // 26: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	20, // 27: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	22, // 28: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	3,  // 29: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	18, // 30: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	27, // 31: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	24, // 32: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	29, // 33: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	30, // 34: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	27, // 35: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2575,7 +2506,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,10 +42,8 @@ type StoredDocument struct {
 	AclRepair       *RepairState     `protobuf:"bytes,13,opt,name=acl_repair,json=aclRepair,proto3" json:"acl_repair,omitempty"`
 	Bounds          *VersionBounds   `protobuf:"bytes,14,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	BoundsTimestamp uint64           `protobuf:"fixed64,15,opt,name=bounds_timestamp,json=boundsTimestamp,proto3" json:"bounds_timestamp,omitempty"`
-	// Set from a restore until the document's next change.
-	InstallOrders *DocumentInstallOrders `protobuf:"bytes,16,opt,name=install_orders,json=installOrders,proto3" json:"install_orders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredDocument) Reset() {
@@ -183,82 +181,6 @@ func (x *StoredDocument) GetBoundsTimestamp() uint64 {
 	return 0
 }
 
-func (x *StoredDocument) GetInstallOrders() *DocumentInstallOrders {
-	if x != nil {
-		return x.InstallOrders
-	}
-	return nil
-}
-
-// The lines from which the registers of a document were installed.
-type DocumentInstallOrders struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       *InstallOrder          `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Attributes    *InstallOrder          `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Acl           *InstallOrder          `protobuf:"bytes,3,opt,name=acl,proto3" json:"acl,omitempty"`
-	Bounds        *InstallOrder          `protobuf:"bytes,4,opt,name=bounds,proto3" json:"bounds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DocumentInstallOrders) Reset() {
-	*x = DocumentInstallOrders{}
-	mi := &file_store_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DocumentInstallOrders) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DocumentInstallOrders) ProtoMessage() {}
-
-func (x *DocumentInstallOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DocumentInstallOrders.ProtoReflect.Descriptor instead.
-func (*DocumentInstallOrders) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *DocumentInstallOrders) GetContent() *InstallOrder {
-	if x != nil {
-		return x.Content
-	}
-	return nil
-}
-
-func (x *DocumentInstallOrders) GetAttributes() *InstallOrder {
-	if x != nil {
-		return x.Attributes
-	}
-	return nil
-}
-
-func (x *DocumentInstallOrders) GetAcl() *InstallOrder {
-	if x != nil {
-		return x.Acl
-	}
-	return nil
-}
-
-func (x *DocumentInstallOrders) GetBounds() *InstallOrder {
-	if x != nil {
-		return x.Bounds
-	}
-	return nil
-}
-
 // The highest SET_ATTRIBUTES of a document.
 type AttributeUpdate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -273,7 +195,7 @@ type AttributeUpdate struct {
 
 func (x *AttributeUpdate) Reset() {
 	*x = AttributeUpdate{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +207,7 @@ func (x *AttributeUpdate) String() string {
 func (*AttributeUpdate) ProtoMessage() {}
 
 func (x *AttributeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +220,7 @@ func (x *AttributeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeUpdate.ProtoReflect.Descriptor instead.
 func (*AttributeUpdate) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *AttributeUpdate) GetVersion() int64 {
@@ -336,14 +258,13 @@ type StoredMembership struct {
 	Removed       bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
 	History       *RegisterHistory       `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	Repair        *RepairState           `protobuf:"bytes,5,opt,name=repair,proto3" json:"repair,omitempty"`
-	InstallOrder  *InstallOrder          `protobuf:"bytes,6,opt,name=install_order,json=installOrder,proto3" json:"install_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredMembership) Reset() {
 	*x = StoredMembership{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +276,7 @@ func (x *StoredMembership) String() string {
 func (*StoredMembership) ProtoMessage() {}
 
 func (x *StoredMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +289,7 @@ func (x *StoredMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMembership.ProtoReflect.Descriptor instead.
 func (*StoredMembership) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredMembership) GetVersion() int64 {
@@ -406,13 +327,6 @@ func (x *StoredMembership) GetRepair() *RepairState {
 	return nil
 }
 
-func (x *StoredMembership) GetInstallOrder() *InstallOrder {
-	if x != nil {
-		return x.InstallOrder
-	}
-	return nil
-}
-
 // What a repair, and a replay after one, need to know of a register besides its value.
 type RegisterHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -442,7 +356,7 @@ type RegisterHistory struct {
 
 func (x *RegisterHistory) Reset() {
 	*x = RegisterHistory{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +368,7 @@ func (x *RegisterHistory) String() string {
 func (*RegisterHistory) ProtoMessage() {}
 
 func (x *RegisterHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +381,7 @@ func (x *RegisterHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterHistory.ProtoReflect.Descriptor instead.
 func (*RegisterHistory) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RegisterHistory) GetPastWrites() []byte {
@@ -558,7 +472,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +484,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +497,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LossReport) GetLostVersion() int64 {
@@ -614,7 +528,7 @@ type RegisterValue struct {
 
 func (x *RegisterValue) Reset() {
 	*x = RegisterValue{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +540,7 @@ func (x *RegisterValue) String() string {
 func (*RegisterValue) ProtoMessage() {}
 
 func (x *RegisterValue) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +553,7 @@ func (x *RegisterValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterValue.ProtoReflect.Descriptor instead.
 func (*RegisterValue) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegisterValue) GetVersion() int64 {
@@ -681,7 +595,7 @@ type StoredReset struct {
 
 func (x *StoredReset) Reset() {
 	*x = StoredReset{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +607,7 @@ func (x *StoredReset) String() string {
 func (*StoredReset) ProtoMessage() {}
 
 func (x *StoredReset) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +620,7 @@ func (x *StoredReset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReset.ProtoReflect.Descriptor instead.
 func (*StoredReset) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredReset) GetCount() int64 {
@@ -737,7 +651,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +663,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +676,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Erasure) GetOrg() string {
@@ -818,7 +732,7 @@ type StoredPartition struct {
 
 func (x *StoredPartition) Reset() {
 	*x = StoredPartition{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +744,7 @@ func (x *StoredPartition) String() string {
 func (*StoredPartition) ProtoMessage() {}
 
 func (x *StoredPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +757,7 @@ func (x *StoredPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPartition.ProtoReflect.Descriptor instead.
 func (*StoredPartition) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredPartition) GetAppliedIndex() uint64 {
@@ -936,7 +850,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +862,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +875,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotHeader) GetFormatVersion() uint32 {
@@ -996,7 +910,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\x1a\rrestore.proto\"\xa2\x06\n" +
+	"\vstore.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\x1a\rrestore.proto\"\xd6\x05\n" +
 	"\x0eStoredDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12+\n" +
 	"\x11content_timestamp\x18\x02 \x01(\x06R\x10contentTimestamp\x12%\n" +
@@ -1019,29 +933,20 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"acl_repair\x18\r \x01(\v2\x19.genswitch.v1.RepairStateR\taclRepair\x123\n" +
 	"\x06bounds\x18\x0e \x01(\v2\x1b.genswitch.v1.VersionBoundsR\x06bounds\x12)\n" +
-	"\x10bounds_timestamp\x18\x0f \x01(\x06R\x0fboundsTimestamp\x12J\n" +
-	"\x0einstall_orders\x18\x10 \x01(\v2#.genswitch.v1.DocumentInstallOrdersR\rinstallOrders\"\xeb\x01\n" +
-	"\x15DocumentInstallOrders\x124\n" +
-	"\acontent\x18\x01 \x01(\v2\x1a.genswitch.v1.InstallOrderR\acontent\x12:\n" +
-	"\n" +
-	"attributes\x18\x02 \x01(\v2\x1a.genswitch.v1.InstallOrderR\n" +
-	"attributes\x12,\n" +
-	"\x03acl\x18\x03 \x01(\v2\x1a.genswitch.v1.InstallOrderR\x03acl\x122\n" +
-	"\x06bounds\x18\x04 \x01(\v2\x1a.genswitch.v1.InstallOrderR\x06bounds\"\xa2\x01\n" +
+	"\x10bounds_timestamp\x18\x0f \x01(\x06R\x0fboundsTimestamp\"\xa2\x01\n" +
 	"\x0fAttributeUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\fR\n" +
 	"attributes\x127\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\x91\x02\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xd0\x01\n" +
 	"\x10StoredMembership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x127\n" +
 	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\x121\n" +
-	"\x06repair\x18\x05 \x01(\v2\x19.genswitch.v1.RepairStateR\x06repair\x12?\n" +
-	"\rinstall_order\x18\x06 \x01(\v2\x1a.genswitch.v1.InstallOrderR\finstallOrder\"\x8a\x04\n" +
+	"\x06repair\x18\x05 \x01(\v2\x19.genswitch.v1.RepairStateR\x06repair\"\x8a\x04\n" +
 	"\x0fRegisterHistory\x12\x1f\n" +
 	"\vpast_writes\x18\x01 \x01(\fR\n" +
 	"pastWrites\x12\x1f\n" +
@@ -1108,72 +1013,64 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_store_proto_goTypes = []any{
-	(*StoredDocument)(nil),        // 0: genswitch.v1.StoredDocument
-	(*DocumentInstallOrders)(nil), // 1: genswitch.v1.DocumentInstallOrders
-	(*AttributeUpdate)(nil),       // 2: genswitch.v1.AttributeUpdate
-	(*StoredMembership)(nil),      // 3: genswitch.v1.StoredMembership
-	(*RegisterHistory)(nil),       // 4: genswitch.v1.RegisterHistory
-	(*LossReport)(nil),            // 5: genswitch.v1.LossReport
-	(*RegisterValue)(nil),         // 6: genswitch.v1.RegisterValue
-	(*StoredReset)(nil),           // 7: genswitch.v1.StoredReset
-	(*Erasure)(nil),               // 8: genswitch.v1.Erasure
-	(*StoredPartition)(nil),       // 9: genswitch.v1.StoredPartition
-	(*SnapshotHeader)(nil),        // 10: genswitch.v1.SnapshotHeader
-	(*ACL)(nil),                   // 11: genswitch.v1.ACL
-	(*RepairState)(nil),           // 12: genswitch.v1.RepairState
-	(*VersionBounds)(nil),         // 13: genswitch.v1.VersionBounds
-	(*InstallOrder)(nil),          // 14: genswitch.v1.InstallOrder
-	(*Repair)(nil),                // 15: genswitch.v1.Repair
-	(*Content)(nil),               // 16: genswitch.v1.Content
-	(*KeyRange)(nil),              // 17: genswitch.v1.KeyRange
-	(*Ancestor)(nil),              // 18: genswitch.v1.Ancestor
-	(*Split)(nil),                 // 19: genswitch.v1.Split
-	(*Hold)(nil),                  // 20: genswitch.v1.Hold
-	(*RestoreProgress)(nil),       // 21: genswitch.v1.RestoreProgress
-	(*Configuration)(nil),         // 22: genswitch.v1.Configuration
-	(*CutMarkerList)(nil),         // 23: genswitch.v1.CutMarkerList
+	(*StoredDocument)(nil),   // 0: genswitch.v1.StoredDocument
+	(*AttributeUpdate)(nil),  // 1: genswitch.v1.AttributeUpdate
+	(*StoredMembership)(nil), // 2: genswitch.v1.StoredMembership
+	(*RegisterHistory)(nil),  // 3: genswitch.v1.RegisterHistory
+	(*LossReport)(nil),       // 4: genswitch.v1.LossReport
+	(*RegisterValue)(nil),    // 5: genswitch.v1.RegisterValue
+	(*StoredReset)(nil),      // 6: genswitch.v1.StoredReset
+	(*Erasure)(nil),          // 7: genswitch.v1.Erasure
+	(*StoredPartition)(nil),  // 8: genswitch.v1.StoredPartition
+	(*SnapshotHeader)(nil),   // 9: genswitch.v1.SnapshotHeader
+	(*ACL)(nil),              // 10: genswitch.v1.ACL
+	(*RepairState)(nil),      // 11: genswitch.v1.RepairState
+	(*VersionBounds)(nil),    // 12: genswitch.v1.VersionBounds
+	(*Repair)(nil),           // 13: genswitch.v1.Repair
+	(*Content)(nil),          // 14: genswitch.v1.Content
+	(*KeyRange)(nil),         // 15: genswitch.v1.KeyRange
+	(*Ancestor)(nil),         // 16: genswitch.v1.Ancestor
+	(*Split)(nil),            // 17: genswitch.v1.Split
+	(*Hold)(nil),             // 18: genswitch.v1.Hold
+	(*RestoreProgress)(nil),  // 19: genswitch.v1.RestoreProgress
+	(*Configuration)(nil),    // 20: genswitch.v1.Configuration
+	(*CutMarkerList)(nil),    // 21: genswitch.v1.CutMarkerList
 }
 var file_store_proto_depIdxs = []int32{
-	11, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
-	4,  // 1: genswitch.v1.StoredDocument.content_history:type_name -> genswitch.v1.RegisterHistory
-	4,  // 2: genswitch.v1.StoredDocument.acl_history:type_name -> genswitch.v1.RegisterHistory
-	2,  // 3: genswitch.v1.StoredDocument.attribute_update:type_name -> genswitch.v1.AttributeUpdate
-	12, // 4: genswitch.v1.StoredDocument.content_repair:type_name -> genswitch.v1.RepairState
-	12, // 5: genswitch.v1.StoredDocument.acl_repair:type_name -> genswitch.v1.RepairState
-	13, // 6: genswitch.v1.StoredDocument.bounds:type_name -> genswitch.v1.VersionBounds
-	1,  // 7: genswitch.v1.StoredDocument.install_orders:type_name -> genswitch.v1.DocumentInstallOrders
-	14, // 8: genswitch.v1.DocumentInstallOrders.content:type_name -> genswitch.v1.InstallOrder
-	14, // 9: genswitch.v1.DocumentInstallOrders.attributes:type_name -> genswitch.v1.InstallOrder
-	14, // 10: genswitch.v1.DocumentInstallOrders.acl:type_name -> genswitch.v1.InstallOrder
-	14, // 11: genswitch.v1.DocumentInstallOrders.bounds:type_name -> genswitch.v1.InstallOrder
-	4,  // 12: genswitch.v1.AttributeUpdate.history:type_name -> genswitch.v1.RegisterHistory
-	4,  // 13: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
-	12, // 14: genswitch.v1.StoredMembership.repair:type_name -> genswitch.v1.RepairState
-	14, // 15: genswitch.v1.StoredMembership.install_order:type_name -> genswitch.v1.InstallOrder
-	15, // 16: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
-	6,  // 17: genswitch.v1.RegisterHistory.direct_value:type_name -> genswitch.v1.RegisterValue
-	7,  // 18: genswitch.v1.RegisterHistory.pending_reset:type_name -> genswitch.v1.StoredReset
-	5,  // 19: genswitch.v1.RegisterHistory.loss_report:type_name -> genswitch.v1.LossReport
-	16, // 20: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
-	11, // 21: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
-	17, // 22: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
-	18, // 23: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
-	17, // 24: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
-	18, // 25: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
-	19, // 26: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
-	8,  // 27: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
-	20, // 28: genswitch.v1.StoredPartition.holds:type_name -> genswitch.v1.Hold
-	21, // 29: genswitch.v1.StoredPartition.restores:type_name -> genswitch.v1.RestoreProgress
-	9,  // 30: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	22, // 31: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	23, // 32: genswitch.v1.SnapshotHeader.cut_markers:type_name -> genswitch.v1.CutMarkerList
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	10, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
+	3,  // 1: genswitch.v1.StoredDocument.content_history:type_name -> genswitch.v1.RegisterHistory
+	3,  // 2: genswitch.v1.StoredDocument.acl_history:type_name -> genswitch.v1.RegisterHistory
+	1,  // 3: genswitch.v1.StoredDocument.attribute_update:type_name -> genswitch.v1.AttributeUpdate
+	11, // 4: genswitch.v1.StoredDocument.content_repair:type_name -> genswitch.v1.RepairState
+	11, // 5: genswitch.v1.StoredDocument.acl_repair:type_name -> genswitch.v1.RepairState
+	12, // 6: genswitch.v1.StoredDocument.bounds:type_name -> genswitch.v1.VersionBounds
+	3,  // 7: genswitch.v1.AttributeUpdate.history:type_name -> genswitch.v1.RegisterHistory
+	3,  // 8: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
+	11, // 9: genswitch.v1.StoredMembership.repair:type_name -> genswitch.v1.RepairState
+	13, // 10: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
+	5,  // 11: genswitch.v1.RegisterHistory.direct_value:type_name -> genswitch.v1.RegisterValue
+	6,  // 12: genswitch.v1.RegisterHistory.pending_reset:type_name -> genswitch.v1.StoredReset
+	4,  // 13: genswitch.v1.RegisterHistory.loss_report:type_name -> genswitch.v1.LossReport
+	14, // 14: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
+	10, // 15: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
+	15, // 16: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
+	16, // 17: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
+	15, // 18: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
+	16, // 19: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
+	17, // 20: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
+	7,  // 21: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
+	18, // 22: genswitch.v1.StoredPartition.holds:type_name -> genswitch.v1.Hold
+	19, // 23: genswitch.v1.StoredPartition.restores:type_name -> genswitch.v1.RestoreProgress
+	8,  // 24: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	20, // 25: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	21, // 26: genswitch.v1.SnapshotHeader.cut_markers:type_name -> genswitch.v1.CutMarkerList
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1190,7 +1087,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,8 +18,7 @@ func TestFeedReportsChangesThatDependOnLaterOnes(t *testing.T) {
 	newMembership := func(group string, version int64) *pb.Operation {
 		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ADD_MEMBER, Org: splitOrg, Id: group, Principal: "user:ann", Version: version}
 	}
-	repair := newMembership("a", 1)
-	repair.StuckVersion = 3
+	begin := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_BEGIN_MEMBER_REPAIR, Org: splitOrg, Id: "a", Principal: "user:ann", StuckVersion: 3}
 	for index, row := range []struct {
 		records     [][]*pb.Operation
 		isDependent bool
@@ -31,7 +30,7 @@ func TestFeedReportsChangesThatDependOnLaterOnes(t *testing.T) {
 		{[][]*pb.Operation{{newMembership("b", 1)}, {newMembership("b", 2)}}, true},
 		{[][]*pb.Operation{{newMembership("c", 1), newPut("d", 1)}}, true},
 		{[][]*pb.Operation{{newPut("e", 1), newMembership("d", 1)}}, true},
-		{[][]*pb.Operation{{repair}}, true},
+		{[][]*pb.Operation{{begin}, {newMembership("a", 1)}}, true},
 		{[][]*pb.Operation{{{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: splitOrg, Version: 1}}}, true},
 	} {
 		previousClock := r.stored.Clock

@@ -88,7 +88,7 @@ func TestRevocationsAreSufficientOnlyIfTheyCannotGrantAccess(t *testing.T) {
 	require.Len(t, response.Revocations, 1)
 	require.Equal(t, "suspended", response.Revocations[0].Operation.Id)
 
-	repair := &pb.Operation{Kind: remove, Org: splitOrg, Id: "agents", Principal: "user:ann", Version: 1, StuckVersion: stuckVersion, MinStuckVersion: 2}
+	repair := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_BEGIN_MEMBER_REPAIR, Org: splitOrg, Id: "agents", Principal: "user:ann", StuckVersion: stuckVersion}
 	for _, operations := range [][]*pb.Operation{
 		{repair},
 		{newMembership(add, "team", "user:ann"), newMembership(remove, "former", "group:team"), newMembership(remove, "suspended", "group:team")},

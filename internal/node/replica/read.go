@@ -19,7 +19,7 @@ func (s *Service) GetDocument(ctx context.Context, request *pb.GetDocumentReques
 
 func (s *Service) answerDocumentRead(ctx context.Context, r *replica, request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
 	found, err := r.readDocument(request)
-	if err != nil || !found.IsLive() {
+	if err != nil || !found.IsLive() || found.IsContentClosed() {
 		return &pb.GetDocumentResponse{}, err
 	}
 	response := &pb.GetDocumentResponse{WriteTimestamp: uint64(found.GetLastTimestamp()), AclTimestamp: found.AclTimestamp}
@@ -85,7 +85,7 @@ func (s *Service) isVisible(ctx context.Context, request *pb.GetDocumentRequest,
 	case read.view == nil:
 		return false, nil
 	case request.Principals != nil:
-		return read.view.NewSubject(request.Principals.Names).CanRead(&read.entry), nil
+		return read.view.NewSubject(request.Principals).CanRead(&read.entry), nil
 	}
 	err = s.readLimiter.RunResolution(ctx, read.view, request.Org, request.User, func() {
 		isVisible = read.view.ResolveUser(request.User).CanRead(&read.entry)

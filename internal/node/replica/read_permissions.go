@@ -16,6 +16,9 @@ func (s *Service) GetACL(ctx context.Context, request *pb.GetACLRequest) (*pb.Ge
 		if err := cmp.Or(err, s.reserveReply(ctx, request.Org, document.GetACLBytes())); err != nil {
 			return nil, err
 		}
+		if document.IsACLClosed() {
+			return &pb.GetACLResponse{}, nil
+		}
 		acl, err := s.store.ReadACL(document)
 		return &pb.GetACLResponse{Acl: acl}, err
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 // Write implements pb.DataServer. It keeps the operations of erased organizations out of the log. An erasure is
@@ -69,7 +70,6 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 				return nil, err
 			}
 		}
-		s.addLoggedWrites(ctx, group, request.Operations)
 		aclRevision := s.store.PendingACLs.GetRevision()
 		operationCount, aclBytes, err := s.store.MeasureACLWork(request.Operations, maxRecordACLBytes)
 		if err != nil {
@@ -160,12 +160,12 @@ func proposeRecord(ctx context.Context, group *changelog.Group, record *pb.Recor
 func submitRecord(record *pb.Record, propose func(data []byte) (any, error)) (*applyResult, error) {
 	// A record that cannot be applied would stop every replica, also after a restart.
 	for _, operation := range record.Operations {
-		if _, isKnown := pb.OperationKind_name[int32(operation.Kind)]; !isKnown || operation.Kind == pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
+		if !store.CanApplyKind(operation.Kind) {
 			return nil, apierror.New(apierror.InvalidRequest, "operation kind %d is unknown to this version", operation.Kind)
 		}
 	}
 	record.Timestamp = max(record.Timestamp, uint64(max(fault.GetWallTime().UnixNano(), 1)))
-	record.FormatVersion, record.KeepsLossReports = recordFormatVersion, true
+	record.FormatVersion = recordFormatVersion
 	data, err := record.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode log record: %w", err)

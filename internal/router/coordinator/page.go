@@ -34,7 +34,7 @@ func (s *Search) mergeAnswers(parts []*part) *pb.SearchResponse {
 			continue
 		}
 		page.Hits = append(page.Hits, p.answer.Hits...)
-		page.Stale = page.Stale || p.answer.Stale || p.answer.OmitsRecentWrites
+		page.Stale = page.Stale || p.answer.Stale || p.answer.OmitsRecentWrites || p.answer.OmitsAwaitingDocuments
 		page.HasMore = page.HasMore || p.answer.HasMore
 		page.MinScore = max(page.MinScore, p.answer.MinScore)
 		page.Total += p.answer.Total

@@ -35,7 +35,7 @@ func listReadable(view *catalog.View) map[string]bool {
 	readable := map[string]bool{}
 	for user := range userCount {
 		name := fmt.Sprint("u", user)
-		resolved, transferred := view.ResolveUser(name), view.NewSubject(view.GetPrincipals(name).Names)
+		resolved, transferred := view.ResolveUser(name), view.NewSubject(view.GetPrincipals(name))
 		for ordinal := range catalog.Ordinal(documentCount) {
 			if document := view.GetDocument(ordinal); resolved.CanRead(&document) || transferred.CanRead(&document) {
 				readable[fmt.Sprint(name, document.DocumentHash, document.Version, string(document.GetAttributes()))] = resolved.CanRead(&document) == transferred.CanRead(&document)
@@ -110,13 +110,11 @@ func TestMembershipTimestampMovesOnlyWithReachedMemberships(t *testing.T) {
 // A replica that has loaded its catalog may answer the second of two resolutions.
 func TestMembershipTimestampNeverFalls(t *testing.T) {
 	writer, documents := storetest.OpenWriter(t, vfs.NewMem()), catalog.New()
-	reset := storetest.NewMembership(org, "denied", "user:a", 1, false)
-	reset.Kind = pb.OperationKind_OPERATION_KIND_RESET_MEMBER
 	var previous uint64
 	for _, operation := range []*pb.Operation{
 		storetest.NewMembership(org, "denied", "user:a", 1, true),
-		reset,
-		storetest.NewMembership(org, "denied", "user:a", 1, true),
+		{Kind: pb.OperationKind_OPERATION_KIND_BEGIN_MEMBER_REPAIR, Org: org, Id: "denied", Principal: "user:a", StuckVersion: 1},
+		storetest.NewMembership(org, "denied", "user:a", 2, true),
 		{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: org, Version: 1, Range: keyspace.GetOrgRange(org).Encode()},
 	} {
 		applyOperation(writer, documents, operation)
@@ -137,12 +135,10 @@ func TestMembershipTimestampNeverFalls(t *testing.T) {
 
 func TestWriteTimestampDistinguishesRepairedVersions(t *testing.T) {
 	writer, documents := storetest.OpenWriter(t, vfs.NewMem()), catalog.New()
-	newACLWrite := func(version, stuckVersion int64, principal string) *pb.Operation {
-		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: org, Id: "d", Version: version, StuckVersion: stuckVersion,
-			Acl: &pb.ACL{Version: version, Allow: []string{principal}}}
-	}
+	acl, beginTimestamp := storetest.Register{Kind: storetest.ACLKind, Org: org, ID: "d"}, writer.State.Clock+4
 	for step, operation := range []*pb.Operation{
-		storetest.NewPut(org, "d", 8, "text", nil), newACLWrite(8, 0, "user:a"), newACLWrite(1<<60, 0, "user:b"), newACLWrite(8, 1<<60, "user:c"),
+		storetest.NewPut(org, "d", 8, "text", nil), acl.NewWrite(8), acl.NewWrite(1 << 60), acl.NewBegin(0, 1<<60),
+		storetest.NewCompletion(storetest.NewACL(org, "d", 8, "user:c"), beginTimestamp),
 		storetest.NewPut(org, "d", 9, "text", nil),
 	} {
 		applyOperation(writer, documents, operation)

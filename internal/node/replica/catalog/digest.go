@@ -34,7 +34,10 @@ func digestRule(documentHash, principalHash uint64, isDeny bool) Digest {
 	return Digest(mixPair(documentHash, principalHash))
 }
 
-func digestMembership(orgHash uint64, member, group string) Digest {
+func digestMembership(orgHash uint64, member, group string, isClosed bool) Digest {
+	if isClosed {
+		orgHash = ^orgHash
+	}
 	return Digest(mixPair(mixPair(orgHash, keyspace.HashName(member)), keyspace.HashName(group)))
 }
 
@@ -46,6 +49,9 @@ func (d *Digests) AddDocument(document store.Document) (acl Digest) {
 	for _, name := range document.Acl.GetDeny() {
 		acl += digestRule(document.Key.DocumentHash, keyspace.HashName(name), true)
 	}
+	if document.IsHidden() {
+		acl += digestRule(document.Key.DocumentHash, keyspace.HashName(everyonePrincipal), true)
+	}
 	if document.IsLive() {
 		d.ACLs += acl
 		d.Documents += digestDocument(Entry{
@@ -56,10 +62,10 @@ func (d *Digests) AddDocument(document store.Document) (acl Digest) {
 	return acl
 }
 
-// AddMembership adds a membership of the store, and returns its digest, which is 0 if it is removed.
+// AddMembership adds a membership of the store, and returns its digest, which is 0 if it is removed and open.
 func (d *Digests) AddMembership(membership store.Membership) (digest Digest) {
-	if !membership.Removed {
-		digest = digestMembership(keyspace.HashName(membership.Org), membership.Principal, groupPrefix+membership.Group)
+	if !membership.Removed || membership.IsClosed() {
+		digest = digestMembership(keyspace.HashName(membership.Org), membership.Principal, groupPrefix+membership.Group, membership.IsClosed())
 	}
 	d.Memberships += digest
 	return digest
@@ -107,11 +113,18 @@ func (v *View) ComputeDigests() (digests Digests) {
 		digests.Documents += digestDocument(entry)
 		digests.ACLs += acl
 	}
-	names := &v.principals
-	for member := range principalID(v.memberships.roots.length) {
-		for id := range v.memberships.listGroups(member) {
-			digests.Memberships += digestMembership(v.org.Hash, string(names.getName(member)), string(names.getName(id)))
-		}
+	if digests.Memberships = v.digestMemberships(&v.memberships, false); v.closedMemberships != nil {
+		digests.Memberships += v.digestMemberships(v.closedMemberships, true)
 	}
 	return digests
+}
+
+func (v *View) digestMemberships(memberships *membershipView, areClosed bool) (digest Digest) {
+	names := &v.principals
+	for member := range principalID(memberships.roots.length) {
+		for id := range memberships.listGroups(member) {
+			digest += digestMembership(v.org.Hash, string(names.getName(member)), string(names.getName(id)), areClosed)
+		}
+	}
+	return digest
 }

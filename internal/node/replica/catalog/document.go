@@ -57,8 +57,10 @@ func (i identity) getTextTimestamp() keyspace.Timestamp {
 }
 
 // payload is the rest of a document: the allow list and the deny list, each after its length; the
-// text bytes, the version and the write timestamp less the text timestamp as uvarints; and the packed
-// attributes. It is empty for an unused ordinal.
+// text bytes, the version, and twice the write timestamp's distance from the text timestamp, plus 1 if the
+// document is awaiting, as uvarints; and the packed attributes. It is empty for an unused ordinal.
+//
+// The deny list of a hidden document has an additional first entry, "everyone". So hiding adds no step to the check of a hit.
 type payload []byte
 
 // encodeDocumentLocked appends the payload of a live document to output, and acquires its principals.
@@ -71,11 +73,17 @@ func (o *Org) encodeDocumentLocked(output payload, update *store.Update) (identi
 		output = append(output, previous[:len(previous)-len(rest)]...)
 	} else {
 		var buffer [64]byte
-		for _, names := range [...][]string{document.Acl.GetAllow(), document.Acl.GetDeny()} {
-			output = appendSized(output, o.principals.acquireNames(buffer[:0], names))
+		output = appendSized(output, o.principals.acquireNames(buffer[:0], document.Acl.GetAllow()))
+		deny := principalList(buffer[:0])
+		if document.IsHidden() {
+			deny = deny.appendID(o.principals.acquireName(everyonePrincipal))
 		}
+		output = appendSized(output, o.principals.acquireNames(deny, document.Acl.GetDeny()))
 	}
-	writeOffset := uint64(document.GetLastTimestamp()) - document.TextTimestamp
+	writeOffset := (uint64(document.GetLastTimestamp()) - document.TextTimestamp) << 1
+	if document.IsAwaiting() {
+		writeOffset |= 1
+	}
 	for _, number := range [...]uint64{uint64(document.TextBytes), uint64(document.GetVisibleVersion()), writeOffset} {
 		output = binary.AppendUvarint(output, number)
 	}
@@ -98,7 +106,7 @@ func decodeEntry(id identity, encoded payload) Entry {
 	textBytes, rest := cutNumber(rest)
 	version, rest := cutNumber(rest)
 	writeOffset, _ := cutNumber(rest)
-	return Entry{id.documentHash.getValue(), id.getTextTimestamp(), id.getTextTimestamp() + keyspace.Timestamp(writeOffset), int64(version), uint32(textBytes)}
+	return Entry{id.documentHash.getValue(), id.getTextTimestamp(), id.getTextTimestamp() + keyspace.Timestamp(writeOffset>>1), int64(version), uint32(textBytes)}
 }
 
 func (p payload) cutACL() (allow, deny principalList, rest []byte) {

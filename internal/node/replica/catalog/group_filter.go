@@ -77,7 +77,7 @@ func (v *View) ResolveGroups(groups ...string) (principals []string) {
 		principals = append(principals, groupPrefix+group)
 	}
 	slices.Sort(principals)
-	ids, _ := v.followMemberships(math.MaxInt, slices.Compact(principals)...)
+	ids, _ := v.followMemberships(math.MaxInt, true, slices.Compact(principals)...)
 	principals = principals[:0]
 	for _, id := range ids {
 		principals = append(principals, string(v.principals.getName(id)))
@@ -98,7 +98,7 @@ func (v *View) GetGroupUsage(group string, extraParents map[string][]string, gro
 		name := v.principals.getName(id)
 		hash := v.org.hashGroup(name)
 		usage = GroupUsage{usage.IsAllowed || groupFilter.Contains(hash), usage.IsDenied || groupFilter.Contains(denyOffset+hash)}
-		ids = append(slices.AppendSeq(ids, v.memberships.listGroups(id)), v.principals.findIDs(extraParents[string(name)]...)...)
+		ids = append(slices.AppendSeq(ids, v.listGroups(id, true)), v.principals.findIDs(extraParents[string(name)]...)...)
 	}
 	return usage
 }

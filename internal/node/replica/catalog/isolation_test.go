@@ -75,7 +75,7 @@ func TestReplacedPrincipalsAreFreedAndChangeNoOtherView(t *testing.T) {
 			t.Fatalf("%d documents of %d principals have %d principal IDs", documentCount, aclLength, count)
 		}
 		for _, user := range listUsers(0, stepCount/2+20) {
-			subject := view.NewSubject([]string{user})
+			subject := view.NewSubject(&pb.Principals{Names: []string{user}})
 			for ordinal, entry := range view.GetEntries() {
 				if document := view.GetDocument(ordinal); subject.CanRead(&document) != slices.Contains(acls[entry.DocumentHash], user) {
 					t.Fatalf("the access of %s differs from the ACL %q", user, acls[entry.DocumentHash])
@@ -120,7 +120,7 @@ func TestWideACLsCauseFewBuildsOfTheGrantIndex(t *testing.T) {
 			number, reader := uint64(1+step%documentCount), fmt.Sprint("user:reader", step)
 			w.setACL(number, append(listUsers(0, 200), reader))
 			view := w.GetView(testOrg)
-			if listed, isComplete := view.ListReadable(view.NewSubject([]string{reader}), writeCount); isComplete && len(listed) == 0 {
+			if listed, isComplete := view.ListReadable(view.NewSubject(&pb.Principals{Names: []string{reader}}), writeCount); isComplete && len(listed) == 0 {
 				t.Fatalf("step %d: the index lacks the new grant", step)
 			}
 			synctest.Wait()

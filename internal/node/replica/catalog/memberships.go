@@ -33,6 +33,10 @@ func (m *membershipTable) takeSnapshot() membershipView {
 	return membershipView{m.roots.takeSnapshot(), m.descendants.takeSnapshot()}
 }
 
+func (m *membershipTable) fork() membershipTable {
+	return membershipTable{m.roots.fork(), m.descendants.fork()}
+}
+
 func (m *membershipTable) recordWrite(member principalID, timestamp keyspace.Timestamp) {
 	for m.roots.length <= uint32(member) {
 		m.roots.setSlot(m.roots.length, groupNode{}, nil)
@@ -90,4 +94,37 @@ func (v *membershipView) visitNode(nodes *tableView[groupNode], index uint32, yi
 		}
 	}
 	return true
+}
+
+// closedMemberships has the memberships that await a repair. It is normally empty.
+type closedMemberships struct {
+	table membershipTable
+	count int64
+}
+
+func (c *closedMemberships) setGroup(member, group principalID, isClosed bool) {
+	if c.count == 0 && !isClosed {
+		return
+	}
+	c.table.recordWrite(member, 0)
+	if c.count += c.table.setGroup(member, group, isClosed); c.count == 0 {
+		c.table = membershipTable{}
+	}
+}
+
+// takeSnapshot returns nil if c is empty.
+func (c *closedMemberships) takeSnapshot() *membershipView {
+	if c.count == 0 {
+		return nil
+	}
+	return new(c.table.takeSnapshot())
+}
+
+// listGroups yields the groups that member is directly in, and with includesClosed also those that it may be in.
+func (v *View) listGroups(member principalID, includesClosed bool) iter.Seq[principalID] {
+	return func(yield func(principalID) bool) {
+		if closed := v.closedMemberships; v.memberships.visitNode(&v.memberships.roots, uint32(member), yield) && includesClosed && closed != nil {
+			closed.visitNode(&closed.roots, uint32(member), yield)
+		}
+	}
 }

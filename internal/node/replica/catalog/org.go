@@ -35,6 +35,8 @@ type Org struct {
 	lastFoundOrdinal Ordinal
 	principals       principalNames
 	memberships      membershipTable
+	closed           closedMemberships
+	awaiting         awaitingSet
 	payloadBytes     int64
 	membershipBytes  int64
 	size             Size
@@ -76,6 +78,7 @@ func (o *Org) getViewLocked() *View {
 			Revision: o.revision, TextRevision: o.textRevision, ACLRevision: o.aclRevision,
 			Size: o.size, PayloadBytes: o.payloadBytes, MembershipBytes: o.membershipBytes,
 			org: o, documents: o.documents.takeSnapshot(), memberships: o.memberships.takeSnapshot(), principals: o.principals.takeSnapshot(),
+			closedMemberships: o.closed.takeSnapshot(), awaitingOrdinals: o.awaiting.takeSnapshot(),
 		}
 	}
 	return o.view
@@ -170,6 +173,9 @@ func (o *Org) setDocument(update store.Update) (added Size, hasNewText bool) {
 		o.recordGrantsLocked(ordinal, allow)
 		o.aclRevision = max(o.aclRevision, keyspace.Timestamp(update.Document.AclTimestamp))
 	}
+	if document := update.Document; !update.KeepsACL && (document.BoundsTimestamp != 0 || document.ContentRepair != nil) {
+		o.aclRevision = max(o.aclRevision, document.GetLastTimestamp())
+	}
 	added = o.replaceDocumentLocked(ordinal, id, encoded)
 	if hasNewText = id.getTextTimestamp() != update.PreviousTextTimestamp; hasNewText {
 		o.recordTextChangeLocked(ordinal, update.Timestamp)
@@ -184,8 +190,9 @@ func (o *Org) setMembership(membership store.Membership) {
 	timestamp := keyspace.Timestamp(membership.Timestamp)
 	o.view, o.revision = nil, max(o.revision, timestamp)
 	o.memberships.recordWrite(member, timestamp)
+	o.closed.setGroup(member, group, membership.IsClosed())
 	if !membership.Removed || !fault.IsPlanted(fault.IgnoreMemberRemovals) {
-		addedBytes := membershipWeightBytes * o.memberships.setGroup(member, group, !membership.Removed)
+		addedBytes := membershipWeightBytes * o.memberships.setGroup(member, group, membership.IsMember())
 		o.membershipBytes += addedBytes
 		o.addPayloadBytesLocked(addedBytes)
 	}
@@ -200,6 +207,7 @@ func (o *Org) addPayloadBytesLocked(added int64) {
 func (o *Org) setSlotLocked(ordinal Ordinal, id identity, encoded payload) {
 	_, previous := o.documents.getSlot(uint32(ordinal))
 	o.updateGroupFilterLocked(previous, encoded)
+	o.awaiting.replaceDocument(ordinal, previous, encoded)
 	o.principals.releaseACL(previous)
 	o.addPayloadBytesLocked(int64(len(encoded) - len(previous)))
 	o.documents.setSlot(uint32(ordinal), id, encoded)

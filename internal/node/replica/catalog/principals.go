@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -55,11 +54,14 @@ type Subject struct {
 	ids []principalID
 	// filter has bit id%256 set for each of ids, which rejects most ACL entries without a search.
 	filter [4]uint64
+	// denied is the subject to which deny lists apply. It is this one, unless the user reaches a closed membership.
+	denied *Subject
 }
 
 func newSubject(ids []principalID) *Subject {
 	slices.Sort(ids)
 	s := &Subject{ids: slices.Compact(ids)}
+	s.denied = s
 	for _, id := range s.ids {
 		s.filter[id/64%4] |= 1 << (id % 64)
 	}
@@ -89,16 +91,27 @@ func (s *Subject) CanRead(document *Document) bool { return s.passesACL(document
 
 func (s *Subject) passesACL(encoded payload) bool {
 	allow, deny, _ := encoded.cutACL()
-	return s.holdsAny(allow) && !s.holdsAny(deny)
+	return s.holdsAny(allow) && !s.denied.holdsAny(deny)
 }
 
-// NewSubject returns the subject that holds exactly names, which the home partition resolved.
-func (v *View) NewSubject(names []string) *Subject { return newSubject(v.principals.findIDs(names...)) }
+// NewSubject returns the subject that holds exactly principals, which the home partition resolved.
+func (v *View) NewSubject(principals *pb.Principals) *Subject {
+	subject := newSubject(v.principals.findIDs(principals.GetNames()...))
+	if names := principals.GetDenyOnlyNames(); len(names) > 0 {
+		subject.denied = newSubject(append(v.principals.findIDs(names...), subject.ids...))
+	}
+	return subject
+}
 
 // ResolveUser follows memberships, which may nest and form cycles. The view must be of the home partition.
 func (v *View) ResolveUser(user string) *Subject {
-	ids, _ := v.followMemberships(math.MaxInt, userPrefix+user, everyonePrincipal)
-	return newSubject(ids)
+	ids, _ := v.followMemberships(math.MaxInt, false, userPrefix+user, everyonePrincipal)
+	subject := newSubject(ids)
+	if v.closedMemberships != nil {
+		ids, _ = v.followMemberships(math.MaxInt, true, userPrefix+user, everyonePrincipal)
+		subject.denied = newSubject(ids)
+	}
+	return subject
 }
 
 // HasManyMemberships reports in bounded time whether ResolveUser would follow more than maxInlineMemberships.
@@ -106,14 +119,14 @@ func (v *View) HasManyMemberships(user string) bool {
 	if v.MembershipBytes <= maxInlineMemberships*membershipWeightBytes {
 		return false
 	}
-	_, isComplete := v.followMemberships(maxInlineMemberships, userPrefix+user, everyonePrincipal)
+	_, isComplete := v.followMemberships(maxInlineMemberships, true, userPrefix+user, everyonePrincipal)
 	return !isComplete
 }
 
-func (v *View) followMemberships(maxCount int, names ...string) (ids []principalID, isComplete bool) {
+func (v *View) followMemberships(maxCount int, includesClosed bool, names ...string) (ids []principalID, isComplete bool) {
 	ids, reached := v.principals.findIDs(names...), map[principalID]bool{}
 	for i := 0; i < len(ids); i++ {
-		for group := range v.memberships.listGroups(ids[i]) {
+		for group := range v.listGroups(ids[i], includesClosed) {
 			if maxCount--; maxCount < 0 {
 				return nil, false
 			}
@@ -127,12 +140,17 @@ func (v *View) followMemberships(maxCount int, names ...string) (ids []principal
 
 // GetPrincipals resolves a user into the form that other partitions need.
 func (v *View) GetPrincipals(user string) *pb.Principals {
-	ids := v.ResolveUser(user).ids
-	names := []string{userPrefix + user, everyonePrincipal}
-	var lastWrite keyspace.Timestamp
-	for _, id := range ids {
-		names, lastWrite = append(names, string(v.principals.getName(id))), max(lastWrite, v.memberships.getLastWrite(id))
+	subject, principals := v.ResolveUser(user), &pb.Principals{Names: []string{userPrefix + user, everyonePrincipal}}
+	for _, id := range subject.denied.ids {
+		names := &principals.Names
+		if subject.denied != subject && !subject.holdsID(id) {
+			names = &principals.DenyOnlyNames
+		}
+		*names = append(*names, string(v.principals.getName(id)))
+		principals.MembershipTimestamp = max(principals.MembershipTimestamp, uint64(v.memberships.getLastWrite(id)))
 	}
-	slices.Sort(names)
-	return &pb.Principals{Names: slices.Compact(names), MembershipTimestamp: uint64(lastWrite)}
+	slices.Sort(principals.Names)
+	slices.Sort(principals.DenyOnlyNames)
+	principals.Names = slices.Compact(principals.Names)
+	return principals
 }

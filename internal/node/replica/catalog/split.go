@@ -59,7 +59,8 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 	if firstHash == 0 {
 		copied.documents, copied.freeOrdinals, copied.size = o.documents.fork(), slices.Clone(o.freeOrdinals), o.size
 		copied.ordinals = hashIndex{slices.Clone(o.ordinals.buckets), slices.Clone(o.ordinals.next)}
-		copied.memberships = membershipTable{o.memberships.roots.fork(), o.memberships.descendants.fork()}
+		copied.memberships = o.memberships.fork()
+		copied.closed, copied.awaiting = closedMemberships{o.closed.table.fork(), o.closed.count}, awaitingSet{ordinals: *o.awaiting.ordinals.Clone()}
 		copied.membershipBytes = o.membershipBytes
 		copied.groupCounts, copied.groupFilter = maps.Clone(o.groupCounts), *o.groupFilter.Clone()
 		copied.addPayloadBytesLocked(o.payloadBytes)
@@ -113,6 +114,7 @@ func (o *Org) clearLocked(timestamp keyspace.Timestamp) (added Size) {
 	added = Size{DocumentCount: -o.size.DocumentCount, TextBytes: -o.size.TextBytes}
 	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, membershipTable{}, nil, hashIndex{}
 	o.principals, o.membershipBytes, o.groupCounts = principalNames{}, 0, nil
+	o.closed, o.awaiting = closedMemberships{}, awaitingSet{}
 	o.groupFilter.Clear()
 	o.addPayloadBytesLocked(-o.payloadBytes)
 	o.size, o.grants, o.view, o.revision = Size{}, nil, nil, timestamp

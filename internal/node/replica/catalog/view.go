@@ -13,7 +13,7 @@ type View struct {
 	// text change. Within one Catalog, equal revisions mean equal state.
 	Revision     keyspace.Timestamp
 	TextRevision keyspace.Timestamp
-	// ACLRevision is at or after the last ACL write of every live document.
+	// ACLRevision is at or after the last ACL write of every live document, and the last time that one was hidden or shown.
 	ACLRevision keyspace.Timestamp
 	Size        Size
 	// PayloadBytes is the memory of the documents' ACLs and attributes, plus MembershipBytes. It differs slightly between replicas.
@@ -25,6 +25,9 @@ type View struct {
 	documents   tableView[identity]
 	memberships membershipView
 	principals  nameView
+	// closedMemberships is nil if there are none.
+	closedMemberships *membershipView
+	awaitingOrdinals  []uint32
 }
 
 var emptyView = newOrg("", New()).GetView()

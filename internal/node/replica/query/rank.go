@@ -106,7 +106,9 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	if err != nil {
 		return err
 	}
-	if err := setFilters(&options, request, v.Catalog, getSubject()); err != nil {
+	subject := getSubject()
+	answer.OmitsAwaitingDocuments = v.Catalog.HasAwaitingDocument(subject)
+	if err := setFilters(&options, request, v.Catalog, subject); err != nil {
 		return err
 	}
 	if request.CountTotal && request.Statistics != nil || limits.maxWriteTimestamp != 0 {

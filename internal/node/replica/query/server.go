@@ -123,7 +123,7 @@ func (s *Server) Score(ctx context.Context, request *pb.ScoreRequest) (*pb.Score
 			v, answer := &c.views[i], &pb.SearchResponse{}
 			limits := rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, int(request.MaxAttributeBytes)}
 			err := c.fillCached(v.buildCacheKey(encoded, limits), v, answer, func() error {
-				return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(request.Principals.GetNames()) }, limits, answer)
+				return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(request.Principals) }, limits, answer)
 			})
 			if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil {
 				threshold.addAnswer(answer)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ func encodeACLKey(documentKey []byte, digest string) []byte {
 	return slices.Concat([]byte{tableACLs}, documentKey[1:], []byte(digest))
 }
 
-// listACLDigests returns those of the current ACL and of the superseded direct one, or "" for each that is not detached.
+// listACLDigests returns those of the current ACL and of a superseded one that a record before version 4 has kept, or "" for each that is not detached.
 func (d Document) listACLDigests() [2]string {
 	return [2]string{string(d.Acl.GetListsDigest()), string(d.AclHistory.GetDirectValue().GetAcl().GetListsDigest())}
 }
@@ -74,53 +75,52 @@ func (d aclDecoder) UnmarshalVT(value []byte) error { return d.UnmarshalVTUnsafe
 
 // batchACLs is what a Batch knows of detached ACLs.
 type batchACLs struct {
-	// previousDigests is listACLDigests of the current operation's document before that operation, if isTaken is set.
-	previousDigests [2]string
-	isTaken         bool
+	// lastLists is the row of the last ACL in incoming.
+	lastLists []byte
 	// incoming maps a digest to the ACL of an operation.
 	incoming map[string]*pb.ACL
 	// snapshot precedes the batch. It is nil unless the batch deletes a row.
 	snapshot *Snapshot
 }
 
-// applyWithReferences is applyToRegisters on references, after which it writes and deletes the rows of their lists.
-func (b *Batch) applyWithReferences(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	incoming, err := detachACL(operation.Acl)
-	if err != nil {
-		return nil, err
+// getIncomingACL returns the ACL that operation writes or installs, or nil.
+func getIncomingACL(operation *pb.Operation) *pb.ACL {
+	return cmp.Or(operation.Acl, operation.State.GetAcl().GetAcl())
+}
+
+// detachIncoming returns operation, or a copy that has a reference in place of large lists.
+func (a *batchACLs) detachIncoming(operation *pb.Operation) (*pb.Operation, error) {
+	acl := getIncomingACL(operation)
+	detached, err := detachACL(acl)
+	if detached.reference == nil || err != nil {
+		return operation, err
 	}
-	incomingDigest, updateCount := string(incoming.reference.GetListsDigest()), len(b.Updates)
-	if incoming.reference != nil {
-		if b.acls.incoming == nil {
-			b.acls.incoming = map[string]*pb.ACL{}
+	if a.incoming == nil {
+		a.incoming = map[string]*pb.ACL{}
+	}
+	a.incoming[string(detached.reference.ListsDigest)], a.lastLists = acl, detached.lists
+	if operation = operation.CloneVT(); operation.Acl != nil {
+		operation.Acl = detached.reference
+	} else {
+		operation.State.Acl.Acl = detached.reference
+	}
+	return operation, nil
+}
+
+// moveACLRows writes and deletes the rows of a document's lists, given two results of listACLDigests. Only the current operation can bring new lists.
+func (b *Batch) moveACLRows(documentKey []byte, previous, current [2]string) (err error) {
+	for i := range previous {
+		if current[i] != "" && !slices.Contains(previous[:], current[i]) {
+			err = errors.Join(err, b.batch.Set(encodeACLKey(documentKey, current[i]), b.acls.lastLists, nil))
 		}
-		b.acls.incoming[incomingDigest], operation = operation.Acl, operation.CloneVT()
-		operation.Acl = incoming.reference
-	}
-	b.acls.previousDigests, b.acls.isTaken = [2]string{}, false
-	result, err := b.applyToRegisters(operation, timestamp)
-	previous := b.acls.previousDigests
-	if err != nil || incoming.reference == nil && previous == [2]string{} {
-		return result, err
-	}
-	document, err := b.readDocument(operation.Org, operation.Id)
-	key, current := document.encodeKey(), document.listACLDigests()
-	if incoming.reference != nil && slices.Contains(current[:], incomingDigest) && !slices.Contains(previous[:], incomingDigest) {
-		err = errors.Join(err, b.batch.Set(encodeACLKey(key, incomingDigest), incoming.lists, nil))
-	}
-	for _, digest := range previous {
-		if digest != "" && !slices.Contains(current[:], digest) {
+		if previous[i] != "" && !slices.Contains(current[:], previous[i]) {
 			if b.acls.snapshot == nil {
 				b.acls.snapshot = b.store.NewSnapshot(b.partition)
 			}
-			err = errors.Join(err, b.batch.Delete(encodeACLKey(key, digest), nil))
+			err = errors.Join(err, b.batch.Delete(encodeACLKey(documentKey, previous[i]), nil))
 		}
 	}
-	if len(b.Updates) == updateCount+1 {
-		update := &b.Updates[updateCount]
-		update.KeepsACL = update.PreviousTextTimestamp != 0 && previous[0] != "" && current[0] == previous[0]
-	}
-	return result, err
+	return err
 }
 
 // CompleteUpdate returns an update of the committed batch with the lists of its ACL, unless it has KeepsACL or is not
@@ -155,7 +155,7 @@ const (
 )
 
 // MeasureACLWork estimates, in bytes of text, the work on detached lists that the first operationCount of operations
-// cause by reviving or deleting documents. It ends with the operation that reaches maxBytes.
+// cause by reviving, deleting or hiding documents. It ends with the operation that reaches maxBytes.
 func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (operationCount int, byteCount int64, err error) {
 	// A record that has left these is in the iterator.
 	pendingRecords := s.PendingACLs.listRecords()
@@ -172,8 +172,8 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 	for ; operationCount < len(operations) && byteCount < maxBytes && err == nil; operationCount++ {
 		operation := operations[operationCount]
 		isPut, incomingBytes := operation.Kind == pb.OperationKind_OPERATION_KIND_PUT, int64(operation.Acl.SizeVT())
-		setsLiveness := isPut || operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE
-		if !setsLiveness && incomingBytes <= maxEmbeddedACLBytes {
+		setsLiveness, mayHide := isPut || operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE, operation.Kind == pb.OperationKind_OPERATION_KIND_AWAIT_TEXT
+		if !setsLiveness && !mayHide && incomingBytes <= maxEmbeddedACLBytes {
 			continue
 		}
 		key := [2]string{operation.Org, operation.Id}
@@ -181,12 +181,12 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 		if !isKnown {
 			document := Document{keyspace.GetOperationKey(operation), operation.Org, operation.Id, &pb.StoredDocument{}}
 			err = seekMessage(iterator, document.encodeKey(), inPlaceDocument{document.StoredDocument})
-			estimate = documentEstimate{document.IsLive(), int64(document.Acl.GetListsBytes())}
+			estimate = documentEstimate{document.IsLive() && !document.IsHidden(), int64(document.Acl.GetListsBytes())}
 			for _, sizes := range pendingRecords {
 				estimate.listsBytes = max(estimate.listsBytes, sizes[key])
 			}
 		}
-		if setsLiveness && estimate.isLive != isPut {
+		if (setsLiveness || mayHide) && estimate.isLive != isPut {
 			estimate.isLive = isPut
 			byteCount += min(estimate.listsBytes*maxNameWorkFactor, max(estimate.listsBytes, maxNameWorkBytes))
 		}

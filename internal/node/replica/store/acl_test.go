@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -69,8 +68,8 @@ func newPutWithACL(version int64, acl *pb.ACL) *pb.Operation {
 	return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_PUT, Org: "o", Id: "d", Version: version, Content: document.EncodeContent(nil, nil, nil), Acl: acl}
 }
 
-// drawACLOperation draws direct writes, repairs and their replays for one document.
-func drawACLOperation(random *rand.Rand, minVersion int64) *pb.Operation {
+// drawACLOperation draws writes for one document, with installs or, before record version 4, with repairs and their replays.
+func drawACLOperation(random *rand.Rand, minVersion int64, recordVersion uint32) *pb.Operation {
 	version, repair := minVersion+random.Int64N(4), &pb.Repair{Count: minVersion, MaxVersion: minVersion + random.Int64N(3)}
 	acl := &pb.ACL{Version: version, Allow: []string{fmt.Sprint("user:", random.IntN(3))}}
 	operation := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: "o", Id: "d", Acl: acl}
@@ -82,13 +81,17 @@ func drawACLOperation(random *rand.Rand, minVersion int64) *pb.Operation {
 	case 2:
 		operation.Kind, operation.Version, operation.Acl = pb.OperationKind_OPERATION_KIND_DELETE, version, nil
 	case 3:
-		operation.Version, operation.StuckVersion = version, version+1
+		if operation.Version, operation.StuckVersion = version, version+1; recordVersion == RecordFormatVersion {
+			operation.Kind, operation.Acl, operation.State = pb.OperationKind_OPERATION_KIND_INSTALL, nil, &pb.RegisterState{Acl: &pb.ACLState{Acl: acl}}
+		}
 	case 4:
 		operation.FeedTimestamp = 1
 	case 5:
 		operation.Repair = repair
 	case 6:
-		operation.Kind, operation.Version, operation.Repair, operation.Acl = resetACL, repair.Count, repair, nil
+		if recordVersion < RecordFormatVersion {
+			operation.Kind, operation.Version, operation.Repair, operation.Acl = pb.OperationKind_OPERATION_KIND_RESET_ACL, repair.Count, repair, nil
+		}
 	}
 	return operation
 }
@@ -97,10 +100,10 @@ func TestDetachedACLsBehaveLikeEmbeddedOnes(t *testing.T) {
 	for recordVersion := range uint32(RecordFormatVersion + 1) {
 		embedded, detached, random := openACLStore(t), openACLStore(t), rand.New(rand.NewPCG(1, 0))
 		for step := range int64(1500) {
-			operation := drawACLOperation(random, 1+step/10)
+			operation := drawACLOperation(random, 1+step/10, recordVersion)
 			padded := operation.CloneVT()
-			if padded.Acl != nil && padded.Acl.Allow[0] != "user:0" {
-				padded.Acl.Deny = []string{aclPadding}
+			if acl := getIncomingACL(padded); acl != nil && acl.Allow[0] != "user:0" {
+				acl.Deny = []string{aclPadding}
 			}
 			expected, _ := embedded.applyOperation(recordVersion, operation)
 			actual, batchBytes := detached.applyOperation(recordVersion, padded)
@@ -115,11 +118,6 @@ func TestDetachedACLsBehaveLikeEmbeddedOnes(t *testing.T) {
 				}
 			}
 			expectedFeed := embedded.readFeed(&pb.ReadChangesRequest{MaxBytes: 1 << 20})
-			// The hashes cover the padding, so only their number is equal.
-			for _, change := range slices.Concat(feed.Changes, expectedFeed.Changes) {
-				clear(change.Operation.Repair.GetDiscardedHashes())
-				clear(change.Operation.AclRepair.GetDiscardedHashes())
-			}
 			require.True(t, feed.EqualVT(expectedFeed), "step %d", step)
 		}
 	}
@@ -130,7 +128,7 @@ func TestEmbeddedACLIsDetachedCopiedAndErased(t *testing.T) {
 	stored := Document{keyspace.GetDocumentKey("o", "d"), "o", "d", &pb.StoredDocument{Acl: acl, AclTimestamp: 13}}
 	batch := s.NewBatch(1)
 	require.NoError(t, batch.batch.Set([]byte{tableFormat}, []byte{3}, nil))
-	require.NoError(t, batch.writeRegister(stored.encodeKey(), stored.StoredDocument, 13))
+	require.NoError(t, batch.writeRow(stored.encodeKey(), stored.StoredDocument, 13))
 	require.NoError(t, errors.Join(batch.Commit(s.state), batch.Close(), s.Sync(), s.Close()))
 	var err error
 	s.Store, err = Open(s.config)

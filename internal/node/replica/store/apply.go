@@ -1,166 +1,138 @@
 package store
 
 import (
-	"cmp"
+	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/register"
+	"github.com/genswitch/genswitch/internal/node/replica/store/legacy"
 )
 
-// An operation that can change a register's repairs has repairPositionCount timestamps. Its own write takes
-// the last, and these are the distances of the others from it.
-const (
-	updateOffset = iota + 1
-	contentOffset
-	aclResetOffset
-	resetOffset
-	repairPositionCount
-)
-
-func newUnknownKindError(operation *pb.Operation) error {
-	return fmt.Errorf("log record has unknown operation kind %d", operation.Kind)
+// CanApplyKind reports whether a record of RecordFormatVersion may have an operation of kind.
+func CanApplyKind(kind pb.OperationKind) bool {
+	isReset := pb.OperationKind_OPERATION_KIND_RESET_CONTENT <= kind && kind <= pb.OperationKind_OPERATION_KIND_RESET_MEMBER
+	return pb.OperationKind_OPERATION_KIND_PUT <= kind && kind <= pb.OperationKind_OPERATION_KIND_INSTALL && !isReset
 }
 
-func isRefusal(outcome pb.Outcome) bool {
-	return outcome != pb.Outcome_OUTCOME_APPLIED && outcome != pb.Outcome_OUTCOME_DUPLICATE && outcome != pb.Outcome_OUTCOME_SUPERSEDED
-}
-
-// needsWrite reports whether an operation with result can have changed the register or its history.
-func (r *registerState) needsWrite(result *pb.WriteResult) bool {
-	return !isRefusal(result.Outcome) && len(r.writes)+len(r.updates)+len(r.repairs) > 0
-}
-
-func (b *Batch) updateRegisters(operation *pb.Operation, timestamp keyspace.Timestamp) (result *pb.WriteResult, err error) {
-	switch operation.Kind {
-	case pb.OperationKind_OPERATION_KIND_PUT, pb.OperationKind_OPERATION_KIND_DELETE, pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, resetContent:
-		result, err = b.updateContent(operation, timestamp)
-	case pb.OperationKind_OPERATION_KIND_SET_ACL, resetACL:
-		result, err = b.updateACL(operation, timestamp)
-	case pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, resetMember:
-		result, err = b.updateMembership(operation, timestamp)
-	default:
-		err = newUnknownKindError(operation)
+// ApplyOperation merges operation into its registers. It uses the CountPositions timestamps that end
+// with timestamp, which must be greater than all earlier ones of the partition.
+func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	if b.isFenced {
+		return b.fenceRecord(timestamp), nil
 	}
-	if err != nil || !isReset(operation) {
+	if operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG {
+		b.DependentTimestamp = timestamp
+		return b.eraseOrg(operation, timestamp)
+	}
+	if erasure := b.findErasure(operation); erasure != nil {
+		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED}, schedulePurge(b.batch, erasure)
+	}
+	operation, err := b.acls.detachIncoming(operation)
+	switch {
+	case err != nil:
+		return nil, err
+	case b.RecordVersion <= legacy.MaxRecordVersion:
+		return b.applyLegacyOperation(operation, timestamp)
+	case operation.Principal != "":
+		return b.applyToMembership(operation, timestamp)
+	default:
+		return b.applyToDocument(operation, timestamp)
+	}
+}
+
+func (b *Batch) applyToMembership(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	previous, err := b.GetMembership(operation.Org, operation.Id, operation.Principal)
+	if err != nil {
+		return nil, err
+	}
+	current := register.Register{Value: register.Value{Version: previous.Version, IsPresent: previous.Version != 0 && !previous.Removed}, Repair: previous.Repair, Timestamp: previous.Timestamp}
+	state, result, err := register.Merge(register.State{Membership: current}, operation, uint64(timestamp))
+	if merged := &state.Membership; merged.Timestamp != previous.Timestamp {
+		err = b.storeMembership(previous, &pb.StoredMembership{Version: merged.Version, Timestamp: merged.Timestamp, Removed: !merged.IsPresent, Repair: merged.Repair})
+	}
+	return result, err
+}
+
+func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	previous, key, err := b.takeDocument(operation.Org, operation.Id)
+	if err != nil {
+		return nil, err
+	}
+	state, result, err := register.Merge(previous.getRegisters(), operation, uint64(timestamp))
+	if max(state.Content.Timestamp, state.ACL.Timestamp, state.BoundsTimestamp) != uint64(timestamp) && state.Attributes.Timestamp == previous.AttributeUpdate.GetTimestamp() {
 		return result, err
 	}
-	_, reset, err := b.readReset(getRegisterID(operation))
-	result.Timestamp = cmp.Or(reset.Timestamp, uint64(timestamp))
-	return result, err
-}
-
-// decideChange is registerState.decideChange. A change with one of the register's own positions tells of no unknown writes.
-func (b *Batch) decideChange(state *registerState, operation *pb.Operation, change registerChange, positions [3]uint64) *pb.WriteResult {
-	if change.feedTimestamp != 0 && slices.Contains(positions[:], change.feedTimestamp) {
-		change.hasUnknownHistory, change.pastWrites = false, nil
-	}
-	state.recordVersion = b.RecordVersion
-	state.detectOwnRepair(operation, positions)
-	result := state.decideChange(operation, change, b.FenceTimestamp)
-	if b.KeepsLossReports {
-		state.updateLossReport(operation, change, result)
-	}
-	return result
-}
-
-func (b *Batch) updateContent(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	document, err := b.takeDocument(operation.Org, operation.Id)
-	if err != nil {
-		return nil, err
-	}
-	content, err := b.loadContent(document)
-	if err != nil {
-		return nil, err
-	}
-	change := newChange(operation, write{version: operation.Version, isRemoval: operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE},
-		operation.Repair, &pb.RegisterValue{Version: operation.Version, Content: operation.Content})
-	change.isUpdate = operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES
-	change.pastWrites, change.removedVersion = operation.PastWrites, operation.DeletedVersion
-	result := b.decideChange(content, operation, change, document.getPositions())
-	var acl *registerState
-	if operation.Acl != nil && !isRefusal(result.Outcome) {
-		var aclResult *pb.WriteResult
-		if acl, aclResult, err = b.decideACL(document, operation, operation.AclRepair, operation.AclPastWrites); err != nil {
-			return nil, err
-		}
-		if isRefusal(aclResult.Outcome) {
-			result = aclResult
-		}
-		result.AclOutcome, result.LostVersion = aclResult.Outcome, max(result.LostVersion, aclResult.LostVersion)
-	}
-	if content.needsWrite(result) {
-		err = b.storeDocument(document, content, acl, change.isUpdate, timestamp)
-	}
-	if change.isUpdate || result.Outcome == pb.Outcome_OUTCOME_SUPERSEDED {
-		result.Version = cmp.Or(result.Version, document.GetVisibleVersion())
-		result.Timestamp = max(document.ContentTimestamp, document.AttributeUpdate.GetTimestamp())
-	} else {
-		result.Version, result.Timestamp = cmp.Or(result.Version, document.Version), document.ContentTimestamp
-	}
-	return result, err
-}
-
-func (b *Batch) updateACL(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	document, err := b.takeDocument(operation.Org, operation.Id)
-	if err != nil {
-		return nil, err
-	}
-	acl, result, err := b.decideACL(document, operation, operation.Repair, operation.PastWrites)
-	if err != nil {
-		return nil, err
-	}
-	if acl.needsWrite(result) {
-		err = b.storeDocument(document, nil, acl, false, timestamp)
-	}
-	result.Version, result.Timestamp = cmp.Or(result.Version, document.Acl.GetVersion()), document.AclTimestamp
-	return result, err
-}
-
-func (b *Batch) decideACL(document Document, operation *pb.Operation, repair *pb.Repair, pastWrites []*pb.PastWrite) (*registerState, *pb.WriteResult, error) {
-	acl, err := b.loadACL(document)
-	if err != nil {
-		return nil, nil, err
-	}
-	change := newChange(operation, newACLWrite(operation.Acl), repair, newACLValue(operation.Acl))
-	change.pastWrites, change.removedVersion = pastWrites, operation.EmptyAclVersion
-	return acl, b.decideChange(acl, operation, change, document.getPositions()), nil
-}
-
-func (b *Batch) updateMembership(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	membership, err := b.getMembership(operation.Org, operation.Id, operation.Principal)
-	if err != nil {
-		return nil, err
-	}
-	state, err := b.loadRegister(getRegisterID(operation), membership.getRegister(), nil)
-	if err != nil {
-		return nil, err
-	}
-	summary := write{version: operation.Version, isRemoval: operation.Kind == pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER}
-	change := newChange(operation, summary, operation.Repair, nil)
-	change.pastWrites = operation.PastWrites
-	result := b.decideChange(state, operation, change, [3]uint64{membership.Timestamp})
-	if state.needsWrite(result) {
-		previous, current := membership.History, state.writes.getHighest()
-		// A legacy record may have stored a placeholder for the highest write.
-		if membership.History = state.buildHistory(); state.hasNewValue || current.version != membership.Version {
-			err = errors.Join(b.storeReset(state, timestamp-resetOffset), b.writeMembership(membership, current.write, timestamp))
-			if b.Updates[len(b.Updates)-1].isReset = state.hasNewRepairs; current.version != 0 {
-				err = errors.Join(err, b.setPosition(timestamp, membership.encodeKey()))
+	stored := encodeRegisters(&state)
+	if state.Content.IsPresent {
+		// An unchanged text keeps its identity, so no generation indexes it again.
+		if stored.TextTimestamp = previous.TextTimestamp; !previous.IsLive() || !bytes.Equal(stored.TextDigest, previous.TextDigest) {
+			content := operation.Content
+			if content == nil {
+				content = operation.State.GetContent().GetContent()
 			}
-		} else if !previous.EqualVT(membership.History) {
-			err = setMessage(b.batch, membership.encodeKey(), membership.StoredMembership)
+			stored.TextTimestamp = uint64(timestamp)
+			b.addText(previous, content.GetText(), timestamp)
 		}
 	}
-	result.Version, result.Timestamp = cmp.Or(result.Version, membership.Version), membership.Timestamp
-	return result, err
+	return result, b.storeDocument(previous, key, stored, timestamp)
 }
 
-func (b *Batch) storeReset(state *registerState, timestamp keyspace.Timestamp) error {
-	if !state.hasNewRepairs {
-		return nil
+func (b *Batch) addText(document Document, text []byte, timestamp keyspace.Timestamp) {
+	b.texts.addText(TextKey{document.Key, timestamp}.encode(tableTexts), appendName(make([]byte, 0, 64), document.ID), text)
+}
+
+// storeMembership replaces the row of previous, and derives its position and its Update.
+func (b *Batch) storeMembership(previous Membership, stored *pb.StoredMembership) error {
+	current, key := Membership{previous.Org, previous.Group, previous.Principal, stored}, previous.encodeKey()
+	if current.Timestamp != previous.Timestamp {
+		isReset := previous.IsClosed() || current.IsClosed() || !previous.History.GetRepair().EqualVT(current.History.GetRepair())
+		b.addUpdate(Update{Membership: current, Timestamp: keyspace.Timestamp(current.Timestamp), isReset: isReset})
 	}
-	return b.writeReset(state.id, state.repairs.getCount(), timestamp)
+	return errors.Join(setMessage(b.batch, key, stored), b.movePositions(key, previous.listPositions(), current.listPositions()))
+}
+
+// storeDocument replaces the row of previous at key, and derives its positions, its ACL rows, its superseded texts and its Update.
+func (b *Batch) storeDocument(previous Document, key []byte, stored *pb.StoredDocument, timestamp keyspace.Timestamp) error {
+	current := Document{previous.Key, previous.Org, previous.ID, stored}
+	previousPositions, positions := previous.listPositions(), current.listPositions()
+	if positions != previousPositions || current.GetLastTimestamp() != previous.GetLastTimestamp() {
+		// In the feed, a put has the document's later ACL.
+		b.DependentTimestamp = max(b.DependentTimestamp, previous.GetLastTimestamp())
+		b.addUpdate(Update{
+			Document: current, PreviousTextTimestamp: keyspace.Timestamp(previous.TextTimestamp), Timestamp: timestamp,
+			KeepsACL: previous.IsLive() && register.HaveEqualLists(previous.Acl, current.Acl) && previous.IsHidden() == current.IsHidden(),
+		})
+	}
+	return errors.Join(setMessage(b.batch, key, stored), b.moveACLRows(key, previous.listACLDigests(), current.listACLDigests()),
+		b.discardTexts(current.Key, previous.listTexts(), current.listTexts()), b.movePositions(key, previousPositions, positions))
+}
+
+// positionList is the timestamps of a row's entries in the position index. They can be equal, and 0 is no entry.
+type positionList [4]uint64
+
+func (b *Batch) movePositions(key []byte, previous, current positionList) (err error) {
+	for i := range previous {
+		if !slices.Contains(current[:], previous[i]) && !slices.Contains(previous[:i], previous[i]) {
+			err = errors.Join(err, b.deletePosition(previous[i]))
+		}
+		if current[i] != 0 && !slices.Contains(previous[:], current[i]) && !slices.Contains(current[:i], current[i]) {
+			err = errors.Join(err, b.setPosition(keyspace.Timestamp(current[i]), key))
+		}
+	}
+	return err
+}
+
+// discardTexts leaves the texts of previous that are not in current to the sweep.
+func (b *Batch) discardTexts(key keyspace.Key, previous, current [2]storedText) (err error) {
+	for _, text := range slices.Compact(previous[:]) {
+		if text.timestamp != 0 && !slices.Contains(current[:], text) {
+			textKey := TextKey{key, keyspace.Timestamp(text.timestamp)}
+			b.garbage = append(b.garbage, garbageItem{key: textKey, textBytes: text.byteCount})
+			err = errors.Join(err, b.batch.Set(textKey.encode(tableGarbage), nil, nil))
+		}
+	}
+	return err
 }

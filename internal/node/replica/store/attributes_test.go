@@ -13,13 +13,6 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
-func newAttributeUpdate(org, id string, version int64) *pb.Operation {
-	return &pb.Operation{
-		Kind: pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, Org: org, Id: id, Version: version,
-		Content: &pb.Content{Attributes: fmt.Append(nil, version)},
-	}
-}
-
 func TestAttributeUpdatesCommuteWithPutsAndDeletes(t *testing.T) {
 	runSeeds(t, 5, func(t *testing.T, random *rand.Rand) {
 		const documentCount = 100
@@ -27,9 +20,9 @@ func TestAttributeUpdatesCommuteWithPutsAndDeletes(t *testing.T) {
 		var contentVersions, versions [documentCount]int64
 		for range 4 * documentCount {
 			index, version := random.IntN(documentCount), 1+random.Int64N(8)
-			operation := newAttributeUpdate("org", fmt.Sprint(index), version)
+			operation := storetest.NewAttributeUpdate("org", fmt.Sprint(index), version)
 			if random.IntN(2) == 0 {
-				operation, contentVersions[index] = testRegister{0, "org", operation.Id}.newWrite(version), max(contentVersions[index], version)
+				operation, contentVersions[index] = storetest.Register{Org: "org", ID: operation.Id}.NewWrite(version), max(contentVersions[index], version)
 			}
 			operations, versions[index] = append(operations, operation), max(versions[index], version)
 		}
@@ -60,21 +53,30 @@ func TestAttributeUpdatesCommuteWithPutsAndDeletes(t *testing.T) {
 	})
 }
 
-func TestRepairKeepsLaterAttributeUpdate(t *testing.T) {
-	source, copied, target := storetest.OpenWriter(t, vfs.NewMem()), storetest.OpenWriter(t, vfs.NewMem()), testRegister{0, "org", "d"}
-	source.ApplyOperation(newAttributeUpdate("org", "d", firstMistakenVersion))
-	source.ApplyOperation(newAttributeUpdate("org", "d", 5))
-	for i, expected := range []pb.Outcome{pb.Outcome_OUTCOME_REPAIR_OUTDATED, pb.Outcome_OUTCOME_APPLIED} {
-		if result, _ := source.ApplyOperation(target.newRepair(4+int64(i), firstMistakenVersion)); result.Outcome != expected {
-			t.Fatalf("the repair to version %d is %s, expected %s", 4+i, result.Outcome, expected)
+// exportChanges returns the whole feed.
+func exportChanges(t *testing.T, writer *storetest.Writer) (operations []*pb.Operation) {
+	for _, change := range readPartitionChanges(t, writer.Store, storetest.Partition) {
+		operations = append(operations, change.Operation)
+	}
+	return operations
+}
+
+// listValues describes every register, without positions.
+func listValues(t *testing.T, writer *storetest.Writer) (values []string) {
+	for _, change := range readPartitionChanges(t, writer.Store, storetest.Partition) {
+		operation := change.Operation
+		if operation.Acl != nil {
+			values = append(values, fmt.Sprint(operation.Org, operation.Id, operation.Acl))
+		}
+		if operation.Acl = nil; operation.Kind != pb.OperationKind_OPERATION_KIND_SET_ACL {
+			values = append(values, operation.String())
 		}
 	}
-	copied.ApplyOperation(newAttributeUpdate("org", "d", 6))
-	for _, change := range exportChanges(t, source) {
-		copied.ApplyOperation(change)
-	}
-	document, err := copied.GetDocument("org", "d")
-	if require.NoError(t, err); !document.IsLive() || string(document.GetVisibleAttributes()) != "6" {
-		t.Fatalf("the copy has %v, expected the repaired text with the attributes of version 6", document.StoredDocument)
+	return slices.Compact(slices.Sorted(slices.Values(values)))
+}
+
+func runSeeds(t *testing.T, seedCount uint64, run func(*testing.T, *rand.Rand)) {
+	for seed := range seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { run(t, rand.New(rand.NewPCG(seed, 1))) })
 	}
 }

@@ -11,11 +11,7 @@ import (
 )
 
 // RecordFormatVersion is the format version of new log records.
-const RecordFormatVersion = 3
-
-// minPastWritesRecordVersion is the first record version whose repairs keep hashes and apply a removal without
-// min_stuck_version, and whose ranges of past writes avoid spanning units.
-const minPastWritesRecordVersion = 3
+const RecordFormatVersion = 4
 
 // Batch applies one log record of one partition atomically. It reads its own writes.
 type Batch struct {
@@ -27,13 +23,14 @@ type Batch struct {
 	erasures   []*pb.Erasure
 	prefetched map[string]*pb.StoredDocument // by key
 	acls       batchACLs
-	isFenced   bool
+	// isFenced means that a record before version 4 applies no further operation.
+	isFenced bool
 
 	// Ancestors must be set to those of the partition before an operation is applied.
 	Ancestors []*pb.Ancestor
 	// RecordVersion is the record's format version, by default RecordFormatVersion.
 	RecordVersion uint32
-	// FenceTimestamp and KeepsLossReports must be set to those of the record.
+	// FenceTimestamp and KeepsLossReports must be set to those of a record before version 4.
 	FenceTimestamp   uint64
 	KeepsLossReports bool
 
@@ -52,9 +49,10 @@ type Update struct {
 	// PreviousTextTimestamp is 0 if Document was not live.
 	PreviousTextTimestamp keyspace.Timestamp
 	Timestamp             keyspace.Timestamp
-	// KeepsACL means that Document was live with the same lists, which it omits.
+	// KeepsACL means that Document was live with the same lists, which it may omit, and that IsHidden has not changed.
 	KeepsACL bool
-	isReset  bool
+	// isReset means that a repair has changed Membership, or that it is closed.
+	isReset bool
 }
 
 // NewBatch starts a batch, which the caller must close.
@@ -63,96 +61,12 @@ func (s *Store) NewBatch(partition keyspace.PartitionID) *Batch {
 	return &Batch{Reader: Reader{batch, s}, batch: batch, partition: partition, RecordVersion: RecordFormatVersion}
 }
 
-// CountPositions returns the number of timestamps that operation may use.
-func (b *Batch) CountPositions(operation *pb.Operation) keyspace.Timestamp {
-	switch {
-	case b.RecordVersion <= maxLegacyRecordVersion:
-		return countLegacyPositions(operation)
-	case operation.StuckVersion != 0 || operation.Repair != nil || operation.AclRepair != nil || operation.FeedTimestamp != 0 || isReset(operation):
-		return repairPositionCount
-	default:
-		return 1
-	}
-}
-
-// ApplyOperation merges operation into its registers. It uses the CountPositions timestamps that end
-// with timestamp, which must be greater than all earlier ones of the partition.
-func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	if b.CountPositions(operation) > 1 || operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG {
-		b.DependentTimestamp = timestamp
-	}
-	return b.applyWithReferences(operation, timestamp)
-}
-
-func (b *Batch) applyToRegisters(operation *pb.Operation, timestamp keyspace.Timestamp) (result *pb.WriteResult, err error) {
-	switch {
-	case b.isFenced:
-	case operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG:
-		return b.eraseOrg(operation, timestamp)
-	case b.findErasure(operation) != nil:
-		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED}, schedulePurge(b.batch, b.findErasure(operation))
-	case b.RecordVersion <= maxLegacyRecordVersion:
-		return b.applyLegacyOperation(operation, timestamp)
-	default:
-		result, err = b.updateRegisters(operation, timestamp)
-		b.isFenced = result.GetOutcome() == pb.Outcome_OUTCOME_FENCED
-	}
-	if b.isFenced {
-		result = &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_FENCED, Timestamp: uint64(timestamp)}
-	}
-	return result, err
-}
-
-// getPositions returns the timestamps of the document's entries in the position index, or 0 for none. A
-// register that has been reset has the timestamp of the reset, which owns that entry.
-func (d Document) getPositions() (timestamps [3]uint64) {
-	timestamps[2] = d.AttributeUpdate.GetTimestamp()
-	if d.Version != 0 {
-		timestamps[0] = d.ContentTimestamp
-	}
-	// Both registers share one position while they hold the same put.
-	if d.Acl.GetVersion() != 0 && d.AclTimestamp != timestamps[0] {
-		timestamps[1] = d.AclTimestamp
-	}
-	return timestamps
-}
-
-// addUpdate merges update into the preceding one if that is the reset of the same document or membership,
-// so that no reader sees the state between a reset and the write that caused it.
 func (b *Batch) addUpdate(update Update) {
-	if len(b.Updates) > 0 {
-		last := &b.Updates[len(b.Updates)-1]
-		// A record is atomic, so a membership never existed without the record's other updates.
-		if last.Membership.StoredMembership != nil || update.Membership.StoredMembership != nil {
-			b.DependentTimestamp = max(b.DependentTimestamp, update.Timestamp)
-		}
-		if last.isReset && last.getNames() == update.getNames() {
-			update.PreviousTextTimestamp = last.PreviousTextTimestamp
-			*last = update
-			return
-		}
+	// A record is atomic, so a membership never existed without the record's other updates.
+	if count := len(b.Updates); count > 0 && (b.Updates[count-1].Membership.StoredMembership != nil || update.Membership.StoredMembership != nil) {
+		b.DependentTimestamp = max(b.DependentTimestamp, update.Timestamp)
 	}
 	b.Updates = append(b.Updates, update)
-}
-
-func (u *Update) getNames() [5]string {
-	return [...]string{u.Document.Org, u.Document.ID, u.Membership.Org, u.Membership.Group, u.Membership.Principal}
-}
-
-// discardText leaves a text to the sweep.
-func (b *Batch) discardText(key TextKey, textBytes uint32) error {
-	b.garbage = append(b.garbage, garbageItem{key: key, textBytes: textBytes})
-	return b.batch.Set(key.encode(tableGarbage), nil, nil)
-}
-
-// writeMembership updates membership in place and stores it. The caller writes the position at timestamp.
-func (b *Batch) writeMembership(membership Membership, value write, timestamp keyspace.Timestamp) (err error) {
-	if membership.Version != 0 {
-		err = b.deletePosition(membership.Timestamp)
-	}
-	membership.Version, membership.Timestamp, membership.Removed = value.version, uint64(timestamp), value.isRemoval
-	b.addUpdate(Update{Membership: membership, Timestamp: timestamp})
-	return errors.Join(err, setMessage(b.batch, membership.encodeKey(), membership.StoredMembership))
 }
 
 type marshaler interface {
@@ -167,10 +81,6 @@ func setMessage(batch *pebble.Batch, key []byte, value marshaler) error {
 		return err
 	}
 	return deferred.Finish()
-}
-
-func (b *Batch) writeRegister(key []byte, value marshaler, timestamp keyspace.Timestamp) error {
-	return errors.Join(setMessage(b.batch, key, value), b.setPosition(timestamp, key))
 }
 
 func (b *Batch) getPositionKey(timestamp keyspace.Timestamp) []byte {

@@ -35,15 +35,21 @@ func writeSnapshot(t *testing.T, writer *storetest.Writer) *bytes.Buffer {
 
 func TestErasureLeavesOnlyTheNameInSnapshots(t *testing.T) {
 	random, writer := rand.New(rand.NewPCG(1, 1)), storetest.OpenWriter(t, vfs.NewMem())
-	for range 600 {
-		writer.ApplyOperation(storetest.DrawOperation(random, 40, 9))
-	}
+	writer.RecordVersion = 3
 	for _, org := range []string{"org0", "org1"} {
 		writer.ApplyOperation(storetest.NewDelete(org, "stuck", 99))
 		repair := storetest.NewPut(org, "stuck", 1, "text", nil)
 		repair.StuckVersion = 99
 		writer.ApplyOperation(repair)
 	}
+	writer.RecordVersion = store.RecordFormatVersion
+	for range 600 {
+		writer.ApplyOperation(storetest.DrawOperation(random, 40, 9))
+	}
+	for kind := range 3 {
+		writer.ApplyOperation(storetest.Register{Kind: kind, Org: "org0", ID: "closed"}.NewBegin(0, 0))
+	}
+	writer.ApplyOperation(storetest.NewAwaitText("org0", "awaiting", 1))
 	textKeys := map[store.TextKey]bool{}
 	require.NoError(t, writer.ScanDocuments(keyspace.FullRange, func(document store.Document) error {
 		if document.IsLive() {
@@ -82,40 +88,6 @@ func TestErasureLeavesOnlyTheNameInSnapshots(t *testing.T) {
 	}
 }
 
-// A copy that reads the feed at random times must end with the source's registers, although repairs
-// lower versions and reuse them for other values.
-func TestFeedReproducesRepairs(t *testing.T) {
-	random := rand.New(rand.NewPCG(2, 1))
-	source, copied := storetest.OpenWriter(t, vfs.NewMem()), storetest.OpenWriter(t, vfs.NewMem())
-	var replayedTimestamp uint64
-	for step := range 4000 {
-		operation := storetest.DrawOperation(random, 4, 5)
-		if operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ACL {
-			operation.Version = operation.Acl.Version
-			operation.Acl.Allow = []string{fmt.Sprint("user:u", step)}
-		}
-		if random.IntN(2) == 0 && (operation.Acl == nil || operation.Content == nil) {
-			operation.StuckVersion = operation.Version + 1 + random.Int64N(3)
-		}
-		source.ApplyOperation(operation)
-		if random.IntN(60) > 0 {
-			continue
-		}
-		for _, change := range readPartitionChanges(t, source.Store, storetest.Partition) {
-			if change.Timestamp > replayedTimestamp {
-				change.Operation.FeedTimestamp = change.Timestamp
-				if result, _ := copied.ApplyOperation(change.Operation); result.Outcome == pb.Outcome_OUTCOME_VERSION_CONFLICT {
-					t.Fatalf("step=%d: %v conflicts in the copy", step, change.Operation)
-				}
-				replayedTimestamp = change.Timestamp
-			}
-		}
-		if actual, expected := listValues(t, copied), listValues(t, source); !slices.Equal(actual, expected) {
-			t.Fatalf("step=%d: the copy has %q, expected %q", step, actual, expected)
-		}
-	}
-}
-
 func BenchmarkEraseOrg(b *testing.B) {
 	for _, documentCount := range []int{100, 100_000} {
 		b.Run(fmt.Sprint("documents=", documentCount), func(b *testing.B) {
@@ -133,25 +105,6 @@ func BenchmarkEraseOrg(b *testing.B) {
 				writer.ApplyOperation(newErasure("org"))
 			}
 		})
-	}
-}
-
-func TestPutInFeedOmitsACLOfLaterRepair(t *testing.T) {
-	source, copied := storetest.OpenWriter(t, vfs.NewMem()), storetest.OpenWriter(t, vfs.NewMem())
-	newACLWrite := func(version, stuckVersion int64, principal string) *pb.Operation {
-		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: "org", Id: "d", Version: version, StuckVersion: stuckVersion,
-			Acl: &pb.ACL{Version: version, Allow: []string{principal}}}
-	}
-	copied.ApplyOperation(newACLWrite(1, 0, "user:old"))
-	source.ApplyOperation(storetest.NewPut("org", "d", 1, "text", nil))
-	source.ApplyOperation(newACLWrite(99, 0, "user:mistaken"))
-	source.ApplyOperation(newACLWrite(1, 99, "user:new"))
-	for _, change := range readPartitionChanges(t, source.Store, storetest.Partition) {
-		copied.ApplyOperation(change.Operation)
-	}
-	document, err := copied.GetDocument("org", "d")
-	if require.NoError(t, err); !document.IsLive() || !slices.Equal(document.Acl.GetAllow(), []string{"user:new"}) {
-		t.Fatalf("the copy has %v, expected the text and the repaired ACL", document.StoredDocument)
 	}
 }
 

@@ -25,7 +25,7 @@ func (s *Store) ListMembers(request *pb.ListMembersRequest) (*pb.ListMembersResp
 		if err = errors.Join(err, decodeMessage(value, stored)); err != nil {
 			return err
 		}
-		if !stored.Removed {
+		if (Membership{StoredMembership: stored}).IsMember() {
 			response.Members = append(response.Members, &pb.GroupMember{Principal: string(principal), Version: stored.Version})
 		}
 		if scannedCount++; scannedCount == maxScannedMemberships || len(response.Members) == int(request.Limit) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store/legacy"
 )
 
 const (
@@ -93,24 +94,23 @@ func (b *Batch) upgradePartition(state *pb.StoredPartition) (err error) {
 }
 
 func (b *Batch) upgradeRepairedRegister(resetKey, value []byte) error {
-	reset := &pb.StoredReset{}
-	id, err := decodeResetKey(resetKey)
-	if err = errors.Join(err, decodeMessage(value, reset)); err != nil {
+	reset, timestamp, err := decodeReset(resetKey, value)
+	if err != nil {
 		return err
 	}
-	history := newLegacyHistory(reset.Count, reset.Timestamp)
-	if id.resetKind == resetMember {
-		membership, err := b.getMembership(id.org, id.id, id.principal)
+	history := legacy.NewUnmarkedHistory(reset.Version, timestamp)
+	if reset.Kind == pb.OperationKind_OPERATION_KIND_RESET_MEMBER {
+		membership, err := b.GetMembership(reset.Org, reset.Id, reset.Principal)
 		if membership.History = history; membership.Version == 0 {
-			membership.Timestamp, membership.Removed = reset.Timestamp, true
+			membership.Timestamp, membership.Removed = timestamp, true
 		}
 		return errors.Join(err, setMessage(b.batch, membership.encodeKey(), membership.StoredMembership))
 	}
-	document, err := b.readDocument(id.org, id.id)
-	if id.resetKind == resetACL {
-		document.AclHistory, document.AclTimestamp = history, cmp.Or(document.AclTimestamp, reset.Timestamp)
+	document, err := b.readDocument(reset.Org, reset.Id)
+	if reset.Kind == pb.OperationKind_OPERATION_KIND_RESET_ACL {
+		document.AclHistory, document.AclTimestamp = history, cmp.Or(document.AclTimestamp, timestamp)
 	} else {
-		document.ContentHistory, document.ContentTimestamp = history, cmp.Or(document.ContentTimestamp, reset.Timestamp)
+		document.ContentHistory, document.ContentTimestamp = history, cmp.Or(document.ContentTimestamp, timestamp)
 	}
 	return errors.Join(err, setMessage(b.batch, document.encodeKey(), document.StoredDocument))
 }

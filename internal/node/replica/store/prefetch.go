@@ -22,7 +22,7 @@ func (b *Batch) PrefetchDocuments(operations []*pb.Operation) error {
 	}
 	keys := make([]string, 0, len(operations))
 	for _, o := range operations {
-		if o.Kind != pb.OperationKind_OPERATION_KIND_ADD_MEMBER && o.Kind != pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER {
+		if o.Principal == "" {
 			keys = append(keys, string(encodeRegisterKey(tableDocuments, keyspace.GetDocumentKey(o.Org, o.Id), o.Org, o.Id)))
 		}
 	}
@@ -55,20 +55,15 @@ func seekMessage(iterator *pebble.Iterator, key []byte, output message) error {
 	return decodeMessage(value, output)
 }
 
-// takeDocument uses a prefetched document only once, since the batch may then change it.
-func (b *Batch) takeDocument(org, id string) (taken Document, err error) {
-	defer func() {
-		if !b.acls.isTaken {
-			b.acls.previousDigests, b.acls.isTaken = taken.listACLDigests(), true
-		}
-	}()
-	if len(b.prefetched) > 0 {
-		document := Document{Key: keyspace.GetDocumentKey(org, id), Org: org, ID: id}
-		key := document.encodeKey()
-		if document.StoredDocument = b.prefetched[string(key)]; document.StoredDocument != nil {
-			delete(b.prefetched, string(key))
-			return document, nil
-		}
+// takeDocument returns a document and its key. It uses a prefetched one only once, since the batch may then change it.
+func (b *Batch) takeDocument(org, id string) (document Document, key []byte, err error) {
+	document = Document{Key: keyspace.GetDocumentKey(org, id), Org: org, ID: id}
+	key = document.encodeKey()
+	if document.StoredDocument = b.prefetched[string(key)]; document.StoredDocument != nil {
+		delete(b.prefetched, string(key))
+	} else {
+		document.StoredDocument = &pb.StoredDocument{}
+		_, err = b.readMessage(key, document.StoredDocument)
 	}
-	return b.readDocument(org, id)
+	return document, key, err
 }

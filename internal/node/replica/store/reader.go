@@ -18,30 +18,6 @@ type Reader struct {
 	store  *Store
 }
 
-// Document is the registers of one document, with its identity.
-type Document struct {
-	Key     keyspace.Key
-	Org, ID string
-	*pb.StoredDocument
-}
-
-// IsLive reports whether the document has content and is not deleted.
-func (d Document) IsLive() bool { return d.TextTimestamp != 0 }
-
-// GetTextKey returns the key of a live document's text.
-func (d Document) GetTextKey() TextKey { return TextKey{d.Key, keyspace.Timestamp(d.TextTimestamp)} }
-
-// GetLastTimestamp returns the timestamp of the last write to any of its registers.
-func (d Document) GetLastTimestamp() keyspace.Timestamp {
-	return keyspace.Timestamp(max(d.ContentTimestamp, d.AclTimestamp, d.AttributeUpdate.GetTimestamp()))
-}
-
-// Membership is the register that says whether Principal is a member of Group.
-type Membership struct {
-	Org, Group, Principal string
-	*pb.StoredMembership
-}
-
 type message interface{ UnmarshalVT([]byte) error }
 
 func decodeMessage(value []byte, output message) error {
@@ -121,7 +97,8 @@ func (r Reader) readDocument(org, id string) (Document, error) {
 
 func (d Document) encodeKey() []byte { return encodeRegisterKey(tableDocuments, d.Key, d.Org, d.ID) }
 
-func (r Reader) getMembership(org, group, principal string) (Membership, error) {
+// GetMembership returns a membership, which is zero if it was never written. It ignores erasures.
+func (r Reader) GetMembership(org, group, principal string) (Membership, error) {
 	membership := Membership{org, group, principal, &pb.StoredMembership{}}
 	_, err := r.readMessage(membership.encodeKey(), membership.StoredMembership)
 	return membership, err
@@ -131,14 +108,20 @@ func (m Membership) encodeKey() []byte {
 	return encodeRegisterKey(tableMemberships, keyspace.GetHomeKey(m.Org), m.Org, m.Group, m.Principal)
 }
 
-// BuildPut returns the put that reproduces a live document and its current ACL.
+// BuildPut returns the put that reproduces a live document and its current ACL. It omits a closed ACL.
 func (r Reader) BuildPut(document Document) (put *pb.Operation, err error) {
-	put = document.describePut()
-	if put.Acl, err = r.ReadACL(document); err != nil {
-		return put, err
+	put = &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_PUT, Org: document.Org, Id: document.ID, Version: document.Version}
+	if put.Content, err = r.readContent(document); err == nil && !document.IsACLClosed() {
+		put.Acl, err = r.ReadACL(document)
 	}
-	return put, r.ReadText(document.GetTextKey(), func(_, text []byte) error {
-		put.Content.Text = bytes.Clone(text)
+	return put, err
+}
+
+// readContent returns the content of a live document.
+func (r Reader) readContent(document Document) (*pb.Content, error) {
+	content := &pb.Content{TextBytes: document.TextBytes, TextDigest: document.TextDigest, Attributes: document.Attributes}
+	return content, r.ReadText(document.GetTextKey(), func(_, text []byte) error {
+		content.Text = bytes.Clone(text)
 		return nil
 	})
 }
@@ -146,14 +129,6 @@ func (r Reader) BuildPut(document Document) (put *pb.Operation, err error) {
 // GetPutBytes estimates the size of the result of BuildPut, as if its text did not compress.
 func (d Document) GetPutBytes() int {
 	return int(d.TextBytes) + d.GetACLBytes() + max(len(d.Attributes), len(d.GetVisibleAttributes()))
-}
-
-// describePut is BuildPut without the text and detached lists.
-func (d Document) describePut() *pb.Operation {
-	return &pb.Operation{
-		Kind: pb.OperationKind_OPERATION_KIND_PUT, Org: d.Org, Id: d.ID, Version: d.Version, Acl: d.Acl,
-		Content: &pb.Content{TextBytes: d.TextBytes, TextDigest: d.TextDigest, Attributes: d.Attributes},
-	}
 }
 
 // ScanDocuments visits every document of keys in key order, tombstones included. visit must not

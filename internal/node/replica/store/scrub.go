@@ -85,7 +85,7 @@ func (s *Store) purgeBatch(erasure *pb.Erasure, spans []pebble.KeyRange) (_ []pe
 }
 
 func (b *Batch) purgeRegister(key, value []byte) (err error) {
-	var positions [3]uint64
+	var positions positionList
 	switch key[0] {
 	case tableMemberships:
 		stored := &pb.StoredMembership{}
@@ -104,7 +104,7 @@ func (b *Batch) purgeRegister(key, value []byte) (err error) {
 				err = errors.Join(err, b.batch.Delete(encodeACLKey(key, digest), nil))
 			}
 		}
-		positions = document.getPositions()
+		positions = document.listPositions()
 	}
 	for _, position := range positions {
 		err = errors.Join(err, b.deletePosition(position))
