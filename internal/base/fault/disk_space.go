@@ -6,11 +6,15 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 )
 
 // maxMeasurementAge bounds how long a write that fits may rely on an earlier directory walk.
 const maxMeasurementAge = 100 * time.Millisecond
+
+// statBlockBytes is the unit of syscall.Stat_t.Blocks.
+const statBlockBytes = 512
 
 var diskSpace struct {
 	mutex           sync.Mutex
@@ -29,7 +33,7 @@ func reserveDiskSpace(plan *Plan, growthBytes int64) bool {
 	defer diskSpace.mutex.Unlock()
 	hasSpace := func() bool { return diskSpace.usedBytes+growthBytes <= plan.DiskCapacityBytes }
 	if !hasSpace() || diskSpace.plan != plan || time.Since(diskSpace.measurementTime) > maxMeasurementAge {
-		diskSpace.plan, diskSpace.measurementTime, diskSpace.usedBytes = plan, time.Now(), measureDirectory(plan.DiskDirectory)
+		diskSpace.plan, diskSpace.measurementTime, diskSpace.usedBytes = plan, time.Now(), measureDirectory(plan)
 	}
 	if !hasSpace() {
 		return false
@@ -38,13 +42,16 @@ func reserveDiskSpace(plan *Plan, growthBytes int64) bool {
 	return true
 }
 
-// measureDirectory returns the total size of the files under directory, without preallocated
-// space. It skips files that are removed during the walk.
-func measureDirectory(directory string) (totalBytes int64) {
-	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+// measureDirectory returns the total size of the files under plan.DiskDirectory.
+// It skips files that are removed during the walk.
+func measureDirectory(plan *Plan) (totalBytes int64) {
+	_ = filepath.WalkDir(plan.DiskDirectory, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			if info, err := entry.Info(); err == nil {
 				totalBytes += getBufferedSize(info)
+				if plan.CountsPreallocatedSpace && info.Size() == 0 {
+					totalBytes += info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes
+				}
 			}
 		}
 		return nil

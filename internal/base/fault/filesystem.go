@@ -55,7 +55,7 @@ func (f faultyFilesystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if plan.DiskCapacityBytes <= 0 {
 		return f.FS.GetDiskUsage(path)
 	}
-	usedBytes := min(measureDirectory(plan.DiskDirectory), plan.DiskCapacityBytes)
+	usedBytes := min(measureDirectory(plan), plan.DiskCapacityBytes)
 	return vfs.DiskUsage{
 		TotalBytes: uint64(plan.DiskCapacityBytes),
 		UsedBytes:  uint64(usedBytes),

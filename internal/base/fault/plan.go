@@ -45,6 +45,8 @@ type Plan struct {
 	// GetDiskUsage reports it, and a write that would exceed it fails with ENOSPC.
 	DiskCapacityBytes int64  `json:"disk_capacity_bytes,omitempty"`
 	DiskDirectory     string `json:"disk_directory,omitempty"`
+	// CountsPreallocatedSpace adds the blocks of empty files to that size.
+	CountsPreallocatedSpace bool `json:"counts_preallocated_space,omitempty"`
 
 	// BufferUnsyncedWrites keeps file writes in process memory until the file is synced, so that
 	// SIGKILL loses them as a power loss would. Directory operations are not deferred.

@@ -7,58 +7,103 @@ import (
 )
 
 const (
-	ballastName = "ballast"
-	// reservationName tells a later process that an erasure has freed the ballast.
+	erasureBallastName = "ballast"
+	startBallastName   = "ballast.start"
+	// reservationName tells a later process that the erasure ballast is freed.
 	reservationName = "ballast.reserved"
 	// minBallastBytes covers the permission changes that were admitted before an erasure, in the log and twice in tables.
 	minBallastBytes = 32 << 20
-	// The ballast grows in steps of ballastStepBytes, up to minReserveBytes.
+	// The erasure ballast grows in steps of ballastStepBytes, up to minReserveBytes.
 	ballastStepBytes = 8 << 20
+	// Permission changes can fill startBallastBytes with log entries, which an erasure must then write to tables.
+	startBallastBytes = minBallastBytes / 2
+	// With less than minStartBytes free, the store and the log may fail to open.
+	minStartBytes = 4 << 20
 )
 
-// Ballast is an empty file with preallocated blocks. Unlike the reserve, they are safe from other programs, so a
-// node on a disk without a free byte can still record a deletion. It is not safe for concurrent use.
+// Ballast is two empty files with preallocated blocks. Unlike the reserve, they are safe from other programs, so a node on a disk
+// without a free byte can still start, and record an erasure. Permission changes may use the space of the start ballast,
+// but never that of the erasure ballast. It is not safe for concurrent use.
 type Ballast struct {
 	FS        vfs.FS
 	Directory string
 
-	allocatedBytes, freedBytes uint64
+	// erasureBytes and startBytes are the sizes that this process has allocated.
+	erasureBytes, startBytes uint64
+	freedBytes               uint64
+	// isUnsupported means that the filesystem cannot preallocate.
+	isUnsupported bool
 }
 
-// GetFreedBytes returns the free space that replaces the blocks until they are allocated again. Only erasures may use it.
+// GetFreedBytes returns the free space that replaces the erasure ballast until it is allocated again. Only erasures may use it.
 func (b *Ballast) GetFreedBytes() uint64 { return b.freedBytes }
 
-// AdjustAllocation frees the blocks if isNeeded and the disk lacks about workBytes, and otherwise allocates those outside the reserve.
-// A node also runs without them, as on a filesystem that cannot preallocate, so a failed allocation is not repeated.
+// AdjustAllocation frees the erasure ballast if isNeeded and the disk lacks about workBytes. Otherwise it allocates each ballast
+// that fits outside the reserve. The next call repeats a failed allocation, unless the filesystem does not support it.
 func (b *Ballast) AdjustAllocation(workBytes uint64, isNeeded bool) error {
-	usage, err := Measure(b.FS, b.Directory)
-	path, targetBytes := b.FS.PathJoin(b.Directory, ballastName), min(minBallastBytes+workBytes/ballastStepBytes*ballastStepBytes, minReserveBytes)
-	switch {
-	case err == nil && isNeeded && usage.AvailableBytes < targetBytes:
-		if !b.hasFile(ballastName) {
-			return nil
-		}
-		b.allocatedBytes, b.freedBytes = 0, max(b.freedBytes, b.allocatedBytes, minBallastBytes)
-		return errors.Join(b.createEmptyFile(ballastName), b.createEmptyFile(reservationName))
-	case err == nil && b.allocatedBytes < targetBytes && usage.AvailableBytes > usage.getReserveBytes()+targetBytes-b.allocatedBytes:
-		b.allocatedBytes, b.freedBytes = targetBytes, 0
-		file, err := b.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
+	targetBytes := min(minBallastBytes+workBytes/ballastStepBytes*ballastStepBytes, minReserveBytes)
+	if isNeeded && b.lacksSpace(targetBytes) {
+		return b.freeErasureBallast()
+	}
+	if b.erasureBytes == 0 && b.freedBytes == 0 && b.hasFile(reservationName) {
+		b.freedBytes = minBallastBytes
+	}
+	if err := b.growFile(erasureBallastName, &b.erasureBytes, targetBytes); err != nil || b.erasureBytes == 0 {
+		return err
+	}
+	if b.freedBytes > 0 {
+		if err := b.FS.RemoveAll(b.FS.PathJoin(b.Directory, reservationName)); err != nil {
 			return err
 		}
-		return errors.Join(file.Preallocate(0, int64(targetBytes)), file.Close(), b.FS.RemoveAll(b.FS.PathJoin(b.Directory, reservationName)))
-	case b.allocatedBytes == 0 && b.freedBytes == 0 && b.hasFile(reservationName):
-		b.freedBytes = minBallastBytes
+		b.freedBytes = 0
+	}
+	return b.growFile(startBallastName, &b.startBytes, startBallastBytes)
+}
+
+// FreeForStart frees the start ballast on a full disk. If an earlier start has used that up, it also frees the
+// erasure ballast, since a node that cannot start erases nothing.
+func (b *Ballast) FreeForStart() error {
+	if b.lacksSpace(minBallastBytes) && b.hasFile(startBallastName) {
+		if err := b.createEmptyFile(startBallastName); err != nil {
+			return err
+		}
+	}
+	if b.lacksSpace(minStartBytes) {
+		return b.freeErasureBallast()
 	}
 	return nil
 }
 
-// FreeForStart frees the blocks on a full disk, without reserving their space.
-func (b *Ballast) FreeForStart() error {
-	if usage, err := Measure(b.FS, b.Directory); err == nil && usage.AvailableBytes < minBallastBytes && b.hasFile(ballastName) {
-		return b.createEmptyFile(ballastName)
+// growFile raises allocatedBytes to targetBytes, unless that would use the reserve.
+func (b *Ballast) growFile(name string, allocatedBytes *uint64, targetBytes uint64) error {
+	if b.isUnsupported || *allocatedBytes >= targetBytes {
+		return nil
 	}
-	return nil
+	if usage, _ := Measure(b.FS, b.Directory); usage.AvailableBytes <= usage.getReserveBytes()+targetBytes-*allocatedBytes {
+		return nil // A filesystem that does not report its usage gets no ballast.
+	}
+	file, err := b.FS.OpenReadWrite(b.FS.PathJoin(b.Directory, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = file.Preallocate(0, int64(targetBytes)); err == nil {
+		*allocatedBytes = targetBytes
+	}
+	b.isUnsupported = errors.Is(err, errors.ErrUnsupported)
+	return errors.Join(err, file.Close())
+}
+
+func (b *Ballast) freeErasureBallast() error {
+	if !b.hasFile(erasureBallastName) {
+		return nil
+	}
+	b.erasureBytes, b.freedBytes = 0, max(b.freedBytes, b.erasureBytes, minBallastBytes)
+	return errors.Join(b.createEmptyFile(erasureBallastName), b.createEmptyFile(reservationName))
+}
+
+func (b *Ballast) lacksSpace(byteCount uint64) bool {
+	usage, err := Measure(b.FS, b.Directory)
+	return err == nil && usage.AvailableBytes < byteCount
 }
 
 func (b *Ballast) hasFile(name string) bool {

@@ -1,95 +1,148 @@
 package diskspace
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
-// preallocatingFilesystem has one file, whose preallocated bytes count as used.
+const largeDiskBytes = 1 << 30
+
+// preallocatingFilesystem counts preallocated bytes as used.
 type preallocatingFilesystem struct {
 	vfs.FS
-	capacityBytes, allocatedBytes int64
+	availableBytes int64
+	allocatedBytes map[string]int64
+	// nextError fails the next allocation.
+	nextError error
+}
+
+func newPreallocatingFilesystem(availableBytes int64) *preallocatingFilesystem {
+	return &preallocatingFilesystem{FS: vfs.NewMem(), availableBytes: availableBytes, allocatedBytes: map[string]int64{}}
 }
 
 type preallocatingFile struct {
 	vfs.File
-	allocatedBytes *int64
+	filesystem *preallocatingFilesystem
+	name       string
 }
 
-func (f preallocatingFile) Preallocate(_, length int64) error {
-	*f.allocatedBytes = length
-	return nil
+func (f preallocatingFile) Preallocate(_, length int64) (err error) {
+	if err, f.filesystem.nextError = f.filesystem.nextError, nil; err == nil {
+		f.filesystem.setAllocation(f.name, length)
+	}
+	return err
+}
+
+func (f *preallocatingFilesystem) setAllocation(name string, byteCount int64) {
+	f.availableBytes -= byteCount - f.allocatedBytes[name]
+	f.allocatedBytes[name] = byteCount
 }
 
 func (f *preallocatingFilesystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.OpenReadWrite(name, category)
-	return preallocatingFile{file, &f.allocatedBytes}, err
+	return preallocatingFile{file, f, name}, err
 }
 
 func (f *preallocatingFilesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f.allocatedBytes = 0
+	f.setAllocation(name, 0)
 	return f.FS.Create(name, category)
 }
 
-func (f *preallocatingFilesystem) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
-	names, err := f.List(directory)
-	return vfs.DiskUsage{AvailBytes: uint64(f.capacityBytes - int64(len(names))*f.allocatedBytes), TotalBytes: 1 << 30}, err
+func (f *preallocatingFilesystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: uint64(f.availableBytes), TotalBytes: largeDiskBytes}, nil
+}
+
+// startBallast makes the calls of a node that starts.
+func startBallast(t *testing.T, filesystem vfs.FS) *Ballast {
+	ballast := &Ballast{FS: filesystem}
+	require.NoError(t, (&Ballast{FS: filesystem}).FreeForStart())
+	require.NoError(t, ballast.AdjustAllocation(0, false))
+	return ballast
 }
 
 func TestBallastIsFreedOnlyForAnErasureOnAFullDisk(t *testing.T) {
 	const workBytes, ballastBytes = 20 << 20, 48 << 20
-	filesystem := &preallocatingFilesystem{FS: vfs.NewMem()}
-	ballast := Ballast{FS: filesystem, Directory: "/"}
+	filesystem := newPreallocatingFilesystem(0)
+	ballast := Ballast{FS: filesystem}
 	for index, step := range []struct {
-		capacityBytes, expectedBytes, expectedFreedBytes int64
-		isNeeded                                         bool
+		availableBytes, expectedBytes, expectedFreedBytes int64
+		isNeeded                                          bool
 	}{
-		{1 << 30, 1<<30 - ballastBytes, 0, true},
-		{ballastBytes, 0, 0, false},
-		{ballastBytes, ballastBytes, ballastBytes, true},
+		{largeDiskBytes, largeDiskBytes - ballastBytes - startBallastBytes, 0, true},
+		{0, 0, 0, false},
+		{0, ballastBytes, ballastBytes, true},
 		{ballastBytes, ballastBytes, ballastBytes, false},
-		{1 << 30, 1<<30 - ballastBytes, 0, false},
+		{largeDiskBytes, largeDiskBytes - ballastBytes, 0, false},
 	} {
-		filesystem.capacityBytes = step.capacityBytes
+		filesystem.availableBytes = step.availableBytes
 		require.NoError(t, ballast.AdjustAllocation(workBytes, step.isNeeded))
-		usage, err := Measure(filesystem, "/")
-		require.NoError(t, err)
-		require.EqualValues(t, step.expectedBytes, usage.AvailableBytes, "step=%d", index)
+		require.Equal(t, step.expectedBytes, filesystem.availableBytes, "step=%d", index)
 		require.EqualValues(t, step.expectedFreedBytes, ballast.GetFreedBytes(), "step=%d", index)
 	}
 }
 
 func TestRestartedBallastCountsFreedBytesOnlyIfItWasEverAllocated(t *testing.T) {
-	for initialCapacityBytes, expectedFreedBytes := range map[int64]uint64{1 << 30: minBallastBytes, 1 << 20: 0} {
-		filesystem := &preallocatingFilesystem{FS: vfs.NewMem(), capacityBytes: initialCapacityBytes}
+	for initialBytes, expectedFreedBytes := range map[int64]uint64{largeDiskBytes: minBallastBytes, 1 << 20: 0} {
+		filesystem := newPreallocatingFilesystem(initialBytes)
 		var ballast Ballast
 		for range 3 {
-			ballast = Ballast{FS: filesystem, Directory: "/"}
+			ballast = Ballast{FS: filesystem}
 			require.NoError(t, ballast.AdjustAllocation(0, true))
-			filesystem.capacityBytes = filesystem.allocatedBytes + 1<<20
+			filesystem.availableBytes = 1 << 20
 		}
 		require.Equal(t, expectedFreedBytes, ballast.GetFreedBytes())
 	}
 }
 
-func TestOnlyAnErasureReservesTheBallastAcrossRestarts(t *testing.T) {
-	filesystem := &preallocatingFilesystem{FS: vfs.Default, capacityBytes: 1 << 30}
-	ballast := Ballast{FS: filesystem, Directory: t.TempDir()}
-	require.NoError(t, ballast.AdjustAllocation(0, false))
-	restartBallast := func(capacityBytes int64) uint64 {
-		ballast, filesystem.capacityBytes = Ballast{FS: filesystem, Directory: ballast.Directory}, capacityBytes
-		require.NoError(t, ballast.FreeForStart())
-		require.NoError(t, ballast.AdjustAllocation(0, false))
-		return ballast.GetFreedBytes()
+func TestStartOnFullDiskKeepsTheErasureBallastAndReservesNothing(t *testing.T) {
+	filesystem := newPreallocatingFilesystem(largeDiskBytes)
+	startBallast(t, filesystem)
+	filesystem.availableBytes = 0
+	ballast := startBallast(t, filesystem)
+	require.Zero(t, ballast.GetFreedBytes())
+	require.EqualValues(t, startBallastBytes, filesystem.availableBytes)
+
+	filesystem.availableBytes = 0
+	require.NoError(t, ballast.AdjustAllocation(0, true))
+	require.EqualValues(t, minBallastBytes, filesystem.availableBytes)
+	require.EqualValues(t, minBallastBytes, startBallast(t, filesystem).GetFreedBytes(), "the reservation survives a restart")
+
+	filesystem.availableBytes = largeDiskBytes
+	require.Zero(t, startBallast(t, filesystem).GetFreedBytes())
+	filesystem.availableBytes = 0
+	require.Zero(t, startBallast(t, filesystem).GetFreedBytes())
+}
+
+func TestSecondStartOnFullDiskReservesTheErasureBallast(t *testing.T) {
+	filesystem := newPreallocatingFilesystem(largeDiskBytes)
+	startBallast(t, filesystem)
+	for _, expectedFreedBytes := range []uint64{0, minBallastBytes} {
+		filesystem.availableBytes = 0
+		require.Equal(t, expectedFreedBytes, startBallast(t, filesystem).GetFreedBytes())
+		require.EqualValues(t, max(expectedFreedBytes, startBallastBytes), filesystem.availableBytes)
 	}
-	require.Zero(t, restartBallast(minBallastBytes))
-	require.Zero(t, filesystem.allocatedBytes)
+}
 
-	require.NoError(t, ballast.AdjustAllocation(ballastStepBytes, true))
-	require.EqualValues(t, minBallastBytes, restartBallast(2*minBallastBytes))
+func TestFailedAllocationIsRepeatedUnlessItIsUnsupported(t *testing.T) {
+	for failure, expectedBytes := range map[error]int64{syscall.EINTR: minBallastBytes, syscall.ENOSPC: minBallastBytes, syscall.EOPNOTSUPP: 0} {
+		filesystem := newPreallocatingFilesystem(largeDiskBytes)
+		filesystem.nextError = failure
+		ballast := Ballast{FS: filesystem}
+		require.ErrorIs(t, ballast.AdjustAllocation(0, false), failure)
+		require.NoError(t, ballast.AdjustAllocation(0, false))
+		require.Equal(t, expectedBytes, filesystem.allocatedBytes[erasureBallastName], "failure=%v", failure)
+	}
+}
 
-	require.Zero(t, restartBallast(1<<30))
-	require.Zero(t, restartBallast(minBallastBytes))
+func TestFailedAllocationKeepsTheReservation(t *testing.T) {
+	filesystem := newPreallocatingFilesystem(largeDiskBytes)
+	ballast := startBallast(t, filesystem)
+	filesystem.availableBytes = 0
+	require.NoError(t, ballast.AdjustAllocation(0, true))
+	filesystem.availableBytes, filesystem.nextError = largeDiskBytes, syscall.EINTR
+	require.ErrorIs(t, ballast.AdjustAllocation(0, false), syscall.EINTR)
+	require.EqualValues(t, minBallastBytes, ballast.GetFreedBytes())
 }

@@ -64,7 +64,7 @@ type Host struct {
 	// snapshotLimiter paces the bytes of all outgoing snapshots.
 	snapshotLimiter *rate.Limiter
 	// restoreSpace holds the disk space that the restores of incoming snapshots will need.
-	restoreSpace *diskspace.Ledger
+	restoreSpace *diskspace.ReservationTracker
 
 	// context is canceled by Close or a fatal error.
 	context    context.Context
@@ -105,7 +105,7 @@ func Open(config Config) (*Host, error) {
 	h.context, h.cancel = context.WithCancel(context.Background())
 	h.backlog.GroupLimit, h.backlog.NodeLimit = h.config.GroupBacklogBytes, h.config.NodeBacklogBytes
 	h.messenger = newMessenger(h)
-	h.restoreSpace = diskspace.NewLedger(h.config.FS, h.config.Directory)
+	h.restoreSpace = diskspace.NewReservationTracker(h.config.FS, h.config.Directory)
 	h.snapshotLimiter = rate.NewLimiter(rate.Limit(h.config.SnapshotBytesPerSecond), snapshotChunkBytes)
 	h.groups.Store(&map[GroupID]*Group{})
 	if err := h.recoverReplicas(); err != nil {

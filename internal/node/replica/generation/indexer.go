@@ -61,7 +61,7 @@ type IndexerConfig struct {
 type Indexer struct {
 	IndexerConfig
 	scheduler      *scheduler
-	space          *diskspace.Ledger
+	space          *diskspace.ReservationTracker
 	recentSegments recentSegments
 	builders       idleCache[*builder.Builder]
 	workers        idleCache[*builder.Worker]
@@ -103,7 +103,7 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 		initialTaskTimeout: workerTaskTimeout, maxHotWait: defaultMaxHotWait,
 		maxHeapBytes: min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), generations: map[*Generation]struct{}{},
 	}
-	x.space = diskspace.NewLedger(config.FS, config.Directory)
+	x.space = diskspace.NewReservationTracker(config.FS, config.Directory)
 	x.context, x.stop = context.WithCancel(context.Background())
 	x.freeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
 	x.freeBatchBytes.Store(int64(coreCount) * batchBytesPerCore)

@@ -49,7 +49,7 @@ func (f *fixture) persistUntilStored(expectedOrgs ...string) {
 func newFixtureWithSharedFile(t *testing.T) (*fixture, *sizedFS) {
 	f, filesystem := newFixture(t), &sizedFS{FS: vfs.Default}
 	filesystem.availableBytes.Store(1 << 30)
-	f.indexer.space = diskspace.NewLedger(filesystem, f.indexer.Directory)
+	f.indexer.space = diskspace.NewReservationTracker(filesystem, f.indexer.Directory)
 	f.applyOperation(storetest.NewPut("erased", "d", 1, "text", nil))
 	f.applyOperation(storetest.NewPut("kept", "d", 1, "text", nil))
 	f.reopenGeneration(false)
@@ -86,7 +86,7 @@ func newLowDiskFixture(t *testing.T) (*fixture, *sizedFS) {
 	f, filesystem := newFixture(t), &sizedFS{FS: vfs.Default}
 	f.stopMaintenance()
 	filesystem.availableBytes.Store(256<<20 + 1)
-	f.indexer.space = diskspace.NewLedger(filesystem, f.indexer.Directory)
+	f.indexer.space = diskspace.NewReservationTracker(filesystem, f.indexer.Directory)
 	f.replaceTexts(16, 1, strings.Repeat("one two ", 8<<10))
 	f.reopenGeneration(true)
 	return f, filesystem

@@ -184,8 +184,12 @@ func (s *Store) ScrubFiles(ctx context.Context) error {
 	if err := pollUntil(ctx, s.watchSnapshots(snapshotTimeout)); err != nil {
 		return err
 	}
-	err := errors.Join(s.texts.DeleteRetiredFiles(), s.overwriteTextGaps(ctx, gaps), s.compactTables(ctx), s.replaceManifests(ctx), s.config.PurgeLog(ctx))
-	if err != nil {
+	err := errors.Join(s.texts.DeleteRetiredFiles(), s.overwriteTextGaps(ctx, gaps))
+	if syncErr := s.syncUnlessCanceled(ctx); syncErr != nil {
+		return errors.Join(err, syncErr)
+	}
+	// On a full disk, the compaction needs the space of the log.
+	if err = errors.Join(err, s.config.PurgeLog(ctx), s.compactTables(ctx), s.replaceManifests(ctx)); err != nil {
 		return err
 	}
 	s.config.Logger.Info("removed deleted data from the store's files and the log", "duration", time.Since(start))
@@ -201,9 +205,6 @@ func (s *Store) ScrubFiles(ctx context.Context) error {
 // only tables that overlap, and a last-level table can hold both if a snapshot was open. So a tombstone for range keys, of which the
 // store has none, is flushed over each span. A compaction frees its inputs only at its end, so a low disk takes several spans.
 func (s *Store) compactTables(ctx context.Context) error {
-	if err := s.syncUnlessCanceled(ctx); err != nil {
-		return err
-	}
 	spanBytes := uint64(math.MaxUint64)
 	if usage, err := diskspace.Measure(s.config.FS, s.config.Directory); err == nil {
 		spanBytes = usage.AvailableBytes / compactionSpaceDivisor
