@@ -6,10 +6,13 @@
 
 **Cause** A backlog's age is on the process's monotonic clock. It counted from the generation's opening, or from the replay of the record.
 
-**Fix** A paused generation also reports the age of the oldest text that its files lack, or else of the first change that the log replays during the pause. No decision depends on that value.
-The store has only a document's last text, so a restart can still lower the lag if the oldest waiting change was overwritten or was a delete.
-The expected failure `restart_lowers_paused_lag` shows that. A fix needs a new persistent record, which a value that no decision depends on does not justify.
+**Fix** The lag of a paused generation is the age of one timestamp: that of its first waiting change. Each replica writes it to a file once for each pause, outside apply.
+Without the file, as on a new replica, it is that of the oldest text that the segments lack. No decision depends on the value.
 
-**Test** `generation.TestPausedGenerationReportsAgeOfChangesFromBeforeRestart`.
+**Failed attempt** At first only the oldest missing text counted. The store has just a document's last text, so a restart still lowered the lag if the oldest change was a delete or had been overwritten (`restart_lowers_paused_lag`).
 
-**Cost** Opening or splitting a paused generation takes one more pass over the partition's documents in memory. That was not measured.
+**Option not taken** A field of the partition's replicated state would reach new replicas too, but every record's apply would have to maintain it.
+
+**Test** `generation.TestPausedGenerationReportsAgeOfChangesFromBeforeRestart` and `TestRestartKeepsLagOfPausedGenerationWhoseOldestChangeIsNotStored`.
+
+**Cost** The age compares the node's wall clock with the write's timestamp, so it includes their skew. Opening a paused generation without the file takes one more pass over the documents in memory, which was not measured.

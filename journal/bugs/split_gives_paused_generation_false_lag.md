@@ -6,8 +6,7 @@
 
 **Cause** The lag is the age of the backlog, which includes the parent's removal of the moved documents and the child's first rounds. A pause holds both back.
 
-**Fix** If a split starts a paused generation's backlog, parent and child report only the age of the first write, until the pause ends.
-A restart also starts a backlog, whose age is still reported: it is the only sign of [a waiting delete](paused_generation_hides_backlog.md).
+**Fix** A paused generation reports only [the age of its first waiting write](paused_generation_hides_backlog.md), which the child inherits.
 
 **Test** `generation.TestSplitGivesPausedGenerationNoLag`.
 

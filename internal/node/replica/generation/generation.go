@@ -47,13 +47,8 @@ type Generation struct {
 	// clock is the partition clock up to which every text change has been reported to NotifyChanges.
 	clock atomic.Uint64
 	// deferred holds the scan back while it is not nil.
-	deferred atomic.Pointer[deferredFiles]
-	// pausedBacklogTimestamp is that of the oldest change from before openTime that a pause leaves unindexed, or 0.
-	// Only the reported lag depends on it.
-	pausedBacklogTimestamp atomic.Uint64
-	// isBacklogFromSplit means that a split started the backlog of the current pause, so its age is no write's.
-	// pausedBacklogTimestamp then covers changes after openTime too.
-	isBacklogFromSplit atomic.Bool
+	deferred      atomic.Pointer[deferredFiles]
+	pausedBacklog pausedBacklog
 	// needsSweep means that a file may have become obsolete since the last pass over the files.
 	needsSweep atomic.Bool
 	// heapBytes is the size of the segments in no file. changeOffset is the time from openTime to the last change of an index.
@@ -92,6 +87,7 @@ func (x *Indexer) Open(partition keyspace.PartitionID, peers Peers, documents *c
 	if err != nil {
 		return nil, err
 	}
+	g.loadPausedBacklog()
 	if err := g.reopenFiles(clock); err != nil {
 		g.Close()
 		return nil, fmt.Errorf("generation %q: %w", settings.Name, err)
@@ -125,7 +121,7 @@ func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, doc
 }
 
 func (g *Generation) startIndexing() {
-	g.restorePausedBacklog()
+	g.recordMissingTexts()
 	g.SetSettings(g.GetSettings())
 	g.indexer.mutex.Lock()
 	defer g.indexer.mutex.Unlock()
@@ -137,14 +133,16 @@ func (g *Generation) GetSettings() Settings { return *g.settings.Load() }
 
 // SetSettings applies a new configuration.
 func (g *Generation) SetSettings(settings Settings) {
-	g.settings.Store(&settings)
+	previous := g.settings.Swap(&settings)
 	if !settings.Paused {
-		g.pausedBacklogTimestamp.Store(0)
-		g.isBacklogFromSplit.Store(false)
+		g.clearPausedBacklog()
 	}
 	g.startScan()
 	g.startBatchedRounds(0)
 	g.resumeJobs()
+	if settings.Paused && !previous.Paused {
+		g.recordBacklogAtPause()
+	}
 }
 
 // NotifyChanges reports the organizations whose texts changed up to the partition clock. It does
@@ -258,9 +256,9 @@ func (g *Generation) VisitReplayLags(visit func(org string, lag time.Duration)) 
 // GetStatus reports progress and lag.
 func (g *Generation) GetStatus() *pb.GenerationStatus {
 	backlog := g.getScheduledBacklog()
-	lag := g.getPausedBacklogAge()
-	if !g.isBacklogFromSplit.Load() {
-		lag = max(lag, backlog.GetAge())
+	lag := backlog.GetAge()
+	if g.GetSettings().Paused {
+		lag = g.pausedBacklog.getAge()
 	}
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()

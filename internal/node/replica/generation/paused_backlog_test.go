@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -35,6 +36,40 @@ func TestPausedGenerationReportsAgeOfChangesFromBeforeRestart(t *testing.T) {
 	require.Zero(t, getLagHours())
 	f.generation.NotifyEdit(f.catalog.GetOrg(org), keyspace.Timestamp(time.Now().Add(-time.Hour-time.Minute).UnixNano()), 1)
 	require.Equal(t, 1, getLagHours(), "a single edit is replayed from the log")
+}
+
+func TestRestartKeepsLagOfPausedGenerationWhoseOldestChangeIsNotStored(t *testing.T) {
+	for name, oldest := range map[string]*pb.Operation{
+		"delete":          storetest.NewDelete(org, "ticket", 2),
+		"overwritten put": storetest.NewPut(org, "other", 1, "text", nil),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			applyAtAge := func(operation *pb.Operation, age time.Duration) {
+				f.writer.State.Clock = uint64(time.Now().Add(-age).UnixNano())
+				f.applyOperation(operation)
+			}
+			getLagHours := func(g *Generation) int { return int(g.GetStatus().LagSeconds / time.Hour.Seconds()) }
+			applyAtAge(storetest.NewPut(org, "ticket", 1, "text", nil), 9*time.Hour)
+			f.reopenGeneration(false)
+			f.waitUntilBuilt()
+			f.reopenGeneration(true)
+			require.Zero(t, f.generation.GetStatus().LagSeconds, "no change is waiting")
+
+			applyAtAge(oldest, 5*time.Hour+time.Minute)
+			applyAtAge(storetest.NewPut(org, "other", 2, "edited text", nil), time.Hour)
+			f.reopenGeneration(true)
+			require.Equal(t, 5, getLagHours(f.generation))
+
+			f.generation.SetSettings(newSettings(false))
+			f.waitUntilBuilt()
+			f.reopenGeneration(true)
+			require.Zero(t, f.generation.GetStatus().LagSeconds, "the earlier pause has ended")
+
+			applyAtAge(storetest.NewDelete(org, "other", 3), time.Hour)
+			require.Equal(t, 1, getLagHours(f.splitGeneration(keyspace.GetHomeKey(org))))
+		})
+	}
 }
 
 // splitGeneration moves the keys from first on to a child, and returns its generation.

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -22,8 +23,9 @@ type deferredFiles struct {
 
 // reopenFiles attaches the segments on disk, now or when the log's replay has reached them.
 func (g *Generation) reopenFiles(clock keyspace.Timestamp) error {
-	_, err := g.indexer.FS.Stat(g.files.directory)
-	g.bulk.hadDirectory = err == nil
+	names, err := g.indexer.FS.List(g.files.directory)
+	// A generation that was created paused has only that file.
+	g.bulk.hadDirectory = err == nil && !slices.Equal(names, []string{pausedBacklogName})
 	files, err := g.files.openFiles(g.Scheme)
 	if err != nil {
 		return err
@@ -36,7 +38,7 @@ func (g *Generation) reopenFiles(clock keyspace.Timestamp) error {
 	deferred := &deferredFiles{timestamp: latest, attach: sync.OnceFunc(func() {
 		g.attachFiles(files)
 		g.deferred.Store(nil)
-		g.restorePausedBacklog()
+		g.recordMissingTexts()
 		g.startScan()
 	})}
 	g.deferred.Store(deferred)

@@ -25,7 +25,6 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 		return nil, nil, err
 	}
 	child.bulk.isBuild.Store(g.bulk.hasBuildMarker())
-	child.isBacklogFromSplit.Store(g.isBacklogFromSplit.Load() || g.isPausedWithoutBacklog())
 	heapSegments, err := g.linkFiles(child)
 	for attempt := 1; errors.Is(err, fs.ErrNotExist) && attempt < maxLinkAttempts; attempt++ {
 		heapSegments, err = g.linkFiles(child)
@@ -35,6 +34,7 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 			"directory", child.files.directory, "error", err)
 	}
 	child.bulk.setBuildMarker(true)
+	child.recordPausedChange(keyspace.Timestamp(g.pausedBacklog.timestamp.Load()))
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	isServing := g.scan.isStarted && g.scan.pendingCount == 0 && g.GetSettings().Ready
@@ -93,7 +93,6 @@ func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, 
 
 // NotifySplit is NotifyChanges for the organizations that catalog.RemoveSuffix changed.
 func (g *Generation) NotifySplit(orgs []*catalog.Org, clock keyspace.Timestamp) {
-	g.isBacklogFromSplit.Store(g.isBacklogFromSplit.Load() || g.isPausedWithoutBacklog())
 	g.scheduleChanges(orgs, clock)
 	g.mutex.Lock()
 	for _, org := range orgs {
