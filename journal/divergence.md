@@ -30,3 +30,15 @@ At first each node polled its peers once a second, outside the change log. [That
 
 After a difference, a replica serves only while a majority of the voters equals it. With one against one and the third down, both stop, but keep replicating so that the third can catch up.
 The state is stored, so a restart does not clear it. The replica is not rebuilt automatically: in the known cases the minority held the only copy of an acknowledged revocation.
+
+## No answer without a majority
+
+An answer used to go out after 0.8 s if no other voter had applied its entry. It now waits for a quorum, and fails with 503. The wait moved into the proposal itself, so route changes, splits and
+the control group have it too, and it follows reads that end in an error. A barrier that any majority can answer needs exactly this: every visible entry is known as committed by a quorum.
+
+| Case | Rule |
+| --- | --- |
+| Five voters, or a learner | One equal voter is not a quorum. To avoid a request to every voter, each digest also carries its sender's confirmed index, which an equal recipient adopts. |
+| A snapshot | It keeps the timeout. With one voter down and one behind the truncated log, only that snapshot can restore a quorum. |
+
+Six tests of splits had relied on the timeout, since they block one follower's apply while the other is down. They now wait for the commit instead of the acknowledgement.

@@ -142,3 +142,13 @@ too, or a later rollback to that disk could. That makes a plain restart depend o
 **Salvaged logs.** An append is entries and then a state, so the loss of any single record hides no log's end. A wider gap, or a damaged tail, invalidates every group that has
 no later state. The salvaged voter supplies no entries: if its log is the longest, the write may have been acknowledged with an old disk, and `recover` is still needed.
 A tail that holds a part of one record [later became an exception](bugs/k9_corrupt_log_and_reboot.md).
+
+**The longest log is corrupt.** A leader logged one unacknowledged entry, an earlier entry was damaged, and all nodes rebooted. The two intact voters waited for `recover`.
+
+| Option | Outcome |
+| --- | --- |
+| Fetch the damaged entry from a peer, and repair the log in place | Rejected on paper. A record has one checksum, so its index and term cannot be trusted without a new format. Raft would also need a log with holes. |
+| Send the intact end to the peers that have the damaged entry | Chosen. The result is the same complete log, on a disk that is not known to be bad. |
+
+A voter appends only entries that directly extend its log, and acknowledges none, so its log stays a prefix of some leader's. Across a damaged record, two entries are linked only if their terms are equal, since the
+record may have replaced the first. Three rows of `TestSalvagedLogAnswersProofUnlessAWriteMayBeLost` with a second, old disk changed from a refusal to service with the acknowledged write.

@@ -28,13 +28,14 @@ only with an empty data directory. If any of them can still be restarted, do tha
 func newRecoverCommand() *cobra.Command {
 	var flags memberFlags
 	var lost addressListFlag
+	var preferredAddress string
 	var confirmed bool
 	var timeout time.Duration
 	var output *printer
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Continue without nodes that are permanently lost; may lose acknowledged writes",
-		Long:  "Continue without nodes that are permanently lost, or with a majority of old disks.\n\n" + recoveryWarning,
+		Long:  "Continue without nodes that are permanently lost, with a majority of old disks, or with one of two histories.\n\n" + recoveryWarning,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			command.PrintErrf("Nodes to treat as lost: %s\n%s\n\n", cmp.Or(lost.String(), "none"), recoveryWarning)
@@ -48,7 +49,9 @@ func newRecoverCommand() *cobra.Command {
 			reporter := &recoveryReporter{printer: output, isApplied: confirmed}
 			credentials, err := flags.loadCredentials()
 			if err == nil {
-				report, err = runRecovery(ctx, node.RecoverConfig{Join: flags.join, LostAddresses: lost, Credentials: credentials, OnPlanned: reporter.printText})
+				report, err = runRecovery(ctx, node.RecoverConfig{
+					Join: flags.join, LostAddresses: lost, PreferredAddress: preferredAddress, Credentials: credentials, OnPlanned: reporter.printText,
+				})
 			}
 			if report != nil {
 				err = errors.Join(err, reporter.printReport(report, err == nil))
@@ -64,6 +67,7 @@ func newRecoverCommand() *cobra.Command {
 	}
 	flags.registerFlags(command)
 	command.Flags().Var(&lost, "lost", "addresses of the nodes whose disks will never return")
+	command.Flags().StringVar(&preferredAddress, "keep-history", "", "address of the node whose history continues where restored disks have started a second one")
 	command.Flags().BoolVar(&confirmed, confirmationFlag, false, "confirm that acknowledged writes may be lost")
 	command.Flags().DurationVar(&timeout, "timeout", defaultRecoverTimeout, "how long to wait for the surviving nodes")
 	output = registerJSONFlag(command)
@@ -97,5 +101,14 @@ func (r *recoveryReporter) printReport(report *node.RecoveryReport, isSuccessful
 	for _, group := range report.AtRisk {
 		atRisk = append(atRisk, map[string]any{"id": group.ID, "commit_index": group.CommitIndex, "orgs": append([]string{}, group.Orgs...)})
 	}
-	return r.printResult(map[string]any{"applied": r.isApplied, "finished": r.isApplied && isSuccessful, "removed": report.RemovedAddresses, "at_risk": atRisk}, nil)
+	discarded := []map[string]any{}
+	for _, history := range report.Discarded {
+		discarded = append(discarded, map[string]any{
+			"id": history.GroupID, "nodes": history.Addresses, "commit_index": history.CommitIndex,
+			"kept_nodes": append([]string{}, history.KeptAddresses...), "kept_commit_index": history.KeptCommitIndex,
+		})
+	}
+	return r.printResult(map[string]any{
+		"applied": r.isApplied, "finished": r.isApplied && isSuccessful, "removed": report.RemovedAddresses, "at_risk": atRisk, "discarded_histories": discarded,
+	}, nil)
 }

@@ -89,7 +89,7 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 // placedReplica is the part of changelog.Group that the cluster map controls.
 type placedReplica interface {
 	SetPlacement(version uint64, nodes []changelog.NodeID, learners ...changelog.NodeID)
-	RemoveEmptyReplica()
+	RemoveObsoleteReplica()
 }
 
 // applyMapToReplica leaves the child of a split alone until the map has it.
@@ -97,7 +97,7 @@ func applyMapToReplica(current *clustermap.Map, id keyspace.PartitionID, replica
 	if placement := current.GetGroup(id); placement != nil {
 		replica.SetPlacement(placement.PlacementVersion, getNodeIDs(placement.Replicas), getNodeIDs(placement.GetLearners())...)
 	} else if slices.Contains(current.Encoded.RetiredPartitionIds, uint32(id)) {
-		replica.RemoveEmptyReplica()
+		replica.RemoveObsoleteReplica()
 	}
 }
 
@@ -154,6 +154,10 @@ func (m *member) keepRegistered(ctx context.Context) error {
 				return err
 			}
 			m.locateMovedSeeds(ctx)
+		} else if host := m.host.Load(); !found && !current.IsReplaced(m.id) && len(host.GetGroups()) > 0 && host.DetectConflicts(ctx) {
+			// The control group would retire the unknown identity, whose data would then be deleted.
+			m.Logger.Error("this node has a history that the cluster has lost: it keeps its data, and joins only with an empty data directory")
+			continue
 		}
 		updated, err := m.registerNode(ctx, current)
 		if err == nil {

@@ -15,6 +15,8 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/changelog/recovery"
 )
 
 const (
@@ -27,7 +29,10 @@ type RecoverConfig struct {
 	Join          []string
 	LostAddresses []string
 	Credentials   *transport.Credentials
-	// OnPlanned, if not nil, gets the report before anything changes. Its error ends the recovery.
+	// PreferredAddress, if set, is the node whose history continues in each group that has two, and a replica on it.
+	PreferredAddress string
+	// OnPlanned, if not nil, gets the report before anything changes, and again before a replica is deleted that it did not name.
+	// Its error ends the recovery.
 	OnPlanned func(*RecoveryReport) error
 }
 
@@ -36,10 +41,13 @@ type RecoverConfig struct {
 type recoveryRun struct {
 	pool *transport.Pool
 	// number is greater than every counter of the cluster, and than those of earlier recoveries from the same disks.
-	number  uint64
-	lostIDs []uint64
-	plan    *recoveryPlan
-	report  RecoveryReport
+	number        uint64
+	lostIDs       []uint64
+	preferredNode changelog.NodeID
+	// hasUnreportedDeletion means that report.Discarded has grown since the last call of OnPlanned.
+	hasUnreportedDeletion bool
+	plan                  *recoveryPlan
+	report                RecoveryReport
 }
 
 // PreviewRecovery returns the report that RecoverCluster would start with, and changes nothing.
@@ -60,16 +68,30 @@ func PreviewRecovery(ctx context.Context, config RecoverConfig) (*RecoveryReport
 func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport, error) {
 	r := &recoveryRun{pool: transport.NewPool(config.Credentials)}
 	defer r.pool.Close()
+	publishReport := func() error {
+		if r.hasUnreportedDeletion = false; config.OnPlanned == nil {
+			return nil
+		}
+		return config.OnPlanned(&r.report)
+	}
 	err := r.planFirstRound(ctx, config)
-	if err == nil && config.OnPlanned != nil {
-		err = config.OnPlanned(&r.report)
+	if err == nil {
+		err = publishReport()
 	}
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	err = ctxtime.RetryUntilSuccess(ctx, recoveryRoundDelay, func() error {
 		if err := r.planNextRound(ctx); err != nil {
 			return err
+		}
+		if r.hasUnreportedDeletion {
+			if err := publishReport(); err != nil {
+				cancel()
+				return err
+			}
 		}
 		return r.runRound(ctx)
 	})
@@ -104,6 +126,9 @@ func (r *recoveryRun) planFirstRound(ctx context.Context, config RecoverConfig) 
 			r.lostIDs = append(r.lostIDs, node.Id)
 		}
 	}
+	if r.preferredNode, err = survey.findPreferredNode(config.PreferredAddress); err != nil {
+		return err
+	}
 	r.number = survey.chooseRecoveryNumber(time.Now())
 	return r.planRound(ctx, survey)
 }
@@ -122,23 +147,22 @@ func (r *recoveryRun) planRound(ctx context.Context, survey *recoverySurvey) err
 			return newRefusalError("node %s does not answer with its data and is not listed as lost: start it or list it", node.Address)
 		}
 	}
-	survey.omitAbandonedReplicas()
-	plan, err := planRecovery(survey, r.number)
-	if err == nil {
-		err = plan.checkHistories()
+	if err := survey.selectHistories(recovery.Planner{PreferredNode: r.preferredNode}); err != nil {
+		return err
 	}
+	plan, err := planRecovery(survey, r.number)
 	if err != nil {
 		return err
 	}
-	r.plan = plan
+	r.plan, r.hasUnreportedDeletion = plan, r.report.addDiscardedHistories(survey) || r.hasUnreportedDeletion
 	r.report.addGroupsAtRisk(ctx, r.pool, plan)
 	return nil
 }
 
 // runRound takes the steps that are possible now, and returns nil if they finished the recovery.
 func (r *recoveryRun) runRound(ctx context.Context) error {
-	if len(r.plan.deletionRequests) > 0 {
-		return cmp.Or(r.sendNodeRequests(ctx, r.plan.deletionRequests), errors.New("a replica with the membership of lost nodes has yet to be deleted"))
+	if err := r.stopConflictingGroups(ctx); err != nil {
+		return err
 	}
 	if err := r.updateDetachedReplicas(ctx); err != nil {
 		return err
@@ -190,7 +214,7 @@ func (r *recoveryRun) updateDetachedReplicas(ctx context.Context) error {
 	for _, node := range r.plan.nodes {
 		request := &pb.RecoverNodeRequest{RecoveryNumber: r.number}
 		for _, report := range node.Replicas {
-			if isSource[report] && !report.IsDetached {
+			if (isSource[report] || r.plan.isDiscarded(report)) && !report.IsDetached {
 				request.DetachedGroupIds, requests[node.Address] = append(request.DetachedGroupIds, report.GroupId), request
 			} else if !isSource[report] && report.IsDetached {
 				request.DeletedGroupIds, requests[node.Address] = append(request.DeletedGroupIds, report.GroupId), request
@@ -200,7 +224,7 @@ func (r *recoveryRun) updateDetachedReplicas(ctx context.Context) error {
 	if len(requests) == 0 {
 		return nil
 	}
-	return cmp.Or(r.sendNodeRequests(ctx, requests), errors.New("a replica from before a split has yet to be detached or deleted"))
+	return cmp.Or(r.sendNodeRequests(ctx, requests), errors.New("a replica from before a split or of a discarded history has yet to be detached or deleted"))
 }
 
 func (r *recoveryRun) forceMemberships(ctx context.Context) error {

@@ -36,7 +36,7 @@ type removalRecorder struct {
 	isRemoved bool
 }
 
-func (r *removalRecorder) RemoveEmptyReplica() { r.isRemoved = true }
+func (r *removalRecorder) RemoveObsoleteReplica() { r.isRemoved = true }
 
 func TestRecoveryTakesChildrenFromLaggingReplicaAndParentFromCurrentOne(t *testing.T) {
 	for name, isInterrupted := range map[string]bool{"one run": false, "restart after the detachment": true} {

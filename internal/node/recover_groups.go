@@ -9,19 +9,21 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
+	"github.com/genswitch/genswitch/internal/node/changelog/recovery"
 )
 
 // planGroups plans each group that the survivors have, and adds their splits to encoded.
 //
 // Nodes apply a split, and are inspected, at different times. An initial voter that has yet to create its replica of the child
 // counts as a survivor, so that the recovery waits for it.
-func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[keyspace.PartitionID]*changelog.RecoveryPlan {
+func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[keyspace.PartitionID]*recovery.Plan {
 	reports, predicted := s.collectReports(), map[uint32][]*pb.RaftReplicaReport{}
-	plans := map[keyspace.PartitionID]*changelog.RecoveryPlan{}
+	plans := map[keyspace.PartitionID]*recovery.Plan{}
 	// A child's ID is greater than its parent's.
 	for _, id := range slices.Sorted(maps.Keys(reports)) {
 		expected := slices.Concat(reports[id], predicted[id])
-		plan := changelog.PlanRecovery(expected, number, encoded.FinishedRecoveryNumber)
+		plan := recovery.Planner{Number: number, FinishedNumber: encoded.FinishedRecoveryNumber}.PlanGroup(expected)
 		if plan == nil {
 			continue
 		}
@@ -31,36 +33,13 @@ func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[k
 		for _, split := range splits {
 			for _, parent := range expected {
 				if slices.Contains(plan.Membership.Voters, parent.MemberId) && s.isInitialVoterPending(parent.MemberId, split) {
-					predicted[split.ChildId] = append(predicted[split.ChildId], s.predictChildReport(parent, split))
+					// The state can be more recent than the report.
+					predicted[split.ChildId] = append(predicted[split.ChildId], recovery.PredictChildReport(parent, split, hasChild(s.getState(parent), split.ChildId)))
 				}
 			}
 		}
 	}
 	return plans
-}
-
-// omitAbandonedReplicas replaces the reports of the replicas that changelog.FindAbandonedReplicas returns by deletionRequests.
-// Every member that is not listed as lost must have answered.
-func (s *recoverySurvey) omitAbandonedReplicas() {
-	s.deletionRequests = map[string]*pb.RecoverNodeRequest{}
-	isLost := func(id changelog.NodeID) bool { return s.nodes[clustermap.NodeID(id)] == nil }
-	for groupID, reports := range s.collectReports() {
-		nodeIDs, current := changelog.FindAbandonedReplicas(s.earlierReports[groupID], reports, isLost)
-		for _, nodeID := range nodeIDs {
-			node := s.nodes[clustermap.NodeID(nodeID)]
-			request := cmp.Or(s.deletionRequests[node.Address], &pb.RecoverNodeRequest{Memberships: map[uint32]*pb.RaftMembership{}})
-			request.DeletedGroupIds, request.Memberships[groupID] = append(request.DeletedGroupIds, groupID), current
-			s.deletionRequests[node.Address] = request
-			node.Replicas = slices.DeleteFunc(node.Replicas, func(report *pb.RaftReplicaReport) bool { return report.GroupId == groupID })
-		}
-	}
-}
-
-func (s *recoverySurvey) predictChildReport(parent *pb.RaftReplicaReport, split *pb.Split) *pb.RaftReplicaReport {
-	// The state can be more recent than the report.
-	return changelog.PredictChildReport(parent, changelog.Split{
-		ID: changelog.GroupID(split.ChildId), Index: split.Index, Term: split.Term, Voters: split.Voters, HasState: hasChild(s.getState(parent), split.ChildId),
-	})
 }
 
 func hasChild(state *pb.InspectedPartition, childID uint32) bool {
@@ -69,7 +48,11 @@ func hasChild(state *pb.InspectedPartition, childID uint32) bool {
 
 // getState returns nil unless the replica of report has loaded a partition.
 func (s *recoverySurvey) getState(report *pb.RaftReplicaReport) *pb.InspectedPartition {
-	return s.nodes[clustermap.NodeID(changelog.GetMemberNodeID(report.MemberId))].Partitions[report.GroupId]
+	return s.getNode(report.MemberId).Partitions[report.GroupId]
+}
+
+func (s *recoverySurvey) getNode(member uint64) *reachableNode {
+	return s.nodes[clustermap.NodeID(raftgroup.MemberID(member).GetNodeID())]
 }
 
 // getFirstKey requires that the replica of report has a state.
@@ -90,7 +73,7 @@ func (s *recoverySurvey) hasDetachedParent(childID keyspace.PartitionID) bool {
 }
 
 // findLaggingReplica returns the most recent replica of an ancestor that still has keys and is not the source of its group, or nil.
-func (s *recoverySurvey) findLaggingReplica(keys keyspace.Range, plans map[keyspace.PartitionID]*changelog.RecoveryPlan) *pb.RaftReplicaReport {
+func (s *recoverySurvey) findLaggingReplica(keys keyspace.Range, plans map[keyspace.PartitionID]*recovery.Plan) *pb.RaftReplicaReport {
 	var candidates []*pb.RaftReplicaReport
 	for _, node := range s.nodes {
 		for _, report := range node.Replicas {
@@ -113,8 +96,8 @@ func (s *recoverySurvey) findLaggingReplica(keys keyspace.Range, plans map[keysp
 }
 
 // planDetachment sets the result's Leader once source is detached and has applied its log.
-func planDetachment(source *pb.RaftReplicaReport) *changelog.RecoveryPlan {
-	plan := &changelog.RecoveryPlan{Membership: source.Membership, Source: source, Voters: []changelog.NodeID{changelog.GetMemberNodeID(source.MemberId)}}
+func planDetachment(source *pb.RaftReplicaReport) *recovery.Plan {
+	plan := &recovery.Plan{Membership: source.Membership, Source: source, Voters: []changelog.NodeID{raftgroup.MemberID(source.MemberId).GetNodeID()}}
 	if source.IsDetached && source.AppliedIndex == source.LastIndex {
 		plan.Leader = plan.Voters[0]
 	}
@@ -123,16 +106,16 @@ func planDetachment(source *pb.RaftReplicaReport) *changelog.RecoveryPlan {
 
 // planControlRecreation chooses the node that starts the control group again from the map. It returns nil if none of that
 // group's nodes is lost, since the survey has then only missed a move.
-func (s *recoverySurvey) planControlRecreation() *changelog.RecoveryPlan {
+func (s *recoverySurvey) planControlRecreation() *recovery.Plan {
 	isSurvivor := func(node clustermap.Node) bool { return s.nodes[node.ID] != nil }
 	index := slices.IndexFunc(s.clusterMap.Nodes, isSurvivor)
 	if index < 0 || len(slices.DeleteFunc(slices.Clone(s.clusterMap.Control.Replicas), isSurvivor)) == 0 {
 		return nil
 	}
-	return &changelog.RecoveryPlan{Membership: &pb.RaftMembership{}, Source: &pb.RaftReplicaReport{}, Voters: getNodeIDs(s.clusterMap.Nodes[index:][:1])}
+	return &recovery.Plan{Membership: &pb.RaftMembership{}, Source: &pb.RaftReplicaReport{}, Voters: getNodeIDs(s.clusterMap.Nodes[index:][:1])}
 }
 
-// collectReports returns the reports of the replicas that are not detached, by group ID. The child of every split has an entry, which can be empty.
+// collectReports returns the reports of the replicas that are neither detached nor discarded, by group ID. The child of every split has an entry, which can be empty.
 func (s *recoverySurvey) collectReports() map[uint32][]*pb.RaftReplicaReport {
 	reports := map[uint32][]*pb.RaftReplicaReport{}
 	for _, node := range s.nodes {
@@ -144,7 +127,7 @@ func (s *recoverySurvey) collectReports() map[uint32][]*pb.RaftReplicaReport {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
 		for _, report := range s.nodes[id].Replicas {
-			if !report.IsDetached {
+			if !report.IsDetached && !s.isDiscarded(report) {
 				reports[report.GroupId] = append(reports[report.GroupId], report)
 			}
 		}
@@ -154,7 +137,7 @@ func (s *recoverySurvey) collectReports() map[uint32][]*pb.RaftReplicaReport {
 
 // isInitialVoterPending reports whether member, whose node survives, is an initial voter of a child that the node has never had.
 func (s *recoverySurvey) isInitialVoterPending(member uint64, split *pb.Split) bool {
-	node := s.nodes[clustermap.NodeID(changelog.GetMemberNodeID(member))]
+	node := s.getNode(member)
 	return slices.Contains(split.Voters, member) && !slices.Contains(node.InactiveGroupIds, split.ChildId) &&
 		!slices.ContainsFunc(node.Replicas, func(report *pb.RaftReplicaReport) bool { return report.GroupId == split.ChildId })
 }

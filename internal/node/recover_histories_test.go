@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,60 +15,119 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
-	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-func TestRecoveryRefusesUntilOneOfTwoHistoriesIsListedAsLost(t *testing.T) {
-	c := startCluster(t, 3)
+// startWithTwoHistories returns a cluster whose nodes were restored across a reboot, and the stopped node that had joined after
+// their copy. The original history has two more groups of testOrg's user than the copy, and the restored one has one more.
+func startWithTwoHistories(t *testing.T) (c *testCluster, added *testNode, lostMap *pb.ClusterMap) {
+	c = startCluster(t, 3)
 	c.checkReplicas()
-	var restorers []func(string) error
-	for _, node := range c.nodes {
-		node.stopNode()
-		restorers = append(restorers, node.copyData())
-		node.startNode()
-		c.waitUntilHealthy(0)
-	}
-	added := c.startUnlistedNode()
+	restoreDisks := c.copyDisks(c.nodes...)
+	added = c.startUnlistedNode()
 	addedID := c.findNodeID(added)
 	c.waitUntil(func() error {
-		if !slices.ContainsFunc(c.watcher.GetMap().Partitions, func(partition *clustermap.Partition) bool { return partition.HasReplica(addedID) }) {
-			return errors.New("the added node has no replica")
+		if !c.getHomePartition().HasReplica(addedID) {
+			return errors.New("the added node has no replica of the home partition")
 		}
 		return nil
 	})
 	c.waitUntilHealthy(0)
-	lost := c.watcher.GetMap().Encoded
+	c.writeMembership()
+	c.checkReplicas()
+	lostMap = c.watcher.GetMap().Encoded
 	c.stopWatcher()
 	stopNodes(append(slices.Clone(c.nodes), added)...)
-	for i, node := range c.nodes {
+	for _, node := range c.nodes {
 		require.NoError(t, os.RemoveAll(node.MarkDirectory))
-		node.restartWith(restorers[i])
 	}
+	restoreDisks()
 	c.startWatcher()
 	c.waitUntilHealthy(0)
+	c.groupCount -= 2
+	c.checkReplicas()
+	return c, added, lostMap
+}
 
-	// The added node may not have stored this map, and would then be retired as unknown.
-	require.NoError(t, c.watcher.OfferMap(lost))
-	for _, address := range c.addresses {
-		c.waitUntil(func() error {
-			if current, err := clustermap.FetchMap(t.Context(), c.pool, address, nil, 0); current.GetVersion() < lost.Version {
-				return errors.Join(err, errors.New("the node lacks the lost map"))
+func (c *testCluster) waitUntilHomePartitionHasConflict() {
+	c.waitUntil(func() error {
+		for _, address := range c.addresses {
+			if err := c.readMemberships(address); err == nil || !strings.Contains(err.Error(), "two histories") {
+				return fmt.Errorf("node %s has not stopped its replica: %v", address, err)
 			}
-			return nil
+		}
+		return nil
+	})
+}
+
+func TestFirstRecoveryKeepsOneHistoryAndNamesEveryReplicaThatItDeletes(t *testing.T) {
+	for _, choice := range []string{"default", "restored history", "added node is lost"} {
+		t.Run(choice, func(t *testing.T) {
+			c, added, lostMap := startWithTwoHistories(t)
+			// A router that has kept running spreads this map.
+			require.NoError(t, c.watcher.OfferMap(lostMap))
+			for _, address := range c.addresses {
+				c.waitUntil(func() error {
+					if current, err := clustermap.FetchMap(t.Context(), c.pool, address, nil, 0); current.GetVersion() < lostMap.Version {
+						return errors.Join(err, errors.New("the node lacks the lost map"))
+					}
+					return nil
+				})
+			}
+			added.startNode()
+			c.waitUntilHomePartitionHasConflict()
+			require.Error(t, c.readMemberships(added.Listen))
+			require.Contains(t, c.watcher.GetMap().CollectStatus(t.Context(), c.pool).RecoveryCommand, "recover")
+
+			config, deletedAddresses, retiredCount := c.newRecoverConfig(), c.addresses, 0
+			switch choice {
+			case "default":
+				c.groupCount++
+			case "restored history":
+				config.PreferredAddress, deletedAddresses = c.addresses[0], []string{added.Listen}
+			default:
+				added.stopNode()
+				config, deletedAddresses, retiredCount = c.newRecoverConfig(added), nil, 1
+			}
+			preview, err := PreviewRecovery(c.newContext(), config)
+			require.NoError(t, err)
+			require.Len(t, preview.AtRisk, 3)
+			var namedAddresses []string
+			for _, history := range preview.Discarded {
+				if history.GroupID == c.getHomePartition().ID {
+					namedAddresses = append(namedAddresses, history.Addresses...)
+					require.Contains(t, preview.String(), "deletes the replicas on "+strings.Join(history.Addresses, ", "))
+				}
+			}
+			require.ElementsMatch(t, deletedAddresses, namedAddresses)
+
+			report, err := RecoverCluster(c.newContext(), config)
+			require.NoError(t, err)
+			require.Len(t, report.Discarded, len(preview.Discarded))
+			c.waitUntilHealthy(retiredCount)
+			c.readAllReplicas()
+			c.checkRevocation()
 		})
 	}
-	added.startNode()
-	c.waitUntilAnswering(added)
-	report, err := RecoverCluster(c.newContext(), RecoverConfig{Join: c.addresses, Credentials: c.credentials})
-	require.ErrorContains(t, err, "and another on "+added.Advertise)
-	require.Nil(t, report)
+}
 
-	added.stopNode()
-	require.Len(t, c.recoverWithout(added).AtRisk, 3)
-	c.waitUntilHealthy(1)
+func TestUnknownNodeWithLostHistoryKeepsItsData(t *testing.T) {
+	c, added, _ := startWithTwoHistories(t)
+	// Without its map, the node adopts that of the restored disks, which lacks it.
+	for _, name := range []string{mapFileName, mapDeltaFileName} {
+		require.NoError(t, os.RemoveAll(filepath.Join(added.DataDirectory, name)))
+	}
+	added.startNode()
+	c.waitUntilHomePartitionHasConflict()
+	require.Empty(t, c.recoverWithout().Discarded)
+	c.waitUntilHealthy(0)
 	c.checkReplicas()
-	c.checkRevocation()
-	c.waitUntilHealthy(1)
+	c.waitUntil(func() error {
+		if err := c.readMemberships(added.Listen); err == nil || !strings.Contains(err.Error(), "two histories") {
+			return fmt.Errorf("the added node has no stopped replica: %v", err)
+		}
+		return nil
+	})
 }
 
 func TestRecoveryReplacesVoterWithMembershipOfLostNodes(t *testing.T) {
@@ -89,18 +150,21 @@ func TestRecoveryReplacesVoterWithMembershipOfLostNodes(t *testing.T) {
 			return errors.New("the partition has no leader")
 		}
 		replica = reports[(leaderIndex+1)%len(reports)]
-		target = survey.nodes[clustermap.NodeID(changelog.GetMemberNodeID(replica.MemberId))].Target
+		target = survey.nodes[clustermap.NodeID(raftgroup.MemberID(replica.MemberId).GetNodeID())].Target
 		return nil
 	})
 	// The other voters differ from replica.MemberId in the bits of the node ID.
-	later := &pb.RaftMembership{Index: 1000, Voters: []uint64{replica.MemberId, replica.MemberId ^ 1<<60, replica.MemberId ^ 1<<61}}
+	later := &pb.RaftMembership{Term: 1, Index: 1000, Voters: []uint64{replica.MemberId, replica.MemberId ^ 1<<60, replica.MemberId ^ 1<<61}}
 	_, err = transport.Call(c.newContext(), c.pool, target, recoveryCallTimeout, pb.NewNodeClient,
 		func(ctx context.Context, client pb.NodeClient) (*pb.RecoverNodeResponse, error) {
 			return client.RecoverNode(ctx, &pb.RecoverNodeRequest{RecoveryNumber: 1, Memberships: map[uint32]*pb.RaftMembership{groupID: later}})
 		})
 	require.NoError(t, err)
 
-	require.Len(t, c.recoverWithout().AtRisk, 3)
+	report := c.recoverWithout()
+	require.Len(t, report.AtRisk, 3)
+	require.Len(t, report.Discarded, 1)
+	require.Equal(t, []string{target.Address}, report.Discarded[0].Addresses)
 	c.waitUntilHealthy(0)
 	c.checkReplicas()
 	c.checkRevocation()

@@ -3,12 +3,11 @@ package node
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
-	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/changelog/recovery"
 )
 
 // recoveryPlan is what one round of a recovery has to do.
@@ -20,11 +19,11 @@ type recoveryPlan struct {
 
 type groupPlan struct {
 	*clustermap.Partition
-	*changelog.RecoveryPlan
-	// isRecreated means that no replica survives, and that RecoveryPlan is that of an ancestor from before the split,
+	*recovery.Plan
+	// isRecreated means that no replica survives, and that Plan is that of an ancestor from before the split,
 	// or the result of planControlRecreation.
 	isRecreated bool
-	// hasDetachedSource means that the ancestor has split too, and that RecoveryPlan is that of one replica which has not.
+	// hasDetachedSource means that the ancestor has split too, and that Plan is that of one replica which has not.
 	hasDetachedSource bool
 }
 
@@ -45,15 +44,15 @@ func planRecovery(survey *recoverySurvey, number uint64) (*recoveryPlan, error) 
 	}
 	p := &recoveryPlan{recoverySurvey: survey}
 	for _, partition := range expected.GetGroups() {
-		group := &groupPlan{Partition: partition, RecoveryPlan: plans[partition.ID]}
-		if group.isRecreated = group.RecoveryPlan == nil; group.isRecreated {
+		group := &groupPlan{Partition: partition, Plan: plans[partition.ID]}
+		if group.isRecreated = group.Plan == nil; group.isRecreated {
 			if partition.ID == clustermap.ControlGroupID {
-				group.RecoveryPlan = p.planControlRecreation()
+				group.Plan = p.planControlRecreation()
 			} else {
-				group.RecoveryPlan, group.hasDetachedSource = p.planRecreation(partition, plans)
+				group.Plan, group.hasDetachedSource = p.planRecreation(partition, plans)
 			}
 		}
-		if group.RecoveryPlan == nil {
+		if group.Plan == nil {
 			return nil, newRefusalError("no replica of group %d survives with its data: restore the data directory of one of its nodes", partition.ID)
 		}
 		p.groups = append(p.groups, group)
@@ -61,32 +60,8 @@ func planRecovery(survey *recoverySurvey, number uint64) (*recoveryPlan, error) 
 	return p, nil
 }
 
-// checkHistories refuses if a group has two histories. Each can hold the only copy of acknowledged writes, so the operator must choose.
-func (p *recoveryPlan) checkHistories() error {
-	formatAddresses := func(nodeIDs []changelog.NodeID) string {
-		var addresses []string
-		for _, id := range nodeIDs {
-			addresses = append(addresses, p.nodes[clustermap.NodeID(id)].Node.Address)
-		}
-		slices.Sort(addresses)
-		return strings.Join(addresses, ",")
-	}
-	var conflicts []string
-	reports := p.collectReports()
-	for _, group := range p.groups {
-		if first, second := changelog.FindConflictingHistories(p.earlierReports[uint32(group.ID)], reports[uint32(group.ID)]); second != nil {
-			conflicts = append(conflicts, fmt.Sprintf("\n  group %d has one history on %s and another on %s", group.ID, formatAddresses(first), formatAddresses(second)))
-		}
-	}
-	if conflicts == nil {
-		return nil
-	}
-	return newRefusalError("restored disks have started a second history, and each can hold acknowledged writes that the other lacks: "+
-		"stop either all restored nodes or all that joined after their copy, never some of each, keep their data directories, and list them as lost%s", strings.Join(conflicts, ""))
-}
-
 // findLatestState returns the state of the voter that has applied the most splits, or nil if none has loaded a state.
-func (s *recoverySurvey) findLatestState(plan *changelog.RecoveryPlan) (latest *pb.InspectedPartition) {
+func (s *recoverySurvey) findLatestState(plan *recovery.Plan) (latest *pb.InspectedPartition) {
 	for _, nodeID := range plan.Voters {
 		if state := s.nodes[clustermap.NodeID(nodeID)].Partitions[plan.Source.GroupId]; latest == nil || len(state.GetSplits()) > len(latest.Splits) {
 			latest = state
@@ -97,7 +72,7 @@ func (s *recoverySurvey) findLatestState(plan *changelog.RecoveryPlan) (latest *
 
 // planRecreation returns the plan of the most recent copy of a lost partition's keys, or nil. A split moves keys to a
 // range with a greater first key, so that key orders the copies of different ancestors.
-func (p *recoveryPlan) planRecreation(partition *clustermap.Partition, plans map[keyspace.PartitionID]*changelog.RecoveryPlan) (_ *changelog.RecoveryPlan, hasDetachedSource bool) {
+func (p *recoveryPlan) planRecreation(partition *clustermap.Partition, plans map[keyspace.PartitionID]*recovery.Plan) (_ *recovery.Plan, hasDetachedSource bool) {
 	if p.hasDetachedParent(partition.ID) {
 		return nil, false // The child appeared during the survey. A second source would create a second group.
 	}
@@ -106,7 +81,7 @@ func (p *recoveryPlan) planRecreation(partition *clustermap.Partition, plans map
 	case lagging != nil && (ancestor == nil || p.getFirstKey(lagging).Compare(ancestor.Range.First) > 0):
 		return planDetachment(lagging), true
 	case ancestor != nil:
-		return ancestor.RecoveryPlan, false
+		return ancestor.Plan, false
 	}
 	return nil, false
 }
@@ -114,7 +89,7 @@ func (p *recoveryPlan) planRecreation(partition *clustermap.Partition, plans map
 // findCoveringAncestor returns the nearest of the groups planned so far that still has keys, or nil.
 func (p *recoveryPlan) findCoveringAncestor(keys keyspace.Range) *groupPlan {
 	for _, group := range slices.Backward(p.groups) {
-		if state := p.findLatestState(group.RecoveryPlan); !group.isRecreated && state != nil && keyspace.DecodeRange(state.Range).Contains(keys.Last) {
+		if state := p.findLatestState(group.Plan); !group.isRecreated && state != nil && keyspace.DecodeRange(state.Range).Contains(keys.Last) {
 			return group
 		}
 	}
@@ -171,7 +146,7 @@ func (p *recoveryPlan) buildRemoval(lostIDs []uint64, number uint64) *pb.RemoveN
 // planSplit returns nil unless parent is wider than the map says. The split then cuts off the end of its range: one
 // partition that is recreated from parent, or all adjacent ones whose keys survive elsewhere.
 func (p *recoveryPlan) planSplit(parent *groupPlan) (request *pb.SplitPartitionRequest) {
-	state := p.findLatestState(parent.RecoveryPlan)
+	state := p.findLatestState(parent.Plan)
 	if parent.isRecreated || state == nil || keyspace.DecodeRange(state.Range) == parent.Range {
 		return nil
 	}
@@ -179,7 +154,7 @@ func (p *recoveryPlan) planSplit(parent *groupPlan) (request *pb.SplitPartitionR
 		if !keyspace.DecodeRange(state.Range).Contains(child.Range.First) {
 			break
 		}
-		if discardsChild := child.RecoveryPlan != parent.RecoveryPlan; !discardsChild || !request.GetDiscardsChild() {
+		if discardsChild := child.Plan != parent.Plan; !discardsChild || !request.GetDiscardsChild() {
 			request = newSplitRequest(uint32(parent.ID), state, child)
 			request.DiscardsChild = discardsChild
 		}

@@ -18,6 +18,8 @@ type RecoveryReport struct {
 	RemovedAddresses []string
 	// AtRisk lists the groups that may have lost acknowledged records.
 	AtRisk []GroupAtRisk
+	// Discarded lists the replicas that are deleted because their group continues with another history.
+	Discarded []DiscardedHistory
 }
 
 // GroupAtRisk is a group whose surviving, proven replicas were no majority, or whose proofs are unreliable.
@@ -44,7 +46,7 @@ func (r *RecoveryReport) addGroupsAtRisk(ctx context.Context, pool *transport.Po
 		isListed[group.Range] = true
 	}
 	for _, group := range plan.groups {
-		if isListed[group.Range] || !plan.isAtRisk(group) && !plan.hasLostMaps() && len(plan.deletionRequests) == 0 {
+		if isListed[group.Range] || !plan.isAtRisk(group) && !plan.hasLostMaps() && !plan.hasConflict() {
 			continue
 		}
 		risk := GroupAtRisk{ID: group.ID, Range: group.Range, MayHaveOldDisks: !plan.isAtRisk(group), IsRecreated: group.isRecreated || plan.hasNewID(group)}
@@ -100,6 +102,12 @@ func (r *RecoveryReport) String() string {
 	}
 	for _, group := range r.AtRisk {
 		lines = append(lines, group.String())
+	}
+	for _, history := range r.Discarded {
+		lines = append(lines, history.String())
+	}
+	if len(r.Discarded) > 0 {
+		lines = append(lines, "To continue with another history, name one of its nodes in --keep-history. To save a deleted one, first copy the data directories of its stopped nodes.")
 	}
 	advice := "After the recovery, repeat recent token revocations, erasures, permission changes and edits, and check the route."
 	return strings.Join(append(lines, advice), "\n")

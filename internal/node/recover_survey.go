@@ -28,10 +28,8 @@ type reachableNode struct {
 type recoverySurvey struct {
 	clusterMap *clustermap.Map
 	nodes      map[clustermap.NodeID]*reachableNode
-	// earlierReports, by group ID, precede every inspection in nodes.
-	earlierReports map[uint32][]*pb.RaftReplicaReport
-	// deletionRequests, by address, delete the replicas that omitAbandonedReplicas has removed from nodes.
-	deletionRequests map[string]*pb.RecoverNodeRequest
+	// discarded, by group ID, holds the replicas of the histories that selectHistories has given up.
+	discarded map[uint32][]*pb.RaftReplicaReport
 }
 
 // surveySurvivors asks the seeds, and then every address that an answer names, except those of lostIDs. The map cannot
@@ -77,7 +75,6 @@ func surveySurvivors(ctx context.Context, pool *transport.Pool, seeds []string, 
 			s.nodes[id] = answer
 		}
 	}
-	s.earlierReports = s.collectReports()
 	return s, s.repeatInspections(ctx, pool)
 }
 

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -78,6 +80,70 @@ func TestCorruptLogAndRebootOfAllNodesNeedsNoRecovery(t *testing.T) {
 	for _, node := range c.nodes {
 		node.startNode()
 	}
+	c.waitUntilHealthy(1)
+	c.checkReplicas()
+}
+
+// waitUntilRefusing returns once the status asks for a recovery and the nodes refuse reads for lack of a proof.
+func (c *testCluster) waitUntilRefusing(nodes ...*testNode) {
+	c.waitUntil(func() error {
+		for _, node := range nodes {
+			err := c.readMemberships(node.Listen)
+			if require.Error(c.t, err); !strings.Contains(err.Error(), "has not proven") && !strings.Contains(err.Error(), "has no leader") {
+				return err
+			}
+		}
+		if c.watcher.GetMap().CollectStatus(c.t.Context(), c.pool).RecoveryCommand == "" {
+			return errors.New("the status suggests no recovery")
+		}
+		return nil
+	})
+}
+
+// The second node leaves its shutdown token with the third, which alone knows whether a copy of that disk has used it.
+func TestNodesStoppedInTurnWaitForLastOneOrRecovery(t *testing.T) {
+	for name, isRecovered := range map[string]bool{"the last node starts": false, "recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3)
+			c.checkReplicas()
+			stopNodes(c.nodes...)
+			c.nodes[0].startNode()
+			c.nodes[1].startNode()
+			if c.waitUntilRefusing(c.nodes[:2]...); isRecovered {
+				c.recoverWithout(c.nodes[2])
+			} else {
+				c.nodes[2].startNode()
+			}
+			c.checkReplicas()
+		})
+	}
+}
+
+// The unreadable end may have held a write whose other copy was on a disk that was restored across the reboot.
+func TestUnreadableLogEndAndRebootOfAllNodesWaitForRecovery(t *testing.T) {
+	const sectorBytes, saltOffset = 512, 16
+	c := startCluster(t, 3)
+	c.checkReplicas()
+	for _, node := range c.nodes {
+		node.stopNode()
+		require.NoError(t, os.RemoveAll(node.MarkDirectory))
+	}
+	paths, err := filepath.Glob(filepath.Join(c.nodes[2].DataDirectory, stateName, logName, "*.wal"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(slices.Max(paths))
+	require.NoError(t, err)
+	content[saltOffset] ^= 1
+	copy(content[len(bytes.TrimRight(content, "\x00"))-sectorBytes:], bytes.Repeat([]byte{0xff}, sectorBytes))
+	require.NoError(t, os.WriteFile(slices.Max(paths), content, 0o600))
+	for _, node := range c.nodes {
+		node.startNode()
+	}
+	c.waitUntilAnswering(c.nodes...)
+	// The preview waits for clustermap.AnnouncementDelay, during which the salvaged log would have ended the proofs.
+	_, err = PreviewRecovery(c.newContext(), c.newRecoverConfig(c.nodes[2]))
+	require.NoError(t, err)
+	c.waitUntilRefusing(c.nodes[:2]...)
+	c.recoverWithout(c.nodes[2])
 	c.waitUntilHealthy(1)
 	c.checkReplicas()
 }

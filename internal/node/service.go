@@ -111,7 +111,7 @@ func describeGroup(group *changelog.Group) *pb.GroupInfo {
 		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, RecoveryNumber: status.RecoveryNumber,
 		Voters: convertIDs[uint64](status.Voters), Learners: convertIDs[uint64](status.Learners),
 		Unproven: status.Unproven, AwaitedNodeIds: convertIDs[uint64](status.AwaitedNodes), ReadCount: status.ReadCount,
-		HasStaleMajority: status.HasStaleMajority, ProgressingLearners: convertIDs[uint64](status.ProgressingLearners),
+		HasConflict: status.HasConflict, HasStaleMajority: status.HasStaleMajority, ProgressingLearners: convertIDs[uint64](status.ProgressingLearners),
 		LaggingVoters: convertIDs[uint64](group.ListLaggingVoters()), UnreachableVoters: convertIDs[uint64](group.ListUnreachableVoters()),
 		IncomingVoters: convertIDs[uint64](status.IncomingVoters), OutgoingVoters: convertIDs[uint64](status.OutgoingVoters),
 	}

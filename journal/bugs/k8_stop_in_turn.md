@@ -1,4 +1,4 @@
-# Two of three nodes do not serve after all were stopped in turn (open)
+# Two of three nodes do not serve after all were stopped in turn
 
 **Found by** a review, and reproduced by independent model-run tests of operations and histories, also as `k8_nodes_stopped_in_turn`.
 
@@ -10,7 +10,7 @@
 holds the token. A and B acknowledge a write, A fails, and B reboots with its disk from the stop. To B and C this equals a planned reboot while A was
 down, which must serve. They then lose the write, with one old disk. The majorities share only B, which has forgotten everything.
 
-**Test.** `changelog.TestShutdownTokenIsValidOnce` covers the rule that is kept.
+**Test.** `changelog.TestShutdownTokenIsValidOnce` covers the rule that is kept, and `node.TestNodesStoppedInTurnWaitForLastOneOrRecovery` the refusal and both ways out.
 
 **Cost.** Start the node that was stopped last, or run `recover`.
 

@@ -19,3 +19,5 @@ the restored voters. That was worse than an unhealthy group, and was undone.
 
 **What remains** The second history still starts, since [nothing tells the restored disks](k6_two_old_disks.md) that they are old. The expected failure `restored_disks_start_second_history` shows that. Where the added nodes
 are a group's majority, their leader can take over the restored replicas before `recover` runs. The group then has one membership, so `recover` sees no conflict and may not list it as at risk.
+
+[A comparison of entry IDs](../two-histories.md) has since replaced this fix and its tests.

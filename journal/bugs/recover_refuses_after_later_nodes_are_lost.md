@@ -15,3 +15,5 @@ in its history, and each member that it adds must be lost or unknown to the map.
 
 **Unverified risks** An independent model-run test ran each of two scenarios once, and found no bug. From reading, it suspects these: the preview does not name the deletion; a repeated `recover`
 can omit the groups at risk after an interruption; and a node does not check again that its replica still has the later membership.
+
+[A comparison of entry IDs](../two-histories.md) has since replaced this fix and its tests.

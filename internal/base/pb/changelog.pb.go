@@ -68,7 +68,7 @@ func (x RaftReplicaState_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftReplicaState_Lifecycle.Descriptor instead.
 func (RaftReplicaState_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{24, 0}
+	return file_changelog_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type RaftEmpty struct {
@@ -419,7 +419,9 @@ type RaftSalvagedReplica struct {
 	GroupId  uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	MemberId uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// Its last term and index are an upper bound.
-	Reply         *RaftStateReply `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
+	Reply *RaftStateReply `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
+	// Intact consecutive entries that end at the last term and index of reply, or none.
+	Tail          []*RaftEntry `protobuf:"bytes,56,rep,name=tail,proto3" json:"tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *RaftSalvagedReplica) GetMemberId() uint64 {
 func (x *RaftSalvagedReplica) GetReply() *RaftStateReply {
 	if x != nil {
 		return x.Reply
+	}
+	return nil
+}
+
+func (x *RaftSalvagedReplica) GetTail() []*RaftEntry {
+	if x != nil {
+		return x.Tail
 	}
 	return nil
 }
@@ -593,7 +602,7 @@ type RaftMessage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	GroupId      uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	FromMemberId uint64                 `protobuf:"fixed64,2,opt,name=from_member_id,json=fromMemberId,proto3" json:"from_member_id,omitempty"`
-	// 0 in a query addresses whichever member the node has.
+	// A query addresses whichever member the node has.
 	ToMemberId uint64 `protobuf:"fixed64,3,opt,name=to_member_id,json=toMemberId,proto3" json:"to_member_id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -602,13 +611,18 @@ type RaftMessage struct {
 	//	*RaftMessage_Reply
 	//	*RaftMessage_MemberAbsent
 	//	*RaftMessage_Wake
+	//	*RaftMessage_Conflict
 	Body isRaftMessage_Body `protobuf_oneof:"body"`
 	// A message with a digest may have no body.
 	Digest *RaftDigest `protobuf:"bytes,40,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Ignored. It makes a link fail if its path drops large packets.
-	Padding       []byte `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Padding []byte `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The sender's last committed entry, or zeros, and the number of its last recovery.
+	CommitTerm     uint64 `protobuf:"varint,56,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitIndex    uint64 `protobuf:"varint,57,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	RecoveryNumber uint64 `protobuf:"varint,58,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -714,6 +728,15 @@ func (x *RaftMessage) GetWake() *RaftEmpty {
 	return nil
 }
 
+func (x *RaftMessage) GetConflict() *RaftConflict {
+	if x != nil {
+		if x, ok := x.Body.(*RaftMessage_Conflict); ok {
+			return x.Conflict
+		}
+	}
+	return nil
+}
+
 func (x *RaftMessage) GetDigest() *RaftDigest {
 	if x != nil {
 		return x.Digest
@@ -726,6 +749,27 @@ func (x *RaftMessage) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
 }
 
 type isRaftMessage_Body interface {
@@ -754,6 +798,10 @@ type RaftMessage_Wake struct {
 	Wake *RaftEmpty `protobuf:"bytes,20,opt,name=wake,proto3,oneof"`
 }
 
+type RaftMessage_Conflict struct {
+	Conflict *RaftConflict `protobuf:"bytes,59,opt,name=conflict,proto3,oneof"`
+}
+
 func (*RaftMessage_Protocol) isRaftMessage_Body() {}
 
 func (*RaftMessage_Query) isRaftMessage_Body() {}
@@ -764,6 +812,53 @@ func (*RaftMessage_MemberAbsent) isRaftMessage_Body() {}
 
 func (*RaftMessage_Wake) isRaftMessage_Body() {}
 
+func (*RaftMessage_Conflict) isRaftMessage_Body() {}
+
+// The group has two histories. The recipient stops, unless a later recovery has chosen its history.
+type RaftConflict struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	MaxRecoveryNumber uint64                 `protobuf:"varint,1,opt,name=max_recovery_number,json=maxRecoveryNumber,proto3" json:"max_recovery_number,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RaftConflict) Reset() {
+	*x = RaftConflict{}
+	mi := &file_changelog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftConflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftConflict) ProtoMessage() {}
+
+func (x *RaftConflict) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftConflict.ProtoReflect.Descriptor instead.
+func (*RaftConflict) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RaftConflict) GetMaxRecoveryNumber() uint64 {
+	if x != nil {
+		return x.MaxRecoveryNumber
+	}
+	return 0
+}
+
 // A hash of all entries that the sender has applied, and of their results.
 type RaftDigest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -773,14 +868,16 @@ type RaftDigest struct {
 	ComparedIndex uint64 `protobuf:"varint,3,opt,name=compared_index,json=comparedIndex,proto3" json:"compared_index,omitempty"`
 	IsDifferent   bool   `protobuf:"varint,4,opt,name=is_different,json=isDifferent,proto3" json:"is_different,omitempty"`
 	// The recipient is to send its digest once it has applied applied_index.
-	ExpectsReply  bool `protobuf:"varint,5,opt,name=expects_reply,json=expectsReply,proto3" json:"expects_reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpectsReply bool `protobuf:"varint,5,opt,name=expects_reply,json=expectsReply,proto3" json:"expects_reply,omitempty"`
+	// The last index that the sender knows a quorum to have applied with its digest.
+	ConfirmedIndex uint64 `protobuf:"varint,56,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftDigest) Reset() {
 	*x = RaftDigest{}
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +889,7 @@ func (x *RaftDigest) String() string {
 func (*RaftDigest) ProtoMessage() {}
 
 func (x *RaftDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +902,7 @@ func (x *RaftDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftDigest.ProtoReflect.Descriptor instead.
 func (*RaftDigest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{10}
+	return file_changelog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftDigest) GetAppliedIndex() uint64 {
@@ -843,6 +940,13 @@ func (x *RaftDigest) GetExpectsReply() bool {
 	return false
 }
 
+func (x *RaftDigest) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
+}
+
 // The fields of raftpb.Message that cross the network.
 type RaftProtocolMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -876,7 +980,7 @@ type RaftProtocolMessage struct {
 
 func (x *RaftProtocolMessage) Reset() {
 	*x = RaftProtocolMessage{}
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +992,7 @@ func (x *RaftProtocolMessage) String() string {
 func (*RaftProtocolMessage) ProtoMessage() {}
 
 func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1005,7 @@ func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftProtocolMessage.ProtoReflect.Descriptor instead.
 func (*RaftProtocolMessage) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{11}
+	return file_changelog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftProtocolMessage) GetType() int32 {
@@ -1042,7 +1146,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1158,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1171,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{12}
+	return file_changelog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -1114,7 +1218,7 @@ type RaftStateQuery struct {
 
 func (x *RaftStateQuery) Reset() {
 	*x = RaftStateQuery{}
-	mi := &file_changelog_proto_msgTypes[13]
+	mi := &file_changelog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1230,7 @@ func (x *RaftStateQuery) String() string {
 func (*RaftStateQuery) ProtoMessage() {}
 
 func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[13]
+	mi := &file_changelog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1243,7 @@ func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateQuery.ProtoReflect.Descriptor instead.
 func (*RaftStateQuery) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{13}
+	return file_changelog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaftStateQuery) GetNonce() uint64 {
@@ -1198,7 +1302,7 @@ type RaftStateReply struct {
 
 func (x *RaftStateReply) Reset() {
 	*x = RaftStateReply{}
-	mi := &file_changelog_proto_msgTypes[14]
+	mi := &file_changelog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1314,7 @@ func (x *RaftStateReply) String() string {
 func (*RaftStateReply) ProtoMessage() {}
 
 func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[14]
+	mi := &file_changelog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1327,7 @@ func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateReply.ProtoReflect.Descriptor instead.
 func (*RaftStateReply) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{14}
+	return file_changelog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaftStateReply) GetNonce() uint64 {
@@ -1301,7 +1405,7 @@ type RaftCommittedEntry struct {
 
 func (x *RaftCommittedEntry) Reset() {
 	*x = RaftCommittedEntry{}
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1417,7 @@ func (x *RaftCommittedEntry) String() string {
 func (*RaftCommittedEntry) ProtoMessage() {}
 
 func (x *RaftCommittedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1430,7 @@ func (x *RaftCommittedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCommittedEntry.ProtoReflect.Descriptor instead.
 func (*RaftCommittedEntry) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{15}
+	return file_changelog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftCommittedEntry) GetRecoveryNumber() uint64 {
@@ -1373,14 +1477,18 @@ type RaftMembership struct {
 	// Learners that a forced recovery made voters. They vote in every membership that contains them.
 	Promoted []uint64 `protobuf:"fixed64,40,rep,packed,name=promoted,proto3" json:"promoted,omitempty"`
 	// The last forced recovery of this group.
-	Recovery      *RaftRecovery `protobuf:"bytes,41,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *RaftRecovery `protobuf:"bytes,41,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The term of the entry at index. It is 0 if that is unknown, or if a later recovery may have lost the entry.
+	Term uint64 `protobuf:"varint,56,opt,name=term,proto3" json:"term,omitempty"`
+	// The latest committed term jumps since the last recovery, in log order.
+	TermJumps     []*RaftTermJump `protobuf:"bytes,57,rep,name=term_jumps,json=termJumps,proto3" json:"term_jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMembership) Reset() {
 	*x = RaftMembership{}
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1500,7 @@ func (x *RaftMembership) String() string {
 func (*RaftMembership) ProtoMessage() {}
 
 func (x *RaftMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1513,7 @@ func (x *RaftMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMembership.ProtoReflect.Descriptor instead.
 func (*RaftMembership) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{16}
+	return file_changelog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaftMembership) GetIndex() uint64 {
@@ -1492,6 +1600,82 @@ func (x *RaftMembership) GetRecovery() *RaftRecovery {
 	return nil
 }
 
+func (x *RaftMembership) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RaftMembership) GetTermJumps() []*RaftTermJump {
+	if x != nil {
+		return x.TermJumps
+	}
+	return nil
+}
+
+// Consecutive entries between which a replica proved its disk, and so drew a random term.
+type RaftTermJump struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index and the term of the later entry.
+	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	PreviousTerm  uint64 `protobuf:"varint,3,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftTermJump) Reset() {
+	*x = RaftTermJump{}
+	mi := &file_changelog_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftTermJump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftTermJump) ProtoMessage() {}
+
+func (x *RaftTermJump) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftTermJump.ProtoReflect.Descriptor instead.
+func (*RaftTermJump) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RaftTermJump) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RaftTermJump) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RaftTermJump) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
+	}
+	return 0
+}
+
 type RaftRecovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Greater than that of any earlier recovery of the cluster.
@@ -1507,7 +1691,7 @@ type RaftRecovery struct {
 
 func (x *RaftRecovery) Reset() {
 	*x = RaftRecovery{}
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1703,7 @@ func (x *RaftRecovery) String() string {
 func (*RaftRecovery) ProtoMessage() {}
 
 func (x *RaftRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1716,7 @@ func (x *RaftRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftRecovery.ProtoReflect.Descriptor instead.
 func (*RaftRecovery) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{17}
+	return file_changelog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaftRecovery) GetNumber() uint64 {
@@ -1582,15 +1766,19 @@ type RaftReplicaReport struct {
 	IsEstablishedLeader bool `protobuf:"varint,10,opt,name=is_established_leader,json=isEstablishedLeader,proto3" json:"is_established_leader,omitempty"`
 	IsDiverged          bool `protobuf:"varint,11,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// See RaftReplicaState.detaching_recovery_number.
-	IsDetached    bool   `protobuf:"varint,12,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,13,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	IsDetached   bool   `protobuf:"varint,12,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,13,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The term of the entry at commit_index.
+	CommitTerm uint64 `protobuf:"varint,56,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// See RaftReplicaState.has_conflict.
+	HasConflict   bool `protobuf:"varint,57,opt,name=has_conflict,json=hasConflict,proto3" json:"has_conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftReplicaReport) Reset() {
 	*x = RaftReplicaReport{}
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1790,7 @@ func (x *RaftReplicaReport) String() string {
 func (*RaftReplicaReport) ProtoMessage() {}
 
 func (x *RaftReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1803,7 @@ func (x *RaftReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaReport.ProtoReflect.Descriptor instead.
 func (*RaftReplicaReport) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{18}
+	return file_changelog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaftReplicaReport) GetGroupId() uint32 {
@@ -1709,6 +1897,20 @@ func (x *RaftReplicaReport) GetAppliedIndex() uint64 {
 	return 0
 }
 
+func (x *RaftReplicaReport) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
+func (x *RaftReplicaReport) GetHasConflict() bool {
+	if x != nil {
+		return x.HasConflict
+	}
+	return false
+}
+
 // A group that an entry of another group creates.
 type RaftSplit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1724,7 +1926,7 @@ type RaftSplit struct {
 
 func (x *RaftSplit) Reset() {
 	*x = RaftSplit{}
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1938,7 @@ func (x *RaftSplit) String() string {
 func (*RaftSplit) ProtoMessage() {}
 
 func (x *RaftSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1951,7 @@ func (x *RaftSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSplit.ProtoReflect.Descriptor instead.
 func (*RaftSplit) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{19}
+	return file_changelog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaftSplit) GetGroupId() uint32 {
@@ -1791,7 +1993,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_changelog_proto_msgTypes[20]
+	mi := &file_changelog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2005,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[20]
+	mi := &file_changelog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2018,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{20}
+	return file_changelog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -1849,7 +2051,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_changelog_proto_msgTypes[21]
+	mi := &file_changelog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +2063,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[21]
+	mi := &file_changelog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2076,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{21}
+	return file_changelog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaftSnapshotHeader) GetEnvelope() *RaftEnvelope {
@@ -1944,7 +2146,7 @@ type RaftCreateReplicaRequest struct {
 
 func (x *RaftCreateReplicaRequest) Reset() {
 	*x = RaftCreateReplicaRequest{}
-	mi := &file_changelog_proto_msgTypes[22]
+	mi := &file_changelog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2158,7 @@ func (x *RaftCreateReplicaRequest) String() string {
 func (*RaftCreateReplicaRequest) ProtoMessage() {}
 
 func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[22]
+	mi := &file_changelog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2171,7 @@ func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{22}
+	return file_changelog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RaftCreateReplicaRequest) GetEnvelope() *RaftEnvelope {
@@ -2002,7 +2204,7 @@ type RaftCreateReplicaResponse struct {
 
 func (x *RaftCreateReplicaResponse) Reset() {
 	*x = RaftCreateReplicaResponse{}
-	mi := &file_changelog_proto_msgTypes[23]
+	mi := &file_changelog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2216,7 @@ func (x *RaftCreateReplicaResponse) String() string {
 func (*RaftCreateReplicaResponse) ProtoMessage() {}
 
 func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[23]
+	mi := &file_changelog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2229,7 @@ func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{23}
+	return file_changelog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RaftCreateReplicaResponse) GetMemberId() uint64 {
@@ -2073,13 +2275,17 @@ type RaftReplicaState struct {
 	MarkedCommit *RaftCommittedEntry `protobuf:"bytes,41,opt,name=marked_commit,json=markedCommit,proto3" json:"marked_commit,omitempty"`
 	// If not 0, this recovery has taken the replica out of its group, to create lost children from its state.
 	DetachingRecoveryNumber uint64 `protobuf:"varint,42,opt,name=detaching_recovery_number,json=detachingRecoveryNumber,proto3" json:"detaching_recovery_number,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The group has two histories. The replica takes no part in Raft, and keeps its data, until a recovery.
+	HasConflict bool `protobuf:"varint,56,opt,name=has_conflict,json=hasConflict,proto3" json:"has_conflict,omitempty"`
+	// Set with has_conflict if, at the first contact, a recovery had already given up this replica's history.
+	IsHistoryAbandoned bool `protobuf:"varint,57,opt,name=is_history_abandoned,json=isHistoryAbandoned,proto3" json:"is_history_abandoned,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RaftReplicaState) Reset() {
 	*x = RaftReplicaState{}
-	mi := &file_changelog_proto_msgTypes[24]
+	mi := &file_changelog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2297,7 @@ func (x *RaftReplicaState) String() string {
 func (*RaftReplicaState) ProtoMessage() {}
 
 func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[24]
+	mi := &file_changelog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2310,7 @@ func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaState.ProtoReflect.Descriptor instead.
 func (*RaftReplicaState) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{24}
+	return file_changelog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RaftReplicaState) GetLifecycle() RaftReplicaState_Lifecycle {
@@ -2247,6 +2453,20 @@ func (x *RaftReplicaState) GetDetachingRecoveryNumber() uint64 {
 	return 0
 }
 
+func (x *RaftReplicaState) GetHasConflict() bool {
+	if x != nil {
+		return x.HasConflict
+	}
+	return false
+}
+
+func (x *RaftReplicaState) GetIsHistoryAbandoned() bool {
+	if x != nil {
+		return x.IsHistoryAbandoned
+	}
+	return false
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
@@ -2274,18 +2494,19 @@ const file_changelog_proto_rawDesc = "" +
 	"\x15is_sender_unreachable\x18\x05 \x01(\bR\x13isSenderUnreachable\"\x85\x01\n" +
 	"\x0fRaftSalvagedLog\x123\n" +
 	"\x05owner\x18\x01 \x01(\v2\x1d.genswitch.v1.RaftIncarnationR\x05owner\x12=\n" +
-	"\breplicas\x18\x02 \x03(\v2!.genswitch.v1.RaftSalvagedReplicaR\breplicas\"\x81\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2!.genswitch.v1.RaftSalvagedReplicaR\breplicas\"\xae\x01\n" +
 	"\x13RaftSalvagedReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x122\n" +
-	"\x05reply\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftStateReplyR\x05reply\"u\n" +
+	"\x05reply\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftStateReplyR\x05reply\x12+\n" +
+	"\x04tail\x188 \x03(\v2\x17.genswitch.v1.RaftEntryR\x04tail\"u\n" +
 	"\x11RaftShutdownToken\x12$\n" +
 	"\x0eholder_node_id\x18\x01 \x01(\x06R\fholderNodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\asegment\x18\x03 \x01(\x04R\asegment\"\x88\x01\n" +
 	"\x17RaftDepositTokenRequest\x126\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1a.genswitch.v1.RaftEnvelopeR\benvelope\x125\n" +
-	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\xe0\x03\n" +
+	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\x87\x05\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0efrom_member_id\x18\x02 \x01(\x06R\ffromMemberId\x12 \n" +
@@ -2295,17 +2516,25 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05query\x18\x05 \x01(\v2\x1c.genswitch.v1.RaftStateQueryH\x00R\x05query\x124\n" +
 	"\x05reply\x18\x06 \x01(\v2\x1c.genswitch.v1.RaftStateReplyH\x00R\x05reply\x12>\n" +
 	"\rmember_absent\x18\a \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\fmemberAbsent\x12-\n" +
-	"\x04wake\x18\x14 \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\x04wake\x120\n" +
+	"\x04wake\x18\x14 \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\x04wake\x128\n" +
+	"\bconflict\x18; \x01(\v2\x1a.genswitch.v1.RaftConflictH\x00R\bconflict\x120\n" +
 	"\x06digest\x18( \x01(\v2\x18.genswitch.v1.RaftDigestR\x06digest\x12\x18\n" +
-	"\apadding\x18) \x01(\fR\apaddingB\x06\n" +
-	"\x04body\"\xb8\x01\n" +
+	"\apadding\x18) \x01(\fR\apadding\x12\x1f\n" +
+	"\vcommit_term\x188 \x01(\x04R\n" +
+	"commitTerm\x12!\n" +
+	"\fcommit_index\x189 \x01(\x04R\vcommitIndex\x12'\n" +
+	"\x0frecovery_number\x18: \x01(\x04R\x0erecoveryNumberB\x06\n" +
+	"\x04body\">\n" +
+	"\fRaftConflict\x12.\n" +
+	"\x13max_recovery_number\x18\x01 \x01(\x04R\x11maxRecoveryNumber\"\xe1\x01\n" +
 	"\n" +
 	"RaftDigest\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12%\n" +
 	"\x0ecompared_index\x18\x03 \x01(\x04R\rcomparedIndex\x12!\n" +
 	"\fis_different\x18\x04 \x01(\bR\visDifferent\x12#\n" +
-	"\rexpects_reply\x18\x05 \x01(\bR\fexpectsReply\"\x9c\x05\n" +
+	"\rexpects_reply\x18\x05 \x01(\bR\fexpectsReply\x12'\n" +
+	"\x0fconfirmed_index\x188 \x01(\x04R\x0econfirmedIndex\"\x9c\x05\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2356,7 +2585,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x12RaftCommittedEntry\x12'\n" +
 	"\x0frecovery_number\x18\x01 \x01(\x04R\x0erecoveryNumber\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd3\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa2\x04\n" +
 	"\x0eRaftMembership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x16\n" +
@@ -2369,13 +2598,20 @@ const file_changelog_proto_rawDesc = "" +
 	"\fadded_voters\x18\x17 \x03(\x06R\vaddedVoters\x12%\n" +
 	"\x0eremoved_voters\x18\x18 \x03(\x06R\rremovedVoters\x12\x1a\n" +
 	"\bpromoted\x18( \x03(\x06R\bpromoted\x126\n" +
-	"\brecovery\x18) \x01(\v2\x1a.genswitch.v1.RaftRecoveryR\brecovery\"\x8d\x01\n" +
+	"\brecovery\x18) \x01(\v2\x1a.genswitch.v1.RaftRecoveryR\brecovery\x12\x12\n" +
+	"\x04term\x188 \x01(\x04R\x04term\x129\n" +
+	"\n" +
+	"term_jumps\x189 \x03(\v2\x1a.genswitch.v1.RaftTermJumpR\ttermJumps\"]\n" +
+	"\fRaftTermJump\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
+	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\"\x8d\x01\n" +
 	"\fRaftRecovery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vvoter_count\x18\x02 \x01(\rR\n" +
 	"voterCount\x12!\n" +
 	"\fproven_count\x18\x03 \x01(\rR\vprovenCount\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xea\x03\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xae\x04\n" +
 	"\x11RaftReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12<\n" +
@@ -2396,7 +2632,10 @@ const file_changelog_proto_rawDesc = "" +
 	"isDiverged\x12\x1f\n" +
 	"\vis_detached\x18\f \x01(\bR\n" +
 	"isDetached\x12#\n" +
-	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\"h\n" +
+	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\x12\x1f\n" +
+	"\vcommit_term\x188 \x01(\x04R\n" +
+	"commitTerm\x12!\n" +
+	"\fhas_conflict\x189 \x01(\bR\vhasConflict\"h\n" +
 	"\tRaftSplit\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -2426,7 +2665,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
 	"membership\"8\n" +
 	"\x19RaftCreateReplicaResponse\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xc4\a\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\x99\b\n" +
 	"\x10RaftReplicaState\x12F\n" +
 	"\tlifecycle\x18\x01 \x01(\x0e2(.genswitch.v1.RaftReplicaState.LifecycleR\tlifecycle\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x12\n" +
@@ -2453,7 +2692,9 @@ const file_changelog_proto_rawDesc = "" +
 	"\x16token_holder_member_id\x18\x19 \x01(\x06R\x13tokenHolderMemberId\x12\x1a\n" +
 	"\bdiverged\x18( \x01(\bR\bdiverged\x12E\n" +
 	"\rmarked_commit\x18) \x01(\v2 .genswitch.v1.RaftCommittedEntryR\fmarkedCommit\x12:\n" +
-	"\x19detaching_recovery_number\x18* \x01(\x04R\x17detachingRecoveryNumber\"Q\n" +
+	"\x19detaching_recovery_number\x18* \x01(\x04R\x17detachingRecoveryNumber\x12!\n" +
+	"\fhas_conflict\x188 \x01(\bR\vhasConflict\x120\n" +
+	"\x14is_history_abandoned\x189 \x01(\bR\x12isHistoryAbandoned\"Q\n" +
 	"\tLifecycle\x12\x14\n" +
 	"\x10LIFECYCLE_ACTIVE\x10\x00\x12\x15\n" +
 	"\x11LIFECYCLE_REMOVED\x10\x01\x12\x17\n" +
@@ -2477,7 +2718,7 @@ func file_changelog_proto_rawDescGZIP() []byte {
 }
 
 var file_changelog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_changelog_proto_goTypes = []any{
 	(RaftReplicaState_Lifecycle)(0),   // 0: genswitch.v1.RaftReplicaState.Lifecycle
 	(*RaftEmpty)(nil),                 // 1: genswitch.v1.RaftEmpty
@@ -2490,21 +2731,23 @@ var file_changelog_proto_goTypes = []any{
 	(*RaftShutdownToken)(nil),         // 8: genswitch.v1.RaftShutdownToken
 	(*RaftDepositTokenRequest)(nil),   // 9: genswitch.v1.RaftDepositTokenRequest
 	(*RaftMessage)(nil),               // 10: genswitch.v1.RaftMessage
-	(*RaftDigest)(nil),                // 11: genswitch.v1.RaftDigest
-	(*RaftProtocolMessage)(nil),       // 12: genswitch.v1.RaftProtocolMessage
-	(*RaftEntry)(nil),                 // 13: genswitch.v1.RaftEntry
-	(*RaftStateQuery)(nil),            // 14: genswitch.v1.RaftStateQuery
-	(*RaftStateReply)(nil),            // 15: genswitch.v1.RaftStateReply
-	(*RaftCommittedEntry)(nil),        // 16: genswitch.v1.RaftCommittedEntry
-	(*RaftMembership)(nil),            // 17: genswitch.v1.RaftMembership
-	(*RaftRecovery)(nil),              // 18: genswitch.v1.RaftRecovery
-	(*RaftReplicaReport)(nil),         // 19: genswitch.v1.RaftReplicaReport
-	(*RaftSplit)(nil),                 // 20: genswitch.v1.RaftSplit
-	(*RaftSnapshotChunk)(nil),         // 21: genswitch.v1.RaftSnapshotChunk
-	(*RaftSnapshotHeader)(nil),        // 22: genswitch.v1.RaftSnapshotHeader
-	(*RaftCreateReplicaRequest)(nil),  // 23: genswitch.v1.RaftCreateReplicaRequest
-	(*RaftCreateReplicaResponse)(nil), // 24: genswitch.v1.RaftCreateReplicaResponse
-	(*RaftReplicaState)(nil),          // 25: genswitch.v1.RaftReplicaState
+	(*RaftConflict)(nil),              // 11: genswitch.v1.RaftConflict
+	(*RaftDigest)(nil),                // 12: genswitch.v1.RaftDigest
+	(*RaftProtocolMessage)(nil),       // 13: genswitch.v1.RaftProtocolMessage
+	(*RaftEntry)(nil),                 // 14: genswitch.v1.RaftEntry
+	(*RaftStateQuery)(nil),            // 15: genswitch.v1.RaftStateQuery
+	(*RaftStateReply)(nil),            // 16: genswitch.v1.RaftStateReply
+	(*RaftCommittedEntry)(nil),        // 17: genswitch.v1.RaftCommittedEntry
+	(*RaftMembership)(nil),            // 18: genswitch.v1.RaftMembership
+	(*RaftTermJump)(nil),              // 19: genswitch.v1.RaftTermJump
+	(*RaftRecovery)(nil),              // 20: genswitch.v1.RaftRecovery
+	(*RaftReplicaReport)(nil),         // 21: genswitch.v1.RaftReplicaReport
+	(*RaftSplit)(nil),                 // 22: genswitch.v1.RaftSplit
+	(*RaftSnapshotChunk)(nil),         // 23: genswitch.v1.RaftSnapshotChunk
+	(*RaftSnapshotHeader)(nil),        // 24: genswitch.v1.RaftSnapshotHeader
+	(*RaftCreateReplicaRequest)(nil),  // 25: genswitch.v1.RaftCreateReplicaRequest
+	(*RaftCreateReplicaResponse)(nil), // 26: genswitch.v1.RaftCreateReplicaResponse
+	(*RaftReplicaState)(nil),          // 27: genswitch.v1.RaftReplicaState
 }
 var file_changelog_proto_depIdxs = []int32{
 	3,  // 0: genswitch.v1.RaftEnvelope.sender:type_name -> genswitch.v1.RaftIncarnation
@@ -2513,46 +2756,49 @@ var file_changelog_proto_depIdxs = []int32{
 	6,  // 3: genswitch.v1.RaftProbeResponse.salvaged_log:type_name -> genswitch.v1.RaftSalvagedLog
 	3,  // 4: genswitch.v1.RaftSalvagedLog.owner:type_name -> genswitch.v1.RaftIncarnation
 	7,  // 5: genswitch.v1.RaftSalvagedLog.replicas:type_name -> genswitch.v1.RaftSalvagedReplica
-	15, // 6: genswitch.v1.RaftSalvagedReplica.reply:type_name -> genswitch.v1.RaftStateReply
-	2,  // 7: genswitch.v1.RaftDepositTokenRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	8,  // 8: genswitch.v1.RaftDepositTokenRequest.token:type_name -> genswitch.v1.RaftShutdownToken
-	12, // 9: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
-	14, // 10: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
-	15, // 11: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
-	1,  // 12: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
-	1,  // 13: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
-	11, // 14: genswitch.v1.RaftMessage.digest:type_name -> genswitch.v1.RaftDigest
-	13, // 15: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
-	8,  // 16: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
-	17, // 17: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
-	16, // 18: genswitch.v1.RaftStateReply.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
-	3,  // 19: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
-	20, // 20: genswitch.v1.RaftMembership.splits:type_name -> genswitch.v1.RaftSplit
-	18, // 21: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
-	17, // 22: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
-	22, // 23: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 24: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	17, // 25: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 26: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	17, // 27: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 28: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	17, // 29: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	17, // 30: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
-	8,  // 31: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
-	16, // 32: genswitch.v1.RaftReplicaState.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
-	21, // 33: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	23, // 34: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	2,  // 35: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
-	9,  // 36: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
-	1,  // 37: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	24, // 38: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	5,  // 39: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
-	1,  // 40: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
-	37, // [37:41] is the sub-list for method output_type
-	33, // [33:37] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	16, // 6: genswitch.v1.RaftSalvagedReplica.reply:type_name -> genswitch.v1.RaftStateReply
+	14, // 7: genswitch.v1.RaftSalvagedReplica.tail:type_name -> genswitch.v1.RaftEntry
+	2,  // 8: genswitch.v1.RaftDepositTokenRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	8,  // 9: genswitch.v1.RaftDepositTokenRequest.token:type_name -> genswitch.v1.RaftShutdownToken
+	13, // 10: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
+	15, // 11: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
+	16, // 12: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
+	1,  // 13: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
+	1,  // 14: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
+	11, // 15: genswitch.v1.RaftMessage.conflict:type_name -> genswitch.v1.RaftConflict
+	12, // 16: genswitch.v1.RaftMessage.digest:type_name -> genswitch.v1.RaftDigest
+	14, // 17: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
+	8,  // 18: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
+	18, // 19: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
+	17, // 20: genswitch.v1.RaftStateReply.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
+	3,  // 21: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
+	22, // 22: genswitch.v1.RaftMembership.splits:type_name -> genswitch.v1.RaftSplit
+	20, // 23: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
+	19, // 24: genswitch.v1.RaftMembership.term_jumps:type_name -> genswitch.v1.RaftTermJump
+	18, // 25: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
+	24, // 26: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 27: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	18, // 28: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 29: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	18, // 30: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 31: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	18, // 32: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	18, // 33: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	8,  // 34: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
+	17, // 35: genswitch.v1.RaftReplicaState.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
+	23, // 36: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	25, // 37: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	2,  // 38: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
+	9,  // 39: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
+	1,  // 40: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	26, // 41: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	5,  // 42: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
+	1,  // 43: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
+	40, // [40:44] is the sub-list for method output_type
+	36, // [36:40] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -2566,6 +2812,7 @@ func file_changelog_proto_init() {
 		(*RaftMessage_Reply)(nil),
 		(*RaftMessage_MemberAbsent)(nil),
 		(*RaftMessage_Wake)(nil),
+		(*RaftMessage_Conflict)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2573,7 +2820,7 @@ func file_changelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -151,6 +151,13 @@ func (m *RaftSalvagedReplica) CloneVT() *RaftSalvagedReplica {
 	r.GroupId = m.GroupId
 	r.MemberId = m.MemberId
 	r.Reply = m.Reply.CloneVT()
+	if rhs := m.Tail; rhs != nil {
+		tmpContainer := make([]*RaftEntry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Tail = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -208,6 +215,9 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.FromMemberId = m.FromMemberId
 	r.ToMemberId = m.ToMemberId
 	r.Digest = m.Digest.CloneVT()
+	r.CommitTerm = m.CommitTerm
+	r.CommitIndex = m.CommitIndex
+	r.RecoveryNumber = m.RecoveryNumber
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isRaftMessage_Body }).CloneVT()
 	}
@@ -272,6 +282,32 @@ func (m *RaftMessage_Wake) CloneVT() isRaftMessage_Body {
 	return r
 }
 
+func (m *RaftMessage_Conflict) CloneVT() isRaftMessage_Body {
+	if m == nil {
+		return (*RaftMessage_Conflict)(nil)
+	}
+	r := new(RaftMessage_Conflict)
+	r.Conflict = m.Conflict.CloneVT()
+	return r
+}
+
+func (m *RaftConflict) CloneVT() *RaftConflict {
+	if m == nil {
+		return (*RaftConflict)(nil)
+	}
+	r := new(RaftConflict)
+	r.MaxRecoveryNumber = m.MaxRecoveryNumber
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RaftConflict) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *RaftDigest) CloneVT() *RaftDigest {
 	if m == nil {
 		return (*RaftDigest)(nil)
@@ -282,6 +318,7 @@ func (m *RaftDigest) CloneVT() *RaftDigest {
 	r.ComparedIndex = m.ComparedIndex
 	r.IsDifferent = m.IsDifferent
 	r.ExpectsReply = m.ExpectsReply
+	r.ConfirmedIndex = m.ConfirmedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -438,6 +475,7 @@ func (m *RaftMembership) CloneVT() *RaftMembership {
 	r.Index = m.Index
 	r.PlacementVersion = m.PlacementVersion
 	r.Recovery = m.Recovery.CloneVT()
+	r.Term = m.Term
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -487,6 +525,13 @@ func (m *RaftMembership) CloneVT() *RaftMembership {
 		copy(tmpContainer, rhs)
 		r.Promoted = tmpContainer
 	}
+	if rhs := m.TermJumps; rhs != nil {
+		tmpContainer := make([]*RaftTermJump, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TermJumps = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -495,6 +540,25 @@ func (m *RaftMembership) CloneVT() *RaftMembership {
 }
 
 func (m *RaftMembership) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RaftTermJump) CloneVT() *RaftTermJump {
+	if m == nil {
+		return (*RaftTermJump)(nil)
+	}
+	r := new(RaftTermJump)
+	r.Index = m.Index
+	r.Term = m.Term
+	r.PreviousTerm = m.PreviousTerm
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RaftTermJump) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -535,6 +599,8 @@ func (m *RaftReplicaReport) CloneVT() *RaftReplicaReport {
 	r.IsDiverged = m.IsDiverged
 	r.IsDetached = m.IsDetached
 	r.AppliedIndex = m.AppliedIndex
+	r.CommitTerm = m.CommitTerm
+	r.HasConflict = m.HasConflict
 	if rhs := m.ProposedMembers; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -682,6 +748,8 @@ func (m *RaftReplicaState) CloneVT() *RaftReplicaState {
 	r.Diverged = m.Diverged
 	r.MarkedCommit = m.MarkedCommit.CloneVT()
 	r.DetachingRecoveryNumber = m.DetachingRecoveryNumber
+	r.HasConflict = m.HasConflict
+	r.IsHistoryAbandoned = m.IsHistoryAbandoned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -877,6 +945,23 @@ func (this *RaftSalvagedReplica) EqualVT(that *RaftSalvagedReplica) bool {
 	if !this.Reply.EqualVT(that.Reply) {
 		return false
 	}
+	if len(this.Tail) != len(that.Tail) {
+		return false
+	}
+	for i, vx := range this.Tail {
+		vy := that.Tail[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RaftEntry{}
+			}
+			if q == nil {
+				q = &RaftEntry{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -963,6 +1048,15 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if string(this.Padding) != string(that.Padding) {
+		return false
+	}
+	if this.CommitTerm != that.CommitTerm {
+		return false
+	}
+	if this.CommitIndex != that.CommitIndex {
+		return false
+	}
+	if this.RecoveryNumber != that.RecoveryNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1100,6 +1194,50 @@ func (this *RaftMessage_Wake) EqualVT(thatIface isRaftMessage_Body) bool {
 	return true
 }
 
+func (this *RaftMessage_Conflict) EqualVT(thatIface isRaftMessage_Body) bool {
+	that, ok := thatIface.(*RaftMessage_Conflict)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Conflict, that.Conflict; p != q {
+		if p == nil {
+			p = &RaftConflict{}
+		}
+		if q == nil {
+			q = &RaftConflict{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *RaftConflict) EqualVT(that *RaftConflict) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.MaxRecoveryNumber != that.MaxRecoveryNumber {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RaftConflict) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RaftConflict)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *RaftDigest) EqualVT(that *RaftDigest) bool {
 	if this == that {
 		return true
@@ -1119,6 +1257,9 @@ func (this *RaftDigest) EqualVT(that *RaftDigest) bool {
 		return false
 	}
 	if this.ExpectsReply != that.ExpectsReply {
+		return false
+	}
+	if this.ConfirmedIndex != that.ConfirmedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1460,11 +1601,56 @@ func (this *RaftMembership) EqualVT(that *RaftMembership) bool {
 	if !this.Recovery.EqualVT(that.Recovery) {
 		return false
 	}
+	if this.Term != that.Term {
+		return false
+	}
+	if len(this.TermJumps) != len(that.TermJumps) {
+		return false
+	}
+	for i, vx := range this.TermJumps {
+		vy := that.TermJumps[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RaftTermJump{}
+			}
+			if q == nil {
+				q = &RaftTermJump{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *RaftMembership) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RaftMembership)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RaftTermJump) EqualVT(that *RaftTermJump) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	if this.Term != that.Term {
+		return false
+	}
+	if this.PreviousTerm != that.PreviousTerm {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RaftTermJump) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RaftTermJump)
 	if !ok {
 		return false
 	}
@@ -1547,6 +1733,12 @@ func (this *RaftReplicaReport) EqualVT(that *RaftReplicaReport) bool {
 		return false
 	}
 	if this.AppliedIndex != that.AppliedIndex {
+		return false
+	}
+	if this.CommitTerm != that.CommitTerm {
+		return false
+	}
+	if this.HasConflict != that.HasConflict {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1763,6 +1955,12 @@ func (this *RaftReplicaState) EqualVT(that *RaftReplicaState) bool {
 		return false
 	}
 	if this.DetachingRecoveryNumber != that.DetachingRecoveryNumber {
+		return false
+	}
+	if this.HasConflict != that.HasConflict {
+		return false
+	}
+	if this.IsHistoryAbandoned != that.IsHistoryAbandoned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2134,6 +2332,20 @@ func (m *RaftSalvagedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Tail) > 0 {
+		for iNdEx := len(m.Tail) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Tail[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.Reply != nil {
 		size, err := m.Reply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2300,6 +2512,27 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.RecoveryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.CommitTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Padding) > 0 {
 		i -= len(m.Padding)
 		copy(dAtA[i:], m.Padding)
@@ -2460,6 +2693,71 @@ func (m *RaftMessage_Wake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *RaftMessage_Conflict) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RaftMessage_Conflict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Conflict != nil {
+		size, err := m.Conflict.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xda
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
+func (m *RaftConflict) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RaftConflict) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RaftConflict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRecoveryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRecoveryNumber))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *RaftDigest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2489,6 +2787,13 @@ func (m *RaftDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ExpectsReply {
 		i--
@@ -3009,6 +3314,27 @@ func (m *RaftMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TermJumps) > 0 {
+		for iNdEx := len(m.TermJumps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TermJumps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3144,6 +3470,54 @@ func (m *RaftMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *RaftTermJump) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RaftTermJump) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RaftTermJump) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTerm))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Index != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *RaftRecovery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3226,6 +3600,25 @@ func (m *RaftReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasConflict {
+		i--
+		if m.HasConflict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.CommitTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.AppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
@@ -3649,6 +4042,30 @@ func (m *RaftReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHistoryAbandoned {
+		i--
+		if m.IsHistoryAbandoned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.HasConflict {
+		i--
+		if m.HasConflict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.DetachingRecoveryNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DetachingRecoveryNumber))
 		i--
@@ -3941,6 +4358,12 @@ func (m *RaftSalvagedReplica) SizeVT() (n int) {
 		l = m.Reply.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Tail) > 0 {
+		for _, e := range m.Tail {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4007,6 +4430,15 @@ func (m *RaftMessage) SizeVT() (n int) {
 	l = len(m.Padding)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommitTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
+	}
+	if m.CommitIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
+	if m.RecoveryNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4082,6 +4514,33 @@ func (m *RaftMessage_Wake) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *RaftMessage_Conflict) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Conflict != nil {
+		l = m.Conflict.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *RaftConflict) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MaxRecoveryNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRecoveryNumber))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *RaftDigest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4102,6 +4561,9 @@ func (m *RaftDigest) SizeVT() (n int) {
 	}
 	if m.ExpectsReply {
 		n += 2
+	}
+	if m.ConfirmedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4335,6 +4797,34 @@ func (m *RaftMembership) SizeVT() (n int) {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Term != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if len(m.TermJumps) > 0 {
+		for _, e := range m.TermJumps {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RaftTermJump) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Index != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.PreviousTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4406,6 +4896,12 @@ func (m *RaftReplicaReport) SizeVT() (n int) {
 	}
 	if m.AppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	}
+	if m.CommitTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
+	}
+	if m.HasConflict {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4590,6 +5086,12 @@ func (m *RaftReplicaState) SizeVT() (n int) {
 	}
 	if m.DetachingRecoveryNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DetachingRecoveryNumber))
+	}
+	if m.HasConflict {
+		n += 3
+	}
+	if m.IsHistoryAbandoned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5349,6 +5851,40 @@ func (m *RaftSalvagedReplica) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 56:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tail = append(m.Tail, &RaftEntry{})
+			if err := m.Tail[len(m.Tail)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5927,6 +6463,174 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				m.Padding = []byte{}
 			}
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTerm", wireType)
+			}
+			m.CommitTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNumber", wireType)
+			}
+			m.RecoveryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 59:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Conflict", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*RaftMessage_Conflict); ok {
+				if err := oneof.Conflict.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RaftConflict{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &RaftMessage_Conflict{Conflict: v}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RaftConflict) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RaftConflict: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RaftConflict: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRecoveryNumber", wireType)
+			}
+			m.MaxRecoveryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRecoveryNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6066,6 +6770,25 @@ func (m *RaftDigest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExpectsReply = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedIndex", wireType)
+			}
+			m.ConfirmedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7754,6 +8477,167 @@ func (m *RaftMembership) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermJumps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermJumps = append(m.TermJumps, &RaftTermJump{})
+			if err := m.TermJumps[len(m.TermJumps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RaftTermJump) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RaftTermJump: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RaftTermJump: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTerm", wireType)
+			}
+			m.PreviousTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8225,6 +9109,45 @@ func (m *RaftReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTerm", wireType)
+			}
+			m.CommitTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasConflict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasConflict = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9394,6 +10317,46 @@ func (m *RaftReplicaState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasConflict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasConflict = bool(v != 0)
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHistoryAbandoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHistoryAbandoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1242,7 +1242,9 @@ type GroupInfo struct {
 	// The last recovery that forced the group's membership, or 0.
 	RecoveryNumber uint64 `protobuf:"varint,45,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// From the leader of the control group: its log lacks a map that was committed. From that of a partition: the node's map lacks its configuration's origin.
-	HasLostMaps   bool `protobuf:"varint,46,opt,name=has_lost_maps,json=hasLostMaps,proto3" json:"has_lost_maps,omitempty"`
+	HasLostMaps bool `protobuf:"varint,46,opt,name=has_lost_maps,json=hasLostMaps,proto3" json:"has_lost_maps,omitempty"`
+	// The group has two histories, and the replica waits for a recovery.
+	HasConflict   bool `protobuf:"varint,56,opt,name=has_conflict,json=hasConflict,proto3" json:"has_conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,6 +1401,13 @@ func (x *GroupInfo) GetRecoveryNumber() uint64 {
 func (x *GroupInfo) GetHasLostMaps() bool {
 	if x != nil {
 		return x.HasLostMaps
+	}
+	return false
+}
+
+func (x *GroupInfo) GetHasConflict() bool {
+	if x != nil {
+		return x.HasConflict
 	}
 	return false
 }
@@ -1915,7 +1924,9 @@ type RecoverNodeRequest struct {
 	RecoveryNumber uint64                 `protobuf:"varint,2,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// By group ID.
 	Memberships map[uint32]*RaftMembership `protobuf:"bytes,3,rep,name=memberships,proto3" json:"memberships,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The replicas to detach, and those to delete: detached ones, or voters of their entry in memberships.
+	// The groups that have two histories. Their replicas stop.
+	ConflictingGroupIds []uint32 `protobuf:"varint,56,rep,packed,name=conflicting_group_ids,json=conflictingGroupIds,proto3" json:"conflicting_group_ids,omitempty"`
+	// The replicas to detach, and the detached ones to delete.
 	DetachedGroupIds []uint32 `protobuf:"varint,4,rep,packed,name=detached_group_ids,json=detachedGroupIds,proto3" json:"detached_group_ids,omitempty"`
 	DeletedGroupIds  []uint32 `protobuf:"varint,5,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
 	// If set, the control group has no survivor, and this node starts it again with this state.
@@ -1964,6 +1975,13 @@ func (x *RecoverNodeRequest) GetRecoveryNumber() uint64 {
 func (x *RecoverNodeRequest) GetMemberships() map[uint32]*RaftMembership {
 	if x != nil {
 		return x.Memberships
+	}
+	return nil
+}
+
+func (x *RecoverNodeRequest) GetConflictingGroupIds() []uint32 {
+	if x != nil {
+		return x.ConflictingGroupIds
 	}
 	return nil
 }
@@ -3951,7 +3969,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\x125\n" +
 	"\n" +
 	"moved_node\x18\x04 \x01(\v2\x16.genswitch.v1.NodeInfoR\tmovedNode\x12&\n" +
-	"\x0fall_moved_nodes\x18\x05 \x01(\bR\rallMovedNodes\"\x8c\x05\n" +
+	"\x0fall_moved_nodes\x18\x05 \x01(\bR\rallMovedNodes\"\xaf\x05\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -3971,7 +3989,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0elagging_voters\x18F \x03(\x06R\rlaggingVoters\x12-\n" +
 	"\x12unreachable_voters\x18G \x03(\x06R\x11unreachableVoters\x12'\n" +
 	"\x0frecovery_number\x18- \x01(\x04R\x0erecoveryNumber\x12\"\n" +
-	"\rhas_lost_maps\x18. \x01(\bR\vhasLostMaps\"\xa3\x02\n" +
+	"\rhas_lost_maps\x18. \x01(\bR\vhasLostMaps\x12!\n" +
+	"\fhas_conflict\x188 \x01(\bR\vhasConflict\"\xa3\x02\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\x12#\n" +
@@ -4016,10 +4035,11 @@ const file_control_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12+\n" +
 	"\x06splits\x18\x02 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\x125\n" +
 	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\x12/\n" +
-	"\x06origin\x18\x04 \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin\"\x8b\x03\n" +
+	"\x06origin\x18\x04 \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin\"\xbf\x03\n" +
 	"\x12RecoverNodeRequest\x12'\n" +
 	"\x0frecovery_number\x18\x02 \x01(\x04R\x0erecoveryNumber\x12S\n" +
-	"\vmemberships\x18\x03 \x03(\v21.genswitch.v1.RecoverNodeRequest.MembershipsEntryR\vmemberships\x12,\n" +
+	"\vmemberships\x18\x03 \x03(\v21.genswitch.v1.RecoverNodeRequest.MembershipsEntryR\vmemberships\x122\n" +
+	"\x15conflicting_group_ids\x188 \x03(\rR\x13conflictingGroupIds\x12,\n" +
 	"\x12detached_group_ids\x18\x04 \x03(\rR\x10detachedGroupIds\x12*\n" +
 	"\x11deleted_group_ids\x18\x05 \x03(\rR\x0fdeletedGroupIds\x129\n" +
 	"\vcontrol_map\x18\x06 \x01(\v2\x18.genswitch.v1.ClusterMapR\n" +

@@ -440,6 +440,7 @@ func (m *GroupInfo) CloneVT() *GroupInfo {
 	r.HasStaleMajority = m.HasStaleMajority
 	r.RecoveryNumber = m.RecoveryNumber
 	r.HasLostMaps = m.HasLostMaps
+	r.HasConflict = m.HasConflict
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -710,6 +711,11 @@ func (m *RecoverNodeRequest) CloneVT() *RecoverNodeRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Memberships = tmpContainer
+	}
+	if rhs := m.ConflictingGroupIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ConflictingGroupIds = tmpContainer
 	}
 	if rhs := m.DetachedGroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -2136,6 +2142,9 @@ func (this *GroupInfo) EqualVT(that *GroupInfo) bool {
 	if this.HasLostMaps != that.HasLostMaps {
 		return false
 	}
+	if this.HasConflict != that.HasConflict {
+		return false
+	}
 	if len(this.LaggingVoters) != len(that.LaggingVoters) {
 		return false
 	}
@@ -2530,6 +2539,15 @@ func (this *RecoverNodeRequest) EqualVT(that *RecoverNodeRequest) bool {
 	}
 	if !this.ControlMap.EqualVT(that.ControlMap) {
 		return false
+	}
+	if len(this.ConflictingGroupIds) != len(that.ConflictingGroupIds) {
+		return false
+	}
+	for i, vx := range this.ConflictingGroupIds {
+		vy := that.ConflictingGroupIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4691,6 +4709,18 @@ func (m *GroupInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.HasConflict {
+		i--
+		if m.HasConflict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HasLostMaps {
 		i--
 		if m.HasLostMaps {
@@ -5388,6 +5418,28 @@ func (m *RecoverNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ConflictingGroupIds) > 0 {
+		var pksize2 int
+		for _, num := range m.ConflictingGroupIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ConflictingGroupIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.ControlMap != nil {
 		size, err := m.ControlMap.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5399,33 +5451,13 @@ func (m *RecoverNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x32
 	}
 	if len(m.DeletedGroupIds) > 0 {
-		var pksize2 int
-		for _, num := range m.DeletedGroupIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.DeletedGroupIds {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x2a
-	}
-	if len(m.DetachedGroupIds) > 0 {
 		var pksize4 int
-		for _, num := range m.DetachedGroupIds {
+		for _, num := range m.DeletedGroupIds {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.DetachedGroupIds {
+		for _, num := range m.DeletedGroupIds {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -5435,6 +5467,26 @@ func (m *RecoverNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j3++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.DetachedGroupIds) > 0 {
+		var pksize6 int
+		for _, num := range m.DetachedGroupIds {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num := range m.DetachedGroupIds {
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -7741,6 +7793,9 @@ func (m *GroupInfo) SizeVT() (n int) {
 	if m.HasLostMaps {
 		n += 3
 	}
+	if m.HasConflict {
+		n += 3
+	}
 	if len(m.LaggingVoters) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LaggingVoters)*8)) + len(m.LaggingVoters)*8
 	}
@@ -7985,6 +8040,13 @@ func (m *RecoverNodeRequest) SizeVT() (n int) {
 	if m.ControlMap != nil {
 		l = m.ControlMap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ConflictingGroupIds) > 0 {
+		l = 0
+		for _, e := range m.ConflictingGroupIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12105,6 +12167,26 @@ func (m *GroupInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostMaps = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasConflict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasConflict = bool(v != 0)
 		case 70:
 			if wireType == 1 {
 				var v uint64
@@ -13872,6 +13954,82 @@ func (m *RecoverNodeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 56:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ConflictingGroupIds = append(m.ConflictingGroupIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ConflictingGroupIds) == 0 {
+					m.ConflictingGroupIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ConflictingGroupIds = append(m.ConflictingGroupIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingGroupIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

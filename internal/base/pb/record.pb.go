@@ -2003,7 +2003,9 @@ type Split struct {
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	Clock uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The Raft term of the record's entry. It is 0 in records before version 2.
-	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	// The learners of the parent, which are the first learners of the child.
+	Learners      []uint64 `protobuf:"fixed64,56,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2078,6 +2080,13 @@ func (x *Split) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Split) GetLearners() []uint64 {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
 }
 
 // A partition from which another one inherited its changes up to clock.
@@ -2365,7 +2374,7 @@ const file_record_proto_rawDesc = "" +
 	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutRecordR\x03cut\x125\n" +
 	"\arestore\x18) \x01(\v2\x1b.genswitch.v1.RestoreRecordR\arestore\x12\x1d\n" +
 	"\n" +
-	"ends_holds\x18$ \x01(\bR\tendsHolds\"\xb3\x01\n" +
+	"ends_holds\x18$ \x01(\bR\tendsHolds\"\xcf\x01\n" +
 	"\x05Split\x12\x19\n" +
 	"\bchild_id\x18\x01 \x01(\rR\achildId\x127\n" +
 	"\vchild_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\n" +
@@ -2373,7 +2382,8 @@ const file_record_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x03(\x06R\x06voters\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"C\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x1a\n" +
+	"\blearners\x188 \x03(\x06R\blearners\"C\n" +
 	"\bAncestor\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\"\x83\x01\n" +

@@ -73,7 +73,7 @@ func (m *Map) needsRecovery(group *Partition, descriptions Descriptions) bool {
 	var newest *pb.GroupInfo
 	for _, groups := range descriptions {
 		info := groups[group.ID]
-		if info.GetHasLostMaps() || max(info.GetRecoveryNumber(), m.Configuration.GetRecoveryNumber()) > m.Encoded.FinishedRecoveryNumber {
+		if info.GetHasLostMaps() || info.GetHasConflict() || max(info.GetRecoveryNumber(), m.Configuration.GetRecoveryNumber()) > m.Encoded.FinishedRecoveryNumber {
 			return true
 		}
 		if len(info.GetVoters()) > 0 && info.CommitIndex >= newest.GetCommitIndex() {

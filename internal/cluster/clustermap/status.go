@@ -201,6 +201,8 @@ func (p *Partition) ClassifyReplica(id NodeID, info *pb.GroupInfo) ReplicaState 
 	switch {
 	case info == nil:
 		return ReplicaMissing
+	case info.HasConflict:
+		return ReplicaDiverged
 	case info.Unproven:
 		return ReplicaUnproven
 	case !slices.Contains(info.Voters, uint64(id)):

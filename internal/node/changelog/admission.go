@@ -21,7 +21,7 @@ func (g *Group) measureBacklog() backlog.Sizes {
 
 // isCatchingUp means that this replica would be a poor voter or leader.
 func (g *Group) isCatchingUp() bool {
-	return g.proof != nil || g.state.Diverged || g.isEmpty() || g.isRestoring() || g.isDiskStalled() || g.host.isStopping.Load() || g.host.IsRecovering() ||
+	return g.proof != nil || g.isDiverged() || g.isEmpty() || g.isRestoring() || g.isDiskStalled() || g.host.isStopping.Load() || g.host.IsRecovering() ||
 		g.host.backlog.IsApplyLagging(g.countCommittedBacklog())
 }
 

@@ -94,7 +94,7 @@ func (g *Group) applyEntries(task applyTask) error {
 	}
 	g.update(func() {
 		g.appliedIndex = entries[len(entries)-1].Index
-		g.recordDigests(entries)
+		g.digests.recordDigests(entries)
 		for i, entry := range task.entries {
 			g.log.evictEntry(entry.GetIndex())
 			g.resolveProposals(entryID{Term: entry.GetTerm(), Index: entry.GetIndex()}, results[i])

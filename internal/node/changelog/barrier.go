@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -50,6 +51,8 @@ type readBarrier struct {
 	collecting, requested        *readRound
 	// confirmed holds the rounds that wait for their readIndex to be applied, and for its digest to be confirmed.
 	confirmed []*readRound
+	// confirmedIndex is the greatest index that a round has passed. It is read without mutex.
+	confirmedIndex atomic.Uint64
 	// lastResponder sent the last heartbeat response, and fastestFollower the last that confirmed a round.
 	lastResponder, fastestFollower memberID
 	// soleRecipient, if set, is the only member that gets the heartbeats of Raft's next output.
@@ -81,6 +84,29 @@ func WaitForReadBarriers(ctx context.Context, groups []*Group) (err error) {
 	return err
 }
 
+// ConfirmState must precede an answer that may reflect the committed entry at index. It returns nil once a quorum has
+// applied that entry with the digest of this replica. Proposals and read barriers include it.
+func (g *Group) ConfirmState(ctx context.Context, index uint64) error {
+	if index <= g.barrier.confirmedIndex.Load() {
+		return nil
+	}
+	round := &readRound{readIndex: index, done: make(chan struct{})}
+	if !g.update(func() {
+		round.creationTick, g.barrier.confirmed = g.tick, append(g.barrier.confirmed, round)
+		if g.isDiverged() || g.isDetached() {
+			g.expireRounds()
+		}
+	}) {
+		return g.newNotReadyError("is stopped")
+	}
+	select {
+	case <-round.done:
+		return round.err
+	case <-ctx.Done():
+		return apierror.New(apierror.Unavailable, "no majority has confirmed entry %d of group %d: %v", index, g.id, ctx.Err())
+	}
+}
+
 // joinReadRound returns a round that has not been sent yet. The caller must call flushMessages.
 func (g *Group) joinReadRound() (round *readRound, _ error) {
 	reason := "is stopped"
@@ -106,6 +132,8 @@ func (g *Group) openReadRound() *readRound {
 
 func (g *Group) findUnreadableReason() string {
 	switch {
+	case g.state.HasConflict:
+		return "has one of two histories, and waits for `genswitch recover`"
 	case g.proof != nil:
 		return "has not proven that its disk is current"
 	case g.state.Diverged:
@@ -183,8 +211,7 @@ func (g *Group) confirmRound(readState raft.ReadState) {
 	switch b := &g.barrier; {
 	case b.requested == nil || !bytes.Equal(readState.RequestCtx, b.requested.requestContext):
 	case readState.Index < b.requested.minReadIndex:
-		b.failRounds(g.newNotReadyError("has committed entries that its leader has lost"))
-		g.recordLostHistory()
+		g.conflicts.recordConflict(g.getRecoveryNumber()) // The leader has lost committed entries.
 	default:
 		b.requested.readIndex, b.fastestFollower = readState.Index, b.lastResponder
 		b.confirmed, b.requested = append(b.confirmed, b.requested), nil
@@ -193,8 +220,8 @@ func (g *Group) confirmRound(readState raft.ReadState) {
 
 func (g *Group) releaseRounds() {
 	b, count := &g.barrier, 0
-	for ; count < len(b.confirmed) && b.confirmed[count].readIndex <= g.appliedIndex && g.confirmDigest(b.confirmed[count].readIndex, 0); count++ {
-		g.divergence.confirmedIndex.Store(max(g.divergence.confirmedIndex.Load(), b.confirmed[count].readIndex))
+	for ; count < len(b.confirmed) && b.confirmed[count].readIndex <= g.appliedIndex && g.digests.confirmIndex(b.confirmed[count].readIndex); count++ {
+		b.confirmedIndex.Store(max(b.confirmedIndex.Load(), b.confirmed[count].readIndex))
 		b.confirmed[count].finishRound(nil)
 	}
 	b.confirmed = slices.Delete(b.confirmed, 0, count)
@@ -224,6 +251,6 @@ func (g *Group) expireRounds() {
 	if reason := g.findUnreadableReason(); reason != "" {
 		b.failRounds(g.newNotReadyError(reason))
 	} else if g.tick-oldest.creationTick > roundTimeoutTicks {
-		b.failRounds(g.newNotReadyError("is too far behind its leader"))
+		b.failRounds(g.newNotReadyError("is too far behind its leader, or no majority confirms its state"))
 	}
 }

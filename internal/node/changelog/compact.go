@@ -118,7 +118,9 @@ func (h *Host) runCompaction(plan compaction) error {
 	// State machines share the cost of concurrent Sync calls.
 	var syncs errgroup.Group
 	for group, index := range plan.truncationIndexes {
-		syncs.Go(func() error { return group.syncStateMachine(index) })
+		if index > 0 {
+			syncs.Go(group.syncStateMachine)
+		}
 	}
 	if err := syncs.Wait(); err != nil {
 		return err
@@ -175,10 +177,7 @@ func (g *Group) planTruncation(cutoff wal.Sequence, retainsForFollowers bool) (t
 }
 
 // syncStateMachine must be called without mutex.
-func (g *Group) syncStateMachine(truncationIndex uint64) error {
-	if truncationIndex == 0 {
-		return nil
-	}
+func (g *Group) syncStateMachine() error {
 	g.syncMutex.Lock()
 	defer g.syncMutex.Unlock()
 	if g.context.Err() != nil {

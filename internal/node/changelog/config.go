@@ -52,7 +52,7 @@ type Config struct {
 	Address string
 	// ResolveAddress returns the last known address of a node.
 	ResolveAddress func(NodeID) (string, bool)
-	// IsNodeReplaced, if set, reports whether another identity has taken over a node's address.
+	// IsNodeReplaced, if set, reports whether another identity has taken over a node's address, or the node is retired.
 	IsNodeReplaced func(NodeID) bool
 	// Dial returns a shared connection to a node, or to the successor that has its SalvagedLog. The host does not close it.
 	Dial func(nodeID NodeID, address string) (grpc.ClientConnInterface, error)
@@ -94,6 +94,9 @@ type Config struct {
 func (c Config) fillDefaults() Config {
 	if c.FS == nil {
 		c.FS = vfs.Default
+	}
+	if c.IsNodeReplaced == nil {
+		c.IsNodeReplaced = func(NodeID) bool { return false }
 	}
 	c.SnapshotFS = cmp.Or(c.SnapshotFS, c.FS)
 	c.Logger = cmp.Or(c.Logger, slog.Default())

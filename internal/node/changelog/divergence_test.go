@@ -2,14 +2,12 @@ package changelog
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // startWithLeaderA returns a cluster whose replicas are equal.
@@ -36,7 +34,7 @@ func (c *testCluster) divergeReplica(nodeIndex int) (*Group, *testMachine) {
 
 func (c *testCluster) waitUntilOutvoted(group *Group) {
 	c.waitUntil("the replica is outvoted and does not lead", func() (isOutvoted bool) {
-		group.update(func() { isOutvoted = group.divergence.isOutvoted && !group.isLeader() })
+		group.update(func() { isOutvoted = group.digests.isOutvoted && !group.isLeader() })
 		return isOutvoted
 	})
 }
@@ -62,23 +60,6 @@ func TestDivergedReplicaNeitherAnswersNorVotes(t *testing.T) {
 	}
 }
 
-func TestLeaderAnswersNoReadBeforeSecondVoterHasItsDigest(t *testing.T) {
-	c := startWithLeaderA(t, 3)
-	leader, _ := c.findReplica(nodeA, 1)
-	leader.update(func() {
-		follower := raftgroup.NewMemberID(c.nodes[nodeB].id, 0)
-		for _, peer := range leader.peers {
-			peer.comparison = digestComparison{}
-		}
-		leader.barrier.confirmed = []*readRound{{readIndex: leader.appliedIndex, done: make(chan struct{})}}
-		leader.releaseRounds()
-		assert.Len(t, leader.barrier.confirmed, 1, "no voter has confirmed the digest")
-		leader.receiveDigest(follower, leader.describeDigest(follower, false))
-		leader.releaseRounds()
-		assert.Empty(t, leader.barrier.confirmed)
-	})
-}
-
 func TestTiedReplicasSendNoSnapshotUntilThirdVoterDecides(t *testing.T) {
 	const addedNode = 3
 	c := startWithLeaderA(t, 4)
@@ -93,20 +74,6 @@ func TestTiedReplicasSendNoSnapshotUntilThirdVoterDecides(t *testing.T) {
 	c.startNode(nodeC)
 	c.requireValues(1, c.appendValues(1, 3, 0), nodeB, nodeC, addedNode)
 	c.waitUntilOutvoted(group)
-}
-
-// No clock chooses the indexes, so one that was ahead cannot stop the comparisons.
-func TestReplicaThatStaysFarBehindIsCompared(t *testing.T) {
-	var behind digestHistory
-	var comparison digestComparison
-	const lag, firstDifference = 10 * retainedDigestCount, 5000
-	for index := uint64(1); index < firstDifference+3*lag; index++ {
-		comparison.addPending(&pb.RaftDigest{AppliedIndex: index + lag, Digest: index + lag})
-		behind.addDigest(index, index+min(index/firstDifference, 1))
-		comparison.comparePending(&behind)
-		require.False(t, comparison.isDifferent && index < firstDifference)
-	}
-	require.True(t, comparison.isDifferent)
 }
 
 func TestRecoveryEndsTie(t *testing.T) {
@@ -134,4 +101,47 @@ func TestConfirmStateWaitsForItsEntryAndFailsAtDivergence(t *testing.T) {
 	c.divergeReplica(nodeB)
 	c.waitUntilOutvoted(group)
 	require.ErrorContains(t, group.ConfirmState(t.Context(), group.GetStatus().AppliedIndex), "has diverged")
+}
+
+// blockApply returns a function that lets the replica of group 1 on a node apply entries again.
+func (c *testCluster) blockApply(nodeIndex int) (unblock func()) {
+	_, machine := c.findReplica(nodeIndex, 1)
+	machine.applyGate.Lock()
+	unblock = sync.OnceFunc(machine.applyGate.Unlock)
+	c.t.Cleanup(unblock)
+	return unblock
+}
+
+func TestNoAnswerReflectsEntryUntilMajorityHasAppliedIt(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(voterCount, " voters"), func(t *testing.T) {
+			t.Parallel()
+			c, voters := startCluster(t, 1, voterCount, voterCount, 1, nil), []int{0, 1, 2, 3, 4}[:voterCount]
+			c.setPlacement(voters...)
+			valueCount := len(c.requireValues(1, c.appendValues(1, 1, 0), voters...))
+			var unblock func()
+			for _, nodeIndex := range voters[voterCount/2:] {
+				unblock = c.blockApply(nodeIndex)
+			}
+			group, machine := c.findReplica(nodeA, 1)
+			c.waitUntil("A has applied a new value", func() bool {
+				_, _, err := c.proposeValue(c.waitForLeader(1), 1, 0)
+				require.Error(t, err)
+				return len(machine.getValues()) > valueCount
+			})
+			require.Error(t, group.ConfirmState(t.Context(), group.GetStatus().CommitIndex))
+			c.requireNoService(1, voters[:voterCount/2]...)
+
+			// A minority that stays blocked delays nothing.
+			unblock()
+			c.requireValues(1, append(machine.getValues(), c.appendValues(1, 3, 0)...), nodeA, voterCount-1)
+		})
+	}
+}
+
+func TestStoppedReplicaConfirmsNoEntry(t *testing.T) {
+	c := startWithLeaderA(t, 3)
+	group, _ := c.findReplica(nodeB, 1)
+	c.stopNode(nodeB)
+	require.ErrorContains(t, group.ConfirmState(t.Context(), group.GetStatus().AppliedIndex+1), "is stopped")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3"
@@ -12,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
+	"github.com/genswitch/genswitch/internal/node/changelog/divergence"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
@@ -81,13 +83,14 @@ type Group struct {
 	// admissionLocks holds a channel of capacity 1 for each Class. It is immutable.
 	admissionLocks [ClassUrgent + 1]chan struct{}
 
-	proposals  proposalQueue
-	backlog    backlog.Share
-	barrier    readBarrier
-	placement  placementTarget
-	transfers  transferPacer
-	progress   progressMonitor
-	divergence divergenceCheck
+	proposals proposalQueue
+	backlog   backlog.Share
+	barrier   readBarrier
+	placement placementTarget
+	transfers transferPacer
+	progress  progressMonitor
+	digests   digestExchange
+	conflicts conflictDetector
 	// proof is set while state.Unproven or state.ShutdownToken is.
 	proof *diskProof
 	// recoveryNumber identifies the last recovery that started a proof since the replica was opened.
@@ -111,8 +114,11 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 	if state.Unproven || state.ShutdownToken != nil {
 		g.proof = newDiskProof()
 	}
-	g.divergence.machine, _ = stateMachine.(DigestingStateMachine)
-	g.loadDigest(appliedIndex)()
+	g.digests = digestExchange{group: g, checker: divergence.Checker{RetryTicks: retryTicks, SnapshotTimeoutTicks: electionTicks}}
+	g.conflicts = conflictDetector{g}
+	g.digests.machine, _ = stateMachine.(DigestingStateMachine)
+	g.digests.loadDigest(appliedIndex)()
+	g.log.recordTermJumps(0)
 	var err error
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID: state.MemberId, Storage: &g.log, Applied: appliedIndex, Logger: raftLogger{g.logger},
@@ -169,16 +175,30 @@ func (g *Group) stopReplica() {
 	g.isStopped = true
 	g.cancel()
 	g.role, g.leader, g.applyQueue = raft.StateFollower, 0, nil
-	g.abandonProposals("the replica stopped")
-	g.barrier.failRounds(g.newNotReadyError("is stopped"))
+	g.failRequests("is stopped")
 	g.backlog.SetSizes(backlog.Sizes{})
 }
+
+// failRequests ends all proposals and barriers. reason is as for newNotReadyError.
+func (g *Group) failRequests(reason string) {
+	g.abandonProposals("the replica " + reason)
+	g.barrier.failRounds(g.newNotReadyError(reason))
+}
+
+// isDiverged means that the replica's state or its log differs from another replica's.
+func (g *Group) isDiverged() bool { return g.state.Diverged || g.state.HasConflict }
+
+func (g *Group) getRecoveryNumber() uint64 { return g.state.Membership.GetRecovery().GetNumber() }
 
 func (g *Group) newNotReadyError(reason string) error {
 	return apierror.New(apierror.ReplicaNotReady, "the replica of group %d on node %d %s", g.id, g.host.config.NodeID, reason)
 }
 
 func (g *Group) isLeader() bool { return g.role == raft.StateLeader }
+
+func (g *Group) isLearner() bool {
+	return slices.Contains(g.state.Membership.GetLearners(), uint64(g.memberID))
+}
 
 // isInitialized is false until a replica created by a leader has accepted its first snapshot.
 func (g *Group) isInitialized() bool { return g.state.Membership != nil }
@@ -202,13 +222,14 @@ func (g *Group) advanceTick() {
 	g.measureProgress()
 	g.needsRecreation = g.needsRecreation && g.lacksSpace()
 	g.queryPeers()
-	g.seekMajority()
+	g.digests.advanceTick()
+	g.conflicts.advanceTick()
+	g.expireRounds()
 	if g.isAwaitingPeers() {
 		return
 	}
 	g.expireProposals()
-	g.expireRounds()
-	if g.isLeader() {
+	if g.isLeader() && !g.state.HasConflict {
 		g.convergePlacement()
 	}
 	g.node.Tick()
@@ -241,7 +262,7 @@ func (g *Group) GetStatus() GroupStatus {
 		ProgressingLearners: g.listProgressingLearners(),
 		PlacementVersion:    membership.GetPlacementVersion(), RecoveryNumber: max(membership.GetRecovery().GetNumber(), g.state.DetachingRecoveryNumber),
 		Unproven: g.proof != nil, AwaitedNodes: raftgroup.CollectNodeIDs(g.findAwaitedVoters()), HasStaleMajority: g.hasStaleMajority(),
-		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount,
+		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount, HasConflict: g.state.HasConflict,
 	}
 	if raftgroup.IsJoint(membership) {
 		status.IncomingVoters, status.OutgoingVoters = raftgroup.CollectNodeIDs(raftgroup.ListIncomingVoters(membership)), raftgroup.CollectNodeIDs(raftgroup.ListOutgoingVoters(membership))

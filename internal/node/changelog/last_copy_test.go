@@ -17,7 +17,7 @@ func TestRemovalWaitsWhileReplicaMayHoldLastCopyOfSplit(t *testing.T) {
 			c, _ := startParent(t, 1, 4)
 			c.requireValues(parentID, nil, nodeC)
 			c.stopNode(nodeC)
-			c.waitUntil("the split is acknowledged", c.proposeSplit)
+			c.waitUntil("the split is committed", c.proposeSplit)
 			c.moveParent(1, nodeA, nodeB, nodeD)
 			var hasOtherCopy atomic.Bool
 			var checkCount atomic.Int64
@@ -38,6 +38,53 @@ func TestRemovalWaitsWhileReplicaMayHoldLastCopyOfSplit(t *testing.T) {
 			}
 			hasOtherCopy.Store(true)
 			c.waitUntil("C has removed the parent", func() bool { return host.GetGroup(parentID) == nil })
+		})
+	}
+}
+
+// D is a reader of the parent. It applies the split only after the child has removed it, and has moved from A to E.
+func TestReaderKeepsItsCopyOfChildUntilMemberWithStateRemovesIt(t *testing.T) {
+	const nodeE = 4
+	for name, isChildLost := range map[string]bool{"the child is lost": true, "the child runs": false} {
+		t.Run(name, func(t *testing.T) {
+			c, inherited := startParent(t, 1, 5)
+			for _, nodeIndex := range firstVoters {
+				c.getHost(nodeIndex).GetGroup(parentID).SetPlacement(c.placementVersion+1, c.placement, c.nodes[nodeD].id)
+			}
+			c.requireValues(parentID, inherited, nodeD)
+			unblock := c.blockApply(nodeD)
+			c.waitUntil("the split is committed", c.proposeSplit)
+			c.waitUntil("the child has left A", func() bool {
+				for nodeIndex := range c.nodes {
+					if child, _ := c.findReplica(nodeIndex, childID); child != nil {
+						child.SetPlacement(c.placementVersion+1, c.collectNodeIDs(nodeB, nodeC, nodeE))
+					}
+				}
+				_, tombstone := c.getHost(nodeA).findReplica(childID)
+				return tombstone != nil
+			})
+			if !isChildLost {
+				unblock()
+				c.waitUntil("D has removed its copy", func() bool {
+					_, tombstone := c.getHost(nodeD).findReplica(childID)
+					return tombstone != nil
+				})
+				return
+			}
+			c.stopNode(nodeB, nodeC, nodeE)
+			var replyCount atomic.Int64
+			c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+				if path.to == c.nodes[nodeD].address && GroupID(message.GroupId) == childID && message.GetReply() != nil {
+					replyCount.Add(1)
+				}
+				return true
+			})
+			unblock()
+			c.waitUntil("the tombstone on A has answered D repeatedly", func() bool { return replyCount.Load() > 5 })
+			c.recoverGroup(childID, nodeA, nodeD)
+			c.groupIDs = []GroupID{childID}
+			c.setPlacement(nodeD, nodeA)
+			c.requireValues(childID, append(inherited, c.appendValues(childID, 1, 0)...), nodeD, nodeA)
 		})
 	}
 }

@@ -9,13 +9,10 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/divergence"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
-
-// bootstrapIndex is the index of a group's empty initial state. No log holds an entry for it, so
-// every later member starts from a snapshot, which brings the membership.
-const bootstrapIndex = 1
 
 // Bootstrap creates this node's replicas of new groups. Every node of a group must be given the same
 // list, whose first node campaigns at once. Groups that do not list this node, or that it has or
@@ -28,13 +25,13 @@ func (h *Host) Bootstrap(groups map[GroupID][]NodeID) error {
 		if group, tombstone := h.findReplica(groupID); group != nil || tombstone != nil || !slices.Contains(nodes, h.config.NodeID) {
 			continue
 		}
-		membership := &pb.RaftMembership{Index: bootstrapIndex}
+		membership := &pb.RaftMembership{Index: raftgroup.BootstrapIndex}
 		for _, nodeID := range nodes {
 			membership.Voters = append(membership.Voters, uint64(raftgroup.NewMemberID(nodeID, 0)))
 		}
 		err := h.createGroup(groupID, &pb.RaftReplicaState{
 			MemberId: uint64(raftgroup.NewMemberID(h.config.NodeID, 0)), Membership: membership,
-			Term: 1, TruncatedTerm: 1, TruncatedIndex: bootstrapIndex, LastIndex: bootstrapIndex, CommitIndex: bootstrapIndex,
+			Term: 1, TruncatedTerm: 1, TruncatedIndex: raftgroup.BootstrapIndex, LastIndex: raftgroup.BootstrapIndex, CommitIndex: raftgroup.BootstrapIndex,
 			// A disk from before an earlier Bootstrap has forgotten that this member existed.
 			Unproven: h.isDiskStale, Stale: h.isDiskStale,
 		})
@@ -47,12 +44,15 @@ func (h *Host) Bootstrap(groups map[GroupID][]NodeID) error {
 
 // createReplica returns the ID of this node's member of a group, which it creates if there is none.
 // The suffix is random, so a disk that has forgotten a member cannot create it again.
-func (h *Host) createReplica(groupID GroupID, membership *pb.RaftMembership) (memberID, error) {
+func (h *Host) createReplica(origin NodeID, groupID GroupID, membership *pb.RaftMembership) (memberID, error) {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
 	isReusable := false
 	if group := h.GetGroup(groupID); group != nil {
 		group.update(func() {
+			if !group.conflicts.admitHistory(origin, divergence.NewHistory(entryID{}, membership), membership.GetVoters()...) {
+				return
+			}
 			group.learnMembership(membership)
 			// A member that was removed must not be added again.
 			isReusable = !group.isInitialized() || raftgroup.ContainsMember(membership, group.memberID)
@@ -155,7 +155,7 @@ func (h *Host) reopenReplica(groupID GroupID, replica *replayedReplica) (*Group,
 		appliedIndex = stateMachine.GetAppliedIndex()
 		// Only a bootstrapped group starts from the empty state. A split's child without its state has lost it.
 		if len(state.Membership.GetAncestors()) == 0 {
-			appliedIndex = max(appliedIndex, bootstrapIndex)
+			appliedIndex = max(appliedIndex, raftgroup.BootstrapIndex)
 		}
 	}
 	if err != nil {

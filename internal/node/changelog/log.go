@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/divergence"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
@@ -76,6 +77,22 @@ func (l *groupLog) getTerm(index uint64) uint64 {
 
 func (l *groupLog) getLastID() entryID {
 	return entryID{Term: l.getTerm(l.state.LastIndex), Index: l.state.LastIndex}
+}
+
+func (l *groupLog) getCommitID() entryID {
+	return entryID{Term: l.getTerm(l.state.CommitIndex), Index: l.state.CommitIndex}
+}
+
+// recordTermJumps adds those of the committed entries after afterIndex to the membership.
+func (l *groupLog) recordTermJumps(afterIndex uint64) {
+	commitTerm := l.getTerm(l.state.CommitIndex)
+	for index := max(afterIndex, l.state.TruncatedIndex); index < l.state.CommitIndex && commitTerm-l.getTerm(index) >= divergence.MinTermJump; index++ {
+		if previousTerm, term := l.getTerm(index), l.getTerm(index+1); term-previousTerm >= divergence.MinTermJump {
+			jump := &pb.RaftTermJump{Index: index + 1, Term: term, PreviousTerm: previousTerm}
+			l.state.Membership = l.state.Membership.CloneVT()
+			l.state.Membership.TermJumps = raftgroup.MergeTermJumps(l.state.Membership.TermJumps, []*pb.RaftTermJump{jump})
+		}
+	}
 }
 
 // countBytes returns the size of the retained entries in (afterIndex, throughIndex].

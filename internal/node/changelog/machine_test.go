@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/base/statefile"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // testMachine is a list of values: each entry appends its first 8 bytes, and its result is the new
@@ -88,7 +89,7 @@ func (m *testMachine) appendValues(entries []Entry) ([]any, error) {
 	defer m.mutex.Unlock()
 	results := make([]any, len(entries))
 	for i, entry := range entries {
-		if entry.Index != max(m.appliedIndex, bootstrapIndex)+1 {
+		if entry.Index != max(m.appliedIndex, raftgroup.BootstrapIndex)+1 {
 			return nil, fmt.Errorf("entry %d follows entry %d", entry.Index, m.appliedIndex)
 		}
 		if m.appliedIndex = entry.Index; isSplitEntry(entry) {

@@ -38,7 +38,7 @@ func TestOldDiskWithMarkExposesOldDiskAfterReboot(t *testing.T) {
 func startWithLostCommitOfSplit(t *testing.T) *testCluster {
 	c, inherited := startParent(t, 1, 3)
 	oldDiskA, oldDiskB := c.copyDisk(nodeA), c.copyDisk(nodeB)
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.waitUntil("the split is committed", c.proposeSplit)
 	c.requireValues(childID, inherited, nodeA, nodeB, nodeC)
 	// C gets every entry of the parent that the mark of A names.
 	c.stopReplica(nodeA, parentID)

@@ -44,7 +44,7 @@ func decodeMembershipChange(entry *raftpb.Entry) *pb.RaftMembership {
 	if err != nil {
 		panic(logFailure{fmt.Errorf("%w: membership change at index %d: %w", ErrCorrupt, entry.GetIndex(), err)})
 	}
-	membership.Index = entry.GetIndex()
+	membership.Index, membership.Term = entry.GetIndex(), entry.GetTerm()
 	return membership
 }
 
@@ -62,9 +62,11 @@ func (g *Group) findMembershipAt(index uint64) *pb.RaftMembership {
 	return membership
 }
 
-// learnMembership adopts a committed membership that a peer names. A leader needs no such help.
+// learnMembership adopts a committed membership that a peer names. A leader needs no such help, and a
+// recovery has superseded the memberships before it, which remain in tombstones.
 func (g *Group) learnMembership(membership *pb.RaftMembership) {
-	if !g.isLeader() {
+	g.host.learnIncarnations(membership.GetIncarnations()...)
+	if !g.isLeader() && membership.GetRecovery().GetNumber() >= g.getRecoveryNumber() {
 		g.adoptMembership(membership)
 	}
 }
@@ -83,7 +85,7 @@ func (g *Group) adoptMembership(membership *pb.RaftMembership) {
 	case raftgroup.ContainsMember(merged, g.memberID):
 		g.configureRaft(merged)
 		g.writeState(nil)
-	default:
+	case !g.state.HasConflict:
 		g.removeAfterPendingSplits(merged)
 	}
 }
@@ -93,5 +95,6 @@ func (g *Group) configureRaft(next *pb.RaftMembership) {
 		g.node.ApplyConfChange(change)
 	}
 	g.state.Membership = next
+	g.digests.checker.RetainMembers(next)
 	maps.DeleteFunc(g.peers, func(member memberID, _ *peerState) bool { return !raftgroup.ContainsMember(next, member) })
 }

@@ -13,7 +13,6 @@ type peerState struct {
 	fitness
 	appendFlow
 	contactTick int64
-	comparison  digestComparison
 	// healthySinceTick starts the period in which the peer has been responsive and caught up.
 	healthySinceTick int64
 	isCatchingUp     bool
@@ -48,6 +47,20 @@ func (g *Group) getPeer(member memberID) *peerState {
 	return peer
 }
 
+// addressMessage sets the fields that all messages of this replica have, and returns message.
+func (g *Group) addressMessage(recipient memberID, message *pb.RaftMessage) *pb.RaftMessage {
+	message.GroupId, message.FromMemberId, message.ToMemberId = uint32(g.id), uint64(g.memberID), uint64(recipient)
+	message.CommitTerm, message.CommitIndex, message.RecoveryNumber = g.log.getTerm(g.state.CommitIndex), g.state.CommitIndex, g.getRecoveryNumber()
+	return message
+}
+
+// sendMessage does nothing for a detached replica, whose commits are not those of the group.
+func (g *Group) sendMessage(recipient memberID, message *pb.RaftMessage) {
+	if !g.isDetached() {
+		g.host.messenger.queueMessage(recipient.GetNodeID(), controlLane, g.addressMessage(recipient, message))
+	}
+}
+
 // deliverMessage passes one of Raft's messages to its recipient.
 func (g *Group) deliverMessage(message *raftpb.Message) {
 	recipient, messageType := memberID(message.GetTo()), message.GetType()
@@ -57,7 +70,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		return
 	case recipient == 0 || g.isDetached():
 		return // See commitThrough.
-	case g.divergence.isOutvoted:
+	case g.digests.isOutvoted || g.state.HasConflict:
 		return
 	case messageType == raftpb.MsgSnap:
 		g.startSnapshotTransfer(recipient)
@@ -87,10 +100,10 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		// See answerReadIndex. Raft does not use this field of the request.
 		body.LogTerm = g.node.BasicStatus().GetTerm()
 	}
+	outgoing := g.addressMessage(recipient, &pb.RaftMessage{Body: &pb.RaftMessage_Protocol{Protocol: body}})
 	// A forwarded MsgReadIndex names its origin, not this member.
-	outgoing := &pb.RaftMessage{GroupId: uint32(g.id), FromMemberId: message.GetFrom(), ToMemberId: uint64(recipient), Body: &pb.RaftMessage_Protocol{Protocol: body}}
-	if memberID(message.GetFrom()) == g.memberID {
-		outgoing.Digest = g.describeDigest(recipient, false)
+	if outgoing.FromMemberId = message.GetFrom(); memberID(message.GetFrom()) == g.memberID {
+		outgoing.Digest = g.digests.checker.DescribeDigest(recipient, false)
 	}
 	if messageType != raftpb.MsgApp {
 		g.host.messenger.queueMessage(recipient.GetNodeID(), controlLane, outgoing)
@@ -109,10 +122,10 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 	case group != nil && group.memberID == memberID(message.ToMemberId):
 		group.updateWithoutFlush(func() {
 			// Under the group's mutex, no message of a fenced copy can follow the reply to its successor's proof.
-			if h.incarnations.isFenced(origin) || group.isDetached() {
+			if h.incarnations.isFenced(origin) || group.isDetached() || !group.conflicts.admitMessage(message) {
 				return
 			}
-			group.receiveDigest(sender, message.Digest)
+			group.digests.receiveDigest(sender, message.Digest)
 			switch body := message.Body.(type) {
 			case *pb.RaftMessage_Protocol:
 				group.receiveProtocolMessage(sender, body.Protocol)
@@ -135,7 +148,7 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 
 // acceptsMessagesFrom reports whether Raft may see any message of sender.
 func (g *Group) acceptsMessagesFrom(sender memberID) bool {
-	return !g.isAwaitingPeers() && !g.divergence.isOutvoted && !slices.Contains(g.state.Membership.GetExcluded(), uint64(sender))
+	return !g.isAwaitingPeers() && !g.digests.isOutvoted && !g.state.HasConflict && !slices.Contains(g.state.Membership.GetExcluded(), uint64(sender))
 }
 
 func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMessage) {

@@ -109,7 +109,7 @@ func (g *Group) isMemberLost(member memberID) bool {
 	isReplaced, nodeID, peer := g.host.config.IsNodeReplaced, member.GetNodeID(), g.getPeer(member)
 	isSilent := g.tick-max(peer.contactTick, g.proposals.roleChangeTick, g.placement.changeTick) >= leaderlessTicks
 	return peer.blockedQueryCount >= blockedQueryLimit || g.grantsRecreation(peer) ||
-		isSilent && isReplaced != nil && !g.placement.mayContainNode(nodeID) && isReplaced(nodeID)
+		isSilent && !g.placement.mayContainNode(nodeID) && isReplaced(nodeID)
 }
 
 func (g *Group) listProgressingLearners() []NodeID {

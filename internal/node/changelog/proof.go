@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/divergence"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
@@ -42,7 +43,7 @@ func newDiskProof() *diskProof {
 func (p *diskProof) findGreatestLog(voters []uint64) (greatest entryID) {
 	for _, voter := range voters {
 		reply := p.replies[memberID(voter)]
-		if last := (entryID{Term: reply.GetLastTerm(), Index: reply.GetLastIndex()}); greatest.IsBefore(last) {
+		if last := (raftgroup.GetLastID(reply)); greatest.IsBefore(last) {
 			greatest = last
 		}
 	}
@@ -123,6 +124,9 @@ func (g *Group) findAwaitedVoters() []uint64 {
 // queryPeers asks for the state of the other replicas, while this one is unproven or has no leader.
 // In the second case, the replies tell it if it was removed.
 func (g *Group) queryPeers() {
+	if g.state.HasConflict {
+		return
+	}
 	query := &pb.RaftStateQuery{}
 	if g.proof != nil {
 		if g.tick%retryTicks == 0 {
@@ -147,9 +151,7 @@ func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
 	slices.Sort(nodes)
 	for _, nodeID := range slices.Compact(nodes) {
 		if nodeID != g.host.config.NodeID {
-			g.host.messenger.queueMessage(nodeID, controlLane, &pb.RaftMessage{
-				GroupId: uint32(g.id), FromMemberId: uint64(g.memberID), Body: &pb.RaftMessage_Query{Query: query},
-			})
+			g.sendMessage(raftgroup.NewMemberID(nodeID, 0), &pb.RaftMessage{Body: &pb.RaftMessage_Query{Query: query}})
 		}
 	}
 }
@@ -158,18 +160,22 @@ func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
 // with an empty log, and with the membership that removed its last one, if it had any.
 func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 	group, tombstone := h.findReplica(GroupID(query.GroupId))
-	sender, reply := raftgroup.NewMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: h.attachIncarnations(tombstone.GetMembership()), IsStale: true}
+	reply := &pb.RaftStateReply{Membership: h.attachIncarnations(tombstone.GetMembership()), IsStale: true}
+	response := &pb.RaftMessage{GroupId: query.GroupId, FromMemberId: uint64(raftgroup.NewMemberID(h.config.NodeID, 0)), ToMemberId: query.FromMemberId}
 	asker, holder := memberID(query.FromMemberId), memberID(query.GetQuery().TokenHolderMemberId)
-	isHolderAwaited := holder == 0
-	if group != nil && !group.update(func() {
-		if group.isDetached() {
-			reply.Membership = h.attachIncarnations(group.state.Membership)
-			return
-		}
-		sender, reply = group.memberID, group.buildStateReply()
-		isHolderAwaited = isHolderAwaited || holder == sender && group.isHolderStillMember(asker, entryID{Term: query.GetQuery().LastTerm, Index: query.GetQuery().LastIndex})
-		group.countBlockedQuery(asker, query.GetQuery())
-	}) {
+	isHolderAwaited, isAdmitted := holder == 0, group == nil
+	if group != nil {
+		group.update(func() {
+			if group.isDetached() {
+				reply.Membership, isAdmitted = h.attachIncarnations(group.state.Membership), true
+			} else if isAdmitted = group.conflicts.admitMessage(query); isAdmitted {
+				reply, response = group.buildStateReply(), group.addressMessage(asker, response)
+				isHolderAwaited = isHolderAwaited || holder == group.memberID && group.isHolderStillMember(asker, raftgroup.GetLastID(query.GetQuery()))
+				group.countBlockedQuery(asker, query.GetQuery())
+			}
+		})
+	}
+	if !isAdmitted {
 		return
 	}
 	if reply.LastIndex == 0 {
@@ -180,12 +186,9 @@ func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 		reply.IsTokenRedeemed = h.heldTokens.redeemToken(origin, token) && (isHolderAwaited || origin.Value == token.Incarnation)
 	}
 	if reply.Nonce = query.GetQuery().Nonce; reply.Membership != nil || reply.Nonce != 0 {
+		response.Body = &pb.RaftMessage_Reply{Reply: reply}
 		// The asker's incarnation must be durable first.
-		h.wal.Append(nil, func([]wal.Location) {
-			h.messenger.queueMessage(memberID(query.FromMemberId).GetNodeID(), controlLane, &pb.RaftMessage{
-				GroupId: query.GroupId, FromMemberId: uint64(sender), ToMemberId: query.FromMemberId, Body: &pb.RaftMessage_Reply{Reply: reply},
-			})
-		})
+		h.wal.Append(nil, func([]wal.Location) { h.messenger.queueMessage(asker.GetNodeID(), controlLane, response) })
 	}
 }
 
@@ -203,6 +206,9 @@ func (g *Group) buildStateReply() *pb.RaftStateReply {
 }
 
 func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
+	if g.mayRemoveLastCopy(sender, reply) {
+		return
+	}
 	g.learnMembership(reply.Membership)
 	if !g.isStopped && g.proof != nil && reply.Nonce == g.proof.nonce && !g.precedesRecovery(reply) {
 		g.proof.replies[sender] = reply
@@ -217,6 +223,13 @@ func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
 			g.evaluateReplies()
 		}
 	}
+}
+
+// mayRemoveLastCopy reports whether reply removes this learner, but is not from a member that has its committed
+// entries. A tombstone does not show that any member still exists, and a recovery can continue from a learner.
+func (g *Group) mayRemoveLastCopy(sender memberID, reply *pb.RaftStateReply) bool {
+	return g.isLearner() && !raftgroup.ContainsMember(raftgroup.MergeMemberships(g.state.Membership, reply.Membership), g.memberID) &&
+		(!raftgroup.ContainsMember(reply.Membership, sender) || raftgroup.GetLastID(reply).IsBefore(g.log.getCommitID()))
 }
 
 // evaluateReplies ends the first phase once all replies are in. Later replies can only lower
@@ -236,7 +249,7 @@ func (g *Group) evaluateReplies() {
 	if !g.proof.hasAllReplies {
 		g.proof.hasAllReplies, g.proof.requiredLog = true, greatestLog
 		g.state.ShutdownToken, g.state.Unproven = nil, true
-		g.adoptTermAsVoted(highestTerm + 1)
+		g.adoptTermAsVoted(highestTerm + divergence.MinTermJump + drawNonzeroBits(divergence.TermJumpBits))
 	} else if greatestLog.IsBefore(g.proof.requiredLog) {
 		g.proof.requiredLog = greatestLog
 	}

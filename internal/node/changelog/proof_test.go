@@ -128,7 +128,7 @@ func testDiskOlderThanItsReplica(t *testing.T, content string) {
 	c.setPlacement(nodeA, nodeB, nodeC)
 	c.waitUntilPlaced(nodeA, nodeB, nodeC)
 	if content == "an uninitialized replica" {
-		_, err := c.getHost(addedNode).createReplica(1, nil)
+		_, err := c.getHost(addedNode).createReplica(0, 1, nil)
 		c.requireNoError(err)
 		oldDisk = c.copyDisk(addedNode)
 	}
@@ -174,7 +174,7 @@ func TestReplacementAnswersProofForForgottenVoter(t *testing.T) {
 			if scenario.isLearner {
 				c.addLearner(nodeC)
 			} else {
-				_, err := c.getHost(nodeC).createReplica(1, nil)
+				_, err := c.getHost(nodeC).createReplica(0, 1, nil)
 				c.requireNoError(err)
 			}
 			for _, nodeIndex := range scenario.rebootedNodes {
@@ -192,7 +192,7 @@ func TestReplacementAnswersProofForForgottenVoter(t *testing.T) {
 // addLearner returns once a node has an initialized learner of group 1.
 func (c *testCluster) addLearner(nodeIndex int) {
 	c.waitUntil("the learner is initialized", func() bool {
-		member, err := c.getHost(nodeIndex).createReplica(1, nil)
+		member, err := c.getHost(nodeIndex).createReplica(0, 1, nil)
 		leader, _ := c.findReplica(c.waitForLeader(1), 1)
 		leader.update(func() {
 			if next := leader.state.Membership.CloneVT(); err == nil && !raftgroup.ContainsMember(next, member) {
@@ -211,7 +211,7 @@ func TestUninitializedMemberKeepsMembershipOfEarlierTombstone(t *testing.T) {
 	c.setPlacement(nodeA, nodeB)
 	c.waitUntilPlaced(nodeA, nodeB)
 	c.waitUntil("a new member is created", func() bool {
-		_, err := c.getHost(nodeC).createReplica(1, nil)
+		_, err := c.getHost(nodeC).createReplica(0, 1, nil)
 		return err == nil
 	})
 	c.stopNode(nodeC)

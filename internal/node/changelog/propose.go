@@ -29,7 +29,7 @@ type proposalQueue struct {
 	lastSplitIndex uint64
 }
 
-// Propose appends data to the log and returns the result of applying it on this replica. After
+// Propose appends data to the log and returns the result of applying it, once ConfirmState has passed. After
 // apierror.NotLeader or apierror.Overloaded, data is certainly never applied. After
 // apierror.Unavailable, it may be.
 func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, error) {
@@ -59,10 +59,16 @@ func (g *Group) runProposal(ctx context.Context, class Class, appendEntry func()
 	}
 	select {
 	case <-appended.done:
-		return appended.result, appended.err
 	case <-ctx.Done():
 		return nil, apierror.New(apierror.Unavailable, "entry %d of group %d is not applied yet: %v", appended.id.Index, g.id, ctx.Err())
 	}
+	if appended.err != nil {
+		return nil, appended.err
+	}
+	if err := g.ConfirmState(ctx, appended.id.Index); err != nil {
+		return nil, apierror.New(apierror.Unavailable, "the result of the committed entry %d is unknown: %v", appended.id.Index, err)
+	}
+	return appended.result, nil
 }
 
 // admitProposal waits at most admissionTicks for the backlog to leave room for class. Proposals
@@ -83,7 +89,7 @@ func (g *Group) admitProposal(ctx context.Context, class Class, appendEntry func
 			g.wakeAllReplicas()
 			if !g.isLeader() {
 				err = g.newNotLeaderError(g.leader)
-			} else if g.state.Diverged || g.hasOwnRemovalInLog() {
+			} else if g.isDiverged() || g.hasOwnRemovalInLog() {
 				err = g.newNotLeaderError(0)
 			} else if err = g.checkDiskSpace(class); err != nil {
 				return

@@ -141,9 +141,7 @@ func (g *Group) wakeReplica() {
 func (g *Group) sendWakeMessages() {
 	for _, voter := range g.state.Membership.GetVoters() {
 		if memberID(voter) != g.memberID {
-			g.host.messenger.queueMessage(memberID(voter).GetNodeID(), controlLane, &pb.RaftMessage{
-				GroupId: uint32(g.id), FromMemberId: uint64(g.memberID), ToMemberId: voter, Body: &pb.RaftMessage_Wake{Wake: &pb.RaftEmpty{}},
-			})
+			g.sendMessage(memberID(voter), &pb.RaftMessage{Body: &pb.RaftMessage_Wake{Wake: &pb.RaftEmpty{}}})
 		}
 	}
 }
@@ -221,7 +219,7 @@ func (g *Group) followQuiescence(peer *peerState, body *pb.RaftProtocolMessage) 
 	case raftpb.MsgHeartbeat:
 		// A replica that the map no longer names must stay awake to learn of its removal.
 		g.isQuiescent = body.IsQuiescent && body.Term == g.state.Term && body.Commit == g.state.LastIndex &&
-			g.proof == nil && !g.state.Diverged && g.isInitialized() && g.placement.mayContainNode(g.host.config.NodeID)
+			g.proof == nil && !g.isDiverged() && g.isInitialized() && g.placement.mayContainNode(g.host.config.NodeID)
 	case raftpb.MsgHeartbeatResp:
 		peer.isQuiescent, peer.lastHeartbeat.isUnanswered = body.IsQuiescent, false
 	case raftpb.MsgApp:

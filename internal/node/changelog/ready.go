@@ -100,6 +100,7 @@ func (g *Group) writeAppend(message *raftpb.Message) {
 		g.log.putSlot(entry.GetIndex(), newLogSlot(entry))
 	}
 	if g.state.CommitIndex > previousCommitIndex && !g.isDetached() {
+		g.log.recordTermJumps(previousCommitIndex)
 		g.markCommit()
 	}
 	if mustWrite {

@@ -10,7 +10,7 @@ import (
 )
 
 // A recovery makes a group continue without a majority, which may lose acknowledged entries. Its coordinator
-// collects InspectReplicas from every surviving node, calls PlanRecovery for each group, and passes the resulting
+// collects InspectReplicas from every surviving node, plans each group with a recovery.Planner, and passes the resulting
 // memberships to RecoverGroups. It repeats that until every group is ready.
 
 // InspectReplicas describes the initialized replicas. It wakes them, so that they notice a lost leader.
@@ -23,9 +23,9 @@ func (h *Host) InspectReplicas() (reports []*pb.RaftReplicaReport) {
 			last := g.log.getLastID()
 			report := &pb.RaftReplicaReport{
 				GroupId: uint32(g.id), MemberId: uint64(g.memberID), Membership: h.attachIncarnations(g.findCommittedMembership()),
-				LastTerm: last.Term, LastIndex: last.Index, CommitIndex: g.state.CommitIndex, IsProven: g.proof == nil, IsDiverged: g.state.Diverged,
+				LastTerm: last.Term, LastIndex: last.Index, CommitIndex: g.state.CommitIndex, IsProven: g.proof == nil, IsDiverged: g.isDiverged(),
 				HasLeader: g.hasRecentLeader(), IsEstablishedLeader: g.isLeader() && g.log.getTerm(g.appliedIndex) == g.state.Term,
-				IsDetached: g.isDetached(), AppliedIndex: g.appliedIndex,
+				IsDetached: g.isDetached(), AppliedIndex: g.appliedIndex, CommitTerm: g.log.getCommitID().Term, HasConflict: g.state.HasConflict,
 			}
 			for _, proposed := range g.log.readMemberships(report.Membership.Index, last.Index) {
 				report.ProposedMembers = raftgroup.UniteMembers(report.ProposedMembers, raftgroup.ListMembers(proposed))
@@ -57,7 +57,7 @@ func (g *Group) hasRecentLeader() bool {
 	return g.isLeader() || g.leader != 0 && g.tick-g.leaderContactTick < electionTicks
 }
 
-// RecoverGroups makes this node's replicas durably adopt the memberships that PlanRecovery returned, or detaches or
+// RecoverGroups makes this node's replicas durably adopt the memberships of a recovery.Planner, or stops, detaches or
 // deletes them. The excluded members must never run again: a majority of them would form a second group.
 func (h *Host) RecoverGroups(ctx context.Context, request *pb.RecoverNodeRequest) error {
 	for _, g := range h.GetGroups() {
@@ -65,8 +65,8 @@ func (h *Host) RecoverGroups(ctx context.Context, request *pb.RecoverNodeRequest
 			switch id := uint32(g.id); {
 			case slices.Contains(request.DetachedGroupIds, id):
 				g.detachReplica(request.RecoveryNumber)
-			case slices.Contains(request.DeletedGroupIds, id) && request.Memberships[id] != nil:
-				g.removeAbandonedReplica(request.Memberships[id])
+			case slices.Contains(request.ConflictingGroupIds, id):
+				g.conflicts.recordConflict(g.getRecoveryNumber())
 			case slices.Contains(request.DeletedGroupIds, id):
 				g.removeDetachedReplica()
 			case request.Memberships[id] != nil:
@@ -110,24 +110,14 @@ func (h *Host) RecreateGroup(groupID GroupID, recoveryNumber uint64, firstEntry 
 	})
 }
 
-// RemoveEmptyReplica deletes a replica without state, of a group that a recovery has replaced by another. It would wait
-// for a snapshot for ever, and keep this node from getting replicas of the group's children.
-func (g *Group) RemoveEmptyReplica() {
+// RemoveObsoleteReplica deletes a learner or a replica without state, of a group that a recovery has replaced by another. It
+// would wait for a leader for ever, and keep this node from getting other replicas of its keys.
+func (g *Group) RemoveObsoleteReplica() {
 	g.update(func() {
-		if g.isEmpty() {
+		if g.isEmpty() || g.isLearner() && !g.isDetached() {
 			g.removeReplica()
 		}
 	})
-}
-
-// removeAbandonedReplica takes the membership from FindAbandonedReplicas. A repeated request spares the replica's
-// replacement, which has another member ID.
-func (g *Group) removeAbandonedReplica(current *pb.RaftMembership) {
-	if !g.isRemoved && slices.Contains(current.Voters, uint64(g.memberID)) {
-		// A tombstone with the replica's own membership would refuse the replacement, and spread that membership.
-		g.state.Membership, g.isRemoved = raftgroup.MergeMemberships(current, nil), true
-		g.removeReplica()
-	}
 }
 
 func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
@@ -136,6 +126,10 @@ func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
 	}
 	merged := raftgroup.MergeMemberships(g.state.Membership, membership)
 	isNew := g.recoveryNumber != number || len(merged.Excluded) != len(g.state.Membership.Excluded)
+	if g.state.HasConflict && (membership.Recovery.GetNumber() == number || membership.Recovery.GetNumber() > g.getRecoveryNumber()) {
+		isNew = true
+		g.conflicts.storeConflict(false)
+	}
 	if isNew && membership.Recovery.GetNumber() == number && raftgroup.ContainsMember(merged, g.memberID) && !g.hasRecentLeader() {
 		g.logger.Warn("operator recovery", "voters", raftgroup.CollectNodeIDs(merged.Voters), "last_index", g.state.LastIndex)
 		// A new proof drops the replies of lost members, and makes the survivors elect one with the greatest log.
@@ -146,7 +140,7 @@ func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
 		}
 	}
 	if g.adoptMembership(membership); isNew && membership.Recovery.GetNumber() == number {
-		g.forgetDivergence()
+		g.digests.resetVerdict()
 	}
 }
 

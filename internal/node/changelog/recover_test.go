@@ -7,11 +7,12 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
+	"github.com/genswitch/genswitch/internal/node/changelog/recovery"
 )
 
 const testRecoveryNumber = 7
 
-func (c *testCluster) planRecovery(groupID GroupID, survivors ...int) *RecoveryPlan {
+func (c *testCluster) planRecovery(groupID GroupID, survivors ...int) *recovery.Plan {
 	var reports []*pb.RaftReplicaReport
 	for _, nodeIndex := range survivors {
 		for _, report := range c.getHost(nodeIndex).InspectReplicas() {
@@ -20,17 +21,17 @@ func (c *testCluster) planRecovery(groupID GroupID, survivors ...int) *RecoveryP
 			}
 		}
 	}
-	return PlanRecovery(reports, testRecoveryNumber, 0)
+	return recovery.Planner{Number: testRecoveryNumber}.PlanGroup(reports)
 }
 
-func (c *testCluster) sendRecovery(nodeIndex int, groupID GroupID, plan *RecoveryPlan) {
+func (c *testCluster) sendRecovery(nodeIndex int, groupID GroupID, plan *recovery.Plan) {
 	c.requireNoError(c.getHost(nodeIndex).RecoverGroups(c.t.Context(), &pb.RecoverNodeRequest{
 		RecoveryNumber: testRecoveryNumber, Memberships: map[uint32]*pb.RaftMembership{uint32(groupID): plan.Membership},
 	}))
 }
 
 // recoverGroup returns the plan of the round in which the group has a leader.
-func (c *testCluster) recoverGroup(groupID GroupID, survivors ...int) (plan *RecoveryPlan) {
+func (c *testCluster) recoverGroup(groupID GroupID, survivors ...int) (plan *recovery.Plan) {
 	c.t.Helper()
 	c.waitUntil("the group is recovered", func() bool {
 		plan = c.planRecovery(groupID, survivors...)
@@ -144,10 +145,4 @@ func TestRecoveryKeepsEntriesThatOnlyLearnerHas(t *testing.T) {
 			c.requireValues(1, acknowledged, survivors...)
 		})
 	}
-}
-
-func TestPlanRecoveryCountsNoEmptyOrRemovedReplica(t *testing.T) {
-	empty := &pb.RaftReplicaReport{MemberId: 1, IsProven: true, Membership: &pb.RaftMembership{Index: 5, Voters: []uint64{1, 2, 3}}}
-	removed := &pb.RaftReplicaReport{MemberId: 4, IsProven: true, LastTerm: 1, LastIndex: 2, Membership: &pb.RaftMembership{Index: 1, Voters: []uint64{2, 3, 4}}}
-	require.Nil(t, PlanRecovery([]*pb.RaftReplicaReport{removed, empty}, 1, 0))
 }

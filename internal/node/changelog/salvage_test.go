@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -64,12 +66,12 @@ func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 		"a damaged segment header":         {damage: invertHeader, isServed: true},
 		"damage up to the group's end":     {damage: invertAllButLastRecord},
 		"the other holder's disk is old":   {damage: invertEntry, isOtherDiskOld: true, lacksCommitFile: true},
-		"a torn tail and an old disk":      {damage: clearLastRecord, isOtherDiskOld: true, lacksCommitFile: true},
-		"a damaged header and an old disk": {damage: invertHeader, isOtherDiskOld: true, lacksCommitFile: true},
+		"a torn tail and an old disk":      {damage: clearLastRecord, isOtherDiskOld: true, lacksCommitFile: true, isServed: true},
+		"a damaged header and an old disk": {damage: invertHeader, isOtherDiskOld: true, lacksCommitFile: true, isServed: true},
 		"a damaged tail and an old disk":   {damage: invertTail, isOtherDiskOld: true, lacksCommitFile: true},
 		"a zeroed tail and an old disk":    {damage: clearTail, isOtherDiskOld: true},
 		"a zeroed start":                   {damage: clearFirstRecord, isServed: true},
-		"a zeroed start and an old disk":   {damage: clearFirstRecord, isOtherDiskOld: true, lacksCommitFile: true},
+		"a zeroed start and an old disk":   {damage: clearFirstRecord, isOtherDiskOld: true, lacksCommitFile: true, isServed: true},
 
 		"a zeroed tail, an old disk and no commit file": {damage: clearTail, isOtherDiskOld: true, lacksCommitFile: true, isWriteLost: true},
 	} {
@@ -92,13 +94,8 @@ func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 			if scenario.lacksCommitFile {
 				c.requireNoError(c.nodes[nodeA].disk.Remove("/log/" + commitFileName))
 			}
-			c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeA].id))
-			salvaged, err := SalvageLog(c.nodes[nodeA].disk, "/log", c.markDirectory, c.nodes[nodeA].id)
-			c.requireNoError(err)
-			c.eraseDisk(nodeA)
-			c.configure = func(config *Config) { config.SalvagedLog = salvaged }
-			c.startNode(nodeA)
-			if c.configure = nil; scenario.isOtherDiskOld {
+			c.replaceByEmptyDiskWithSalvagedLog()
+			if scenario.isOtherDiskOld {
 				c.nodes[nodeB].disk = oldDisk
 			}
 			c.rebootNode(nodeB)
@@ -163,7 +160,7 @@ func TestSalvageBoundsLastTermDespiteLaterVotes(t *testing.T) {
 	encodeEntry := func(term, index uint64) wal.Record {
 		return encodeEntryRecord(1, &raftpb.Entry{Term: &term, Index: &index})
 	}
-	initial := entryID{Term: 1, Index: bootstrapIndex}
+	initial := entryID{Term: 1, Index: raftgroup.BootstrapIndex}
 	first, overwriting, vote := encodeEntry(2, 2), encodeEntry(3, 3), encodeState(5, 3, initial)
 	common := []wal.Record{encodeState(1, 1, initial), first, encodeEntry(2, 3), encodeState(2, 3, initial)}
 	overwrite := []wal.Record{overwriting, encodeState(3, 3, initial), vote}
@@ -201,8 +198,81 @@ func TestSalvageBoundsLastTermDespiteLaterVotes(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, salvaged.Replicas, 1)
 			reply := salvaged.Replicas[0].Reply
-			require.Equal(t, scenario.expected, entryID{Term: reply.LastTerm, Index: reply.LastIndex})
+			require.Equal(t, scenario.expected, raftgroup.GetLastID(reply))
 			require.EqualValues(t, 5, reply.Term)
 		})
 	}
+}
+
+// replaceByEmptyDiskWithSalvagedLog starts the stopped A after a reboot, as package node does with a corrupt log.
+func (c *testCluster) replaceByEmptyDiskWithSalvagedLog() {
+	c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeA].id))
+	salvaged, err := SalvageLog(c.nodes[nodeA].disk, "/log", c.markDirectory, c.nodes[nodeA].id)
+	c.requireNoError(err)
+	c.eraseDisk(nodeA)
+	c.configure = func(config *Config) { config.SalvagedLog = salvaged }
+	c.startNode(nodeA)
+	c.configure = nil
+}
+
+// The leader's log is the longest by an entry that was never acknowledged.
+func TestLongestLogIsCompletedFromPeersUnlessItsDamagedEntryIsOnNone(t *testing.T) {
+	for name, isOnPeers := range map[string]bool{"the peers have the entry": true, "no peer has the entry": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithLeaderA(t, 3)
+			c.lastValue.Store(0x0123456789abcdef)
+			acknowledged := c.appendValues(1, 3, 0)
+			c.requireValues(1, acknowledged, nodeA, nodeB, nodeC)
+			const unacknowledged = 0xfedcba9876543210
+			// B and C must neither get the entry, nor elect a leader afterwards.
+			var isNetworkDown atomic.Bool
+			c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
+				return !isNetworkDown.Load() && !slices.ContainsFunc(message.GetProtocol().GetEntries(), func(entry *pb.RaftEntry) bool { return bytes.Equal(entry.Data, encodeValue(unacknowledged, 0)) })
+			})
+			leader, _ := c.findReplica(nodeA, 1)
+			c.waitUntil("A has logged the entry", func() (isLogged bool) {
+				leader.update(func() {
+					if isLogged = leader.node.Propose(encodeValue(unacknowledged, 0)) == nil; isLogged {
+						isNetworkDown.Store(true)
+						leader.processReady()
+						leader.stopReplica()
+					}
+				})
+				return isLogged
+			})
+			c.requireNoError(c.getHost(nodeA).waitUntilDurable(c.getHost(nodeA).appendRecords()))
+			c.stopNode(nodeB, nodeC, nodeA)
+			c.network.filterMessage.Store(nil)
+			damaged := uint64(unacknowledged)
+			if isOnPeers {
+				damaged = acknowledged[0]
+			}
+			c.damageLog(nodeA, damaged, func(data []byte, entryOffset int) { invertBytes(data[entryOffset:][:1]) })
+			c.replaceByEmptyDiskWithSalvagedLog()
+			c.rebootNode(nodeB)
+			c.rebootNode(nodeC)
+			if !isOnPeers {
+				c.requireNoService(1, nodeB, nodeC)
+				c.recoverGroup(1, nodeB, nodeC)
+			}
+			c.requireValues(1, acknowledged, nodeB, nodeC)
+		})
+	}
+}
+
+func TestSalvagedTailLinksEntriesOfDifferentTermsOnlyWithoutDamage(t *testing.T) {
+	buildTail := func(damageCount int, ids ...entryID) []*pb.RaftEntry {
+		var tail salvagedTail
+		for i, id := range ids {
+			tail.addEntry(&raftpb.Entry{Term: &id.Term, Index: &id.Index}, min(i, damageCount))
+		}
+		return tail.entries
+	}
+	last, sameTerm, laterTerm := entryID{Term: 5, Index: 91}, entryID{Term: 5, Index: 92}, entryID{Term: 6, Index: 92}
+	require.Len(t, findExtension(buildTail(0, last, laterTerm), last), 1)
+	require.Len(t, findExtension(buildTail(0, sameTerm), last), 1)
+	require.Len(t, findExtension(buildTail(1, last, sameTerm), entryID{Term: 5, Index: 90}), 2)
+	require.Empty(t, findExtension(buildTail(1, last, laterTerm), last), "the damaged record may have replaced entry 91")
+	require.Empty(t, findExtension(buildTail(0, last, sameTerm), entryID{Term: 4, Index: 91}))
+	require.Empty(t, findExtension(buildTail(0, sameTerm), entryID{Term: 5, Index: 90}))
 }

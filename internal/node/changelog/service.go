@@ -109,7 +109,7 @@ func (s raftService) CreateReplica(_ context.Context, request *pb.RaftCreateRepl
 	if err := s.host.acceptEnvelope(request.Envelope); err != nil {
 		return nil, err
 	}
-	member, err := s.host.createReplica(GroupID(request.GroupId), request.Membership)
+	member, err := s.host.createReplica(NodeID(request.Envelope.Sender.GetNodeId()), GroupID(request.GroupId), request.Membership)
 	if err != nil {
 		return nil, err
 	}

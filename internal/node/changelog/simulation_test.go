@@ -255,7 +255,7 @@ func runSplitSimulation(t *testing.T, seed uint64) {
 	lagging, unapplied := initialVoters[0], initialVoters[1]
 	c.stopNode(lagging)
 	c.withholdCommitIndex(unapplied)
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.waitUntil("the split is committed", c.proposeSplit)
 	c.stopNode(unapplied, initialVoters[2])
 	c.startNode(initialVoters[2])
 	c.network.setFilter(func(_ link, message *pb.RaftMessage) bool { return GroupID(message.GroupId) == parentID })

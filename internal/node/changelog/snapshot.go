@@ -16,6 +16,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/divergence"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
@@ -89,7 +90,7 @@ func (g *Group) captureSnapshot(header *pb.RaftSnapshotHeader) (Snapshot, error)
 		// The membership can be ahead of the state. It is committed, but the leader may need the recipient to apply it.
 		membership := g.state.Membership
 		// A split's child has state before its first entry, which it may be unable to commit without the recipient.
-		hasState := g.appliedIndex > bootstrapIndex || len(membership.GetAncestors()) > 0
+		hasState := g.appliedIndex > raftgroup.BootstrapIndex || len(membership.GetAncestors()) > 0
 		if g.isLeader() && !g.isRestoring() && hasState {
 			header.LeaderTerm, header.Membership = g.state.Term, g.host.attachIncarnations(membership)
 			header.LastIndex, header.LastTerm = g.appliedIndex, g.log.getTerm(g.appliedIndex)
@@ -122,7 +123,7 @@ func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (er
 		return err
 	}
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
-	if err := g.waitForConfirmedDigest(header.LastIndex, recipient); err != nil {
+	if err := g.digests.waitUntilSnapshotIsAllowed(header.LastIndex, recipient); err != nil {
 		return err
 	}
 
@@ -187,9 +188,13 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 	defer cancel()
 	sender, snapshot := memberID(header.FromMemberId), &incomingSnapshot{id: drawNonzeroBits(64), header: header, cancelTransfer: cancel}
 	snapshot.measureFreedBytes = sync.OnceValues(g.measureStoredBytes)
+	history := divergence.NewHistory(raftgroup.GetLastID(header), header.Membership)
+	isAdmitted := func() bool {
+		return g.conflicts.admitHistory(sender.GetNodeID(), history, header.FromMemberId) && g.acceptsMessagesFrom(sender)
+	}
 	isStarted := false
 	g.update(func() {
-		if isStarted = g.incomingSnapshot == nil && header.LeaderTerm >= g.state.Term && g.acceptsMessagesFrom(sender); isStarted {
+		if isStarted = isAdmitted() && g.incomingSnapshot == nil && header.LeaderTerm >= g.state.Term; isStarted {
 			g.incomingSnapshot = snapshot
 		}
 	})
@@ -205,10 +210,10 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 		err = g.prepareToDiscardState(ctx, header.Membership.GetSplits(), header.LastIndex)
 	}
 	g.update(func() {
-		if err == nil && g.acceptsMessagesFrom(sender) && !g.host.incarnations.isFenced(header.Envelope.GetSender()) {
+		if err == nil && isAdmitted() && !g.host.incarnations.isFenced(header.Envelope.GetSender()) {
 			g.host.learnIncarnations(header.Membership.GetIncarnations()...)
 			message := convertToRaftMessage(sender, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgSnap), Term: header.LeaderTerm})
-			message.Snapshot = newRaftSnapshot(entryID{Term: header.LastTerm, Index: header.LastIndex}, header.Membership)
+			message.Snapshot = newRaftSnapshot(history.Commit, header.Membership)
 			g.stepRaft(message)
 			g.processReady()
 		}
@@ -236,7 +241,7 @@ func (g *Group) cancelObsoleteSnapshot() {
 func (g *Group) acceptSnapshot() *incomingSnapshot {
 	snapshot, previousMembership := g.incomingSnapshot, g.state.Membership
 	snapshot.isAccepted = true
-	g.log.resetToSnapshot(entryID{Term: snapshot.header.LastTerm, Index: snapshot.header.LastIndex})
+	g.log.resetToSnapshot(raftgroup.GetLastID(snapshot.header))
 	g.state.SnapshotId, g.state.Membership = snapshot.id, snapshot.header.Membership
 	g.configureRaft(raftgroup.MergeMemberships(g.state.Membership, previousMembership))
 	g.abandonProposals("a snapshot replaced the log")
@@ -261,7 +266,7 @@ func (g *Group) restoreSnapshot(snapshot *incomingSnapshot) error {
 		return err
 	}
 	g.logger.Info("restored snapshot", "index", index)
-	resetDigests := g.loadDigest(index)
+	resetDigests := g.digests.loadDigest(index)
 	g.update(func() {
 		g.incomingSnapshot = nil
 		g.appliedIndex = index

@@ -17,9 +17,9 @@ type Split struct {
 	ID GroupID
 	// Index is the index of the entry in the parent's log.
 	Index uint64
-	// Term and Voters are the InitialMembers that the entry carries.
-	Term   uint64
-	Voters []uint64
+	// Term, Voters and Learners are the InitialMembers that the entry carries.
+	Term             uint64
+	Voters, Learners []uint64
 	// HasState means that OpenStateMachine has not been called for ID, and would return the child's
 	// initial state, which is durable. It is false if a snapshot took the place of the entry.
 	HasState bool
@@ -44,6 +44,8 @@ type InitialMembers struct {
 	// Voters are the parent's voters. The first is its leader, which campaigns at once in the child.
 	// Without any, the child's state is discarded.
 	Voters []uint64
+	// Learners are the parent's learners. Each keeps its copy of the child until the child's leader removes it.
+	Learners []uint64
 	// IgnoresPlacement permits the split while the voters are not the placement yet.
 	IgnoresPlacement bool
 }
@@ -52,7 +54,11 @@ type InitialMembers struct {
 func (g *Group) GetInitialMembers() InitialMembers {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return InitialMembers{Term: g.state.Term, Voters: g.listInitialVoters()}
+	initial := InitialMembers{Term: g.state.Term, Voters: g.listInitialVoters()}
+	if !g.isDetached() {
+		initial.Learners = g.state.Membership.GetLearners()
+	}
+	return initial
 }
 
 func (g *Group) listInitialVoters() []uint64 {
@@ -193,18 +199,19 @@ func (h *Host) createChild(split Split, parent splitParent) error {
 		return nil
 	}
 	// A recovery of the parent does not extend to the child, which may have continued on other nodes.
-	membership := &pb.RaftMembership{Index: bootstrapIndex, Voters: split.Voters, Ancestors: parent.lineage}
-	if tombstone == nil && slices.Contains(membership.Voters, parent.memberID) {
+	membership := &pb.RaftMembership{Index: raftgroup.BootstrapIndex, Voters: split.Voters, Learners: split.Learners, Ancestors: parent.lineage}
+	if tombstone == nil && (slices.Contains(split.Voters, parent.memberID) || split.HasState && slices.Contains(split.Learners, parent.memberID)) {
 		// Without the state, the member still votes, so that the child has the majority that its parent has.
+		// Its terms continue from the parent's, so that the children of two histories differ too.
 		state := &pb.RaftReplicaState{
-			MemberId: parent.memberID, Membership: membership, Term: 1, Diverged: parent.isDiverged && split.HasState,
+			MemberId: parent.memberID, Membership: membership, Term: max(split.Term, 1), Diverged: parent.isDiverged && split.HasState,
 			Unproven: split.Index <= parent.provenIndex, Stale: split.Index <= min(parent.provenIndex, parent.staleIndex),
 		}
 		if state.Unproven {
 			state.MarkedCommit = h.commits.getCommit(split.ID)
 		}
 		if split.HasState {
-			state.TruncatedTerm, state.TruncatedIndex, state.LastIndex, state.CommitIndex = 1, bootstrapIndex, bootstrapIndex, bootstrapIndex
+			state.TruncatedTerm, state.TruncatedIndex, state.LastIndex, state.CommitIndex = 1, raftgroup.BootstrapIndex, raftgroup.BootstrapIndex, raftgroup.BootstrapIndex
 		}
 		return h.createGroup(split.ID, state)
 	}

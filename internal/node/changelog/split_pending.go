@@ -41,7 +41,7 @@ func (g *Group) applyPendingSplits(ctx context.Context, splits []*pb.RaftSplit) 
 					hasUnappliedEntry = true
 					g.commitThrough(split.Index)
 				} else {
-					missedSplits = append(missedSplits, Split{ID: GroupID(split.GroupId), Index: split.Index, Voters: split.Voters})
+					missedSplits = append(missedSplits, Split{ID: GroupID(split.GroupId), Index: split.Index, Term: split.Term, Voters: split.Voters})
 				}
 			}
 		})

@@ -39,7 +39,7 @@ func startWithUnappliedSplit(t *testing.T, nodeCount int) (c *testCluster, inher
 	c, inherited = startParent(t, 1, nodeCount)
 	c.stopNode(nodeC)
 	c.withholdCommitIndex(nodeB)
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.waitUntil("the split is committed", c.proposeSplit)
 	// A leader that remembers the log of B would send the commit index in a heartbeat.
 	c.stopNode(nodeB, nodeA)
 	c.network.filterMessage.Store(nil)
@@ -56,7 +56,7 @@ func (c *testCluster) stopReplica(nodeIndex int, groupID GroupID) {
 // truncateAppliedEntries discards all entries that a replica has applied, so that a follower needs a snapshot.
 func (c *testCluster) truncateAppliedEntries(group *Group) {
 	index := group.GetStatus().AppliedIndex
-	c.requireNoError(group.syncStateMachine(index))
+	c.requireNoError(group.syncStateMachine())
 	group.update(func() { group.vacateSegments(0, index) })
 }
 
@@ -105,7 +105,7 @@ func TestInitialVoterAppliesSplitEntryBeforeItsRemoval(t *testing.T) {
 func TestRemovedInitialVoterWithoutSplitEntryCreatesEmptyVoter(t *testing.T) {
 	c, inherited := startParent(t, 1, 5)
 	c.stopNode(nodeC)
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.waitUntil("the split is committed", c.proposeSplit)
 	c.moveParent(1, nodeA, nodeB, nodeD)
 	c.moveParent(2, nodeA, nodeD, nodeE)
 	c.waitUntil("B has removed the parent", func() bool { return c.getHost(nodeB).GetGroup(parentID) == nil })
@@ -114,7 +114,7 @@ func TestRemovedInitialVoterWithoutSplitEntryCreatesEmptyVoter(t *testing.T) {
 	c.requireValues(childID, append(inherited, c.appendValues(childID, 1, 0)...), nodeB, nodeC)
 }
 
-func TestRemoveEmptyReplicaKeepsReplicaWithState(t *testing.T) {
+func TestRemoveObsoleteReplicaKeepsReplicaWithState(t *testing.T) {
 	c, inherited := startParent(t, 1, 3)
 	c.requireValues(parentID, inherited, nodeA)
 	host := c.getHost(nodeA)
@@ -122,23 +122,23 @@ func TestRemoveEmptyReplicaKeepsReplicaWithState(t *testing.T) {
 	voters := parent.GetInitialMembers().Voters
 	c.requireNoError(parent.applyPendingSplits(t.Context(), []*pb.RaftSplit{{GroupId: uint32(childID), Index: 1 << 20, Voters: voters}}))
 	grandchild := &pb.RaftMembership{Voters: voters, Ancestors: []uint32{uint32(childID), uint32(parentID)}}
-	if _, err := host.createReplica(childID+1, grandchild); !apierror.HasCode(err, apierror.ReplicaNotReady) {
+	if _, err := host.createReplica(0, childID+1, grandchild); !apierror.HasCode(err, apierror.ReplicaNotReady) {
 		t.Fatalf("createReplica returned %v beside an empty ancestor, expected ReplicaNotReady", err)
 	}
 	for _, group := range host.GetGroups() {
-		group.RemoveEmptyReplica()
+		group.RemoveObsoleteReplica()
 	}
-	_, err := host.createReplica(childID+1, grandchild)
+	_, err := host.createReplica(0, childID+1, grandchild)
 	c.requireNoError(err)
 	if host.GetGroup(parentID) != parent {
-		t.Fatal("RemoveEmptyReplica removed a replica with state")
+		t.Fatal("RemoveObsoleteReplica removed a replica with state")
 	}
 }
 
 func TestRemovedInitialVoterIsNoSecondOldDisk(t *testing.T) {
 	c, inherited := startParent(t, 1, 4)
 	c.stopNode(nodeC)
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.waitUntil("the split is committed", c.proposeSplit)
 	c.requireValues(childID, inherited, nodeB)
 	oldDisk := c.copyDisk(nodeB)
 	inherited = append(inherited, c.appendValues(childID, 1, 0)...)

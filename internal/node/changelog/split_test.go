@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,12 +17,12 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-// A test machine splits at most once. The entry is splitMarker, its term and three voters, and the list gets
+// A test machine splits at most once. The entry is splitMarker, its term, three voters and a learner or 0, and the list gets
 // those and the entry's index.
 const (
 	splitMarker           = math.MaxUint64
 	parentID, childID     = GroupID(1), GroupID(2)
-	splitEntryValueCount  = 5
+	splitEntryValueCount  = 6
 	truncatingValueCount  = 100
 	truncatingValueLength = 4 << 10
 )
@@ -37,7 +38,7 @@ func (m *testMachine) applySplit(entry Entry) error {
 	}
 	split, err := openTestMachine(m.filesystem, childID)
 	if err == nil && split.appliedIndex == 0 {
-		err = split.replaceState(bootstrapIndex, m.values)
+		err = split.replaceState(raftgroup.BootstrapIndex, m.values)
 	}
 	if err != nil {
 		return err
@@ -59,7 +60,10 @@ func (m *testMachine) TakeSplits() ([]Split, error) {
 		return nil, err
 	}
 	end := start + splitEntryValueCount
-	return []Split{{ID: childID, Term: values[start+1], Voters: values[start+2 : end], Index: values[end], HasState: split.appliedIndex == bootstrapIndex}}, nil
+	return []Split{{
+		ID: childID, Term: values[start+1], Voters: values[start+2 : end-1], Learners: raftgroup.SubtractMembers(values[end-1:end], 0),
+		Index: values[end], HasState: split.appliedIndex == raftgroup.BootstrapIndex,
+	}}, nil
 }
 
 func (m *testMachine) ReserveSnapshot(io.Reader) error { return nil }
@@ -67,15 +71,16 @@ func (m *testMachine) ReserveSnapshot(io.Reader) error { return nil }
 func proposeSplitEntry(group *Group, initial InitialMembers) error {
 	ctx, cancel := context.WithTimeout(context.Background(), observationPeriod)
 	defer cancel()
-	data, _ := binary.Append(nil, binary.LittleEndian, append([]uint64{splitMarker, initial.Term}, initial.Voters...))
+	data, _ := binary.Append(nil, binary.LittleEndian, slices.Concat([]uint64{splitMarker, initial.Term}, initial.Voters, []uint64{cmp.Or(initial.Learners...)}))
 	_, err := group.ProposeSplit(ctx, data, initial)
 	return err
 }
 
-// proposeSplit makes one attempt on each node.
-func (c *testCluster) proposeSplit() (isAcknowledged bool) {
+// proposeSplit makes one attempt on each node. It also succeeds if no majority applies the entry.
+func (c *testCluster) proposeSplit() (isCommitted bool) {
 	for nodeIndex := range c.nodes {
-		if group, _ := c.findReplica(nodeIndex, parentID); group != nil && proposeSplitEntry(group, group.GetInitialMembers()) == nil {
+		group, machine := c.findReplica(nodeIndex, parentID)
+		if group != nil && (proposeSplitEntry(group, group.GetInitialMembers()) == nil || slices.Contains(machine.getValues(), splitMarker)) {
 			return true
 		}
 	}
@@ -102,7 +107,7 @@ func TestSplitSurvivesPowerCutAtAnyStep(t *testing.T) {
 			isAcknowledged := <-proposed
 			c.startNode(nodeA, nodeB, nodeC)
 			if !isAcknowledged {
-				c.waitUntil("the split is acknowledged", c.proposeSplit)
+				c.waitUntil("the split is committed", c.proposeSplit)
 			}
 			c.requireValues(childID, append(inherited, c.appendValues(childID, 2, 0)...), nodeA, nodeB, nodeC)
 		})
@@ -114,7 +119,7 @@ func TestSplitSurvivesPowerCutAtAnyStep(t *testing.T) {
 func TestOldDiskRecreatesSplitUnproven(t *testing.T) {
 	c, acknowledged := startParent(t, 1, 3)
 	oldDisk := c.copyDisk(nodeB)
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.waitUntil("the split is committed", c.proposeSplit)
 	c.requireValues(childID, acknowledged, nodeA, nodeB, nodeC)
 	c.setIsolated(nodeC, true)
 	acknowledged = append(acknowledged, c.appendValues(childID, 1, 0)...)
@@ -141,7 +146,7 @@ func TestOldDiskRecreatesSplitUnproven(t *testing.T) {
 func TestReplicaThatMissesSplitEntryStillVotes(t *testing.T) {
 	c, acknowledged := startParent(t, 1, 3)
 	c.stopNode(nodeC)
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.waitUntil("the split is committed", c.proposeSplit)
 	acknowledged = append(acknowledged, c.appendValues(childID, 1, 0)...)
 	c.truncateParentLog(nodeA, nodeB)
 	// Without C's vote, the child has no leader that could replace C.
@@ -153,7 +158,7 @@ func TestReplicaThatMissesSplitEntryStillVotes(t *testing.T) {
 
 func TestRestartDoesNotRecreateRemovedSplit(t *testing.T) {
 	c, inherited := startParent(t, 1, 4)
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.waitUntil("the split is committed", c.proposeSplit)
 	c.requireValues(childID, inherited, nodeA, nodeB, nodeC)
 	c.waitUntil("the split has left C", func() bool {
 		for nodeIndex := range c.nodes {
@@ -180,7 +185,7 @@ func TestLeaderDoesNotReplaceVoterWhoseParentLags(t *testing.T) {
 	c.waitUntil("A leads", func() bool { return c.getStatus(nodeA, parentID).IsLeader })
 	parent, machine := c.findReplica(nodeC, parentID)
 	machine.applyGate.Lock()
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.waitUntil("the split is committed", c.proposeSplit)
 	acknowledged = append(acknowledged, c.appendValues(childID, 1, 0)...)
 	start := time.Now()
 	c.waitUntil("the leader has tried to replace C", func() bool { return time.Since(start) > 2*observationPeriod })
@@ -199,8 +204,8 @@ func TestSplitSendsItsInitialStateToEmptyMember(t *testing.T) {
 	_, machine := c.findReplica(nodeB, parentID)
 	machine.applyGate.Lock()
 	defer machine.applyGate.Unlock()
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
-	c.truncateParentLog(nodeA)
+	c.waitUntil("the split is committed", c.proposeSplit)
+	c.requireNoError(c.getHost(nodeA).PurgeLog(t.Context()))
 	c.startNode(nodeC)
 	acknowledged = append(acknowledged, c.appendValues(childID, 1, 0)...)
 	c.requireValues(childID, acknowledged, nodeC, nodeA)
@@ -246,7 +251,7 @@ func TestVoterThatIsBeingReplacedIsNoInitialVoter(t *testing.T) {
 // The child's log starts from the inherited state, so replaying it on an empty one would lose that.
 func TestSplitWithoutItsInitialStateIsCorrupt(t *testing.T) {
 	c, inherited := startParent(t, 1, 3)
-	c.waitUntil("the split is acknowledged", c.proposeSplit)
+	c.waitUntil("the split is committed", c.proposeSplit)
 	c.requireValues(childID, inherited, nodeA, nodeB, nodeC)
 	_, machine := c.findReplica(nodeA, childID)
 	c.stopNode(nodeA)
@@ -260,7 +265,7 @@ func TestGroupIsNotCreatedOnLaterState(t *testing.T) {
 	c, inherited := startParent(t, 1, 3)
 	machine, err := openTestMachine(c.nodes[nodeA].disk, childID)
 	c.requireNoError(err)
-	c.requireNoError(machine.replaceState(bootstrapIndex+1, inherited))
+	c.requireNoError(machine.replaceState(raftgroup.BootstrapIndex+1, inherited))
 	parent, _ := c.findReplica(nodeA, parentID)
 	split := Split{ID: childID, Index: 2, Voters: parent.GetInitialMembers().Voters, HasState: true}
 	if err := c.getHost(nodeA).createChild(split, splitParent{memberID: split.Voters[0]}); !errors.Is(err, ErrCorrupt) {

@@ -154,7 +154,7 @@ func TestPlannedStopDuringSplitNeedsNoDeadVoter(t *testing.T) {
 			c, inherited := startParent(t, 1, 3)
 			c.stopNode(nodeA)
 			c.withholdCommitIndex(nodeB)
-			c.waitUntil("the split is acknowledged", c.proposeSplit)
+			c.waitUntil("the split is committed", c.proposeSplit)
 			parent, _ := c.findReplica(nodeB, parentID)
 			parent.update(func() { parent.isApplyPaused = true })
 			c.network.filterMessage.Store(nil)

@@ -104,6 +104,8 @@ type GroupStatus struct {
 	AwaitedNodes []NodeID
 	// HasStaleMajority means that a majority of the voters have old disks, so the proof needs RecoverGroups.
 	HasStaleMajority bool
+	// HasConflict means that the group has two histories, so the replica needs RecoverGroups.
+	HasConflict bool
 	// RecoveryNumber identifies the last recovery that forced the membership, or is 0.
 	RecoveryNumber uint64
 	// LogBytes is the size of the retained log entries.

@@ -66,6 +66,7 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 		return nil, err
 	}
 
+	r.visibleIndex.Store(entry.Index)
 	previous := r.state.Load()
 	if previous == nil && record.InitialRange != nil && record.Configuration != nil {
 		if err := r.checkInitialRange(keyspace.DecodeRange(record.InitialRange)); err != nil {
@@ -93,7 +94,6 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	}
 
 	next := *previous
-	r.visibleIndex.Store(entry.Index)
 	result = &applyResult{index: entry.Index, state: &next}
 	if err := r.writeRecord(batch, record, result); err != nil {
 		return nil, err

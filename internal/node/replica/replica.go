@@ -96,6 +96,7 @@ func (r *replica) loadState() error {
 	}
 	r.stored, r.reportedSplitCount = stored, 0
 	r.startedSplitCount.Store(int64(len(stored.Splits)))
+	r.visibleIndex.Store(stored.AppliedIndex)
 	if configuration == nil {
 		return nil
 	}

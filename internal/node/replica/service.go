@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -180,12 +181,13 @@ func serveRead[Response any](ctx context.Context, s *Service, partition uint32, 
 	})
 }
 
-// confirmRead returns readErr if that is not nil. It follows a read, which may have seen records that are later than its barrier.
+// confirmRead follows a read, which may have seen records that are later than its barrier. An error such as a missing
+// document or a wrong range reflects those too, so it returns readErr only once they are confirmed.
 func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, readErr error) error {
-	if readErr != nil || fault.IsPlanted(fault.SkipReadBarrier) {
+	if fault.IsPlanted(fault.SkipReadBarrier) || IsCorruption(readErr) || apierror.HasCode(readErr, apierror.Overloaded) || apierror.HasCode(readErr, apierror.ReplicaNotReady) {
 		return readErr
 	}
-	return group.ConfirmState(ctx, r.visibleIndex.Load())
+	return cmp.Or(group.ConfirmState(ctx, r.visibleIndex.Load()), readErr)
 }
 
 func (s *Service) waitForReadBarriers(ctx context.Context, groups ...*changelog.Group) error {

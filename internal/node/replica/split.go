@@ -107,6 +107,7 @@ func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Spl
 		return nil, err
 	}
 	child := &replica{registry: s, id: id, stored: stored}
+	child.visibleIndex.Store(stored.AppliedIndex)
 	child.applyMutex.Lock()
 	s.addReplica(child)
 	return child, nil
@@ -173,7 +174,9 @@ func (r *replica) TakeSplits() (splits []changelog.Split, err error) {
 		if err != nil {
 			return nil, err
 		}
-		splits = append(splits, changelog.Split{ID: changelog.GroupID(split.ChildId), Index: split.Index, Term: split.Term, Voters: split.Voters, HasState: hasState})
+		splits = append(splits, changelog.Split{
+			ID: changelog.GroupID(split.ChildId), Index: split.Index, Term: split.Term, Voters: split.Voters, Learners: split.Learners, HasState: hasState,
+		})
 	}
 	r.reportedSplitCount = len(r.stored.Splits)
 	return splits, nil

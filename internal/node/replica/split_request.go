@@ -38,9 +38,9 @@ func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartition
 		}
 		initial := group.GetInitialMembers()
 		if initial.IgnoresPlacement = request.IsRecovery; request.DiscardsChild {
-			initial.Voters = nil
+			initial.Voters, initial.Learners = nil, nil
 		}
-		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Term: initial.Term, Voters: initial.Voters}
+		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Term: initial.Term, Voters: initial.Voters, Learners: initial.Learners}
 		result, err := submitRecord(&pb.Record{Split: split}, func(data []byte) (any, error) {
 			if isDetached {
 				group.AppendDetachedEntry(data)

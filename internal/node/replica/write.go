@@ -111,9 +111,6 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 		if err != nil {
 			return nil, err
 		}
-		if err := group.ConfirmState(ctx, result.index); err != nil {
-			return nil, apierror.New(apierror.Unavailable, "the result of a committed write is unknown: %v", err)
-		}
 		if fault.IsPlanted(fault.ApplyRefusedWrites) {
 			return nil, apierror.New(apierror.Overloaded, "partition %d refuses a write that it has applied", r.id)
 		}

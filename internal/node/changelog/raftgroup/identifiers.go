@@ -22,3 +22,15 @@ type EntryID struct{ Term, Index uint64 }
 func (e EntryID) IsBefore(other EntryID) bool {
 	return e.Term < other.Term || e.Term == other.Term && e.Index < other.Index
 }
+
+// BootstrapIndex is the index of a group's empty initial state. No log holds an entry for it, so
+// every later member starts from a snapshot, which brings the membership.
+const BootstrapIndex = 1
+
+// GetLastID returns the ID of the last entry of the log or snapshot that message describes.
+func GetLastID(message interface {
+	GetLastTerm() uint64
+	GetLastIndex() uint64
+}) EntryID {
+	return EntryID{Term: message.GetLastTerm(), Index: message.GetLastIndex()}
+}

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -34,19 +35,40 @@ func UniteMembers(members, others []uint64) []uint64 {
 	return slices.Concat(members, SubtractMembers(others, members...))
 }
 
-// MergeMemberships returns the newer of two committed memberships, with the recoveries
-// of both. It returns current if that leaves no voter.
+// MergeMemberships returns the newer of two committed memberships of one history, with the recoveries
+// and term jumps of both. It returns current if that leaves no voter.
 func MergeMemberships(current, other *pb.RaftMembership) *pb.RaftMembership {
 	merged := current.CloneVT()
 	if other.GetIndex() > current.Index {
 		merged = other.CloneVT()
 		merged.Splits = MergeSplits(current.Splits, merged.Splits)
 	}
-	merged.Incarnations = nil
+	ownRecoveryNumber := merged.Recovery.GetNumber()
 	if mergeRecoveries(merged, current, other); len(merged.Voters) == 0 {
 		return current
 	}
+	// A recovery may have lost the entries that a membership from before it names.
+	if ownRecoveryNumber < merged.Recovery.GetNumber() {
+		merged.Term = 0
+	}
+	merged.Incarnations, merged.TermJumps = nil, nil
+	for _, source := range []*pb.RaftMembership{current, other} {
+		if source.GetRecovery().GetNumber() == merged.Recovery.GetNumber() {
+			merged.TermJumps = MergeTermJumps(merged.TermJumps, source.GetTermJumps())
+		}
+	}
 	return merged
+}
+
+// maxTermJumpCount bounds the size of a membership, which every append to the write-ahead log contains.
+const maxTermJumpCount = 8
+
+// MergeTermJumps returns the latest maxTermJumpCount of the jumps in two lists.
+func MergeTermJumps(jumps, others []*pb.RaftTermJump) []*pb.RaftTermJump {
+	merged := slices.Concat(jumps, others)
+	slices.SortFunc(merged, func(a, b *pb.RaftTermJump) int { return cmp.Compare(a.Index, b.Index) })
+	merged = slices.CompactFunc(merged, (*pb.RaftTermJump).EqualVT)
+	return merged[max(len(merged)-maxTermJumpCount, 0):]
 }
 
 // MergeSplits returns the union of two lists.

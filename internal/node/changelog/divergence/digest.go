@@ -1,4 +1,4 @@
-package changelog
+package divergence
 
 import (
 	"slices"
@@ -11,8 +11,6 @@ const (
 	retainedDigestCount = 128
 	// maxPendingDigestCount bounds the digests of one peer that wait for this replica to apply their indexes.
 	maxPendingDigestCount = 16
-	// digestTimeoutTicks is how long a peer may take to apply a committed index before it is no longer waited for.
-	digestTimeoutTicks = electionTicks
 )
 
 // digestHistory holds the digests of the last applied indexes, from firstIndex on.
@@ -35,6 +33,8 @@ type digestComparison struct {
 	// index is the last at which they were equal, or with isDifferent, the first at which they were found to differ.
 	index       uint64
 	isDifferent bool
+	// confirmedIndex is the last RaftDigest.ConfirmedIndex of the peer.
+	confirmedIndex uint64
 	// pending holds the peer's digests that are ahead of this replica.
 	pending []*pb.RaftDigest
 	// awaitedIndex has been waited for since awaitedTick.
@@ -43,11 +43,11 @@ type digestComparison struct {
 }
 
 // awaitIndex returns false if the peer is overdue for index or an earlier one.
-func (c *digestComparison) awaitIndex(index uint64, tick int64) bool {
+func (c *digestComparison) awaitIndex(index uint64, tick, timeoutTicks int64) bool {
 	if c.index >= c.awaitedIndex {
 		c.awaitedIndex, c.awaitedTick = index, tick
 	}
-	return !c.isDifferent && tick-c.awaitedTick < digestTimeoutTicks
+	return !c.isDifferent && tick-c.awaitedTick < timeoutTicks
 }
 
 // addPending keeps the oldest digests, so that a replica which stays behind compares some, and the newest.

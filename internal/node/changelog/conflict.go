@@ -1,0 +1,96 @@
+package changelog
+
+import (
+	"context"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/divergence"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
+)
+
+// conflictDetector stops all replicas of a group once two of its histories are in contact. Each may hold acknowledged
+// entries that the other lacks, so neither may answer, overwrite the other or remove it. Only a recovery ends that.
+type conflictDetector struct{ group *Group }
+
+func decodeHistory(message *pb.RaftMessage) divergence.History {
+	history := divergence.NewHistory(entryID{Term: message.CommitTerm, Index: message.CommitIndex}, message.GetReply().GetMembership())
+	history.RecoveryNumber = max(history.RecoveryNumber, message.RecoveryNumber)
+	return history
+}
+
+// admitHistory reports whether the replica may use a message, snapshot or membership that shows remote, the history of
+// node origin. If not, it tells senders to stop.
+func (c conflictDetector) admitHistory(origin NodeID, remote divergence.History, senders ...uint64) bool {
+	g := c.group
+	own := divergence.NewHistory(g.log.getCommitID(), g.state.Membership)
+	if !g.state.HasConflict && !own.ConflictsWith(remote) {
+		return true
+	}
+	// The operator has given up the history of an earlier recovery, or of a node that is no member any more.
+	if remote.RecoveryNumber >= own.RecoveryNumber && !g.host.config.IsNodeReplaced(origin) {
+		c.recordConflict(remote.RecoveryNumber)
+	}
+	c.reportConflict(min(own.RecoveryNumber, remote.RecoveryNumber), senders)
+	return false
+}
+
+// admitMessage is admitHistory for a message. It consumes a RaftConflict.
+func (c conflictDetector) admitMessage(message *pb.RaftMessage) bool {
+	conflict := message.GetConflict()
+	if conflict == nil {
+		return c.admitHistory(memberID(message.FromMemberId).GetNodeID(), decodeHistory(message), message.FromMemberId)
+	}
+	if g := c.group; conflict.MaxRecoveryNumber >= g.getRecoveryNumber() && !g.host.config.IsNodeReplaced(memberID(message.FromMemberId).GetNodeID()) {
+		c.recordConflict(message.RecoveryNumber)
+	}
+	return false
+}
+
+func (c conflictDetector) recordConflict(remoteRecoveryNumber uint64) {
+	g := c.group
+	if g.state.HasConflict || !g.isInitialized() {
+		return
+	}
+	g.logger.Error("the group has two histories: the replica keeps its data, and serves nothing until `genswitch recover`", "commit_index", g.state.CommitIndex)
+	g.state.IsHistoryAbandoned = remoteRecoveryNumber > g.getRecoveryNumber()
+	c.storeConflict(true)
+	g.failRequests(g.findUnreadableReason())
+}
+
+func (c conflictDetector) storeConflict(hasConflict bool) {
+	g := c.group
+	g.state.HasConflict = hasConflict
+	g.digests.notifyStateMachine()
+	g.writeState(nil)
+	g.wakeReplica()
+}
+
+func (c conflictDetector) reportConflict(maxRecoveryNumber uint64, recipients []uint64) {
+	for _, recipient := range raftgroup.SubtractMembers(recipients, uint64(c.group.memberID)) {
+		c.group.sendMessage(memberID(recipient), &pb.RaftMessage{Body: &pb.RaftMessage_Conflict{Conflict: &pb.RaftConflict{MaxRecoveryNumber: maxRecoveryNumber}}})
+	}
+}
+
+// advanceTick stops the members that the other history does not know, and so never contacts.
+func (c conflictDetector) advanceTick() {
+	if g := c.group; g.state.HasConflict && g.tick%retryTicks == 0 {
+		c.reportConflict(g.getRecoveryNumber(), raftgroup.ListMembers(g.state.Membership))
+	}
+}
+
+// DetectConflicts makes every replica contact its members for an election timeout, and reports whether any has a
+// history that conflicts with theirs, and whose loss no operator had accepted.
+func (h *Host) DetectConflicts(ctx context.Context) bool {
+	for tick := 0; tick < electionTicks && ctx.Err() == nil; tick += retryTicks {
+		for _, g := range h.GetGroups() {
+			g.update(func() { g.sendStateQuery(&pb.RaftStateQuery{}) })
+		}
+		h.waitForTicks(retryTicks)
+	}
+	return slices.ContainsFunc(h.GetGroups(), func(g *Group) bool {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		return g.state.HasConflict && !g.state.IsHistoryAbandoned
+	})
+}

@@ -1,0 +1,171 @@
+// Package divergence tests two assumptions of Raft: that the replicas of a group commit one log (History), and that
+// applying it gives equal states (Checker). It does no I/O, and has no locks.
+package divergence
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
+)
+
+// Status describes the local replica.
+type Status struct {
+	MemberID   raftgroup.MemberID
+	Membership *pb.RaftMembership
+	Tick       int64
+	// IsDiverged is that of the last Verdict, which the caller stores durably.
+	IsDiverged bool
+}
+
+// Verdict is the result of the comparisons with all voters.
+type Verdict struct {
+	// IsDiverged means that a voter has differed, and no quorum has equaled the replica since. It must serve no read,
+	// proposal or snapshot, but still replicates, so that a third voter can catch up and decide.
+	IsDiverged bool
+	// IsOutvoted means that a quorum differs from the replica, which must take no part in Raft.
+	IsOutvoted bool
+}
+
+// Checker compares the digests of one replica with those that its peers attach to their messages.
+// ResetDigests must precede all other calls. journal/divergence.md has the alternatives.
+type Checker struct {
+	// RetryTicks separates repetitions of a request for digests.
+	RetryTicks int64
+	// SnapshotTimeoutTicks bounds the wait of AllowsSnapshot for one voter.
+	SnapshotTimeoutTicks int64
+
+	own         digestHistory
+	comparisons map[raftgroup.MemberID]*digestComparison
+	// hasSeenDifference keeps Evaluate cheap while all replicas are equal.
+	hasSeenDifference bool
+	// confirmedIndex is the greatest index for which ConfirmIndex has returned true.
+	confirmedIndex uint64
+	// The applied index and the tick of the last request for the voters' digests.
+	requestIndex uint64
+	requestTick  int64
+}
+
+// ResetDigests starts from a state that was opened or restored.
+func (c *Checker) ResetDigests(appliedIndex, digest uint64) {
+	c.own.firstIndex, c.comparisons = appliedIndex, map[raftgroup.MemberID]*digestComparison{}
+	c.own.addDigest(appliedIndex, digest)
+}
+
+// RetainMembers forgets the comparisons with the peers that membership lacks.
+func (c *Checker) RetainMembers(membership *pb.RaftMembership) {
+	maps.DeleteFunc(c.comparisons, func(peer raftgroup.MemberID, _ *digestComparison) bool {
+		return !raftgroup.ContainsMember(membership, peer)
+	})
+}
+
+func (c *Checker) getComparison(peer raftgroup.MemberID) *digestComparison {
+	comparison := c.comparisons[peer]
+	if comparison == nil {
+		comparison = &digestComparison{}
+		c.comparisons[peer] = comparison
+	}
+	return comparison
+}
+
+// AddDigests records the digests of the next entryCount applied entries. It returns the peers that wait for a reply.
+func (c *Checker) AddDigests(entryCount int, getDigest func(offset int) uint64) (recipients []raftgroup.MemberID) {
+	for offset := range entryCount {
+		c.own.addDigest(c.own.lastIndex+1, getDigest(offset))
+		if addedCount := offset + 1; addedCount < entryCount && addedCount%retainedDigestCount != 0 {
+			continue
+		}
+		for peer, comparison := range c.comparisons {
+			if c.comparePending(comparison) && !slices.Contains(recipients, peer) {
+				recipients = append(recipients, peer)
+			}
+		}
+	}
+	return recipients
+}
+
+// ReceiveDigest compares remote now, or once its index is applied. It retains remote.
+func (c *Checker) ReceiveDigest(sender raftgroup.MemberID, remote *pb.RaftDigest) (isReplyDue bool) {
+	comparison := c.getComparison(sender)
+	comparison.confirmedIndex = remote.ConfirmedIndex
+	comparison.recordResult(&c.own, remote.ComparedIndex, remote.IsDifferent)
+	comparison.addPending(remote)
+	return c.comparePending(comparison)
+}
+
+func (c *Checker) comparePending(comparison *digestComparison) (isReplyDue bool) {
+	isReplyDue = comparison.comparePending(&c.own)
+	c.hasSeenDifference = c.hasSeenDifference || comparison.isDifferent
+	return isReplyDue
+}
+
+// DescribeDigest returns the attachment of a message to recipient.
+func (c *Checker) DescribeDigest(recipient raftgroup.MemberID, expectsReply bool) *pb.RaftDigest {
+	comparison := c.getComparison(recipient)
+	digest, _ := c.own.findDigest(c.own.lastIndex)
+	return &pb.RaftDigest{
+		AppliedIndex: c.own.lastIndex, Digest: digest, ConfirmedIndex: c.confirmedIndex,
+		ComparedIndex: comparison.index, IsDifferent: comparison.isDifferent, ExpectsReply: expectsReply,
+	}
+}
+
+// PlanRequests returns the voters to ask for their digests, or nil if a recent request covers index.
+func (c *Checker) PlanRequests(status Status, index uint64) (voters []uint64) {
+	if index <= c.requestIndex && status.Tick-c.requestTick < c.RetryTicks {
+		return nil
+	}
+	c.requestIndex, c.requestTick = c.own.lastIndex, status.Tick
+	return raftgroup.SubtractMembers(status.Membership.GetVoters(), uint64(status.MemberID))
+}
+
+// Evaluate returns the verdict of the comparisons so far.
+func (c *Checker) Evaluate(status Status) Verdict {
+	if !c.hasSeenDifference && !status.IsDiverged {
+		return Verdict{}
+	}
+	differenceIndex := uint64(0)
+	for _, voter := range status.Membership.GetVoters() {
+		if comparison := c.getComparison(raftgroup.MemberID(voter)); comparison.isDifferent {
+			differenceIndex = max(differenceIndex, comparison.index)
+		}
+	}
+	return Verdict{
+		IsDiverged: (differenceIndex > 0 || status.IsDiverged) && !c.hasEqualQuorum(status, differenceIndex),
+		IsOutvoted: raftgroup.HasMajority(status.Membership, func(voter uint64) bool { return c.getComparison(raftgroup.MemberID(voter)).isDifferent }),
+	}
+}
+
+func (c *Checker) hasEqualQuorum(status Status, index uint64) bool {
+	return raftgroup.HasMajority(status.Membership, func(voter uint64) bool {
+		return raftgroup.MemberID(voter) == status.MemberID || c.getComparison(raftgroup.MemberID(voter)).isEqualThrough(index)
+	})
+}
+
+// ConfirmIndex reports whether a quorum has applied index with the digest of this replica, which must have applied it.
+// No acknowledgement or answer may reflect the entry before that, however long it takes.
+func (c *Checker) ConfirmIndex(status Status, index uint64) bool {
+	// The word of one equal voter, usually the leader, spares a learner or a larger group the requests to all others.
+	hasConfirmed := func(voter uint64) bool {
+		comparison := c.getComparison(raftgroup.MemberID(voter))
+		return comparison.confirmedIndex >= index && comparison.isEqualThrough(index)
+	}
+	if index > c.confirmedIndex && (c.hasEqualQuorum(status, index) || slices.ContainsFunc(status.Membership.GetVoters(), hasConfirmed)) {
+		c.confirmedIndex = index
+	}
+	return index <= c.confirmedIndex
+}
+
+// AllowsSnapshot keeps a snapshot at index from making recipient the equal of a leader that has diverged unnoticed. It
+// waits for a third voter, but only for SnapshotTimeoutTicks: if that voter is down, the group needs the snapshot for a quorum.
+func (c *Checker) AllowsSnapshot(status Status, index uint64, recipient raftgroup.MemberID) bool {
+	isAwaited := false
+	for _, voter := range raftgroup.SubtractMembers(status.Membership.GetVoters(), uint64(status.MemberID), uint64(recipient)) {
+		comparison := c.getComparison(raftgroup.MemberID(voter))
+		if comparison.isEqualThrough(index) {
+			return true
+		}
+		isAwaited = comparison.awaitIndex(index, status.Tick, c.SnapshotTimeoutTicks) || isAwaited
+	}
+	return !isAwaited
+}
