@@ -19,6 +19,10 @@ for a new replica all carry one, and each of those can destroy a replica. `TestH
 
 Both sides stop, and tell their members, because the other history may know only a minority of them. A side with a later recovery does not stop, or a lost node could undo the operator's choice.
 
+The first version stopped only the groups that had met. The reproduction still missed writes in 2 of 12 organizations, in all three runs: their partition had no replica on the fourth node, and was on the same old disks.
+A replica that sees the other history itself now also stops its node's groups that have a majority on its voters' nodes. Those do not pass that on to further groups. Marking the disk as old instead was rejected on paper:
+the first node would finish its new proofs before the second had heard of the conflict.
+
 ## Which history `recover` keeps
 
 | Option | Verdict |

@@ -49,8 +49,16 @@ func startWithTwoHistories(t *testing.T) (c *testCluster, added *testNode, lostM
 	return c, added, lostMap
 }
 
-func (c *testCluster) waitUntilHomePartitionHasConflict() {
+// waitUntilAllGroupsHaveStopped includes the groups of which the added node has no replica, since they are on the same old disks.
+func (c *testCluster) waitUntilAllGroupsHaveStopped() {
 	c.waitUntil(func() error {
+		for id, groups := range c.watcher.GetMap().DescribeNodes(c.t.Context(), c.pool) {
+			for _, group := range groups {
+				if !group.HasConflict && len(group.Voters) > 0 {
+					return fmt.Errorf("node %s has not stopped group %d", id, group.Id)
+				}
+			}
+		}
 		for _, address := range c.addresses {
 			if err := c.readMemberships(address); err == nil || !strings.Contains(err.Error(), "two histories") {
 				return fmt.Errorf("node %s has not stopped its replica: %v", address, err)
@@ -75,7 +83,7 @@ func TestFirstRecoveryKeepsOneHistoryAndNamesEveryReplicaThatItDeletes(t *testin
 				})
 			}
 			added.startNode()
-			c.waitUntilHomePartitionHasConflict()
+			c.waitUntilAllGroupsHaveStopped()
 			require.Error(t, c.readMemberships(added.Listen))
 			require.Contains(t, c.watcher.GetMap().CollectStatus(t.Context(), c.pool).RecoveryCommand, "recover")
 
@@ -92,6 +100,7 @@ func TestFirstRecoveryKeepsOneHistoryAndNamesEveryReplicaThatItDeletes(t *testin
 			preview, err := PreviewRecovery(c.newContext(), config)
 			require.NoError(t, err)
 			require.Len(t, preview.AtRisk, 3)
+			require.Contains(t, preview.String(), "Organizations: "+testOrg)
 			var namedAddresses []string
 			for _, history := range preview.Discarded {
 				if history.GroupID == c.getHomePartition().ID {
@@ -118,7 +127,7 @@ func TestUnknownNodeWithLostHistoryKeepsItsData(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(added.DataDirectory, name)))
 	}
 	added.startNode()
-	c.waitUntilHomePartitionHasConflict()
+	c.waitUntilAllGroupsHaveStopped()
 	require.Empty(t, c.recoverWithout().Discarded)
 	c.waitUntilHealthy(0)
 	c.checkReplicas()

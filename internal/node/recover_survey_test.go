@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"net"
 	"slices"
 	"testing"
@@ -8,11 +9,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
 	"github.com/genswitch/genswitch/internal/node/control"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestSplitDuringSurveyIsNotLost(t *testing.T) {
@@ -92,4 +97,30 @@ func TestRecoveryNumberIgnoresWrongClockOfOperator(t *testing.T) {
 		number := survey.chooseRecoveryNumber(start.Add(offset))
 		require.WithinRange(t, time.UnixMilli(int64(number)), start.Add(-time.Minute), time.Now().Add(time.Minute))
 	}
+}
+
+// slowMapServer is a node that takes 5 s to send its map.
+type slowMapServer struct {
+	pb.UnimplementedNodeServer
+	encoded *pb.ClusterMap
+}
+
+func (s slowMapServer) InspectNode(context.Context, *pb.InspectNodeRequest) (*pb.InspectNodeResponse, error) {
+	return &pb.InspectNodeResponse{Node: s.encoded.Nodes[0], MapVersion: s.encoded.Version}, nil
+}
+
+func (s slowMapServer) WatchMap(ctx context.Context, _ *pb.WatchMapRequest) (*pb.WatchMapResponse, error) {
+	return &pb.WatchMapResponse{Map: s.encoded}, ctxtime.Sleep(ctx, 5*time.Second)
+}
+
+func TestSurveyWaitsForMapOfSlowNode(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		encoded, err := control.BuildFirstMap([]*pb.NodeInfo{{Id: 1, Address: transporttest.GetAddress(1)}}, control.Layout{PartitionCount: 1})
+		require.NoError(t, err)
+		network := transporttest.NewNetwork(t)
+		address := network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, slowMapServer{encoded: encoded}) })
+		survey, err := surveySurvivors(t.Context(), network.NewPool(), []string{address}, nil)
+		require.NoError(t, err)
+		require.Len(t, survey.nodes, 1)
+	})
 }

@@ -818,8 +818,10 @@ func (*RaftMessage_Conflict) isRaftMessage_Body() {}
 type RaftConflict struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	MaxRecoveryNumber uint64                 `protobuf:"varint,1,opt,name=max_recovery_number,json=maxRecoveryNumber,proto3" json:"max_recovery_number,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sender's, for the comparison only.
+	Membership    *RaftMembership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftConflict) Reset() {
@@ -857,6 +859,13 @@ func (x *RaftConflict) GetMaxRecoveryNumber() uint64 {
 		return x.MaxRecoveryNumber
 	}
 	return 0
+}
+
+func (x *RaftConflict) GetMembership() *RaftMembership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
 }
 
 // A hash of all entries that the sender has applied, and of their results.
@@ -2524,9 +2533,12 @@ const file_changelog_proto_rawDesc = "" +
 	"commitTerm\x12!\n" +
 	"\fcommit_index\x189 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0frecovery_number\x18: \x01(\x04R\x0erecoveryNumberB\x06\n" +
-	"\x04body\">\n" +
+	"\x04body\"|\n" +
 	"\fRaftConflict\x12.\n" +
-	"\x13max_recovery_number\x18\x01 \x01(\x04R\x11maxRecoveryNumber\"\xe1\x01\n" +
+	"\x13max_recovery_number\x18\x01 \x01(\x04R\x11maxRecoveryNumber\x12<\n" +
+	"\n" +
+	"membership\x18\x02 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
+	"membership\"\xe1\x01\n" +
 	"\n" +
 	"RaftDigest\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x16\n" +
@@ -2767,38 +2779,39 @@ var file_changelog_proto_depIdxs = []int32{
 	1,  // 14: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
 	11, // 15: genswitch.v1.RaftMessage.conflict:type_name -> genswitch.v1.RaftConflict
 	12, // 16: genswitch.v1.RaftMessage.digest:type_name -> genswitch.v1.RaftDigest
-	14, // 17: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
-	8,  // 18: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
-	18, // 19: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
-	17, // 20: genswitch.v1.RaftStateReply.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
-	3,  // 21: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
-	22, // 22: genswitch.v1.RaftMembership.splits:type_name -> genswitch.v1.RaftSplit
-	20, // 23: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
-	19, // 24: genswitch.v1.RaftMembership.term_jumps:type_name -> genswitch.v1.RaftTermJump
-	18, // 25: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
-	24, // 26: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 27: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	18, // 28: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 29: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	18, // 30: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 31: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	18, // 32: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	18, // 33: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
-	8,  // 34: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
-	17, // 35: genswitch.v1.RaftReplicaState.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
-	23, // 36: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	25, // 37: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	2,  // 38: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
-	9,  // 39: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
-	1,  // 40: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	26, // 41: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	5,  // 42: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
-	1,  // 43: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
-	40, // [40:44] is the sub-list for method output_type
-	36, // [36:40] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	18, // 17: genswitch.v1.RaftConflict.membership:type_name -> genswitch.v1.RaftMembership
+	14, // 18: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
+	8,  // 19: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
+	18, // 20: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
+	17, // 21: genswitch.v1.RaftStateReply.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
+	3,  // 22: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
+	22, // 23: genswitch.v1.RaftMembership.splits:type_name -> genswitch.v1.RaftSplit
+	20, // 24: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
+	19, // 25: genswitch.v1.RaftMembership.term_jumps:type_name -> genswitch.v1.RaftTermJump
+	18, // 26: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
+	24, // 27: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 28: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	18, // 29: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 30: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	18, // 31: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 32: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	18, // 33: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	18, // 34: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	8,  // 35: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
+	17, // 36: genswitch.v1.RaftReplicaState.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
+	23, // 37: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	25, // 38: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	2,  // 39: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
+	9,  // 40: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
+	1,  // 41: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	26, // 42: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	5,  // 43: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
+	1,  // 44: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
+	41, // [41:45] is the sub-list for method output_type
+	37, // [37:41] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }

@@ -297,6 +297,7 @@ func (m *RaftConflict) CloneVT() *RaftConflict {
 	}
 	r := new(RaftConflict)
 	r.MaxRecoveryNumber = m.MaxRecoveryNumber
+	r.Membership = m.Membership.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1226,6 +1227,9 @@ func (this *RaftConflict) EqualVT(that *RaftConflict) bool {
 		return false
 	}
 	if this.MaxRecoveryNumber != that.MaxRecoveryNumber {
+		return false
+	}
+	if !this.Membership.EqualVT(that.Membership) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2749,6 +2753,16 @@ func (m *RaftConflict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Membership != nil {
+		size, err := m.Membership.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.MaxRecoveryNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRecoveryNumber))
@@ -4536,6 +4550,10 @@ func (m *RaftConflict) SizeVT() (n int) {
 	_ = l
 	if m.MaxRecoveryNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRecoveryNumber))
+	}
+	if m.Membership != nil {
+		l = m.Membership.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6631,6 +6649,42 @@ func (m *RaftConflict) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Membership == nil {
+				m.Membership = &RaftMembership{}
+			}
+			if err := m.Membership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,43 +12,73 @@ import (
 
 // conflictDetector stops all replicas of a group once two of its histories are in contact. Each may hold acknowledged
 // entries that the other lacks, so neither may answer, overwrite the other or remove it. Only a recovery ends that.
-type conflictDetector struct{ group *Group }
+type conflictDetector struct {
+	group *Group
+	// hasSeenOtherHistory is false if the replica has stopped only at the request of its own side.
+	hasSeenOtherHistory bool
+}
 
 func decodeHistory(message *pb.RaftMessage) divergence.History {
-	history := divergence.NewHistory(entryID{Term: message.CommitTerm, Index: message.CommitIndex}, message.GetReply().GetMembership())
+	membership := cmp.Or(message.GetReply().GetMembership(), message.GetConflict().GetMembership())
+	history := divergence.NewHistory(entryID{Term: message.CommitTerm, Index: message.CommitIndex}, membership)
 	history.RecoveryNumber = max(history.RecoveryNumber, message.RecoveryNumber)
 	return history
 }
 
-// admitHistory reports whether the replica may use a message, snapshot or membership that shows remote, the history of
-// node origin. If not, it tells senders to stop.
-func (c conflictDetector) admitHistory(origin NodeID, remote divergence.History, senders ...uint64) bool {
+// compareHistory reports whether remote, the history of node origin, conflicts with that of the replica, and acts on that.
+func (c *conflictDetector) compareHistory(origin NodeID, remote divergence.History) (isConflict bool) {
 	g := c.group
 	own := divergence.NewHistory(g.log.getCommitID(), g.state.Membership)
-	if !g.state.HasConflict && !own.ConflictsWith(remote) {
-		return true
+	if !own.ConflictsWith(remote) {
+		return false
 	}
 	// The operator has given up the history of an earlier recovery, or of a node that is no member any more.
-	if remote.RecoveryNumber >= own.RecoveryNumber && !g.host.config.IsNodeReplaced(origin) {
-		c.recordConflict(remote.RecoveryNumber)
+	if remote.RecoveryNumber < own.RecoveryNumber || g.host.config.IsNodeReplaced(origin) {
+		return true
 	}
-	c.reportConflict(min(own.RecoveryNumber, remote.RecoveryNumber), senders)
+	if c.recordConflict(remote.RecoveryNumber); !c.hasSeenOtherHistory && remote.RecoveryNumber == own.RecoveryNumber {
+		c.hasSeenOtherHistory = true
+		g.host.startGoroutine(func() {
+			stopGroupsWithMajorityOn(g.host.GetGroups(), raftgroup.CollectNodeIDs(own.Membership.GetVoters()))
+		})
+	}
+	return true
+}
+
+// stopGroupsWithMajorityOn takes the nodes whose disks may be old. Their other groups have lost entries too, although no replica shows that.
+func stopGroupsWithMajorityOn(groups []*Group, nodes []NodeID) {
+	for _, g := range groups {
+		g.update(func() {
+			if raftgroup.HasMajority(g.state.Membership, func(voter uint64) bool { return slices.Contains(nodes, memberID(voter).GetNodeID()) }) {
+				g.conflicts.recordConflict(g.getRecoveryNumber())
+			}
+		})
+	}
+}
+
+// admitHistory reports whether the replica may use a message, snapshot or membership that shows remote, the history of
+// node origin. If not, it tells senders to stop.
+func (c *conflictDetector) admitHistory(origin NodeID, remote divergence.History, senders ...uint64) bool {
+	if !c.compareHistory(origin, remote) && !c.group.state.HasConflict {
+		return true
+	}
+	c.reportConflict(min(c.group.getRecoveryNumber(), remote.RecoveryNumber), senders)
 	return false
 }
 
 // admitMessage is admitHistory for a message. It consumes a RaftConflict.
-func (c conflictDetector) admitMessage(message *pb.RaftMessage) bool {
-	conflict := message.GetConflict()
+func (c *conflictDetector) admitMessage(message *pb.RaftMessage) bool {
+	g, origin, conflict := c.group, memberID(message.FromMemberId).GetNodeID(), message.GetConflict()
 	if conflict == nil {
-		return c.admitHistory(memberID(message.FromMemberId).GetNodeID(), decodeHistory(message), message.FromMemberId)
+		return c.admitHistory(origin, decodeHistory(message), message.FromMemberId)
 	}
-	if g := c.group; conflict.MaxRecoveryNumber >= g.getRecoveryNumber() && !g.host.config.IsNodeReplaced(memberID(message.FromMemberId).GetNodeID()) {
+	if !c.compareHistory(origin, decodeHistory(message)) && conflict.MaxRecoveryNumber >= g.getRecoveryNumber() && !g.host.config.IsNodeReplaced(origin) {
 		c.recordConflict(message.RecoveryNumber)
 	}
 	return false
 }
 
-func (c conflictDetector) recordConflict(remoteRecoveryNumber uint64) {
+func (c *conflictDetector) recordConflict(remoteRecoveryNumber uint64) {
 	g := c.group
 	if g.state.HasConflict || !g.isInitialized() {
 		return
@@ -58,22 +89,23 @@ func (c conflictDetector) recordConflict(remoteRecoveryNumber uint64) {
 	g.failRequests(g.findUnreadableReason())
 }
 
-func (c conflictDetector) storeConflict(hasConflict bool) {
+func (c *conflictDetector) storeConflict(hasConflict bool) {
 	g := c.group
-	g.state.HasConflict = hasConflict
+	g.state.HasConflict, c.hasSeenOtherHistory = hasConflict, false
 	g.digests.notifyStateMachine()
 	g.writeState(nil)
 	g.wakeReplica()
 }
 
-func (c conflictDetector) reportConflict(maxRecoveryNumber uint64, recipients []uint64) {
+func (c *conflictDetector) reportConflict(maxRecoveryNumber uint64, recipients []uint64) {
+	conflict := &pb.RaftConflict{MaxRecoveryNumber: maxRecoveryNumber, Membership: c.group.state.Membership}
 	for _, recipient := range raftgroup.SubtractMembers(recipients, uint64(c.group.memberID)) {
-		c.group.sendMessage(memberID(recipient), &pb.RaftMessage{Body: &pb.RaftMessage_Conflict{Conflict: &pb.RaftConflict{MaxRecoveryNumber: maxRecoveryNumber}}})
+		c.group.sendMessage(memberID(recipient), &pb.RaftMessage{Body: &pb.RaftMessage_Conflict{Conflict: conflict}})
 	}
 }
 
 // advanceTick stops the members that the other history does not know, and so never contacts.
-func (c conflictDetector) advanceTick() {
+func (c *conflictDetector) advanceTick() {
 	if g := c.group; g.state.HasConflict && g.tick%retryTicks == 0 {
 		c.reportConflict(g.getRecoveryNumber(), raftgroup.ListMembers(g.state.Membership))
 	}

@@ -115,7 +115,7 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 		g.proof = newDiskProof()
 	}
 	g.digests = digestExchange{group: g, checker: divergence.Checker{RetryTicks: retryTicks, SnapshotTimeoutTicks: electionTicks}}
-	g.conflicts = conflictDetector{g}
+	g.conflicts = conflictDetector{group: g}
 	g.digests.machine, _ = stateMachine.(DigestingStateMachine)
 	g.digests.loadDigest(appliedIndex)()
 	g.log.recordTermJumps(0)

@@ -19,12 +19,12 @@ func (s *Service) InspectPartitions() map[uint32]*pb.InspectedPartition {
 }
 
 // ListOrgNames returns the organizations in the local replica of a partition. It passes no read
-// barrier, so it works without a majority, and can be out of date.
+// barrier, so it works without a majority or on a diverged replica, and can be out of date.
 func (s *Service) ListOrgNames(partition uint32) (names []string, err error) {
 	_, err = serveRequest(s, partition, func(r *replica, _ *changelog.Group) (*state, error) {
-		current, err := r.getState()
-		if err != nil {
-			return nil, err
+		current := r.state.Load()
+		if current == nil {
+			return r.getState()
 		}
 		for _, org := range current.catalog.GetOrgs() {
 			names = append(names, org.Name)

@@ -70,6 +70,13 @@ func TestReadConfirmsTheRecordsThatWereAppliedAfterItsBarrier(t *testing.T) {
 				return nil
 			})
 		},
+		"read that ends in an error": func(ctx context.Context, onRead func()) error {
+			_, err := serveRead(ctx, n.Service, uint32(r.id), func(*replica, *state) (*state, error) {
+				onRead()
+				return nil, apierror.New(apierror.NotFound, "the document is deleted")
+			})
+			return err
+		},
 		"other read": func(ctx context.Context, onRead func()) error {
 			_, err := serveRead(ctx, n.Service, uint32(r.id), func(_ *replica, current *state) (*state, error) {
 				onRead()
@@ -83,7 +90,7 @@ func TestReadConfirmsTheRecordsThatWereAppliedAfterItsBarrier(t *testing.T) {
 		require.ErrorContains(t, runRead(ctx, func() {
 			n.getReplica(r.id).visibleIndex.Store(math.MaxUint64)
 			cancel()
-		}), "confirm entry", name)
+		}), "confirmed entry", name)
 	}
 }
 
