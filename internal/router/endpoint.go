@@ -64,6 +64,10 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "DELETE", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version", "verbatim"}},
 	{method: "POST", pattern: "/v1/bulk", access: accessBulk, class: classBulk, handle: (*server).handleBulk, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true},
 	{method: "GET", pattern: "/v1/changes", access: accessFeed, class: classExport, handle: handleChanges, queryNames: []string{"after", "limit", "org", "shard", "snapshot"}, isLongRunning: true},
+	{method: "POST", pattern: "/v1/cuts", access: accessFeed, class: classExport, handle: newCutHandler(handleBeginCut), queryNames: []string{"org"}, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
+	{method: "GET", pattern: "/v1/cuts/lines", access: accessFeed, class: classExport, handle: handleReadCutPage, queryNames: []string{"org", "cursor"}, isLongRunning: true},
+	{method: "POST", pattern: "/v1/cuts/advance", access: accessFeed, class: classExport, handle: newCutHandler(handleAdvanceCut), queryNames: []string{"org"}, maxBodyBytes: maxCutBodyBytes, isLongRunning: true},
+	{method: "POST", pattern: "/v1/cuts/seal", access: accessFeed, class: classExport, handle: newCutHandler(handleSealCut), queryNames: []string{"org"}, maxBodyBytes: maxCutBodyBytes, isLongRunning: true},
 	{method: "POST", pattern: "/v1/analyze", access: accessClusterAdmin, class: classExport, handle: (*server).handleAnalyze, maxBodyBytes: maxTextBodyBytes},
 
 	{method: "POST", pattern: "/v1/generations", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCreateGeneration, maxBodyBytes: maxSmallBodyBytes},

@@ -155,6 +155,11 @@ func (r Range) GetDocumentHashes(orgHash uint64) (first, last uint64) {
 	return first, last
 }
 
+// HasWholeOrgs reports whether no organization has keys both inside and outside r.
+func (r Range) HasWholeOrgs() bool {
+	return r.First.DocumentHash == 0 && r.Last.DocumentHash == math.MaxUint64
+}
+
 // FindSplitHome returns the home key of the organization that starts in r and continues beyond it, if there is one.
 func (r Range) FindSplitHome() (home Key, found bool) {
 	home = Key{OrgHash: r.Last.OrgHash}

@@ -186,7 +186,7 @@ type CutMarker struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	CutId     uint64                 `protobuf:"fixed64,1,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
 	AttemptId uint64                 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	// The cut_id of the full backup that starts the cut's chain.
+	// The cut_id of the full backup that starts the cut's chain, or the hash of its only organization.
 	ChainId uint64    `protobuf:"fixed64,3,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	Range   *KeyRange `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"`
 	// Every later change has a greater timestamp.
@@ -440,12 +440,13 @@ func (x *CutResult) GetParentMarkers() []*CutMarker {
 
 // How far one part of a cut, which lies within one partition, has been read. Clients treat it as opaque.
 type CutCursor struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	HistoryId   string                 `protobuf:"bytes,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	CutId       uint64                 `protobuf:"fixed64,2,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
-	ParentCutId uint64                 `protobuf:"fixed64,3,opt,name=parent_cut_id,json=parentCutId,proto3" json:"parent_cut_id,omitempty"`
-	AttemptId   uint64                 `protobuf:"fixed64,4,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	IsFinal     bool                   `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId string                 `protobuf:"bytes,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	CutId     uint64                 `protobuf:"fixed64,2,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	// Set only before the first mark.
+	ParentCutId uint64 `protobuf:"fixed64,3,opt,name=parent_cut_id,json=parentCutId,proto3" json:"parent_cut_id,omitempty"`
+	AttemptId   uint64 `protobuf:"fixed64,4,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	IsFinal     bool   `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// If set, only this organization is read.
 	Org   string    `protobuf:"bytes,6,opt,name=org,proto3" json:"org,omitempty"`
 	Range *KeyRange `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`

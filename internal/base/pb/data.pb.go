@@ -1188,7 +1188,9 @@ type ReadChangesRequest struct {
 	// For SNAPSHOT_ACTION_CONFIRM: changes after last_timestamp, with which reads of the snapshot end.
 	Revocations []*Change `protobuf:"bytes,11,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// If set, only the changes of these keys.
-	Range         *KeyRange `protobuf:"bytes,35,opt,name=range,proto3" json:"range,omitempty"`
+	Range *KeyRange `protobuf:"bytes,35,opt,name=range,proto3" json:"range,omitempty"`
+	// Return each change as an INSTALL of whole register states, or as an ERASE_ORG.
+	ReturnsStates bool `protobuf:"varint,36,opt,name=returns_states,json=returnsStates,proto3" json:"returns_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1300,13 @@ func (x *ReadChangesRequest) GetRange() *KeyRange {
 		return x.Range
 	}
 	return nil
+}
+
+func (x *ReadChangesRequest) GetReturnsStates() bool {
+	if x != nil {
+		return x.ReturnsStates
+	}
+	return false
 }
 
 type Change struct {
@@ -2487,7 +2496,7 @@ const file_data_proto_rawDesc = "" +
 	"\x0echanged_groups\x18\x02 \x01(\v2\x1b.genswitch.v1.ChangedGroupsR\rchangedGroups\";\n" +
 	"\rChangedGroups\x12\x16\n" +
 	"\x06gained\x18\x01 \x03(\tR\x06gained\x12\x12\n" +
-	"\x04lost\x18\x02 \x03(\tR\x04lost\"\xca\x03\n" +
+	"\x04lost\x18\x02 \x03(\tR\x04lost\"\xf1\x03\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
@@ -2501,7 +2510,8 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\x06R\n" +
 	"snapshotId\x126\n" +
 	"\vrevocations\x18\v \x03(\v2\x14.genswitch.v1.ChangeR\vrevocations\x12,\n" +
-	"\x05range\x18# \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\"~\n" +
+	"\x05range\x18# \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12%\n" +
+	"\x0ereturns_states\x18$ \x01(\bR\rreturnsStates\"~\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
 	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +

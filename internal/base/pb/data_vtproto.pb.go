@@ -346,6 +346,7 @@ func (m *ReadChangesRequest) CloneVT() *ReadChangesRequest {
 	r.SnapshotAction = m.SnapshotAction
 	r.SnapshotId = m.SnapshotId
 	r.Range = m.Range.CloneVT()
+	r.ReturnsStates = m.ReturnsStates
 	if rhs := m.Revocations; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -1220,6 +1221,9 @@ func (this *ReadChangesRequest) EqualVT(that *ReadChangesRequest) bool {
 		}
 	}
 	if !this.Range.EqualVT(that.Range) {
+		return false
+	}
+	if this.ReturnsStates != that.ReturnsStates {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2672,6 +2676,18 @@ func (m *ReadChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReturnsStates {
+		i--
+		if m.ReturnsStates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Range != nil {
 		size, err := m.Range.MarshalToSizedBufferVT(dAtA[:i])
@@ -4126,6 +4142,9 @@ func (m *ReadChangesRequest) SizeVT() (n int) {
 	if m.Range != nil {
 		l = m.Range.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReturnsStates {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6876,6 +6895,26 @@ func (m *ReadChangesRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnsStates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReturnsStates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,6 +28,7 @@ type applyResult struct {
 	// state is the state after the record.
 	state        *state
 	changedTexts []*catalog.Org
+	cut          *pb.CutResult
 	restoreStep  *pb.AdvanceRestoreResponse
 }
 
@@ -85,6 +86,12 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 			return &applyResult{refusal: refusal}, batch.CommitWithScrub(r.stored)
 		}
 		return &applyResult{refusal: refusal}, batch.Commit(r.stored)
+	}
+	if refusal := r.enforceHolds(record); refusal != nil {
+		return &applyResult{refusal: refusal}, batch.Commit(r.stored)
+	}
+	if record.Cut != nil {
+		return r.applyCut(batch, previous, record.Cut)
 	}
 	if record.Split != nil || slices.ContainsFunc(record.Operations, isErasure) {
 		r.feedSnapshots.discardAll()

@@ -6,6 +6,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 // feedState is what a replica keeps in memory for readers of the feed.
@@ -24,7 +25,7 @@ func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesReques
 		return s.readKeptChanges(ctx, request)
 	}
 	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.ReadChangesResponse, error) {
-		if err := current.closedScopes.CheckRange(current.keys.Intersect(keyspace.GetScopeRange(request.Org))); err != nil {
+		if err := current.closedScopes.CheckRange(current.keys.Intersect(store.GetRequestedKeys(request))); err != nil {
 			return nil, err
 		}
 		taken, err := r.takeFeedSnapshot(current, request.SnapshotId)

@@ -73,7 +73,11 @@ func (s *feedSnapshotSet) keepSnapshot(added *feedSnapshot) {
 		s.kept = slices.Delete(s.kept, 0, 1)
 	}
 	added.referenceCount.Add(1)
-	added.expiryTime, s.kept = time.Now().Add(unreadFeedSnapshotTimeout), append(s.kept, added)
+	timeout := unreadFeedSnapshotTimeout
+	if added.isConfirmed {
+		timeout = feedSnapshotIdleTimeout
+	}
+	added.expiryTime, s.kept = time.Now().Add(timeout), append(s.kept, added)
 }
 
 // acquireSnapshot returns a reference that the caller must release.
@@ -118,6 +122,13 @@ func isErasure(operation *pb.Operation) bool {
 	return operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG
 }
 
+// newFeedSnapshot returns a reference that the caller must release. It requires applyMutex.
+func (r *replica) newFeedSnapshot(id uint64) *feedSnapshot {
+	taken := &feedSnapshot{snapshot: r.registry.store.NewSnapshot(r.id), id: id, clock: r.stored.Clock, logger: r.registry.config.Logger, epoch: r.feedSnapshots.epoch.Load()}
+	taken.referenceCount.Store(1)
+	return taken
+}
+
 // takeFeedSnapshot returns a reference that the caller must release. The catalog of current covers the snapshot's changes.
 func (r *replica) takeFeedSnapshot(current *state, id uint64) (*feedSnapshot, error) {
 	r.applyMutex.RLock()
@@ -125,10 +136,9 @@ func (r *replica) takeFeedSnapshot(current *state, id uint64) (*feedSnapshot, er
 	if err := r.checkCatalog(current); err != nil {
 		return nil, err
 	}
-	taken := &feedSnapshot{snapshot: r.registry.store.NewSnapshot(r.id), id: id, clock: r.stored.Clock, logger: r.registry.config.Logger, epoch: r.feedSnapshots.epoch.Load()}
+	taken := r.newFeedSnapshot(id)
 	taken.groupFilter = current.catalog.GetGroupFilter(r.state.Load().keys)
 	taken.dependentTimestamp = max(r.dependentTimestamp, r.state.Load().loadTimestamp)
-	taken.referenceCount.Store(1)
 	return taken, nil
 }
 

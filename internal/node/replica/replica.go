@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/cut"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 	"github.com/genswitch/genswitch/internal/node/replica/restore"
 )
@@ -35,6 +36,7 @@ type replica struct {
 	drops sync.WaitGroup
 	splitState
 	feedState
+	holdTimers cut.HoldTimers
 	isDiverged atomic.Bool
 	lags       lagReports
 	// visibleIndex is that of the last record whose changes a read may have seen.

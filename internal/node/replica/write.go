@@ -29,7 +29,7 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 	for _, index := range slices.Backward(erasedIndexes) {
 		request.Operations = slices.Delete(request.Operations, index, index+1)
 	}
-	response, err := s.writeOperations(ctx, request)
+	response, err := s.writeAfterHolds(ctx, request)
 	if err != nil {
 		if r := s.getReplica(keyspace.PartitionID(request.PartitionId)); r != nil && slices.ContainsFunc(request.Operations, isErasure) {
 			r.hasFailedErasure.Store(true)
@@ -138,13 +138,14 @@ func (s *Service) Append(ctx context.Context, request *pb.AppendRequest) (*pb.Ap
 		}
 		result, err := proposeRecord(ctx, group, &pb.Record{
 			Timestamp: request.CloseTimestamp, Configuration: request.Configuration,
-			VerificationId: request.VerificationId, InitialRange: request.InitialRange,
+			VerificationId: request.VerificationId, InitialRange: request.InitialRange, Cut: request.Cut,
 		}, changelog.ClassUrgent)
 		if err != nil {
 			return nil, err
 		}
 		return &pb.AppendResponse{
 			Range: result.state.keys.Encode(), Timestamp: uint64(result.state.clock), ConfigurationRevision: result.state.configuration.Revision,
+			Cut: result.cut,
 		}, nil
 	})
 }

@@ -14,6 +14,14 @@ const maxScannedPositions = 100_000
 // Otherwise, a child that owns few shared entries would scan all of them for each page of the feed.
 const skippedPositionsPerChange = 64
 
+// GetRequestedKeys returns the keys whose changes request selects.
+func GetRequestedKeys(request *pb.ReadChangesRequest) keyspace.Range {
+	if request.Range != nil {
+		return keyspace.DecodeRange(request.Range)
+	}
+	return keyspace.GetScopeRange(request.Org)
+}
+
 // ReadChanges returns the registers of the snapshot's partition that changed in the requested
 // interval, in position order.
 func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
@@ -28,7 +36,7 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 		return response, err
 	}
 	response.ScannedTimestamp = min(state.Clock, request.LastTimestamp)
-	erasedOrgs := map[string]bool{}
+	erasedOrgs, requestedKeys := map[string]bool{}, GetRequestedKeys(request)
 	var scannedCount, skippedCount, replyBytes int
 	err = s.scanPositions(s.partition, state, keyspace.Timestamp(request.FirstTimestamp), func(key, registerKey []byte) error {
 		timestamp := binary.BigEndian.Uint64(key[len(key)-8:])
@@ -46,7 +54,7 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 		if err := decodeRegisterKey(registerKey, &org); err != nil {
 			return err
 		}
-		isSelected := request.Org == "" || request.Org == string(org)
+		isSelected := requestedKeys.Contains(decodeKeyPrefix(registerKey)) && (request.Org == "" || request.Org == string(org))
 		if isSelected && registerKey[0] != tableErasures {
 			isErased, found := erasedOrgs[string(org)]
 			if !found {

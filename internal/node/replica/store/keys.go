@@ -18,6 +18,7 @@ const (
 	tableErasures      = 'e'
 	tableGarbage       = 'g'
 	tableStagedLines   = 'i'
+	tableCutMarkers    = 'k'
 	tableMemberships   = 'm'
 	tablePositions     = 'p'
 	tableResets        = 'r'

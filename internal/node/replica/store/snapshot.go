@@ -54,7 +54,11 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	header, err := (&pb.SnapshotHeader{FormatVersion: formatVersion, Partition: state, Configuration: configuration}).MarshalVT()
+	markers, err := s.GetCutMarkers(s.partition)
+	if err != nil {
+		return 0, err
+	}
+	header, err := (&pb.SnapshotHeader{FormatVersion: formatVersion, Partition: state, Configuration: configuration, CutMarkers: markers}).MarshalVT()
 	if err != nil {
 		return 0, err
 	}
@@ -174,7 +178,7 @@ func (b *Batch) commitRestore(header *pb.SnapshotHeader) (err error) {
 	if header.Configuration != nil {
 		err = errors.Join(err, b.SetConfiguration(header.Configuration))
 	}
-	if err != nil {
+	if err := errors.Join(err, b.SetCutMarkers(b.partition, header.CutMarkers)); err != nil {
 		return err
 	}
 	return b.Commit(header.Partition)
@@ -239,7 +243,7 @@ func (s *Store) resetPartition(partition keyspace.PartitionID, state *pb.StoredP
 		return err
 	}
 	batch := s.NewBatch(partition)
-	if err = batch.batch.Delete(encodePartitionKey(tableConfiguration, partition), nil); err == nil {
+	if err = errors.Join(batch.batch.Delete(encodePartitionKey(tableConfiguration, partition), nil), batch.SetCutMarkers(partition, nil)); err == nil {
 		err = batch.commitDeletion(partition, previous, state)
 	}
 	return errors.Join(err, batch.Close())

@@ -45,7 +45,7 @@ func (b *Batch) CommitSplit(parent *pb.StoredPartition, configuration *pb.Config
 		return child, b.commitDeletion(childID, child, parent)
 	}
 	err := errors.Join(setMessage(b.batch, encodePartitionKey(tablePartitions, childID), child),
-		setMessage(b.batch, encodePartitionKey(tableConfiguration, childID), configuration))
+		setMessage(b.batch, encodePartitionKey(tableConfiguration, childID), configuration), b.copyCutMarkers(childID))
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,48 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/router/cut"
+)
+
+// maxCutBodyBytes has room for the cursors of an organization with thousands of partitions.
+const maxCutBodyBytes = 4 << 20
+
+// newCutHandler returns the handler of an endpoint with the parameter org, for which accessFeed authorizes it, and an optional Body.
+func newCutHandler[Body any](handle func(context.Context, cut.Coordinator, string, Body) (response, error)) func(*server, context.Context, *exchange) (response, error) {
+	return func(s *server, ctx context.Context, x *exchange) (response, error) {
+		var body Body
+		org, err := x.getQueryIdentifier("org")
+		if err := cmp.Or(err, decodeOptionalJSON(x.body, &body)); err != nil {
+			return response{}, err
+		}
+		return handle(ctx, cut.Coordinator{Cluster: s.getFeedCluster()}, org, body)
+	}
+}
+
+func handleBeginCut(ctx context.Context, coordinator cut.Coordinator, org string, body api.BeginCutRequest) (response, error) {
+	result, err := coordinator.BeginCut(ctx, org, body.After)
+	return response{body: result}, err
+}
+
+func handleAdvanceCut(ctx context.Context, coordinator cut.Coordinator, org string, body api.AdvanceCutRequest) (response, error) {
+	result, err := coordinator.AdvanceSection(ctx, org, body)
+	return response{body: &result}, err
+}
+
+func handleSealCut(ctx context.Context, coordinator cut.Coordinator, org string, body api.CutSection) (response, error) {
+	return response{status: http.StatusNoContent}, coordinator.SealSection(ctx, org, body)
+}
+
+func handleReadCutPage(s *server, ctx context.Context, x *exchange) (response, error) {
+	org, err := x.getQueryIdentifier("org")
+	if err != nil {
+		return response{}, err
+	}
+	page, err := cut.Coordinator{Cluster: s.getFeedCluster()}.ReadPage(ctx, org, x.query.Get("cursor"), x.ticket)
+	return response{body: page, isStreamed: true}, err
+}

@@ -1,0 +1,115 @@
+package cut
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/router/coordinator"
+)
+
+const (
+	// A hold times out after minHoldTimeout plus holdRoundTripCount times the duration of an append.
+	minHoldTimeout     = 250 * time.Millisecond
+	holdRoundTripCount = 3
+	// maxHoldTimeout leaves a held write half of dispatch.CallTimeout.
+	maxHoldTimeout = dispatch.CallTimeout / 2
+	// maxDraftConcurrency bounds the appends of a draft, which goes to every partition of a cluster.
+	maxDraftConcurrency = 256
+)
+
+// appendToAll returns the result of record in each of partitions, and waits for all of them even if one fails.
+func (c Coordinator) appendToAll(ctx context.Context, partitions []*clustermap.Partition, record *pb.CutRecord) ([]*pb.CutResult, error) {
+	results := make([]*pb.CutResult, len(partitions))
+	var calls errgroup.Group
+	if record.GetAction() == pb.CutAction_CUT_ACTION_MARK_DRAFT {
+		calls.SetLimit(maxDraftConcurrency)
+	}
+	for index, partition := range partitions {
+		calls.Go(func() error {
+			reply, err := c.AppendRecord(ctx, partition.ID, &pb.AppendRequest{Cut: record})
+			if err != nil {
+				return err
+			}
+			if fault.IsPlanted(fault.ReleaseHoldsEarly) && record.GetAction() == pb.CutAction_CUT_ACTION_MARK_FINAL {
+				_, _ = c.releaseHolds(ctx, partitions[index:index+1], record)
+			}
+			results[index] = reply.Cut
+			return coordinator.CheckRange(partition, reply.Range)
+		})
+	}
+	return results, calls.Wait()
+}
+
+// releaseHolds outlives ctx, so that a client's disconnection does not leave writes waiting for the timeout.
+func (c Coordinator) releaseHolds(ctx context.Context, partitions []*clustermap.Partition, start *pb.CutRecord) ([]*pb.CutResult, error) {
+	return c.appendToAll(context.WithoutCancel(ctx), partitions, &pb.CutRecord{Action: pb.CutAction_CUT_ACTION_RELEASE, AttemptId: start.AttemptId, Range: start.Range})
+}
+
+// measureHoldTimeout returns once all partitions have a leader, so that no hold waits for an election that has already begun.
+func (c Coordinator) measureHoldTimeout(ctx context.Context, partitions []*clustermap.Partition) (time.Duration, error) {
+	for isRepeated := false; ; isRepeated = true {
+		startTime := time.Now()
+		_, err := c.appendToAll(ctx, partitions, nil)
+		// A second measurement tells a slow link from an election.
+		if roundTrip := time.Since(startTime); err != nil || isRepeated || holdRoundTripCount*roundTrip < minHoldTimeout {
+			return getHoldTimeout(roundTrip), err
+		}
+	}
+}
+
+func getHoldTimeout(roundTrip time.Duration) time.Duration {
+	return min(minHoldTimeout+holdRoundTripCount*roundTrip, maxHoldTimeout)
+}
+
+// markPartitions appends mark under a new attempt ID. It repeats a final mark until every partition has confirmed it.
+func (c Coordinator) markPartitions(ctx context.Context, partitions []*clustermap.Partition, mark *pb.CutRecord) ([]*pb.CutResult, error) {
+	for {
+		// An abandoned call may still read the previous record.
+		mark = mark.CloneVT()
+		if mark.AttemptId = newID(); mark.Action == pb.CutAction_CUT_ACTION_MARK_DRAFT || len(partitions) == 1 {
+			return c.appendToAll(ctx, partitions, mark)
+		}
+		holdTimeout, err := c.measureHoldTimeout(ctx, partitions)
+		if err != nil {
+			return nil, err
+		}
+		mark.HoldTimeoutNanoseconds = int64(holdTimeout)
+		_, markErr := c.appendToAll(ctx, partitions, mark)
+		results, err := c.releaseHolds(ctx, partitions, mark)
+		if err := cmp.Or(markErr, err); err != nil {
+			return nil, err
+		}
+		index := slices.IndexFunc(results, func(result *pb.CutResult) bool { return !result.GetMarker().GetIsConfirmed() })
+		if index < 0 {
+			return results, nil
+		}
+		// Writes run freely for most of the time.
+		if !ctxtime.TrySleep(ctx, holdTimeout+rand.N(holdTimeout)) {
+			return nil, apierror.New(apierror.Unavailable, "partition %d took a write before all partitions of its organization had marked the cut", partitions[index].ID)
+		}
+	}
+}
+
+func newID() uint64 { return rand.Uint64() | 1 }
+
+// HoldKey delays the writes of one key of partition until release is called, or for a few times roundTrip. A caller
+// must verify by itself that the key has not changed.
+func (c Coordinator) HoldKey(ctx context.Context, partition *clustermap.Partition, key keyspace.Key, roundTrip time.Duration) (release func(), err error) {
+	partitions := []*clustermap.Partition{partition}
+	hold := &pb.CutRecord{Action: pb.CutAction_CUT_ACTION_HOLD, AttemptId: newID(), Range: keyspace.Range{First: key, Last: key}.Encode(), HoldTimeoutNanoseconds: int64(getHoldTimeout(roundTrip))}
+	_, err = c.appendToAll(ctx, partitions, hold)
+	// A hold whose release fails times out.
+	return func() { _, _ = c.releaseHolds(ctx, partitions, hold) }, err
+}

@@ -1,0 +1,93 @@
+package cut
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/backup"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/load/admission"
+)
+
+const (
+	maxPageLineCount = 4096
+	// A page ends with the register that brings its size, with compressed texts, past maxPageBytes.
+	maxPageBytes = 2 << 20
+	// It also ends with the line that brings its JSON past maxPageJSONBytes, since a text can expand a thousandfold.
+	maxPageJSONBytes = 8 << 20
+)
+
+// ReadPage returns the next lines of a cursor, and charges ticket for them.
+func (c Coordinator) ReadPage(ctx context.Context, org, encodedCursor string, ticket *admission.Ticket) (*api.CutPage, error) {
+	cursor, err := decodeCursor(encodedCursor, org)
+	if err != nil {
+		return nil, err
+	}
+	page := &api.CutPage{}
+	if !isAtEnd(cursor) {
+		reply, err := c.readStates(ctx, cursor)
+		if page.Expired = apierror.HasCode(err, apierror.NotFound); err == nil {
+			page.Lines, cursor.ReadTimestamp, err = formatLines(cursor, reply, ticket)
+		}
+		if err != nil && !page.Expired {
+			return nil, err
+		}
+	}
+	page.Next, page.Done = encodeCursor(cursor), isAtEnd(cursor)
+	return page, nil
+}
+
+// readStates returns NotFound if the cursor's snapshot is lost, or if a split has divided its range.
+func (c Coordinator) readStates(ctx context.Context, cursor *pb.CutCursor) (reply *pb.ReadChangesResponse, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	keys := keyspace.DecodeRange(cursor.Range)
+	err = c.FollowSplits(ctx, keys, func(current *clustermap.Map) (err error) {
+		partition := current.FindPartition(keys.First)
+		if !partition.Range.Contains(keys.Last) {
+			return apierror.New(apierror.NotFound, "partition %d has split", partition.ID)
+		}
+		request := &pb.ReadChangesRequest{
+			Org: cursor.Org, Range: cursor.Range, ReturnsStates: true, Limit: maxPageLineCount, MaxBytes: maxPageBytes,
+			FirstTimestamp: cursor.ReadTimestamp + 1, LastTimestamp: cursor.MarkerClock,
+		}
+		if cursor.IsFinal {
+			request.SnapshotAction, request.SnapshotId = pb.SnapshotAction_SNAPSHOT_ACTION_READ, cursor.AttemptId
+		}
+		if reply, err = c.ReadPartition(ctx, partition, request); err == nil && reply.Clock < cursor.MarkerClock {
+			return apierror.New(apierror.NotFound, "partition %d has lost the cut's marker", partition.ID)
+		}
+		return cmp.Or(checkHistory(cursor, current), err)
+	})
+	return reply, err
+}
+
+// formatLines returns the timestamp up to which lines is complete. It exports an erasure that has reached
+// only some partitions of its organization as a whole one.
+func formatLines(cursor *pb.CutCursor, reply *pb.ReadChangesResponse, ticket *admission.Ticket) (lines []json.RawMessage, readTimestamp uint64, err error) {
+	changes := reply.Changes
+	if org := reply.ErasedOrg; org != "" && cmp.Or(cursor.Org, org) == org && keyspace.GetOrgRange(org).Overlaps(keyspace.DecodeRange(cursor.Range)) {
+		changes = slices.Insert(changes, 0, &pb.Change{Operation: &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: org}})
+	}
+	if err := ticket.ReserveBytes(int64(reply.SizeVT())); err != nil {
+		return nil, 0, err
+	}
+	byteCount := 0
+	for _, change := range changes {
+		if byteCount > maxPageJSONBytes {
+			return lines, change.Timestamp - 1, nil
+		}
+		line, err := backup.FormatLine(change.Operation)
+		if err := cmp.Or(err, ticket.ReserveBytes(int64(len(line)))); err != nil {
+			return nil, 0, err
+		}
+		lines, byteCount = append(lines, line), byteCount+len(line)
+	}
+	return lines, reply.ScannedTimestamp, nil
+}
