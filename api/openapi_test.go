@@ -30,6 +30,7 @@ var bodyTypes = map[string]any{
 	"CreateToken": CreateTokenRequest{}, "CreateUserToken": CreateUserTokenRequest{}, "TokenList": TokenList{},
 	"AttributeUpdate": AttributeUpdate{}, "MemberList": MemberList{}, "GroupList": GroupList{},
 	"RestoreList": RestoreList{}, "CreateRestore": CreateRestoreRequest{}, "CommitUpload": CommitUploadRequest{},
+	"BeginCut": BeginCutRequest{}, "Cut": Cut{}, "AdvanceCut": AdvanceCutRequest{}, "CutPage": CutPage{},
 	"Drain": Drain{}, "Cluster": Cluster{}, "Split": SplitRequest{}, "OrgPartitions": OrgPartitions{},
 	"Document": struct {
 		ID string `json:"id"`

@@ -45,9 +45,9 @@ func newExportCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&options.Org, "org", "", "export only this `ORG`")
-	command.Flags().StringVar(&options.After, "after", "", "export only the changes after the `POSITION` that an earlier export printed")
+	command.Flags().StringVar(&options.After, "after", "", "write an increment: the changes since the export that printed `POSITION`")
 	command.Flags().StringVar(&compression, "compression", "", compressionUsage)
-	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "shards of the change feed that are read at once, at most one for each partition")
+	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "partitions that are read at once")
 	command.Flags().DurationVar(&options.CatchUpTimeout, "catch-up-timeout", transfer.DefaultCatchUpTimeout,
 		"time to catch up with new writes if the nodes keep losing their snapshots; at least 4 times the time to read the earlier ones")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) (err error) {

@@ -69,7 +69,7 @@ func TestBackupOfLaterReleaseIsRefused(t *testing.T) {
 	}
 }
 
-func TestVerifyChain(t *testing.T) {
+func TestVerifyIncrement(t *testing.T) {
 	newCut := func(clusterID, parentID, id, org string) Manifest {
 		return Manifest{Header: Header{Version: CutVersion, ClusterID: clusterID, CutID: id, ParentCutID: parentID, Org: org}}
 	}
@@ -77,13 +77,13 @@ func TestVerifyChain(t *testing.T) {
 		return Manifest{Header{Version: FeedVersion, After: after}, Trailer{Position: position}}
 	}
 	full, first, second := newCut("c", "", "1", ""), newCut("c", "1", "2", ""), newCut("c", "2", "3", "")
-	require.NoError(t, VerifyChain([]Manifest{full, first, second}))
-	require.NoError(t, VerifyChain([]Manifest{newFeedCopy("", "3"), newFeedCopy("3", "5.h"), newFeedCopy("4.h", "7.h")}))
-	for expected, chain := range map[string][]Manifest{
-		"must be a full one":      {first, second},
+	require.NoError(t, VerifyIncrement(full, first))
+	require.NoError(t, VerifyIncrement(newFeedCopy("", "3"), newFeedCopy("3", "5.h")))
+	require.NoError(t, VerifyIncrement(newFeedCopy("3", "5.h"), newFeedCopy("4.h", "7.h")))
+	for expected, pair := range map[string][2]Manifest{
 		"expected an increment":   {full, full},
 		"parent_cut_id is 2":      {full, second},
-		"parent_cut_id is 1":      {full, first, first},
+		"parent_cut_id is 1":      {first, first},
 		"cluster_id is other":     {full, newCut("other", "1", "2", "")},
 		`covers organization "a"`: {full, newCut("c", "1", "2", "a")},
 		"format version is 2":     {newFeedCopy("", "3.h"), first},
@@ -91,6 +91,6 @@ func TestVerifyChain(t *testing.T) {
 		"it is older":             {newFeedCopy("", "3.h"), newFeedCopy("1.h", "2.h")},
 		`history ID is "other"`:   {newFeedCopy("", "3.h"), newFeedCopy("3", "4.other")},
 	} {
-		require.ErrorContains(t, VerifyChain(chain), expected)
+		require.ErrorContains(t, VerifyIncrement(pair[0], pair[1]), expected)
 	}
 }

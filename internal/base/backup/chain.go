@@ -6,19 +6,6 @@ import (
 	"strings"
 )
 
-// VerifyChain returns an error unless chain is a full backup followed by increments that each continue the previous backup.
-func VerifyChain(chain []Manifest) error {
-	if len(chain) == 0 || chain[0].IsIncrement() {
-		return errors.New("the first backup must be a full one, followed by its increments in order")
-	}
-	for index := 1; index < len(chain); index++ {
-		if err := VerifyIncrement(chain[index-1], chain[index]); err != nil {
-			return fmt.Errorf("backup %d does not continue backup %d: %w", index+1, index, err)
-		}
-	}
-	return nil
-}
-
 // VerifyIncrement returns an error unless increment has all changes since parent, and no older state of any register.
 func VerifyIncrement(parent, increment Manifest) error {
 	switch {

@@ -12,14 +12,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/backup"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 )
-
-// bufferedPageCount lets the cluster produce a page while earlier ones are compressed.
-const bufferedPageCount = 2
 
 // DefaultCatchUpTimeout is the default of ExportOptions.CatchUpTimeout.
 const DefaultCatchUpTimeout = time.Minute
@@ -31,9 +29,9 @@ type ExportOptions struct {
 	// After is the Position of an earlier export, for an incremental one.
 	After       string
 	Compression Compression
-	// Concurrency limits the shards of the feed that are read at once. One organization is one shard.
+	// Concurrency limits the partitions that are read at once.
 	Concurrency int
-	// CatchUpTimeout is the least time that a shard gets for the writes that arrive during the export, if its snapshots are lost.
+	// CatchUpTimeout is the least time that a section of the cut gets for the writes that arrive during the export, if its snapshots are lost.
 	CatchUpTimeout time.Duration
 	// OnProgress, if not nil, is called after each page.
 	OnProgress func(ExportSummary)
@@ -44,13 +42,17 @@ type ExportSummary struct {
 	ChangeCount int64 `json:"change_count"`
 	// ByteCount is the size of the changes before compression.
 	ByteCount int64 `json:"byte_count"`
-	// Position is set at the end. Every change up to it is in the backup, or superseded in it.
+	// Position is set at the end. It names the cut and its cluster.
 	Position string `json:"position"`
 }
 
 // Export writes a backup to output. After an error, the backup has no trailer.
 func Export(ctx context.Context, api *client.Client, output io.Writer, options ExportOptions) (summary ExportSummary, err error) {
-	cursors, err := planCursors(ctx, api, options)
+	options.Concurrency = max(options.Concurrency, 1)
+	reader := &cutReader{api: api, options: options, limiter: newConcurrencyLimiter(api, options.Concurrency), pageSlots: semaphore.NewWeighted(int64(options.Concurrency))}
+	cut, err := retryCutRequest(ctx, reader.limiter, false, func(ctx context.Context) (*client.Cut, error) {
+		return api.BeginCut(ctx, options.Org, client.BeginCutRequest{After: options.After})
+	})
 	if err != nil {
 		return summary, err
 	}
@@ -59,42 +61,28 @@ func Export(ctx context.Context, api *client.Client, output io.Writer, options E
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, compressor.Close()) }()
-	if err := writeJSONLine(compressor, backupHeader{backupVersion, options.Org, options.After}); err != nil {
+	writer, err := backup.NewWriter(compressor, backup.Header{ClusterID: cut.ClusterID, CutID: cut.CutID, ParentCutID: cut.ParentCutID, Org: options.Org})
+	if err != nil {
 		return summary, err
 	}
-	var digest lineDigest
-	var position string
-	pages := make(chan *feedPage, bufferedPageCount)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		defer close(pages)
-		position, err = readFeed(ctx, api, cursors, cmp.Or(options.CatchUpTimeout, DefaultCatchUpTimeout), pages)
-		return err
-	})
-	group.Go(func() error {
-		var lines bytes.Buffer
-		for page := range pages {
-			lines.Reset()
-			for _, change := range page.Changes {
-				digest.addLine(change)
-				lines.Write(change)
-				lines.WriteByte('\n')
-			}
-			if _, err := compressor.Write(lines.Bytes()); err != nil {
+	reader.writeLines = func(page *client.CutPage) error {
+		for _, line := range page.Lines {
+			if err := writer.WriteLine(line); err != nil {
 				return err
 			}
-			summary.ChangeCount, summary.ByteCount = digest.lineCount, summary.ByteCount+int64(lines.Len())
-			if options.OnProgress != nil {
-				options.OnProgress(summary)
-			}
+			summary.ChangeCount, summary.ByteCount = summary.ChangeCount+1, summary.ByteCount+int64(len(line)+1)
+		}
+		if options.OnProgress != nil {
+			options.OnProgress(summary)
 		}
 		return nil
-	})
-	if err := group.Wait(); err != nil {
+	}
+	if err := reader.readCut(ctx, cut); err != nil {
 		return summary, err
 	}
-	summary.Position = position
-	return summary, writeJSONLine(compressor, backupTrailer{digest.lineCount, digest.formatChecksum(), summary.Position})
+	manifest, err := writer.WriteTrailer()
+	summary.Position = manifest.Position
+	return summary, err
 }
 
 // interruptibleWriter abandons a blocked write when ctx ends.
