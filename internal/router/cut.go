@@ -20,7 +20,7 @@ func newCutHandler[Body any](handle func(context.Context, cut.Coordinator, strin
 		if err := cmp.Or(err, decodeOptionalJSON(x.body, &body)); err != nil {
 			return response{}, err
 		}
-		return handle(ctx, cut.Coordinator{Cluster: s.getFeedCluster()}, org, body)
+		return handle(ctx, cut.NewCoordinator(s.getFeedCluster()), org, body)
 	}
 }
 
@@ -43,6 +43,6 @@ func handleReadCutPage(s *server, ctx context.Context, x *exchange) (response, e
 	if err != nil {
 		return response{}, err
 	}
-	page, err := cut.Coordinator{Cluster: s.getFeedCluster()}.ReadPage(ctx, org, x.query.Get("cursor"), x.ticket)
+	page, err := cut.NewCoordinator(s.getFeedCluster()).ReadPage(ctx, org, x.query.Get("cursor"), x.ticket.ReserveBytes)
 	return response{body: page, isStreamed: true}, err
 }

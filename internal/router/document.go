@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
@@ -10,11 +11,15 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/router/cut"
 )
 
 // textExpansion is the memory that a byte of text takes on its way into a response: decompressed,
 // as a string and as JSON.
 const textExpansion = 3
+
+// roundsPerHold reads of a document prove that it is unchanged. If they fail to, the next ones hold its writes.
+const roundsPerHold = 2
 
 type documentJSON struct {
 	ID string `json:"id"`
@@ -82,7 +87,12 @@ func (s *server) readDocumentByMap(ctx context.Context, current *clustermap.Map,
 	if err != nil {
 		return nil, err
 	}
-	for previous := new(pb.GetDocumentResponse); ; {
+	startTime := time.Now()
+	for previous, roundCount := new(pb.GetDocumentResponse), 0; ; roundCount++ {
+		if roundCount > 0 && roundCount%roundsPerHold == 0 {
+			roundDuration := time.Since(startTime) / time.Duration(roundCount)
+			defer cut.NewCoordinator(s.getFeedCluster()).HoldKey(ctx, current, keyspace.GetDocumentKey(org, id), roundDuration)()
+		}
 		principals := resolved.Principals
 		reply, err := read("", principals, previous.WriteTimestamp != 0)
 		if err != nil || reply.WriteTimestamp == 0 {

@@ -127,7 +127,7 @@ func (s *Service) proposeWrite(ctx context.Context, group *changelog.Group, requ
 	if cost <= largeRecordBytes {
 		defer s.config.Pressure.StartWait().End()
 	}
-	return proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, FenceTimestamp: request.FenceTimestamp}, class)
+	return proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, FenceTimestamp: request.FenceTimestamp, EndsHolds: request.EndsHolds}, class)
 }
 
 // Append implements pb.DataServer.

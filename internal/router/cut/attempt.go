@@ -104,12 +104,12 @@ func (c Coordinator) markPartitions(ctx context.Context, partitions []*clusterma
 
 func newID() uint64 { return rand.Uint64() | 1 }
 
-// HoldKey delays the writes of one key of partition until release is called, or for a few times roundTrip. A caller
-// must verify by itself that the key has not changed.
-func (c Coordinator) HoldKey(ctx context.Context, partition *clustermap.Partition, key keyspace.Key, roundTrip time.Duration) (release func(), err error) {
-	partitions := []*clustermap.Partition{partition}
+// HoldKey delays the writes of one key until release is called, or for a few times roundTrip. The hold
+// may fail silently, so the caller must verify that the key has not changed.
+func (c Coordinator) HoldKey(ctx context.Context, current *clustermap.Map, key keyspace.Key, roundTrip time.Duration) (release func()) {
+	partitions := []*clustermap.Partition{current.FindPartition(key)}
 	hold := &pb.CutRecord{Action: pb.CutAction_CUT_ACTION_HOLD, AttemptId: newID(), Range: keyspace.Range{First: key, Last: key}.Encode(), HoldTimeoutNanoseconds: int64(getHoldTimeout(roundTrip))}
-	_, err = c.appendToAll(ctx, partitions, hold)
+	_, _ = c.appendToAll(ctx, partitions, hold)
 	// A hold whose release fails times out.
-	return func() { _, _ = c.releaseHolds(ctx, partitions, hold) }, err
+	return func() { _, _ = c.releaseHolds(ctx, partitions, hold) }
 }

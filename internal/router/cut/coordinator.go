@@ -22,14 +22,28 @@ import (
 const requestTimeout = 45 * time.Second
 
 // Coordinator keeps no state between calls: cursors carry it, so any router can serve the next one.
-type Coordinator struct{ feed.Cluster }
+type Coordinator struct {
+	partitionLogs
+	followSplits func(context.Context, keyspace.Range, func(*clustermap.Map) error) error
+}
+
+// partitionLogs has the methods of feed.Cluster.
+type partitionLogs interface {
+	AppendRecord(context.Context, keyspace.PartitionID, *pb.AppendRequest) (*pb.AppendResponse, error)
+	ReadPartition(context.Context, *clustermap.Partition, *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error)
+}
+
+// NewCoordinator returns a Coordinator for the partitions of cluster.
+func NewCoordinator(cluster feed.Cluster) Coordinator {
+	return Coordinator{cluster, cluster.FollowSplits}
+}
 
 // BeginCut marks a draft in every partition of org, which is "" for the cluster. parentPosition is "" for a full backup.
 func (c Coordinator) BeginCut(ctx context.Context, org, parentPosition string) (result *api.Cut, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	keys := keyspace.GetScopeRange(org)
-	err = c.FollowSplits(ctx, keys, func(current *clustermap.Map) (err error) {
+	err = c.followSplits(ctx, keys, func(current *clustermap.Map) (err error) {
 		whole := &pb.CutCursor{HistoryId: feed.FormatHistoryID(current), CutId: newID(), Org: org, Range: keys.Encode()}
 		result = &api.Cut{ClusterID: formatID(current.Encoded.ClusterId), CutID: formatID(whole.CutId)}
 		if parentPosition != "" {
@@ -94,7 +108,7 @@ func (c Coordinator) runOnSection(ctx context.Context, org string, cursors []str
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return c.FollowSplits(ctx, parts.getKeys(), func(current *clustermap.Map) error {
+	return c.followSplits(ctx, parts.getKeys(), func(current *clustermap.Map) error {
 		if err := checkHistory(parts[0], current); err != nil {
 			return err
 		}

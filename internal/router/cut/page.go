@@ -12,7 +12,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
-	"github.com/genswitch/genswitch/internal/load/admission"
 )
 
 const (
@@ -23,8 +22,8 @@ const (
 	maxPageJSONBytes = 8 << 20
 )
 
-// ReadPage returns the next lines of a cursor, and charges ticket for them.
-func (c Coordinator) ReadPage(ctx context.Context, org, encodedCursor string, ticket *admission.Ticket) (*api.CutPage, error) {
+// ReadPage returns the next lines of a cursor, and passes their size to reserveBytes.
+func (c Coordinator) ReadPage(ctx context.Context, org, encodedCursor string, reserveBytes func(int64) error) (*api.CutPage, error) {
 	cursor, err := decodeCursor(encodedCursor, org)
 	if err != nil {
 		return nil, err
@@ -33,7 +32,7 @@ func (c Coordinator) ReadPage(ctx context.Context, org, encodedCursor string, ti
 	if !isAtEnd(cursor) {
 		reply, err := c.readStates(ctx, cursor)
 		if page.Expired = apierror.HasCode(err, apierror.NotFound); err == nil {
-			page.Lines, cursor.ReadTimestamp, err = formatLines(cursor, reply, ticket)
+			page.Lines, cursor.ReadTimestamp, err = formatLines(cursor, reply, reserveBytes)
 		}
 		if err != nil && !page.Expired {
 			return nil, err
@@ -48,7 +47,7 @@ func (c Coordinator) readStates(ctx context.Context, cursor *pb.CutCursor) (repl
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	keys := keyspace.DecodeRange(cursor.Range)
-	err = c.FollowSplits(ctx, keys, func(current *clustermap.Map) (err error) {
+	err = c.followSplits(ctx, keys, func(current *clustermap.Map) (err error) {
 		partition := current.FindPartition(keys.First)
 		if !partition.Range.Contains(keys.Last) {
 			return apierror.New(apierror.NotFound, "partition %d has split", partition.ID)
@@ -70,12 +69,12 @@ func (c Coordinator) readStates(ctx context.Context, cursor *pb.CutCursor) (repl
 
 // formatLines returns the timestamp up to which lines is complete. It exports an erasure that has reached
 // only some partitions of its organization as a whole one.
-func formatLines(cursor *pb.CutCursor, reply *pb.ReadChangesResponse, ticket *admission.Ticket) (lines []json.RawMessage, readTimestamp uint64, err error) {
+func formatLines(cursor *pb.CutCursor, reply *pb.ReadChangesResponse, reserveBytes func(int64) error) (lines []json.RawMessage, readTimestamp uint64, err error) {
 	changes := reply.Changes
 	if org := reply.ErasedOrg; org != "" && cmp.Or(cursor.Org, org) == org && keyspace.GetOrgRange(org).Overlaps(keyspace.DecodeRange(cursor.Range)) {
 		changes = slices.Insert(changes, 0, &pb.Change{Operation: &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: org}})
 	}
-	if err := ticket.ReserveBytes(int64(reply.SizeVT())); err != nil {
+	if err := reserveBytes(int64(reply.SizeVT())); err != nil {
 		return nil, 0, err
 	}
 	byteCount := 0
@@ -84,7 +83,7 @@ func formatLines(cursor *pb.CutCursor, reply *pb.ReadChangesResponse, ticket *ad
 			return lines, change.Timestamp - 1, nil
 		}
 		line, err := backup.FormatLine(change.Operation)
-		if err := cmp.Or(err, ticket.ReserveBytes(int64(len(line)))); err != nil {
+		if err := cmp.Or(err, reserveBytes(int64(len(line)))); err != nil {
 			return nil, 0, err
 		}
 		lines, byteCount = append(lines, line), byteCount+len(line)
