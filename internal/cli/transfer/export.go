@@ -72,7 +72,7 @@ func Export(ctx context.Context, api *client.Client, output io.Writer, options E
 			}
 			summary.ChangeCount, summary.ByteCount = summary.ChangeCount+1, summary.ByteCount+int64(len(line)+1)
 		}
-		if options.OnProgress != nil {
+		if options.OnProgress != nil && len(page.Lines) > 0 {
 			options.OnProgress(summary)
 		}
 		return nil

@@ -2,13 +2,10 @@ package transfer
 
 import (
 	"context"
-	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -17,12 +14,12 @@ func TestExportWritesThroughSymbolicLink(t *testing.T) {
 	directory := t.TempDir()
 	link, target := filepath.Join(directory, "latest.ndjson"), filepath.Join("volume", "backup.ndjson")
 	require.NoError(t, os.Symlink(target, link))
-	_, err := ExportFile(t.Context(), startMockRouter(t, serveFeed), link, ExportOptions{})
+	_, err := ExportFile(t.Context(), startMockRouter(t, serveCut), link, ExportOptions{})
 	require.ErrorIs(t, err, os.ErrNotExist)
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "volume"), 0o700))
 	// The first export creates the target, and the second replaces it.
 	for _, org := range []string{"first", "second"} {
-		_, err := ExportFile(t.Context(), startMockRouter(t, serveFeed), link, ExportOptions{Org: org})
+		_, err := ExportFile(t.Context(), startMockRouter(t, serveCut), link, ExportOptions{Org: org})
 		require.NoError(t, err)
 		content, err := os.ReadFile(filepath.Join(directory, target))
 		require.NoError(t, err)
@@ -38,16 +35,8 @@ func TestCanceledExportAbandonsBlockedOutput(t *testing.T) {
 			_, _ = reader.Read(make([]byte, 1))
 			cancel()
 		}()
-		_, err := Export(ctx, startMockRouter(t, serveFeed), writer, ExportOptions{Compression: compression})
+		_, err := Export(ctx, startMockRouter(t, serveCut), writer, ExportOptions{Compression: compression})
 		require.ErrorIs(t, err, context.Canceled)
 		require.NoError(t, reader.Close())
 	}
-}
-
-func TestExportFailsIfItsCursorStops(t *testing.T) {
-	api := startMockRouter(t, func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = fmt.Fprint(writer, `{"changes":[],"next":"1","latest":"9","caught_up":false}`)
-	})
-	_, err := Export(t.Context(), api, io.Discard, ExportOptions{CatchUpTimeout: time.Millisecond})
-	requireErrorText(t, err, "did not catch up")
 }

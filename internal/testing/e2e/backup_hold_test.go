@@ -16,7 +16,7 @@ import (
 )
 
 // Only the export's router has a delay, so documents and members change during each of its calls.
-func TestExportFinishesWhileAnAllowedAndDeniedGroupChanges(t *testing.T) {
+func TestExportAndFeedFinishWhileAnAllowedAndDeniedGroupChanges(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, PartitionCount: 2, SplitOrgs: map[string]int{"acme": 2}})
 	f.setFaults(f.Routers[1:], fault.Plan{Links: map[string]fault.Link{fault.AnyAddress: {Send: fault.Direction{Delay: 50 * time.Millisecond}}}})
 	writerAPI, exportAPI := client.New(f.GetRouterURLs()[:1], f.Token), client.New(f.GetRouterURLs()[1:], f.Token)
@@ -38,6 +38,7 @@ func TestExportFinishesWhileAnAllowedAndDeniedGroupChanges(t *testing.T) {
 		return nil
 	})
 	_, err := transfer.Export(f.ctx, exportAPI, io.Discard, transfer.ExportOptions{})
+	connectFixture(t, f.GetRouterURLs()[1:], f.Token).readSnapshotPages(client.ChangesRequest{})
 	stopWriter()
 	require.NoError(t, writer.Wait())
 	require.NoError(t, err)

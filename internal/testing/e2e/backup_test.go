@@ -34,8 +34,8 @@ type writeLog struct {
 	mutex        sync.Mutex
 	sent         map[registerKey]map[int64]client.Operation
 	acknowledged map[registerKey]int64
-	// beforeLastPage is acknowledged at the start of the export's latest request of each shard.
-	beforeLastPage map[string]map[registerKey]int64
+	// afterFirstPass is acknowledged at the export's first request to advance a section.
+	afterFirstPass map[registerKey]int64
 	batchCount     int
 	batchWritten   *sync.Cond
 }
@@ -71,8 +71,8 @@ func (l *writeLog) RoundTrip(request *http.Request) (*http.Response, error) {
 	for count := l.batchCount; l.batchCount == count; {
 		l.batchWritten.Wait()
 	}
-	if shard := request.URL.Query().Get("shard"); shard != "" {
-		l.beforeLastPage[shard] = maps.Clone(l.acknowledged)
+	if request.URL.Path == "/v1/cuts/advance" && l.afterFirstPass == nil {
+		l.afterFirstPass = maps.Clone(l.acknowledged)
 	}
 	l.mutex.Unlock()
 	return http.DefaultTransport.RoundTrip(request)
@@ -112,15 +112,13 @@ func readRegisters(f *fixture) (registers []string) {
 }
 
 // requireStateAtEndOfExport requires that each restored register holds a write that was sent, and
-// none older than the export's last requests. It returns those writes as the models of orgs.
+// none older than the end of the export's first pass. It returns those writes as the models of orgs.
 func requireStateAtEndOfExport(destination *fixture, log *writeLog, orgs []*organization) map[string]*organization {
 	models := map[string]*organization{}
 	for _, org := range orgs {
 		models[org.name] = destination.newOrganization(org.name)
 	}
-	if len(log.beforeLastPage) != exportShardCount {
-		destination.t.Fatalf("the export read %d shards, expected %d", len(log.beforeLastPage), exportShardCount)
-	}
+	require.NotEmpty(destination.t, log.afterFirstPass)
 	restored := map[registerKey]int64{}
 	changes, _ := followFeed(destination, "", "")
 	for _, change := range changes {
@@ -131,12 +129,9 @@ func requireStateAtEndOfExport(destination *fixture, log *writeLog, orgs []*orga
 			restored[registerKey{change.Org, change.ID, true}] = change.ACL.Version
 		}
 	}
-	for key, version := range log.acknowledged {
-		for _, acknowledged := range log.beforeLastPage {
-			version = min(version, acknowledged[key])
-		}
+	for key, version := range log.afterFirstPass {
 		if restored[key] < version {
-			destination.t.Fatalf("%+v is restored at version %d, but %d was acknowledged before the export's last request", key, restored[key], version)
+			destination.t.Fatalf("%+v is restored at version %d, but %d was acknowledged before the end of the export's first pass", key, restored[key], version)
 		}
 	}
 	for key, version := range restored {
@@ -160,7 +155,6 @@ func TestExportUnderLoadRestoresStateAtItsEnd(t *testing.T) {
 	destination := startFixture(t, localcluster.Config{PartitionCount: 2})
 	orgs := []*organization{source.newOrganization("single"), source.newOrganization("split")}
 	log := &writeLog{sent: map[registerKey]map[int64]client.Operation{}, acknowledged: map[registerKey]int64{}}
-	log.beforeLastPage = map[string]map[registerKey]int64{}
 	log.batchWritten = sync.NewCond(&log.mutex)
 	for _, org := range orgs {
 		require.NoError(t, log.writeRange(org, 0, documentCount, func(index int) client.Operation { return org.newPut(formatID(index)) }))

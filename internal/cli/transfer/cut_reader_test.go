@@ -1,0 +1,67 @@
+package transfer
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+// serveCut serves one section, whose cursor lists the calls that have led to it.
+func serveCut(writer http.ResponseWriter, request *http.Request) {
+	var body client.AdvanceCutRequest
+	switch _ = json.NewDecoder(request.Body).Decode(&body); request.URL.Path {
+	case "/v1/cuts":
+		_, _ = fmt.Fprint(writer, `{"cluster_id":"c","cut_id":"1","sections":[{"cursors":["begin"]}]}`)
+	case "/v1/cuts/lines":
+		_, _ = fmt.Fprintf(writer, `{"lines":[{"cursor":%q}],"next":"%[1]s read","done":true}`, request.URL.Query().Get("cursor"))
+	case "/v1/cuts/advance":
+		_, _ = fmt.Fprintf(writer, `{"cursors":["%s advance"]}`, body.Cursors[0])
+	}
+}
+
+func TestExportContinuesAfterExpiredCursor(t *testing.T) {
+	var output strings.Builder
+	api := startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		if cursor := request.URL.Query().Get("cursor"); cursor == "begin read advance" {
+			_, _ = fmt.Fprintf(writer, `{"next":%q,"expired":true}`, cursor)
+		} else {
+			serveCut(writer, request)
+		}
+	})
+	summary, err := Export(t.Context(), api, &output, ExportOptions{})
+	require.NoError(t, err)
+	require.Equal(t, "1.c", summary.Position)
+	require.Equal(t, []string{`{"cursor":"begin"}`, `{"cursor":"begin read advance advance"}`}, strings.Split(output.String(), "\n")[1:3])
+}
+
+func TestExportFailsInsteadOfLooping(t *testing.T) {
+	for page, expected := range map[string]string{
+		`{"next":"begin","expired":true}`:                      "did not catch up",
+		`{"next":"begin"}`:                                     "does not advance",
+		`{"status":503,"code":"restoring","detail":"of acme"}`: "of acme",
+	} {
+		api := startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+			if !request.URL.Query().Has("cursor") {
+				serveCut(writer, request)
+				return
+			}
+			if strings.Contains(page, "503") {
+				writer.Header().Set("Content-Type", "application/problem+json")
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+			_, _ = fmt.Fprint(writer, page)
+		})
+		_, err := Export(t.Context(), api, io.Discard, ExportOptions{CatchUpTimeout: time.Millisecond})
+		require.ErrorContains(t, err, expected)
+		require.NotErrorIs(t, err, context.DeadlineExceeded)
+	}
+}
