@@ -35,7 +35,7 @@ func TestHoldOutlastsLeadersButNotItsTimeout(t *testing.T) {
 	for _, node := range c.nodes {
 		node.stopNode()
 		node.startNode()
-		c.checkReplicas()
+		c.readAllReplicas()
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		_, err := dispatch.CallLeader(ctx, c.dispatcher, home, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
 			return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(home), Class: pb.WriteClass_WRITE_CLASS_PERMISSION,

@@ -25,6 +25,6 @@ Three other changes were rejected without being built:
 - The feed could omit a `set_acl` that a later put carries. If a delete replaced that put before the reader reached it, the reader would never get the ACL.
 
 **Fix** None. It needs a replicated state in which an organization refuses queries from an import's first line to its last, across failures of the import, or a transaction over several partitions.
-[Import and export](../../docs/import-export.md#restore) says to send a cluster no searches until its import has ended.
+The manual said to send a cluster no searches until its import has ended.
 
 **Test** `import_exposes_old_text_until_its_end`, an expected failure.

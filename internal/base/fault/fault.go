@@ -33,11 +33,5 @@ const (
 	IgnoreCatalogACLs Bug = "ignore-catalog-acls"
 )
 
-// Defects that the test of cuts must detect.
-const (
-	SkipCutConfirmation Bug = "skip-cut-confirmation"
-	ReleaseHoldsEarly   Bug = "release-holds-early"
-)
-
 // StallSplits ends every split before the map has it, as the death of the controller would.
 const StallSplits Bug = "stall-splits"

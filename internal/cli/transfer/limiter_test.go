@@ -25,8 +25,8 @@ type slowLinkTransport struct{ transferCount atomic.Int64 }
 
 func (s *slowLinkTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response := httptest.NewRecorder()
-	if request.URL.Path != "/v1/bulk" && request.URL.Path != "/v1/changes" {
-		_, _ = response.WriteString(`{"cluster_id":"1","partitions":[{},{},{},{},{},{},{},{}]}`)
+	if request.URL.Path != "/v1/bulk" && request.URL.Path != "/v1/cuts/lines" {
+		_, _ = response.WriteString(`{"cluster_id":"1","cursors":["3"],"sections":[` + strings.Repeat(`,{"cursors":["0"]}`, 8)[1:] + `]}`)
 		return response.Result(), nil
 	}
 	s.transferCount.Add(1)
@@ -36,12 +36,12 @@ func (s *slowLinkTransport) RoundTrip(request *http.Request) (*http.Response, er
 			return nil, request.Context().Err()
 		}
 	}
-	after, _ := strconv.Atoi(request.URL.Query().Get("after"))
+	after, _ := strconv.Atoi(request.URL.Query().Get("cursor"))
 	changes := "{}"
 	if after >= 3 {
 		changes = ""
 	}
-	_, _ = fmt.Fprintf(response, `{"items":[%s],"changes":[%s],"next":"%d","caught_up":%t}`, appliedItem, changes, after+1, after >= 2)
+	_, _ = fmt.Fprintf(response, `{"items":[%s],"lines":[%s],"next":"%d","done":%t}`, appliedItem, changes, after+1, after >= 2)
 	return response.Result(), nil
 }
 

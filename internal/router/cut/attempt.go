@@ -11,7 +11,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
-	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -41,9 +40,6 @@ func (c Coordinator) appendToAll(ctx context.Context, partitions []*clustermap.P
 			reply, err := c.AppendRecord(ctx, partition.ID, &pb.AppendRequest{Cut: record})
 			if err != nil {
 				return err
-			}
-			if fault.IsPlanted(fault.ReleaseHoldsEarly) && record.GetAction() == pb.CutAction_CUT_ACTION_MARK_FINAL {
-				_, _ = c.releaseHolds(ctx, partitions[index:index+1], record)
 			}
 			results[index] = reply.Cut
 			return coordinator.CheckRange(partition, reply.Range)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -50,7 +49,7 @@ func (s *State) ApplyRecord(record *pb.CutRecord) (effect Effect, refusal error)
 	case pb.CutAction_CUT_ACTION_HOLD:
 		s.addHold(record, keys)
 	case pb.CutAction_CUT_ACTION_RELEASE:
-		if isUninterrupted := s.removeHold(record.AttemptId); marker != nil && (isUninterrupted || fault.IsPlanted(fault.SkipCutConfirmation)) {
+		if isUninterrupted := s.removeHold(record.AttemptId); marker != nil && isUninterrupted {
 			marker.IsConfirmed = true
 		}
 	case pb.CutAction_CUT_ACTION_SEAL:

@@ -37,6 +37,10 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 	}
 	response.ScannedTimestamp = min(state.Clock, request.LastTimestamp)
 	erasedOrgs, requestedKeys := map[string]bool{}, GetRequestedKeys(request)
+	buildOperation := s.buildChange
+	if request.ReturnsStates {
+		buildOperation = s.buildState
+	}
 	var scannedCount, skippedCount, replyBytes int
 	err = s.scanPositions(s.partition, state, keyspace.Timestamp(request.FirstTimestamp), func(key, registerKey []byte) error {
 		timestamp := binary.BigEndian.Uint64(key[len(key)-8:])
@@ -66,7 +70,7 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 			isSelected = !isErased
 		}
 		if isSelected {
-			operation, err := s.buildChange(registerKey, timestamp, func(byteCount int) error {
+			operation, err := buildOperation(registerKey, timestamp, func(byteCount int) error {
 				if request.DefersLargeChange && byteCount > int(request.MaxBytes) {
 					response.ScannedTimestamp, response.HasDeferredChange = timestamp-1, true
 					return errStopScan
