@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 var (
@@ -51,4 +53,26 @@ func WrapAsFull(filesystem vfs.FS) vfs.FS { return fixedUsageFS{filesystem, 0} }
 
 func WrapWithFreeSpace(filesystem vfs.FS, availableBytes uint64) vfs.FS {
 	return fixedUsageFS{filesystem, availableBytes}
+}
+
+// ReadStates returns the result of buildState for each position of partition 1 from first on.
+func (s *Store) ReadStates(t *testing.T, first uint64) (states []*pb.Operation) {
+	require.NoError(t, s.scanPositions(1, &pb.StoredPartition{}, keyspace.Timestamp(first), func(key, registerKey []byte) error {
+		state, err := s.buildState(registerKey, binary.BigEndian.Uint64(key[len(key)-8:]), func(int) error { return nil })
+		if state != nil {
+			states = append(states, state)
+		}
+		return err
+	}))
+	return states
+}
+
+func (s *Store) CountTextAndACLRows(t *testing.T) (rowCount int) {
+	for _, table := range []byte{tableTexts, tableACLs} {
+		require.NoError(t, s.scanSpan(getRangeSpan(table, keyspace.FullRange), func(_, _ []byte) error {
+			rowCount++
+			return nil
+		}))
+	}
+	return rowCount
 }

@@ -2,6 +2,9 @@ package storetest
 
 import (
 	"fmt"
+	"math/rand/v2"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -71,4 +74,50 @@ func NewAttributeUpdate(org, id string, version int64) *pb.Operation {
 		Kind: pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, Org: org, Id: id, Version: version,
 		Content: &pb.Content{Attributes: fmt.Append(nil, version)},
 	}
+}
+
+// DrawOperation returns a write or a step of a repair for the register, which has repair. Versions are below 10, so they often meet a fence.
+func (r Register) DrawOperation(random *rand.Rand, repair *pb.RepairState) *pb.Operation {
+	drawVersion := func() int64 { return 1 + random.Int64N(9) }
+	operation := r.NewWrite(drawVersion())
+	switch choice := random.IntN(10); {
+	case choice < 2:
+		return r.NewBegin(repair.GetEpoch(), (7+random.Int64N(4))%10)
+	case choice < 5:
+		operation.RepairToken = repair.GetToken() + random.Uint64N(8)/7
+	case choice == 5:
+		operation.Epoch = repair.GetEpoch()
+	case choice == 6 && r.Kind == ContentKind:
+		return NewAttributeUpdate(r.Org, r.ID, drawVersion())
+	case choice == 7 && r.Kind == ContentKind:
+		return NewAwaitText(r.Org, r.ID, drawVersion())
+	}
+	if operation.Content != nil && random.IntN(2) == 0 {
+		operation.Acl = Register{Kind: ACLKind}.NewWrite(drawVersion()).Acl
+	} else if r.Kind == ACLKind {
+		operation.AwaitedVersion, operation.AwaitedAttributesVersion = drawVersion()-1, drawVersion()-1
+	}
+	operation.ExactText = operation.Acl != nil && random.IntN(4) == 0
+	return operation
+}
+
+// DrawRepairOperation is Register.DrawOperation for a random register of org, among documentCount documents and the memberships of 4 groups.
+func (w *Writer) DrawRepairOperation(random *rand.Rand, org string, documentCount int) *pb.Operation {
+	w.t.Helper()
+	target := Register{random.IntN(3), org, fmt.Sprint("d", random.IntN(documentCount))}
+	drawPrincipal := func() string { return fmt.Sprint([]string{"user:u", "group:g"}[random.IntN(2)], random.IntN(4)) }
+	if target.Kind == MembershipKind {
+		membership, err := w.GetMembership(org, fmt.Sprint("g", random.IntN(4)), drawPrincipal())
+		require.NoError(w.t, err)
+		operation := target.DrawOperation(random, membership.Repair)
+		operation.Id, operation.Principal = membership.Group, membership.Principal
+		return operation
+	}
+	document, err := w.GetDocument(org, target.ID)
+	require.NoError(w.t, err)
+	operation := target.DrawOperation(random, []*pb.RepairState{document.ContentRepair, document.AclRepair}[target.Kind])
+	if operation.Acl != nil {
+		operation.Acl.Allow, operation.Acl.Deny = []string{drawPrincipal()}, []string{drawPrincipal()}
+	}
+	return operation
 }
