@@ -91,7 +91,7 @@ func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired tex
 		return false, s.reportTextError(err)
 	}
 	// The sweeps and relocations that freed the files must survive a crash before the files go.
-	if err := s.syncUnlessCanceled(ctx); err != nil {
+	if err := s.db.FlushUnlessCanceled(ctx); err != nil {
 		return false, err
 	}
 	for number := range selected {
@@ -272,7 +272,7 @@ func (s *Store) relocateBatch(ctx context.Context, pending *relocation) error {
 	}
 	_, err := s.texts.StartWriteback()
 	if err != nil {
-		s.failure.report(err)
+		s.db.ReportFailure(err)
 	}
 	return err
 }

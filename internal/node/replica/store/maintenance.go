@@ -52,7 +52,7 @@ func (s *Store) runWriteback(ctx context.Context) {
 		}
 		unsyncedBytes, err := s.texts.StartWriteback()
 		if err != nil {
-			s.failure.report(err)
+			s.db.ReportFailure(err)
 			return
 		}
 		if interval = min(2*interval, idleWritebackInterval); unsyncedBytes > 0 {
@@ -61,7 +61,7 @@ func (s *Store) runWriteback(ctx context.Context) {
 		if unsyncedBytes > maxUnsyncedBytes && s.isFlushRequested.CompareAndSwap(false, true) {
 			s.background.Go(func() {
 				defer s.isFlushRequested.Store(false)
-				s.logBackgroundError(ctx, s.syncUnlessCanceled(ctx))
+				s.logBackgroundError(ctx, s.db.FlushUnlessCanceled(ctx))
 			})
 		}
 	}
@@ -101,24 +101,5 @@ func (s *Store) requestCollection() { s.sweptBytes.Store(math.MaxInt64 / 2) }
 func (s *Store) logBackgroundError(ctx context.Context, err error) {
 	if err != nil && ctx.Err() == nil {
 		s.config.Logger.Warn("maintenance of the store failed", "error", err)
-	}
-}
-
-// syncUnlessCanceled is like Sync, which does not return while the disk is full.
-func (s *Store) syncUnlessCanceled(ctx context.Context) error {
-	if s.failure.Err() != nil {
-		return context.Cause(s.failure)
-	}
-	flushed, err := s.db.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-		return nil
-	case <-s.failure.Done():
-		return context.Cause(s.failure)
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

@@ -45,7 +45,7 @@ func (s *Store) VerifyAllTexts(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *Store) CompactTables(ctx context.Context) error { return s.compactTables(ctx) }
+func (s *Store) CompactTables(ctx context.Context) error { return s.db.CompactTables(ctx) }
 
 func (s *Snapshot) IsAwaited() bool { return s.number <= s.store.transfers.lastAwaitedNumber.Load() }
 
@@ -75,4 +75,13 @@ func (s *Store) CountTextAndACLRows(t *testing.T) (rowCount int) {
 		}))
 	}
 	return rowCount
+}
+
+type fixedUsageFS struct {
+	vfs.FS
+	availableBytes uint64
+}
+
+func (f fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.availableBytes, TotalBytes: 1 << 30}, nil
 }

@@ -5,9 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,9 +24,7 @@ const (
 	// A scrub starts after the time that rewriting all texts would take at this rate, which bounds its average cost.
 	scrubBytesPerSecond = 2 << 20
 	maxScrubDelay       = 24 * time.Hour
-	// The tables of one span of a scrub have 1/compactionSpaceDivisor of the free disk space.
-	compactionSpaceDivisor = 4
-	scrubPollInterval      = 100 * time.Millisecond
+	scrubPollInterval   = 100 * time.Millisecond
 )
 
 // PurgeErasures deletes the registers of erased organizations, whose texts become garbage. The store calls it in the background.
@@ -185,11 +180,11 @@ func (s *Store) ScrubFiles(ctx context.Context) error {
 		return err
 	}
 	err := errors.Join(s.texts.DeleteRetiredFiles(), s.overwriteTextGaps(ctx, gaps))
-	if syncErr := s.syncUnlessCanceled(ctx); syncErr != nil {
+	if syncErr := s.db.FlushUnlessCanceled(ctx); syncErr != nil {
 		return errors.Join(err, syncErr)
 	}
 	// On a full disk, the compaction needs the space of the log.
-	if err = errors.Join(err, s.config.PurgeLog(ctx), s.compactTables(ctx), s.replaceManifests(ctx)); err != nil {
+	if err = errors.Join(err, s.config.PurgeLog(ctx), s.db.CompactTables(ctx), s.db.ReplaceManifests(ctx)); err != nil {
 		return err
 	}
 	s.config.Logger.Info("removed deleted data from the store's files and the log", "duration", time.Since(start))
@@ -199,37 +194,6 @@ func (s *Store) ScrubFiles(ctx context.Context) error {
 		return s.db.Set([]byte{tableScrub}, binary.AppendVarint(nil, start.UnixNano()), pebble.NoSync)
 	}
 	return s.db.Delete([]byte{tableScrub}, pebble.NoSync)
-}
-
-// compactTables rewrites every table into the last level, which drops each tombstone with the key that it names. Pebble rewrites
-// only tables that overlap, and a last-level table can hold both if a snapshot was open. So a tombstone for range keys, of which the
-// store has none, is flushed over each span. A compaction frees its inputs only at its end, so a low disk takes several spans.
-func (s *Store) compactTables(ctx context.Context) error {
-	spanBytes := uint64(math.MaxUint64)
-	if usage, err := diskspace.Measure(s.config.FS, s.config.Directory); err == nil {
-		spanBytes = usage.AvailableBytes / compactionSpaceDivisor
-	}
-	spans, err := s.divideTables(spanBytes)
-	for ; err == nil && len(spans) > 0; spans = spans[1:] {
-		span := spans[0]
-		if err = errors.Join(s.db.RangeKeyDelete(span.Start, span.End, pebble.NoSync), s.syncUnlessCanceled(ctx)); err == nil {
-			err = s.db.Compact(ctx, span.Start, span.End, false)
-		}
-	}
-	return err
-}
-
-// replaceManifests flushes until Pebble has deleted the present manifests, which have the first and last key of former tables.
-func (s *Store) replaceManifests(ctx context.Context) error {
-	previous, err := s.config.FS.List(s.config.Directory)
-	previous = slices.DeleteFunc(previous, func(name string) bool { return !strings.HasPrefix(name, manifestPrefix) })
-	for names := previous; err == nil && slices.ContainsFunc(previous, func(name string) bool { return slices.Contains(names, name) }); {
-		err = errors.Join(s.db.Delete([]byte{0}, pebble.NoSync), s.syncUnlessCanceled(ctx), ctxtime.Sleep(ctx, scrubPollInterval))
-		if err == nil {
-			names, err = s.config.FS.List(s.config.Directory)
-		}
-	}
-	return err
 }
 
 func pollUntil(ctx context.Context, isDone func() bool) (err error) {

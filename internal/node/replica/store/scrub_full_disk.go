@@ -1,12 +1,8 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
@@ -37,7 +33,7 @@ func (s *Store) findTextGaps(ctx context.Context, lastFile textfile.Number) (tex
 		return nil
 	})
 	// The sweeps and relocations that left the gaps must survive a crash before the gaps are overwritten.
-	if err := errors.Join(err, s.texts.Sync(), s.syncUnlessCanceled(ctx)); err != nil {
+	if err := errors.Join(err, s.texts.Sync(), s.db.FlushUnlessCanceled(ctx)); err != nil {
 		return nil, err
 	}
 	gaps := textGaps{}
@@ -58,30 +54,5 @@ func (s *Store) overwriteTextGaps(ctx context.Context, gaps textGaps) error {
 	return nil
 }
 
-// divideTables returns spans that cover all keys. The tables that start in one have about spanBytes.
-func (s *Store) divideTables(spanBytes uint64) ([]pebble.KeyRange, error) {
-	levels, err := s.db.SSTables()
-	tables := slices.Concat(levels...)
-	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
-	spans := []pebble.KeyRange{{Start: []byte{0}, End: []byte{0xff}}}
-	var byteCount uint64
-	for _, table := range tables {
-		last, key := &spans[len(spans)-1], table.Smallest.UserKey
-		if byteCount > 0 && byteCount+table.Size > spanBytes && bytes.Compare(key, last.Start) > 0 {
-			next := pebble.KeyRange{Start: key, End: last.End}
-			last.End, byteCount = key, 0
-			spans = append(spans, next)
-		}
-		byteCount += table.Size
-	}
-	return spans, err
-}
-
 // GetTableBytes returns a recent size of the tables and memtables, all of which a scrub writes. It never blocks.
 func (s *Store) GetTableBytes() uint64 { return s.tableBytes.Load() }
-
-// measureTables blocks while a write to the manifest waits for disk space.
-func (s *Store) measureTables() {
-	metrics := s.db.Metrics()
-	s.tableBytes.Store(uint64(metrics.Total().TablesSize) + metrics.MemTable.Size)
-}

@@ -85,7 +85,7 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 	}
 	if state.Range != nil {
 		spans := getDataSpans(keyspace.DecodeRange(state.Range))
-		if err := s.store.findTableDamage(context.Background(), append(s.listPositionSpans(state), spans...)); err != nil {
+		if err := s.store.db.FindTableDamage(context.Background(), append(s.listPositionSpans(state), spans...)); err != nil {
 			return written, err
 		}
 		for _, span := range spans {

@@ -20,8 +20,6 @@ type transferState struct {
 	lastOverdueNumber atomic.Uint64
 	// interruptedPartitions is the set of each keyspace.PartitionID with no complete transfer since an interrupted one.
 	interruptedPartitions sync.Map
-	// tableDamage is set once findTableDamage has failed.
-	tableDamage atomic.Pointer[error]
 }
 
 // watchSnapshots returns a function that reports whether the snapshots from before the call are closed. After timeout, it interrupts them.

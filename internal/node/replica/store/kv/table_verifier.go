@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"context"
@@ -13,21 +13,21 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// VerifyTables checks the checksum of every block, without the block cache.
-func (s *Store) VerifyTables(ctx context.Context) error {
-	return s.readTables(ctx, rate.NewLimiter(verifiedBytesPerSecond, verifiedBatchBytes), func(reader *sstable.Reader) error {
-		if damage := s.transfers.tableDamage.Load(); damage != nil {
+// VerifyTables checks the checksum of every block, without the block cache. limiter counts bytes.
+func (d *DB) VerifyTables(ctx context.Context, limiter *rate.Limiter) error {
+	return d.readTables(ctx, limiter, func(reader *sstable.Reader) error {
+		if damage := d.tableDamage.Load(); damage != nil {
 			return *damage
 		}
 		return reader.ValidateBlockChecksums()
 	})
 }
 
-// findTableDamage reads the blocks in spans. Unlike a read through Pebble, it does not call Config.OnFatalError, since the
+// FindTableDamage reads the blocks in spans. Unlike a read through Pebble, it does not call Config.OnFatalError, since the
 // recipient of a snapshot may be missing from a majority. VerifyTables reports the damage instead.
-func (s *Store) findTableDamage(ctx context.Context, spans []pebble.KeyRange) error {
+func (d *DB) FindTableDamage(ctx context.Context, spans []pebble.KeyRange) error {
 	for _, span := range spans {
-		err := s.readTables(ctx, rate.NewLimiter(rate.Inf, 0), func(reader *sstable.Reader) error {
+		err := d.readTables(ctx, rate.NewLimiter(rate.Inf, 0), func(reader *sstable.Reader) error {
 			iterator, err := reader.NewPointIter(ctx, sstable.IterOptions{
 				Upper: span.End, ReaderProvider: sstable.MakeTrivialReaderProvider(reader), BlobContext: sstable.DebugHandlesBlobContext,
 			})
@@ -40,29 +40,29 @@ func (s *Store) findTableDamage(ctx context.Context, spans []pebble.KeyRange) er
 			return iterator.Close()
 		}, pebble.WithKeyRangeFilter(span.Start, span.End))
 		if IsCorruption(err) {
-			s.transfers.tableDamage.Store(&err)
+			d.tableDamage.Store(&err)
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) readTables(ctx context.Context, limiter *rate.Limiter, read func(*sstable.Reader) error, filters ...pebble.SSTablesOption) error {
-	levels, err := s.db.SSTables(filters...)
+func (d *DB) readTables(ctx context.Context, limiter *rate.Limiter, read func(*sstable.Reader) error, filters ...pebble.SSTablesOption) error {
+	levels, err := d.SSTables(filters...)
 	if err != nil {
 		return err
 	}
-	options := buildOptions(s.config, s.filesystem, s.failure)
+	options := buildOptions(d.config, d.filesystem, d.failure)
 	options.EnsureDefaults()
 	for _, table := range slices.Concat(levels...) {
-		path := options.FS.PathJoin(s.config.Directory, fmt.Sprintf("%s.sst", table.BackingSSTNum))
+		path := options.FS.PathJoin(d.config.Directory, fmt.Sprintf("%s.sst", table.BackingSSTNum))
 		file, err := options.FS.Open(path)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // A compaction has replaced the table.
 		}
 		if err == nil {
 			err = readTable(ctx, rateLimitedFile{file, func(byteCount int) error {
-				return limiter.WaitN(ctx, min(byteCount, verifiedBatchBytes))
+				return limiter.WaitN(ctx, min(byteCount, limiter.Burst()))
 			}}, options.MakeReaderOptions(), read)
 		}
 		if err != nil {

@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"errors"
@@ -30,10 +30,10 @@ func TestScrubRewritesTablesThatExceedTheFreeSpace(t *testing.T) { checkTableScr
 
 // Small tables give a megabyte as many levels as a store of gigabytes has.
 func checkTableScrub(t *testing.T, availableBytes uint64) {
-	s := &Store{failure: newFailure(func(err error) { t.Error(err) })}
-	options := buildOptions(Config{Logger: slog.New(slog.DiscardHandler)}, pebbleFilesystem{}, s.failure)
+	d := &DB{failure: newFailure(func(err error) { t.Error(err) })}
+	options := buildOptions(Config{Logger: slog.New(slog.DiscardHandler)}, nil, d.failure)
 	options.FS, options.TargetFileSizes[0], options.LBaseMaxBytes, options.DisableAutomaticCompactions = vfs.NewMem(), 8<<10, 32<<10, true
-	s.config.FS = fixedUsageFS{options.FS, availableBytes}
+	d.config.FS = fixedUsageFS{options.FS, availableBytes}
 	var hasExceededSpace atomic.Bool
 	options.EventListener.CompactionEnd = func(info pebble.CompactionInfo) {
 		var outputBytes uint64
@@ -43,11 +43,11 @@ func checkTableScrub(t *testing.T, availableBytes uint64) {
 		hasExceededSpace.CompareAndSwap(false, outputBytes > availableBytes)
 	}
 	var err error
-	s.db, err = pebble.Open("store", options)
+	d.DB, err = pebble.Open("store", options)
 	require.NoError(t, err)
-	defer func() { require.NoError(t, s.db.Close()) }()
+	defer func() { require.NoError(t, d.DB.Close()) }()
 	countStoredEntries := func() (entryCount uint64) {
-		levels, err := s.db.SSTables(pebble.WithProperties())
+		levels, err := d.SSTables(pebble.WithProperties())
 		require.NoError(t, err)
 		for _, table := range slices.Concat(levels...) {
 			entryCount += table.Properties.NumEntries + table.Properties.NumRangeKeyDels
@@ -59,14 +59,14 @@ func checkTableScrub(t *testing.T, availableBytes uint64) {
 	value, random := make([]byte, 4<<10), rand.NewChaCha8([32]byte{})
 	for index := range byte(keyCount) {
 		_, _ = random.Read(value) // It cannot fail.
-		require.NoError(t, s.db.Set([]byte{tableDocuments, index}, value, pebble.NoSync))
+		require.NoError(t, d.Set([]byte{'d', index}, value, pebble.NoSync))
 	}
-	snapshot := s.db.NewSnapshot()
-	require.NoError(t, errors.Join(s.db.Delete([]byte{tableDocuments, keyCount / 2}, pebble.NoSync),
-		s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), snapshot.Close()))
+	snapshot := d.NewSnapshot()
+	require.NoError(t, errors.Join(d.Delete([]byte{'d', keyCount / 2}, pebble.NoSync),
+		d.Compact(t.Context(), []byte{0}, []byte{0xff}, false), snapshot.Close()))
 	require.EqualValues(t, keyCount+1, countStoredEntries())
 	hasExceededSpace.Store(false)
-	require.NoError(t, s.compactTables(t.Context()))
+	require.NoError(t, d.CompactTables(t.Context()))
 	require.False(t, hasExceededSpace.Load())
 	require.EqualValues(t, keyCount-1, countStoredEntries())
 }

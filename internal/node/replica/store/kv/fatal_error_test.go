@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"log/slog"
@@ -29,7 +29,7 @@ func requireExitWithOne(t *testing.T, expectedMessage string, fail func()) {
 }
 
 func TestFatalErrorExitsWithOne(t *testing.T) {
-	requireExitWithOne(t, "sync failed: EIO", func() { pebbleLogger{slog.Default()}.Fatalf("sync failed: %s", "EIO") })
+	requireExitWithOne(t, "sync failed: EIO", func() { logger{slog.Default()}.Fatalf("sync failed: %s", "EIO") })
 }
 
 func TestFailedSyncOfMarkerExitsWithOne(t *testing.T) {
@@ -43,7 +43,8 @@ func TestFailedSyncOfMarkerExitsWithOne(t *testing.T) {
 			}
 			return nil
 		}))
-		_, err := Open(Config{FS: filesystem, Directory: "store", Logger: slog.Default(), OnFatalError: func(error) {}})
+		require.NoError(t, filesystem.MkdirAll("store", 0o700))
+		_, err := Open(Config{FS: filesystem, SyncTexts: func() error { return nil }, Directory: "store", Logger: slog.Default(), OnFatalError: func(error) {}})
 		require.NoError(t, err)
 	})
 }

@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"errors"
@@ -23,24 +23,24 @@ const (
 	spaceCheckBytes = 256 << 10
 )
 
-// pebbleFilesystem is the filesystem as Pebble sees it. Pebble flushes when it likes, and a flush
+// filesystem is the filesystem as Pebble sees it. Pebble flushes when it likes, and a flush
 // takes effect through a write to the manifest. Syncing the texts before each such write means that
 // no location is ever durable before its text.
-type pebbleFilesystem struct {
+type filesystem struct {
 	vfs.FS
-	texts    *textfile.Set
-	logger   pebbleLogger
-	removals *removal.Retrier
+	syncTexts func() error
+	logger    logger
+	removals  *removal.Retrier
 }
 
-func (f pebbleFilesystem) Unwrap() vfs.FS { return f.FS }
+func (f filesystem) Unwrap() vfs.FS { return f.FS }
 
 // Remove retries a failure, after which Pebble would keep the file until its next Open. Pebble reuses no name.
-func (f pebbleFilesystem) Remove(name string) error { return f.removals.RemoveFile(f.FS, name) }
+func (f filesystem) Remove(name string) error { return f.removals.RemoveFile(f.FS, name) }
 
 // Create lets only a table fail for a full disk. Pebble survives no other failure: it panics for the
 // manifest, and an Open that fails at the OPTIONS file leaves its background work running.
-func (f pebbleFilesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f filesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	for {
 		file, err := f.FS.Create(name, category)
 		switch isTable := strings.HasSuffix(name, ".sst"); {
@@ -55,7 +55,7 @@ func (f pebbleFilesystem) Create(name string, category vfs.DiskWriteCategory) (v
 			if err := statefile.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
 				return nil, errors.Join(err, file.Close())
 			}
-			return manifestFile{metadataFile{file}, f.texts}, nil
+			return manifestFile{metadataFile{file}, f.syncTexts}, nil
 		default:
 			return metadataFile{file}, nil
 		}
@@ -107,7 +107,7 @@ func (f *tableFile) SyncTo(length int64) (isComplete bool, err error) {
 	return isComplete, delayError(err)
 }
 
-func (f pebbleFilesystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (f filesystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(name, options...)
 	if err != nil {
 		return nil, err
@@ -127,7 +127,7 @@ func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
 	return count, textfile.ClassifyReadError(err)
 }
 
-func (f pebbleFilesystem) OpenDir(name string) (vfs.File, error) {
+func (f filesystem) OpenDir(name string) (vfs.File, error) {
 	file, err := f.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
@@ -137,7 +137,7 @@ func (f pebbleFilesystem) OpenDir(name string) (vfs.File, error) {
 
 type directoryFile struct {
 	vfs.File
-	logger pebbleLogger
+	logger logger
 }
 
 // Sync ends the process if it fails for another reason than a full disk. Pebble would panic if it has just moved a marker.
@@ -163,12 +163,12 @@ func (f metadataFile) Write(data []byte) (written int, err error) {
 
 type manifestFile struct {
 	metadataFile
-	texts *textfile.Set
+	syncTexts func() error
 }
 
 // Write syncs the texts, and Sync does not, because unsynced bytes can survive a crash too.
 func (f manifestFile) Write(data []byte) (int, error) {
-	if err := f.texts.Sync(); err != nil {
+	if err := f.syncTexts(); err != nil {
 		return 0, err
 	}
 	return f.metadataFile.Write(data)
