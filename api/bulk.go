@@ -12,16 +12,13 @@ const (
 	OpRemoveMember  = "remove_member"
 	// OpAwaitText hides a document until its text has at least the operation's version.
 	OpAwaitText = "await_text"
+	OpEraseOrg  = "erase_org"
 
-	// The feed uses these to reproduce EraseOrg and RepairRegister.
-	OpEraseOrg     = "erase_org"
+	// Only the feed has these. They mean that a repair has discarded the value of a register.
 	OpResetContent = "reset_content"
 	OpResetACL     = "reset_acl"
 	OpResetMember  = "reset_member"
 )
-
-// OrderedHeader, if "true", makes a bulk request refuse a set_acl line that admits new readers with a refused earlier edit of its document.
-const OrderedHeader = "Genswitch-Ordered"
 
 // Operation is one line of a bulk request, or one change of the feed.
 type Operation struct {
@@ -46,52 +43,8 @@ type Operation struct {
 	// Group and Principal are for OpAddMember and OpRemoveMember.
 	Group     string `json:"group,omitempty"`
 	Principal string `json:"principal,omitempty"`
-	// The feed sets the remaining fields. Replay them unchanged: they keep an older change from undoing a repair.
+	// Position is set only by the feed. A bulk request refuses a line that has it.
 	Position string `json:"position,omitempty"`
-	// Repair is set if the operation's register has been repaired, and ACLRepair if that of a put's ACL has.
-	Repair    *Repair `json:"repair,omitempty"`
-	ACLRepair *Repair `json:"acl_repair,omitempty"`
-	// PastWrites is the writes that a possibly mistaken version supersedes, and ACLPastWrites those of a put's ACL.
-	PastWrites    []PastWrite `json:"past_writes,omitempty"`
-	ACLPastWrites []PastWrite `json:"acl_past_writes,omitempty"`
-	// Older backups have DeletedVersion and EmptyACLVersion instead: the highest delete and empty ACL among those.
-	DeletedVersion  int64 `json:"deleted_version,omitzero"`
-	EmptyACLVersion int64 `json:"empty_acl_version,omitzero"`
-}
-
-// PastWrite is an acknowledged write that a register remembers without its payload.
-type PastWrite struct {
-	Version int64 `json:"version"`
-	// MinVersion, if nonzero, means that the register has had other writes from it to Version.
-	MinVersion int64 `json:"min_version,omitzero"`
-	// IsRemoval is set for a delete, an empty ACL and the removal of a member.
-	IsRemoval         bool `json:"is_removal,omitzero"`
-	IsAttributeUpdate bool `json:"is_attribute_update,omitzero"`
-}
-
-// Repair describes the repairs that a register has had.
-type Repair struct {
-	Count int64 `json:"count"`
-	// MaxVersion is the highest version that none of them took for a mistake.
-	MaxVersion int64 `json:"max_version"`
-	// Intervals is empty if they took every version above MaxVersion for a mistake.
-	Intervals []RepairInterval `json:"intervals,omitempty"`
-	// HasValue is set in the reset of a register that has a value. The line of that value applies the repairs.
-	HasValue bool `json:"has_value,omitzero"`
-	// DiscardedHashes is opaque. It identifies the last writes that they discarded.
-	DiscardedHashes string `json:"discarded_hashes,omitempty"`
-	// OriginalPosition is set if the write is from before them, and may be a mistake that they omit or have spared.
-	OriginalPosition string `json:"original_position,omitempty"`
-}
-
-// RepairInterval is the inclusive range of versions that a register's repair number Count discarded.
-type RepairInterval struct {
-	Count           int64 `json:"count"`
-	MinStuckVersion int64 `json:"min_stuck_version"`
-	// StuckVersion is 0 if the range has no upper bound.
-	StuckVersion int64 `json:"stuck_version,omitzero"`
-	// MinUnknownVersion, if nonzero, means that older backups may have mistakes from it to MinStuckVersion, which the register did not know.
-	MinUnknownVersion int64 `json:"min_unknown_version,omitzero"`
 }
 
 // BulkItem is the outcome of one line: a WriteResult if Status is 200, else Code and Detail. A put has
@@ -153,12 +106,4 @@ type ChangesResponse struct {
 	// Snapshot names the snapshot in which the next page can continue, if one was requested and still exists.
 	// In a snapshot, CaughtUp and Latest refer to the request that opened it.
 	Snapshot string `json:"snapshot,omitzero"`
-}
-
-// RepairRequest applies Write, whose version must be lower, if its register has StuckVersion.
-type RepairRequest struct {
-	StuckVersion int64 `json:"stuck_version"`
-	// MinStuckVersion is the lowest version that the repair may discard. 0 stands for the single write at StuckVersion.
-	MinStuckVersion int64     `json:"min_stuck_version,omitzero"`
-	Write           Operation `json:"write"`
 }

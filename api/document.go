@@ -61,9 +61,6 @@ type WriteResult struct {
 	ACLResult string `json:"acl_result,omitempty"`
 	// Closed means that a register of the write has an unfinished repair, and gives nobody access until that is complete.
 	Closed bool `json:"closed,omitzero"`
-	// LostVersion is set for a repair or a line of the feed if a write of this version may be correct, but is not in effect
-	// because of a repair. The source must send the current value again.
-	LostVersion int64 `json:"lost_version,omitzero"`
 }
 
 // AttributeUpdate replaces all attributes of a document and keeps its text. Its version is from the sequence of the document's puts.

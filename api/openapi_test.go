@@ -21,7 +21,7 @@ type schema struct {
 
 // bodyTypes maps the schemas of whole bodies to their types. The others are reached through fields.
 var bodyTypes = map[string]any{
-	"Put": Document{}, "WriteResult": WriteResult{}, "Repair": RepairRequest{}, "BulkResponse": BulkResponse{}, "Changes": ChangesResponse{},
+	"Put": Document{}, "WriteResult": WriteResult{}, "BulkResponse": BulkResponse{}, "Changes": ChangesResponse{},
 	"SearchRequest": SearchRequest{}, "Range": Range{}, "Condition": Condition{}, "SearchResponse": SearchResponse{}, "Facet": Facet{},
 	"CreateGeneration": CreateGenerationRequest{}, "Generations": GenerationList{}, "Verification": Verification{},
 	"Cutover": CutoverRequest{}, "Rollback": RollbackRequest{}, "Route": Route{},
@@ -31,6 +31,7 @@ var bodyTypes = map[string]any{
 	"AttributeUpdate": AttributeUpdate{}, "MemberList": MemberList{}, "GroupList": GroupList{},
 	"RestoreList": RestoreList{}, "CreateRestore": CreateRestoreRequest{}, "CommitUpload": CommitUploadRequest{},
 	"BeginCut": BeginCutRequest{}, "Cut": Cut{}, "AdvanceCut": AdvanceCutRequest{}, "CutPage": CutPage{},
+	"BeginRepair": BeginRepairRequest{}, "CompleteRepair": CompleteRepairRequest{}, "RepairList": RepairList{},
 	"Drain": Drain{}, "Cluster": Cluster{}, "Split": SplitRequest{}, "OrgPartitions": OrgPartitions{},
 	"Document": struct {
 		ID string `json:"id"`

@@ -25,16 +25,17 @@ type RegisterState struct {
 	Version int64 `json:"version"`
 	// Epoch is the number of repairs that have begun.
 	Epoch int64 `json:"epoch"`
-	// Closed means that a repair is unfinished. Until it is complete, the register gives nobody access.
+	// Closed means that the register gives nobody access, because a repair is unfinished or a fence has refused a revocation.
 	Closed bool `json:"closed"`
-	// RepairToken completes the repair of a closed register.
+	// RepairToken is set while a repair is unfinished.
 	RepairToken string `json:"repair_token,omitempty"`
 	// FencedVersions are the stuck versions of past repairs. A write with one of them must name Epoch.
 	FencedVersions []int64 `json:"fenced_versions,omitempty"`
-	// No user can read the document while the version of its text is below AwaitedVersion, or above a nonzero MaxTextVersion.
-	AwaitedVersion int64 `json:"awaited_version,omitzero"`
-	MaxTextVersion int64 `json:"max_text_version,omitzero"`
-	// Nor can one while the version of its attributes is below AwaitedAttributesVersion.
+	// Awaiting means that no user can read the document, because the version of its text is below AwaitedVersion or above
+	// a nonzero MaxTextVersion, or that of its attributes is below AwaitedAttributesVersion. Only RegisterContent has these four.
+	Awaiting                 bool  `json:"awaiting,omitzero"`
+	AwaitedVersion           int64 `json:"awaited_version,omitzero"`
+	MaxTextVersion           int64 `json:"max_text_version,omitzero"`
 	AwaitedAttributesVersion int64 `json:"awaited_attributes_version,omitzero"`
 }
 
@@ -52,7 +53,7 @@ type CompleteRepairRequest struct {
 	Write Operation `json:"write"`
 }
 
-// RepairList is the closed registers of an organization.
+// RepairList is the closed and the awaiting registers of an organization.
 type RepairList struct {
 	Repairs []RegisterState `json:"repairs"`
 	// Truncated means that there are more than the 1,000 in Repairs.

@@ -120,17 +120,8 @@ func (c *Client) writeSubset(ctx context.Context, lines [][]byte, indexes []int)
 // WriteBulkLines sends NDJSON verbatim. It retries a failed request, but not failed items. A line that an
 // earlier attempt may have applied has the status 503 instead of 409, 410 or 429.
 func (c *Client) WriteBulkLines(ctx context.Context, lines []byte) (*BulkResponse, error) {
-	return c.sendBulkLines(ctx, lines, false)
-}
-
-// WriteOrderedBulkLines is WriteBulkLines, except that a set_acl line admits no new reader if an earlier edit of its document gets 429 or 503.
-func (c *Client) WriteOrderedBulkLines(ctx context.Context, lines []byte) (*BulkResponse, error) {
-	return c.sendBulkLines(ctx, lines, true)
-}
-
-func (c *Client) sendBulkLines(ctx context.Context, lines []byte, isOrdered bool) (*BulkResponse, error) {
 	response := &BulkResponse{}
-	outgoing := request{method: http.MethodPost, path: "/v1/bulk", contentType: "application/x-ndjson", body: lines, isOrdered: isOrdered}
+	outgoing := request{method: http.MethodPost, path: "/v1/bulk", contentType: "application/x-ndjson", body: lines}
 	if err := c.sendWithRetries(ctx, outgoing, response); err != nil {
 		return nil, err
 	}

@@ -21,8 +21,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/genswitch/genswitch/api"
 )
 
 const (
@@ -100,8 +98,6 @@ type request struct {
 	command     command
 	// awaitsGate marks a request whose duration grows with the data.
 	awaitsGate bool
-	// isOrdered sets api.OrderedHeader.
-	isOrdered bool
 	// readHeader, if set, receives the header of a successful response.
 	readHeader func(http.Header)
 }
@@ -185,9 +181,6 @@ func (c *Client) sendRequest(ctx context.Context, target *router, outgoing reque
 	httpRequest.Header.Set("Authorization", c.authorization)
 	if outgoing.contentType != "" {
 		httpRequest.Header.Set("Content-Type", outgoing.contentType)
-	}
-	if outgoing.isOrdered {
-		httpRequest.Header.Set(api.OrderedHeader, "true")
 	}
 	outgoing.command.setHeaders(httpRequest.Header)
 	if outgoing.command.requestID != "" && len(outgoing.body) > 0 {

@@ -145,5 +145,5 @@ func TestBulkRefusesOnlyTheOperationWithInvalidUTF8(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int{400, 200}, listStatuses(response))
 	require.Equal(t, 2, response.Items[1].Line)
-	require.Contains(t, <-requests, `/v1/bulk {"op":"put","org":"müller","version":0,"attributes":{"a":9007199254740993,"b":"<`+"\ufffd"+`>","c":null}}`)
+	require.Contains(t, <-requests, `/v1/bulk {"op":"put","org":"müller","attributes":{"a":9007199254740993,"b":"<`+"\ufffd"+`>","c":null}}`)
 }

@@ -43,7 +43,6 @@ type (
 	OrgChange               = api.OrgChange
 	OrgPartitions           = api.OrgPartitions
 	Partition               = api.Partition
-	PastWrite               = api.PastWrite
 	Progress                = api.Progress
 	QueryChange             = api.QueryChange
 	Range                   = api.Range
@@ -53,8 +52,6 @@ type (
 	Replica                 = api.Replica
 	RollbackRequest         = api.RollbackRequest
 	Rollout                 = api.Rollout
-	Repair                  = api.Repair
-	RepairInterval          = api.RepairInterval
 	Route                   = api.Route
 	SearchRequest           = api.SearchRequest
 	SearchResponse          = api.SearchResponse

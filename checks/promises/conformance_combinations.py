@@ -55,8 +55,9 @@ def check_cursor_across_switches_and_restarts(session: Session) -> None:
     page = session.search_documents("paged", **request)
     session.expect_response("POST", "/v1/rollback", {"from": "g2"})
     session.expect_response("POST", "/v1/orgs/paged/split", {"partitions": 3})
-    session.expect_response("POST", "/v1/orgs/paged/repair", {
-        "stuck_version": STUCK_VERSION, "write": {"op": "set_acl", "org": "paged", "id": revoked_id, "version": 2, "allow": []}})
+    begun = session.expect_response("POST", "/v1/orgs/paged/repairs", {"register": "acl", "id": revoked_id, "stuck_version": STUCK_VERSION, "if_epoch": 0})
+    session.expect_response("POST", "/v1/orgs/paged/repairs/complete", {
+        "repair_token": begun["repair_token"], "write": {"op": "set_acl", "org": "paged", "id": revoked_id, "version": 2, "allow": []}})
     del scores[revoked_id]
     restart_nodes(session)
     expect_ranking(session, read_remaining_pages(session, "paged", request, page), scores)

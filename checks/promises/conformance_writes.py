@@ -151,7 +151,7 @@ def check_limits(session: Session) -> None:
 
 def check_bulk(session: Session) -> None:
     prefix = b'{"org":"bulk","id":"d",'
-    lines = [b"\xef\xbb\xbf" + prefix + b'"op":"put","version":2,"position":"ignored"}', b"", b"{", b"  ",
+    lines = [b"\xef\xbb\xbf" + prefix + b'"op":"put","version":2}', b"", b"{", b"  ",
              prefix + b'"op":"put","version":1}', prefix + b'"op":"put","version":2,"title":"other"}',
              prefix + b'"op":"unknown","version":1}', prefix + b'"op":"delete","version":9,"title":"x"}',
              prefix + b'"op":"put","version":2}', prefix + b'"op":"put","version":9,"body":"\xff"}',
@@ -163,8 +163,29 @@ def check_bulk(session: Session) -> None:
         (1, 200, "applied"), (3, 400, "invalid_request"), (5, 200, "superseded"), (6, 409, "version_conflict"),
         (7, 400, "invalid_request"), (8, 400, "invalid_request"), (9, 200, "duplicate"), (10, 400, "invalid_request"),
         (11, 413, "too_large"), (12, 200, "applied"), (13, 200, "applied")])
-    session.expect_response("GET", "/v1/orgs/bulk/documents/d?user=u", version=2)
+    session.expect_response("GET", "/v1/orgs/bulk/documents/d", version=2)
+    # The grants follow a failed put, whose text they await.
+    session.expect_response("GET", "/v1/orgs/bulk/documents/d?user=u", None, 404)
+    session.expect_response("PUT", "/v1/orgs/bulk/documents/d", {"version": 9})
+    session.expect_response("GET", "/v1/orgs/bulk/documents/d?user=u", version=9)
     session.expect_response("POST", "/v1/bulk", b"\n", errors=False, items=[])
+
+
+def check_repair(session: Session) -> None:
+    """A delete between the steps wins against the completion, and the mistake cannot be repeated."""
+    expect, org_path = session.expect_response, "/v1/orgs/stuck"
+    path, put = f"{org_path}/documents/d", {"op": "put", "org": "stuck", "id": "d", "version": 8}
+    session.put_document("stuck", "d", "word", version=900)
+    expect("POST", f"{org_path}/repair", {"stuck_version": 900, "write": put}, 400)
+    begun = expect("POST", f"{org_path}/repairs", {"register": "content", "id": "d", "stuck_version": 900, "if_epoch": 0}, epoch=1)
+    expect("PUT", path, {"version": 7, "body": "word"}, result="applied", closed=True)
+    session.expect_hits("stuck", "word", "")
+    expect("GET", f"{org_path}/register?register=content&id=d", closed=True, repair_token=begun["repair_token"], fenced_versions=[900])
+    expect("DELETE", f"{path}?version=9")
+    expect("POST", f"{org_path}/repairs/complete", {"repair_token": begun["repair_token"], "write": put}, result="superseded", version=9)
+    expect("PUT", path, {"version": 900, "body": "word"}, 409, code="version_fenced")
+    expect("GET", path, None, 404)
+    expect("GET", f"{org_path}/repairs", repairs=[])
 
 
 def read_feed(session: Session, org: str) -> list[Json]:
@@ -190,4 +211,4 @@ def check_feed_replay(session: Session) -> None:
 
 
 CHECKS = [check_authentication, check_registers, check_permissions, check_identifiers, check_bad_input, check_limits,
-          check_bulk, check_feed_replay]
+          check_bulk, check_repair, check_feed_replay]

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import defaultdict
 
 from http_client import Json
 from reference_search import Query, analyze_text
@@ -25,16 +26,30 @@ class RecordChecker:
         self.switches = [event for event in self.events if event["kind"] == "switch"]
         self.routes: list[Json] = []
         self.feed_ranks: dict[RegisterKey, Rank] = {}
+        self.failed_puts: defaultdict[tuple[str, str], list[Json]] = defaultdict(list)
         for event in events:
-            if event["kind"] == "write" and not 400 <= event["status"] < 500:
-                self.model.add_attempt(event["request"], event["start"])
+            if event["kind"] == "write":
+                self.add_write(event)
+
+    def add_write(self, event: Json) -> None:
+        line = event["request"]
+        if not 400 <= event["status"] < 500:
+            self.model.add_attempt(line, event["start"])
+        elif "acl_result" in event["response"]:
+            self.model.add_attempt(line | line["acl"] | {"op": "set_acl"}, event["start"])
+        if line["op"] == "put" and event["status"] != 200:
+            self.failed_puts[line["org"], line["id"]].append(event)
+
+    def may_await_text(self, org: str, document_id: str, event: Json) -> bool:
+        version, _ = self.model.registers["content", org, document_id].get_lower_bound(event["start"])
+        return any(put["start"] < event["end"] and put["request"]["version"] > version for put in self.failed_puts[org, document_id])
 
     def check_events(self) -> Verdict:
         for event in self.events:
             kind, status = event["kind"], event["status"]
             if kind in ALLOWED_STATUSES:
                 self.check_status(event)
-            if kind not in ALLOWED_STATUSES or (kind != "admin" and status in ALLOWED_STATUSES[kind]):
+            if kind not in ALLOWED_STATUSES or (kind != "admin" and status in ALLOWED_STATUSES[kind]) or "acl_result" in event["response"]:
                 getattr(self, f"check_{kind}")(event)
         return self.verdict
 
@@ -87,6 +102,8 @@ class RecordChecker:
     def check_write(self, event: Json) -> None:
         response = event["response"]
         for index, (key, rank, _) in enumerate(split_line(event["request"])):
+            if index == 0 and event["status"] != 200:
+                continue
             register = self.model.registers[key]
             lower_bound = register.get_lower_bound(event["start"])
             result = response.get("acl_result" if index else "result")
@@ -122,7 +139,7 @@ class RecordChecker:
         if event["status"] == 404:
             register = self.model.registers["content", org, document_id]
             tombstones = [rank for rank in register.get_possible_ranks(*interval) if rank[1]]
-            is_hidden = user and not self.model.must_read(org, document_id, principals, *interval)
+            is_hidden = user and (not self.model.must_read(org, document_id, principals, *interval) or self.may_await_text(org, document_id, event))
             self.verdict.add_check("no lost write", tombstones or is_hidden, event)
             if tombstones and not user:
                 register.raise_lower_bound(tombstones[0], event["end"])

@@ -128,14 +128,18 @@ class Workload:
         return [item["status"] for item in items]
 
     def send_lines(self, generator: random.Random, lines: list[Json]) -> None:
-        """Repeats each line until it is acknowledged. A line that is refused at once is abandoned."""
-        is_retry = False
+        """Repeats each line until it is acknowledged. A line that is refused at once is abandoned, unless a grant may await it."""
+        awaited_puts = [line for line in lines if line["op"] == "put" and (len(lines) > 1 or "acl" in line)]
+        retry_count = 0
         while lines:
             statuses = self.attempt_lines(generator.choice(self.clients), lines)
-            lines = [line for line, status in zip(lines, statuses) if status in (0, 503) or (is_retry and status == 429)]
-            is_retry = True
-            if lines and self.stop_event.wait(0.5):
-                return
+            lines = [line for line, status in zip(lines, statuses)
+                     if status in (0, 503) or (status == 429 and (retry_count or line in awaited_puts))]
+            retry_count += 1
+            if lines:
+                time.sleep(0.5)
+            if self.stop_event.is_set():
+                lines = [line for line in lines if line in awaited_puts and retry_count < 120]
 
     def load_documents(self) -> None:
         lines = [make_put(org, f"d{index}", 1) | {"acl": make_acl(org, f"d{index}", 1)}

@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 		newGenerationCommand(),
 		newRollbackCommand(),
 		newOrgCommand(),
+		newRepairCommand(),
 		newClusterCommand(),
 		newTokenCommand(),
 		newImportCommand(),

@@ -38,7 +38,7 @@ func TestHoldOutlastsLeadersButNotItsTimeout(t *testing.T) {
 		c.readAllReplicas()
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		_, err := dispatch.CallLeader(ctx, c.dispatcher, home, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
-			return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(home), Class: pb.WriteClass_WRITE_CLASS_PERMISSION,
+			return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(home),
 				Operations: []*pb.Operation{{Kind: pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, Org: testOrg, Id: "agents", Principal: "user:ann", Version: 1}}})
 		})
 		cancel()

@@ -54,7 +54,7 @@ func TestLeaderDoesNotAnswerTheWriteAtWhichItDiverges(t *testing.T) {
 	for _, node := range c.nodes {
 		c.waitUntil(func() error { return c.readMemberships(node.Listen) })
 	}
-	request := &pb.WriteRequest{PartitionId: uint32(home), Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{
+	request := &pb.WriteRequest{PartitionId: uint32(home), Operations: []*pb.Operation{
 		storetest.NewMembership(testOrg, "agents", "user:ann", 1, true),
 	}}
 	isAnswered, err := dispatch.CallLeader(t.Context(), c.dispatcher, home, transport.InteractiveTraffic,

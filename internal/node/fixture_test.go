@@ -204,7 +204,7 @@ func (c *testCluster) writeMembership() {
 func (c *testCluster) writePermission(operation *pb.Operation) {
 	c.t.Helper()
 	home := c.getHomePartition().ID
-	request := &pb.WriteRequest{PartitionId: uint32(home), Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{operation}}
+	request := &pb.WriteRequest{PartitionId: uint32(home), Operations: []*pb.Operation{operation}}
 	c.waitUntil(func() error {
 		_, err := dispatch.CallLeader(c.t.Context(), c.dispatcher, home, transport.InteractiveTraffic,
 			func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {

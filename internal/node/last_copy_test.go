@@ -35,7 +35,7 @@ func (c *testCluster) purgeLogs(nodes ...*testNode) {
 	c.waitUntil(func() error {
 		_, err := dispatch.CallLeader(c.t.Context(), c.dispatcher, home.ID, transport.InteractiveTraffic,
 			func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
-				return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(home.ID), Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{erasure}})
+				return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(home.ID), Operations: []*pb.Operation{erasure}})
 			})
 		return err
 	})

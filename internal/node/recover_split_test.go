@@ -25,7 +25,7 @@ func (c *testCluster) deleteDocuments(version int64) (outcomes []pb.Outcome) {
 			partition := c.watcher.GetMap().FindPartition(keyspace.GetOperationKey(operation)).ID
 			response, err := dispatch.CallLeader(c.t.Context(), c.dispatcher, partition, transport.InteractiveTraffic,
 				func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
-					return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(partition), Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{operation}})
+					return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(partition), Operations: []*pb.Operation{operation}})
 				})
 			if err == nil {
 				outcomes = append(outcomes, response.Results[0].Outcome)

@@ -17,7 +17,7 @@ import (
 func TestRecordEndsAtTheCostOfItsStoredACLs(t *testing.T) {
 	c := startCluster(t, 3)
 	writeOperations := func(operations ...*pb.Operation) (resultCount int) {
-		request := &pb.WriteRequest{PartitionId: uint32(c.getHomePartition().ID), Class: pb.WriteClass_WRITE_CLASS_BULK, Operations: operations}
+		request := &pb.WriteRequest{PartitionId: uint32(c.getHomePartition().ID), IsBulk: true, Operations: operations}
 		c.waitUntil(func() error {
 			reply, err := dispatch.CallLeader(t.Context(), c.dispatcher, c.getHomePartition().ID, transport.BulkTraffic,
 				func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {

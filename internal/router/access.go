@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -45,7 +46,7 @@ var rootClaims = &pb.TokenClaims{Id: access.RootTokenID, Role: pb.Role_ROLE_ADMI
 var roleNames = map[pb.Role]string{pb.Role_ROLE_SEARCH: "search", pb.Role_ROLE_WRITE: "write", pb.Role_ROLE_ADMIN: "admin"}
 
 // writeRoleKinds are the bulk operations of the write role. Any other needs the admin role.
-var writeRoleKinds = []pb.OperationKind{kindPut, kindDelete, kindSetAttributes, kindSetACL, kindAddMember, kindRemoveMember}
+var writeRoleKinds = []pb.OperationKind{kindPut, kindDelete, kindSetAttributes, kindSetACL, kindAwaitText, kindAddMember, kindRemoveMember}
 
 var errUnconfirmedRegistry = apierror.New(apierror.Unavailable, "the router reaches no partition, so it cannot confirm that the token is not revoked")
 
@@ -174,7 +175,7 @@ func checkScope(claims *pb.TokenClaims, role pb.Role, org string) error {
 }
 
 func (x *exchange) authorizeLine(operation *pb.Operation) error {
-	if !isAdministrative(operation) {
+	if slices.Contains(writeRoleKinds, operation.Kind) {
 		return checkScope(x.claims, pb.Role_ROLE_WRITE, operation.Org)
 	}
 	return checkScope(x.claims, pb.Role_ROLE_ADMIN, operation.Org)

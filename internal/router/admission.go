@@ -20,13 +20,9 @@ const (
 	classEdit   requestClass = "edit"
 	// classSplitMembership is an admitted request of classBulk that has a split organization's memberships.
 	classSplitMembership requestClass = "split membership"
-	// classRevokingPut is a refused edit, while the router checks whether it revokes access.
-	classRevokingPut requestClass = "revoking put"
-	// classRevokingBulk is the same check for the puts of a bulk request.
-	classRevokingBulk requestClass = "revoking bulk"
-	// classRevokingText is a refused bulk request while it writes its revoking puts.
-	classRevokingText requestClass = "revoking text"
-	classPermission   requestClass = "permission"
+	// classRefusedEdit is a refused put or bulk request, while the router reads and writes its permission changes.
+	classRefusedEdit requestClass = "refused edit"
+	classPermission  requestClass = "permission"
 	// classPermissionBulk is a large ACL, or a large bulk request whose first line is not a put.
 	classPermissionBulk requestClass = "permission bulk"
 	// classExport is the change feed and /v1/analyze, whose responses are large.
@@ -49,15 +45,10 @@ func newLimiters() map[requestClass]*admission.Limiter {
 		if class == classQuery || class == classEdit {
 			minRequestCount = minRequestsPerCore * int64(runtime.GOMAXPROCS(0))
 		}
-		queueLength := max(requestCount, 256)
-		if class == classRevokingPut || class == classRevokingBulk {
-			// Every refused request with an ACL passes through these.
-			queueLength = 4096
-		}
 		limiters[class] = admission.NewLimiter(admission.Config{
 			MinRequestCount: minRequestCount,
 			Refusal:         fmt.Sprintf("the router has no capacity for further %s requests", class), MaxWait: maxWait, YieldsTo: yieldsTo,
-			Capacity: admission.Usage{RequestCount: requestCount, ByteCount: byteCount}, QueueCapacity: admission.Usage{RequestCount: queueLength},
+			Capacity: admission.Usage{RequestCount: requestCount, ByteCount: byteCount}, QueueCapacity: admission.Usage{RequestCount: max(requestCount, 256)},
 		})
 		return limiters[class]
 	}
@@ -66,9 +57,7 @@ func newLimiters() map[requestClass]*admission.Limiter {
 	add(classBulk, 64, 192<<20, time.Second, edit, permission)
 	add(classSplitMembership, 256, 32<<20, time.Second)
 	add(classPermissionBulk, 32, 192<<20, time.Second)
-	add(classRevokingPut, 8, 32<<20, 500*time.Millisecond)
-	add(classRevokingBulk, 4, 64<<20, revocationCheckTimeout)
-	add(classRevokingText, 32, 64<<20, time.Second)
+	add(classRefusedEdit, 4096, 256<<20, 500*time.Millisecond)
 	add(classQuery, 1024, 256<<20, 100*time.Millisecond)
 	add(classExport, 32, 512<<20, time.Second)
 	add(classRestore, 64, 256<<20, time.Second, edit, permission)
@@ -102,19 +91,21 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 	if x.class == classBulk {
 		x.org, x.class = classifyBulk(x)
 		x.org = x.getChargedOrg()
-		bodyBytes *= bulkExpansion
+		bodyBytes, x.prepaidBytes = bulkExpansion*bodyBytes, (bulkExpansion-1)*bodyBytes
 	} else if x.class == classPermission && bodyBytes > maxSmallBodyBytes {
 		x.class = classPermissionBulk
 	}
 	x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes)
-	if err != nil && x.class == classEdit {
-		// The put may revoke access. handlePutDocument finds out, and otherwise returns this refusal.
-		if ticket, secondErr := s.limiters[classRevokingPut].Acquire(ctx, x.org, bodyBytes); secondErr == nil {
-			x.ticket, x.refusal = ticket, err
-			return nil
-		}
-	}
 	return err
+}
+
+// reserveBytes charges x for further memory, or fails with Overloaded.
+func (x *exchange) reserveBytes(byteCount int64) error {
+	if x.prepaidBytes -= byteCount; x.prepaidBytes >= 0 {
+		return nil
+	}
+	byteCount, x.prepaidBytes = -x.prepaidBytes, 0
+	return x.ticket.ReserveBytes(byteCount)
 }
 
 // isClassHalfFree reports whether x may wait for a leaderless partition. The other half is for the healthy ones.
@@ -126,7 +117,7 @@ func (x *exchange) isClassHalfFree() bool {
 // reportRefusal makes the router admit less of the class and organization of x. Permission changes
 // are exempt: the refusal of one batch must not hold back a single revocation.
 func (x *exchange) reportRefusal() {
-	if x.ticket != nil && x.class != classPermission && x.class != classPermissionBulk {
+	if x.ticket != nil && x.editRefusal == nil && x.class != classPermission && x.class != classPermissionBulk {
 		x.ticket.ReportRefusal()
 	}
 }

@@ -9,6 +9,7 @@ import (
 type attributeUpdateJSON struct {
 	Version    version            `json:"version"`
 	Attributes *encodedAttributes `json:"attributes"`
+	Epoch      uint64             `json:"epoch"`
 }
 
 func (u attributeUpdateJSON) buildOperation(org, id string) (*pb.Operation, error) {
@@ -16,15 +17,11 @@ func (u attributeUpdateJSON) buildOperation(org, id string) (*pb.Operation, erro
 		return nil, newInvalidError("attributes is required: it replaces all attributes, and {} removes them")
 	}
 	return &pb.Operation{
-		Kind: kindSetAttributes, Org: org, Id: id, Version: int64(u.Version), Content: &pb.Content{Attributes: *u.Attributes},
+		Kind: kindSetAttributes, Org: org, Id: id, Version: int64(u.Version), Epoch: u.Epoch, Content: &pb.Content{Attributes: *u.Attributes},
 	}, requireVersion("version", u.Version)
 }
 
 func (s *server) handleSetAttributes(ctx context.Context, x *exchange) (response, error) {
-	// Only a put, which may revoke access, is served in spite of a refusal.
-	if x.refusal != nil {
-		return response{}, x.refusal
-	}
 	var body attributeUpdateJSON
 	if err := decodeJSON(x.body, &body); err != nil {
 		return response{}, err
@@ -33,8 +30,5 @@ func (s *server) handleSetAttributes(ctx context.Context, x *exchange) (response
 	if err != nil {
 		return response{}, err
 	}
-	return s.writeOperation(ctx, pb.WriteClass_WRITE_CLASS_EDIT, operation)
+	return s.writeOperation(ctx, x, operation)
 }
-
-// isEdit reports whether an operation has a lower priority than permission changes.
-func isEdit(kind pb.OperationKind) bool { return kind == kindPut || kind == kindSetAttributes }

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // An action that can change anything is logged before it runs, since it can take effect although the router
@@ -55,30 +55,16 @@ func (s *server) logAdminAction(x *exchange, status int) {
 	}
 }
 
-// adminLine is what the audit log records of a bulk line that needs the admin role.
-type adminLine struct{ op, org, id, principal string }
-
-// describeAdminLine returns nil for an operation of the write role.
-func describeAdminLine(operation *pb.Operation) *adminLine {
-	if !isAdministrative(operation) {
-		return nil
-	}
-	return &adminLine{operationNames[operation.Kind], operation.Org, operation.Id, operation.Principal}
-}
-
-func (s *server) logLine(x *exchange, message string, line *adminLine, fields ...any) error {
-	if line.principal != "" {
-		fields = append(fields, "principal", line.principal)
-	}
-	return s.writeAuditEntry(x, message, append([]any{"token_id", x.claims.Id, "op", line.op, "org", line.org, "id", line.id,
+func (s *server) logLine(x *exchange, message string, item *bulkItem, fields ...any) error {
+	return s.writeAuditEntry(x, message, append([]any{"token_id", x.claims.Id, "op", api.OpEraseOrg, "org", item.erasedOrg,
 		"remote_address", x.request.RemoteAddr}, fields...)...)
 }
 
-// logAdminLineStarts precedes the writes of items.
+// logAdminLineStarts precedes the writes of items. Only an erasure needs the admin role.
 func (s *server) logAdminLineStarts(x *exchange, items []bulkItem) error {
 	for i := range items {
-		if items[i].adminLine != nil && items[i].operation != nil {
-			if err := s.logLine(x, "admin line started", items[i].adminLine); err != nil {
+		if items[i].isPendingErasure() {
+			if err := s.logLine(x, "admin line started", &items[i]); err != nil {
 				return err
 			}
 		}
@@ -87,8 +73,8 @@ func (s *server) logAdminLineStarts(x *exchange, items []bulkItem) error {
 }
 
 // logAdminLine records the final status of item, refused or not.
-func (s *server) logAdminLine(x *exchange, item *bulkItem) {
-	if item.adminLine != nil {
-		_ = s.logLine(x, "admin line", item.adminLine, "status", item.Status) // The entry stays queued.
+func (s *server) logAdminLine(x *exchange, item *bulkItem, status int) {
+	if item.erasedOrg != "" {
+		_ = s.logLine(x, "admin line", item, "status", status) // The entry stays queued.
 	}
 }

@@ -5,57 +5,45 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/router/ingest"
 )
 
 const (
 	// maxBulkLines exceeds the number of valid lines that fit in maxBulkBodyBytes.
 	maxBulkLines = 1_500_000
-	// parseBlockBytes is the amount of lines that one goroutine parses.
-	parseBlockBytes = 128 << 10
 	// minErasureTimeout is what an erasure gets after other lines have timed out.
 	minErasureTimeout = time.Second
+
+	// A bulk request starts no edit after minBulkTimeout plus bulkTimeoutPerMiB. Permission changes get
+	// permissionGracePeriod more, so that slow edits before them cannot use up their time.
+	minBulkTimeout        = 30 * time.Second
+	bulkTimeoutPerMiB     = 2 * time.Second
+	permissionGracePeriod = 2 * requestTimeout
+	overloadRetryTimeout  = 2 * time.Second
 )
 
 var byteOrderMark, newline = []byte("\uFEFF"), []byte("\n")
 
-// bulkItem is one non-blank line and its outcome.
+// bulkItem is one non-blank line and its outcome. Its Operation is nil if there is nothing left to write.
 type bulkItem struct {
-	api.BulkItem
-
-	// operation is nil if the line is invalid or has been written. kind and key outlive it.
-	operation *pb.Operation
-	kind      pb.OperationKind
-	key       keyspace.Key
-	// adminLine is nil unless the line is valid and needs the admin role.
-	adminLine *adminLine
-	// partitionID is from the map with which the request began. Only a request of several windows sets it.
-	partitionID keyspace.PartitionID
-	// isMisrouted means that the last attempt met a split, and mayBeApplied that the outcome of one is unknown.
-	isMisrouted, mayBeApplied bool
-	// isRevokingPut gives a put the priority of a permission change.
-	isRevokingPut bool
-	// isRefusedGrant means that refuseGrants has failed the line, and not its partition.
-	isRefusedGrant bool
-	// isOrdered means that the request has api.OrderedHeader.
-	isOrdered bool
+	ingest.Line
+	kind pb.OperationKind
+	// erasedOrg is set for a valid erase_org, even if the token forbids it.
+	erasedOrg string
 }
 
-func (i *bulkItem) setOutcome(result api.WriteResult, err error) {
-	i.Status, i.WriteResult, i.Code, i.Detail = http.StatusOK, result, "", ""
-	if i.isMisrouted = apierror.HasCode(err, apierror.WrongRange); i.mayBeApplied {
-		err = convertRefusalToUnavailable(err)
+func (i *bulkItem) formatOutcome() api.BulkItem {
+	outcome := api.BulkItem{Line: i.Number, Status: http.StatusOK, WriteResult: i.Result, SupersededByLaterLine: i.IsSupersededByLaterLine}
+	if i.Err != nil {
+		status, public := classifyError(i.Err)
+		outcome.Status, outcome.Code, outcome.Detail = status, string(public.Code), public.Detail
 	}
-	if err != nil {
-		status, public := classifyError(err)
-		i.Status, i.Code, i.Detail = status, string(public.Code), public.Detail
-	}
+	return outcome
 }
 
 type bulkResponseJSON struct {
@@ -63,146 +51,111 @@ type bulkResponseJSON struct {
 	Items bulkItemList `json:"items"`
 }
 
+// bulkRequest is the state of handleBulk between windows.
+type bulkRequest struct {
+	server   *server
+	exchange *exchange
+	writes   *ingest.Request
+	result   bulkResponseJSON
+
+	bodyBytes int
+	// precedingLineCount counts the lines before exchange.body, blank ones included.
+	precedingLineCount int
+	erasureTimeout     time.Duration
+	// hasOwnOutcome means that an item says more than a 429 of the whole request would.
+	hasOwnOutcome bool
+}
+
+func getBulkTimeouts(startTime time.Time, bodyBytes int) ingest.BulkTimeouts {
+	editDeadline := startTime.Add(minBulkTimeout + bulkTimeoutPerMiB*time.Duration(bodyBytes)>>20)
+	return ingest.BulkTimeouts{
+		EditDeadline: editDeadline, Deadline: editDeadline.Add(permissionGracePeriod), Record: requestTimeout, OverloadRetry: overloadRetryTimeout,
+	}
+}
+
 func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) {
 	x.body = bytes.TrimPrefix(x.body, byteOrderMark)
-	bodyBytes, lineCount := len(x.body), countLines(x.body)
+	lineCount := countLines(x.body)
 	if lineCount > maxBulkLines {
 		return response{}, newInvalidError("request body has %d lines, the limit is %d", lineCount, maxBulkLines)
 	}
-	if err := reserveLineBytes(x, min(lineCount, maxWindowLines)); err != nil {
+	if x.editRefusal != nil && !hasPermissionChange(x.body) {
+		return response{}, x.editRefusal
+	}
+	if err := x.reserveBytes(int64(min(lineCount, maxWindowLines)) * lineOverheadBytes); err != nil {
 		return response{}, err
 	}
-	current, err := s.waitForMap(ctx)
-	if err != nil {
+	if _, err := s.waitForMap(ctx); err != nil {
 		return response{}, err
 	}
-	ctx = withBulkDeadline(ctx, time.Now(), bodyBytes)
-	result, failures := &bulkResponseJSON{}, partitionFailures{}
-	erasureTimeout, isOrdered := requestTimeout, x.request.Header.Get(api.OrderedHeader) == "true"
-	for precedingCount := 0; len(x.body) > 0; {
-		if err := result.Items.compressWindow(); err != nil {
+	b := &bulkRequest{server: s, exchange: x, writes: s.writer.StartBulk(getBulkTimeouts(time.Now(), len(x.body))), bodyBytes: len(x.body), erasureTimeout: requestTimeout}
+	if x.editRefusal != nil {
+		b.writes.RefuseEdits(x.editRefusal)
+	}
+	if lineCount > maxWindowLines {
+		announceMemberships(b.writes, x.body)
+	}
+	for len(x.body) > 0 {
+		if err := b.writeWindow(ctx); err != nil {
 			return response{}, err
 		}
-		window, rest := x.body, []byte(nil)
-		if lineCount > maxWindowLines {
-			window, rest = cutWindow(x.body)
-		}
-		items, err := s.parseItems(ctx, x, window, precedingCount)
-		if err != nil && precedingCount > 0 {
-			return response{}, convertRefusalToUnavailable(err)
-		} else if err != nil {
-			return response{}, err
-		}
-		for i := range items {
-			items[i].isOrdered = isOrdered
-		}
-		x.body, precedingCount = rest, precedingCount+bytes.Count(window, newline)
-		if err := s.logAdminLineStarts(x, items); err != nil {
-			return response{}, err
-		}
-		if lineCount > maxWindowLines {
-			failures.failLaterItems(current, items)
-		}
-		aclPuts := listACLPuts(items)
-		s.admitPuts(ctx, x, items, bodyBytes)
-		s.releaseBulkTicket(x, items, bodyBytes)
-		erasures, others := takeErasures(items)
-		startTime := time.Now()
-		x.refusedEdits.addItems(items)
-		s.writeItems(ctx, s.getMap(), s.refuseGrants(ctx, &x.refusedEdits, others))
-		s.retryRevokingItems(ctx, x, aclPuts)
-		x.refusedEdits.addItems(items)
-		if slices.ContainsFunc(items, func(item bulkItem) bool { return item.Status == http.StatusServiceUnavailable }) {
-			// Unavailable partitions cost the request one timeout in all.
-			erasureTimeout = max(erasureTimeout-time.Since(startTime), minErasureTimeout)
-		}
-		failures.addFailedItems(items)
-		result.Items.lastWindow, result.Items.erasures = items, append(result.Items.erasures, erasures...)
-		for i := range items {
-			if !items[i].isPendingErasure() {
-				s.countBulkItem(x, result, &items[i])
-			}
-		}
 	}
-	s.writeErasures(ctx, result.Items.erasures, erasureTimeout)
-	for _, erasure := range result.Items.erasures {
-		s.countBulkItem(x, result, erasure)
+	s.writeErasures(ctx, b.result.Items.erasures, b.erasureTimeout)
+	for _, erasure := range b.result.Items.erasures {
+		b.countItem(erasure)
 	}
-	return response{body: result, isStreamed: true}, nil
+	if x.editRefusal != nil && !b.hasOwnOutcome {
+		return response{}, x.editRefusal
+	}
+	return response{body: &b.result, isStreamed: true}, nil
 }
 
-func (s *server) countBulkItem(x *exchange, result *bulkResponseJSON, item *bulkItem) {
-	s.logAdminLine(x, item)
-	result.CountItem(operationNames[item.kind], item.BulkItem)
-	if item.Status != http.StatusOK {
-		s.metrics.recordFailedLine(item.kind, item.Status)
+// writeWindow parses and writes the next lines, except erasures.
+func (b *bulkRequest) writeWindow(ctx context.Context) error {
+	s, x := b.server, b.exchange
+	if err := b.result.Items.compressWindow(); err != nil {
+		return err
 	}
-	if item.Status == http.StatusTooManyRequests {
-		x.writer.Header().Set("Retry-After", retryAfterSeconds)
-		x.reportRefusal()
+	window, rest := cutWindow(x.body)
+	items, err := b.parseItems(ctx, window)
+	if err != nil && b.precedingLineCount > 0 {
+		return apierror.New(apierror.Unavailable, "only the first %d lines were written: %s", b.precedingLineCount, apierror.Convert(err).Detail)
+	} else if err != nil {
+		return err
 	}
-}
-
-func isBlank(text []byte) bool { return len(bytes.TrimLeft(text, jsonWhitespace)) == 0 }
-
-// countLines leaves out blank lines.
-func countLines(body []byte) (lineCount int) {
-	for line := range bytes.Lines(body) {
-		if !isBlank(line) {
-			lineCount++
+	x.body, b.precedingLineCount = rest, b.precedingLineCount+bytes.Count(window, newline)
+	if err := s.logAdminLineStarts(x, items); err != nil {
+		return err
+	}
+	erasures, lines := takeErasures(items)
+	b.admitEdits(ctx, lines)
+	b.releaseBulkTicket(lines)
+	startTime := time.Now()
+	b.writes.WriteLines(ctx, lines)
+	if slices.ContainsFunc(lines, func(line *ingest.Line) bool { return apierror.HasCode(line.Err, apierror.Unavailable) }) {
+		// Unavailable partitions cost the request one timeout in all.
+		b.erasureTimeout = max(b.erasureTimeout-time.Since(startTime), minErasureTimeout)
+	}
+	b.result.Items.lastWindow, b.result.Items.erasures = items, append(b.result.Items.erasures, erasures...)
+	for i := range items {
+		if item := &items[i]; !item.isPendingErasure() {
+			item.Operation = nil
+			b.countItem(item)
 		}
 	}
-	return lineCount
+	return nil
 }
 
-// parseItems parses and compresses blocks of lines in parallel, and numbers them from precedingCount+1. It fails only with Overloaded.
-func (s *server) parseItems(ctx context.Context, x *exchange, body []byte, precedingCount int) ([]bulkItem, error) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	itemsByBlock := make([][]bulkItem, len(body)/parseBlockBytes+1)
-	for index, rest, lineCount := 0, body, precedingCount; len(rest) > 0; index++ {
-		_, following, _ := bytes.Cut(rest[min(parseBlockBytes, len(rest)):], newline)
-		block, precedingCount := rest[:len(rest)-len(following)], lineCount
-		rest, lineCount = following, lineCount+bytes.Count(block, newline)
-		release, err := s.acquireParser(ctx, x, len(body))
-		if err != nil {
-			return nil, err
-		}
-		workers.Go(func() {
-			defer release()
-			itemsByBlock[index] = parseBlock(x, block, precedingCount)
-		})
+func (b *bulkRequest) countItem(item *bulkItem) {
+	outcome := item.formatOutcome()
+	b.server.logAdminLine(b.exchange, item, outcome.Status)
+	b.result.CountItem(operationNames[item.kind], outcome)
+	if outcome.Status != http.StatusOK {
+		b.server.metrics.recordFailedLine(item.kind, outcome.Status)
 	}
-	workers.Wait()
-	return slices.Concat(itemsByBlock...), nil
-}
-
-// parseBlock numbers the lines of block from precedingCount+1, blank lines included.
-func parseBlock(x *exchange, block []byte, precedingCount int) []bulkItem {
-	items, number := make([]bulkItem, 0, countLines(block)), precedingCount
-	for line := range bytes.Lines(block) {
-		if number++; !isBlank(line) {
-			items = append(items, bulkItem{BulkItem: api.BulkItem{Line: number}})
-			items[len(items)-1].parseText(x, line)
-		}
+	if outcome.Status == http.StatusTooManyRequests {
+		b.exchange.writer.Header().Set("Retry-After", retryAfterSeconds)
+		b.exchange.reportRefusal()
 	}
-	return items
-}
-
-func (i *bulkItem) parseText(x *exchange, text []byte) {
-	if line, found := x.revokingLines[i.Line]; found {
-		text, i.isRevokingPut = line, true
-	} else if x.refusal != nil && bytes.Equal(text, refusedLine) {
-		i.setOutcome(api.WriteResult{}, x.refusal)
-		return
-	}
-	operation, err := parseLine(text)
-	if err == nil {
-		i.adminLine, err = describeAdminLine(operation), x.authorizeLine(operation)
-	}
-	if err != nil {
-		i.setOutcome(api.WriteResult{}, err)
-	} else {
-		i.operation, i.kind, i.key = operation, operation.Kind, keyspace.GetOperationKey(operation)
-	}
+	b.hasOwnOutcome = b.hasOwnOutcome || outcome.Status != http.StatusTooManyRequests || outcome.ACLResult != ""
 }

@@ -8,9 +8,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/go-json-experiment/json/jsontext"
-
-	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/router/ingest"
 )
 
 const (
@@ -29,14 +29,13 @@ func classifyBulk(x *exchange) (org string, class requestClass) {
 	x.bodyReader = buffered
 	// A read error recurs in readBody.
 	prefix, _ := buffered.Peek(peekBytes)
-	org, isTextFree := inspectLinePrefix(bytes.TrimPrefix(prefix, byteOrderMark))
-	switch {
-	case !isTextFree:
-		return org, classBulk
+	switch first := summarizeLine(bytes.TrimPrefix(prefix, byteOrderMark)); {
+	case !first.isPermissionChange():
+		return first.org, classBulk
 	case x.hasLargeUnreadBody() && !x.isSmallChunkedBody():
-		return org, classPermissionBulk
+		return first.org, classPermissionBulk
 	default:
-		return org, classPermission
+		return first.org, classPermission
 	}
 }
 
@@ -51,73 +50,40 @@ func (x *exchange) isSmallChunkedBody() bool {
 	return errors.Is(err, io.EOF)
 }
 
-// inspectLinePrefix returns what the members before the end of prefix show.
-func inspectLinePrefix(prefix []byte) (org string, isTextFree bool) {
-	decoder := jsontext.NewDecoder(bytes.NewReader(prefix))
-	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '{' {
-		return "", false
-	}
-	for {
-		token, err := decoder.ReadToken()
-		if err != nil || token.Kind() != '"' {
-			return org, isTextFree
-		}
-		name := token.String()
-		// A long list of principals can push "op" out of the prefix.
-		isTextFree = isTextFree || name == "allow" || name == "deny"
-		if name != "op" && name != "org" || decoder.PeekKind() != '"' {
-			_ = decoder.SkipValue() // The next read fails too.
-		} else if value, err := decoder.ReadToken(); err == nil && name == "org" {
-			org = value.String()
-		} else if err == nil {
-			isTextFree = value.String() != operationNames[kindPut] && value.String() != operationNames[kindSetAttributes]
-		}
-	}
-}
-
-// reserveLineBytes charges x for the lines that its admission did not anticipate.
-func reserveLineBytes(x *exchange, lineCount int) error {
-	anticipatedBytes := (bulkExpansion - 1) * max(x.request.ContentLength, 0)
-	return x.ticket.ReserveBytes(max(int64(lineCount)*lineOverheadBytes-anticipatedBytes, 0))
-}
-
-// admitPuts moves a request that was admitted for its permission changes to classBulk if it holds
-// puts too. If that class refuses it, only the puts fail, unless a reset depends on their order.
-func (s *server) admitPuts(ctx context.Context, x *exchange, items []bulkItem, bodyBytes int) {
-	isPut := func(item bulkItem) bool { return isEdit(item.operation.GetKind()) && !item.isRevokingPut }
-	firstPut := slices.IndexFunc(items, isPut)
-	if x.class == classBulk || firstPut < 0 {
+// admitEdits moves a request that was admitted for its permission changes to classBulk if it has
+// edits too. If that class refuses it, only the edits fail.
+func (b *bulkRequest) admitEdits(ctx context.Context, lines []*ingest.Line) {
+	x, index := b.exchange, slices.IndexFunc(lines, func(line *ingest.Line) bool { return document.IsEdit(line.Operation) })
+	if x.class == classBulk || x.editRefusal != nil || index < 0 {
 		return
 	}
-	ticket, err := s.limiters[classBulk].Acquire(ctx, items[firstPut].operation.Org, int64(bodyBytes+len(items)*lineOverheadBytes))
-	if err == nil {
-		x.ticket.Release()
-		x.ticket, x.class = ticket, classBulk
+	ticket, err := b.server.limiters[classBulk].Acquire(ctx, lines[index].Operation.Org, int64(b.bodyBytes+len(lines)*lineOverheadBytes))
+	if x.editRefusal = err; err != nil {
+		b.writes.RefuseEdits(err)
 		return
 	}
-	hasReset := slices.ContainsFunc(items, func(item bulkItem) bool { return isResetItem(&item) })
-	for i := range items {
-		if isPut(items[i]) || hasReset && items[i].operation != nil {
-			items[i].setOutcome(api.WriteResult{}, err)
-			items[i].operation = nil
-		}
-	}
+	x.ticket.Release()
+	x.ticket, x.class = ticket, classBulk
 }
 
 // releaseBulkTicket moves a request of classBulk to the limiter of classSplitMembership, if that has capacity and the feed may
-// hold one of items. Otherwise held requests would fill their organization's share of classBulk, and delay its other puts.
-func (s *server) releaseBulkTicket(x *exchange, items []bulkItem, bodyBytes int) {
-	mayBeHeld := func(item bulkItem) bool {
-		if !isMembership(item.kind) {
+// hold one of lines. Otherwise held requests would fill their organization's share of classBulk, and delay its other puts.
+func (b *bulkRequest) releaseBulkTicket(lines []*ingest.Line) {
+	mayBeHeld := func(line *ingest.Line) bool {
+		if !isMembership(line.Operation.Kind) {
 			return false
 		}
-		home, isSplit := s.getMap().FindPartition(item.key).Range.FindSplitHome()
-		return isSplit && home == item.key
+		key := keyspace.GetHomeKey(line.Operation.Org)
+		home, isSplit := b.server.getMap().FindPartition(key).Range.FindSplitHome()
+		return isSplit && home == key
 	}
-	if x.class != classBulk || bodyBytes > maxRecordBytes || !slices.ContainsFunc(items, mayBeHeld) {
+	x := b.exchange
+	if x.class != classBulk || b.bodyBytes > ingest.MaxRecordBytes || !slices.ContainsFunc(lines, mayBeHeld) {
 		return
 	}
-	if ticket, err := s.acquireSecondTicket(x, classSplitMembership, int64(bulkExpansion*bodyBytes+len(items)*lineOverheadBytes)); err == nil {
+	withoutWait, cancel := context.WithCancel(x.request.Context())
+	cancel()
+	if ticket, err := b.server.limiters[classSplitMembership].Acquire(withoutWait, x.org, int64(bulkExpansion*b.bodyBytes+len(lines)*lineOverheadBytes)); err == nil {
 		x.ticket.Release()
 		x.ticket, x.hasSplitMembershipTicket = ticket, true
 	}

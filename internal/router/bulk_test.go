@@ -3,7 +3,6 @@ package router
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/load/admission"
 )
 
 func formatBulkLine(op string, version int) string {
@@ -79,37 +77,22 @@ func TestRefusalExtendsToLaterWindows(t *testing.T) {
 		return acknowledgeWrite(request), nil
 	}})
 	body := strings.Repeat("[]\n", maxWindowLines-1) + formatBulkLine("put", 1) +
-		formatBulkLine("put", 2) + formatBulkLine("delete", 3) + formatBulkLine("reset_content", 4) + formatBulkLine("delete", 5)
+		formatBulkLine("put", 2) + formatBulkLine("delete", 3) + formatBulkLine("put", 4)
 	reply, err := f.client.WriteBulkLines(t.Context(), []byte(body))
 	require.NoError(t, err)
-	const expected = "50000:429 50001:429 50002:200 50003:429 50004:429"
+	const expected = "50000:429 50001:429 50002:200 50003:429"
 	if actual := summarizeItems(reply.Items[maxWindowLines-1:]); actual != expected {
 		t.Errorf("items = %s, expected %s", actual, expected)
 	}
 }
 
-func TestRefusedBulkCountsItsPermissionChanges(t *testing.T) {
-	f := startFixture(t, &fakeNode{})
-	f.server.limiters[classBulk] = admission.NewLimiter(admission.Config{})
-	f.server.limiters[classPermissionBulk] = admission.NewLimiter(admission.Config{})
-	put := `{"attributes":{"op":"delete"},"op":"put","org":"o","id":"delete","version":1,"acl":{"version":1,"allow":[]}}` + "\n"
-	longPut := `{"op":"put","org":"o","id":"d","version":1,"body":"` + strings.Repeat("delete ", streamBufferBytes) + "\"}\n"
-	wideACL := `{"deny":[` + strings.Repeat(`"user:u",`, peekBytes) + `"everyone"],"op":"set_acl","org":"o","id":"d","version":1}`
-	getFailureCount := func() float64 {
+func TestRequestWhosePermissionChangesWereNotReadCountsInItsOwnClass(t *testing.T) {
+	f := startFixtureWithoutClass(t, classBulk)
+	for _, expectedCount := range []float64{0, 1} {
+		f.expectProblem("POST /v1/bulk", strings.NewReader(formatBulkLine("put", 1)), http.StatusTooManyRequests, "no capacity")
 		var metric dto.Metric
-		require.NoError(t, f.server.metrics.failures.WithLabelValues(string(classPermissionBulk), "429").Write(&metric))
-		return metric.Counter.GetValue()
-	}
-	for body, expectedCount := range map[string]float64{
-		put + put: 0, longPut + put: 0,
-		put + formatBulkLine("delete", 2): 1, longPut + formatBulkLine("set_acl", 2) + put: 1, put + wideACL: 1,
-	} {
-		request, recorder := httptest.NewRequestWithContext(t.Context(), "POST", "/v1/bulk", strings.NewReader(body)), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+f.token)
-		previousCount := getFailureCount()
-		f.server.ServeHTTP(recorder, request)
-		if count := getFailureCount() - previousCount; recorder.Code != http.StatusTooManyRequests || count != expectedCount {
-			t.Errorf("body of %d bytes: status %d and %v failures, expected 429 and %v", len(body), recorder.Code, count, expectedCount)
-		}
+		require.NoError(t, f.server.metrics.failures.WithLabelValues(string(classRefusedEdit), "429").Write(&metric))
+		require.Equal(t, expectedCount, metric.Counter.GetValue())
+		f.server.limiters[classRefusedEdit] = f.server.limiters[classBulk]
 	}
 }

@@ -5,16 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"net/http"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/s2"
-
-	"github.com/genswitch/genswitch/api"
-	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 // maxWindowLines is the number of lines of a request that are parsed and written at a time. A parsed line can take
@@ -55,7 +49,7 @@ func (l *bulkItemList) compressWindow() (err error) {
 		if item := &l.lastWindow[i]; item.isPendingErasure() {
 			err = encoder.WriteToken(jsontext.Null)
 		} else {
-			err = json.MarshalEncode(encoder, &item.BulkItem)
+			err = json.MarshalEncode(encoder, new(item.formatOutcome()))
 		}
 	}
 	l.lastWindow = nil
@@ -88,56 +82,15 @@ func (l *bulkItemList) MarshalJSONTo(encoder *jsontext.Encoder) error {
 	var erasureCount int
 	encodeErasure := func() error {
 		erasureCount++
-		return json.MarshalEncode(encoder, &l.erasures[erasureCount-1].BulkItem)
+		return json.MarshalEncode(encoder, new(l.erasures[erasureCount-1].formatOutcome()))
 	}
 	err := cmp.Or(encoder.WriteToken(jsontext.BeginArray), l.encodeEarlierWindows(encoder, encodeErasure))
 	for i := 0; err == nil && i < len(l.lastWindow); i++ {
 		if item := &l.lastWindow[i]; item.isPendingErasure() {
 			err = encodeErasure()
 		} else {
-			err = json.MarshalEncode(encoder, &item.BulkItem)
+			err = json.MarshalEncode(encoder, new(item.formatOutcome()))
 		}
 	}
 	return cmp.Or(err, encoder.WriteToken(jsontext.EndArray))
-}
-
-// partitionFailures extends a partition's failure to its lines in later windows, as writeBatch does within one. So the
-// lines of a register keep their order, and an unavailable partition costs one timeout.
-type partitionFailures map[keyspace.PartitionID]partitionFailure
-
-type partitionFailure struct {
-	err error
-	// failsAllKinds is false while only edits were refused. Lines without text may pass those, except for resets.
-	failsAllKinds bool
-}
-
-// failLaterItems sets the partitionID of each valid item, and the outcome of those that must not be written.
-func (f partitionFailures) failLaterItems(current *clustermap.Map, items []bulkItem) {
-	for i := range items {
-		item := &items[i]
-		if item.operation == nil || item.kind == kindEraseOrg {
-			continue
-		}
-		item.partitionID = current.FindPartition(keyspace.GetOperationKey(item.operation)).ID
-		if failure, found := f[item.partitionID]; found && (failure.failsAllKinds || isEdit(item.kind) || isReset(item.kind)) {
-			item.setOutcome(api.WriteResult{}, failure.err)
-			item.operation = nil
-			f.addFailedItems(items[i : i+1])
-		}
-	}
-}
-
-func (f partitionFailures) addFailedItems(items []bulkItem) {
-	for i := range items {
-		if item := &items[i]; item.partitionID != 0 && isTransientStatus(item.Status) && !item.isRefusedGrant {
-			failsAllKinds := item.Status != http.StatusTooManyRequests || !isEdit(item.kind)
-			if previous, found := f[item.partitionID]; !found || failsAllKinds && !previous.failsAllKinds {
-				f[item.partitionID] = partitionFailure{apierror.New(apierror.Code(item.Code), "%s", item.Detail), failsAllKinds}
-			}
-		}
-	}
-}
-
-func isTransientStatus(status int) bool {
-	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/router/compare"
@@ -106,7 +107,7 @@ func (s *server) handleCompare(ctx context.Context, x *exchange) (response, erro
 	if err := decodeJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
-	if err := cmp.Or(validateIdentifier("baseline", body.Baseline), validateIdentifier("candidate", body.Candidate)); err != nil {
+	if err := cmp.Or(identifier.Validate("baseline", body.Baseline), identifier.Validate("candidate", body.Candidate)); err != nil {
 		return response{}, err
 	}
 	if body.Queries == nil {
@@ -161,7 +162,7 @@ func (s *server) parseComparedQueries(queries []api.ComparedQuery) ([]*pb.Search
 			body.MinMatchingWords = new(int64(query.MinMatchingWords))
 		}
 		request, err := buildSearch(query.Org, body)
-		if err := cmp.Or(validateIdentifier("org", query.Org), err); err != nil {
+		if err := cmp.Or(identifier.Validate("org", query.Org), err); err != nil {
 			converted := apierror.Convert(err)
 			return nil, apierror.New(converted.Code, "queries[%d]: %s", i, converted.Detail)
 		}

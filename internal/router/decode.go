@@ -9,20 +9,18 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 )
 
 const (
-	maxIdentifierBytes = 256
-	maxACLPrincipals   = 10000
-	maxPageLimit       = 1000
-	jsonWhitespace     = " \t\r\n"
+	maxPageLimit   = 1000
+	jsonWhitespace = " \t\r\n"
 )
 
 var decodeOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.WithUnmarshalers(permissionUnmarshalers))
@@ -76,7 +74,7 @@ func describeType(goType reflect.Type) string {
 	switch {
 	case goType == nil:
 		return "valid JSON"
-	case goType == reflect.TypeFor[version]():
+	case goType == reflect.TypeFor[version]() || goType == reflect.TypeFor[versionOrZero]():
 		return versionDescription
 	case goType == reflect.TypeFor[principalList]():
 		return "an array of strings"
@@ -102,7 +100,10 @@ var versionDescription = "an integer from 1 to " + strconv.FormatInt(math.MaxInt
 
 func parseVersion(text string) (version, bool) {
 	value, err := strconv.ParseUint(text, 10, 63)
-	return version(value), err == nil && value > 0
+	if err != nil {
+		return 0, false
+	}
+	return version(value), value > 0
 }
 
 var errWrongType = errors.New("wrong JSON type")
@@ -113,11 +114,27 @@ func (v *version) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	if err != nil {
 		return err
 	}
+	return v.setToken(token)
+}
+
+func (v *version) setToken(token jsontext.Token) error {
 	var ok bool
 	if *v, ok = parseVersion(token.String()); !ok {
 		return errWrongType
 	}
 	return nil
+}
+
+// versionOrZero is a version for which 0 and null stand for none.
+type versionOrZero version
+
+// UnmarshalJSONFrom accepts a JSON integer or a decimal string.
+func (v *versionOrZero) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	token, err := decoder.ReadToken()
+	if err != nil || token.Kind() == 'n' || token.String() == "0" {
+		return err
+	}
+	return (*version)(v).setToken(token)
 }
 
 func requireVersion(field string, value version) error {
@@ -130,7 +147,7 @@ func requireVersion(field string, value version) error {
 // principalList is an allow or deny list.
 type principalList []string
 
-var errTooManyPrincipals = newInvalidError("acl: allow and deny together exceed the limit of %d principals", maxACLPrincipals)
+var errTooManyPrincipals = newInvalidError("acl: allow and deny together exceed the limit of %d principals", identifier.MaxACLPrincipals)
 
 // UnmarshalJSONFrom stops at the limit, so that a large body cannot become a far larger slice.
 func (l *principalList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
@@ -147,7 +164,7 @@ func (l *principalList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		if token.Kind() != '"' {
 			return newInvalidError("%s must be a string", formatField(decoder.StackPointer()))
 		}
-		if *l = append(*l, token.String()); len(*l) > maxACLPrincipals {
+		if *l = append(*l, token.String()); len(*l) > identifier.MaxACLPrincipals {
 			return errTooManyPrincipals
 		}
 	}
@@ -162,18 +179,6 @@ func (a *encodedAttributes) UnmarshalJSONFrom(decoder *jsontext.Decoder) (err er
 }
 
 func (a encodedAttributes) MarshalJSON() ([]byte, error) { return attribute.AppendJSON(nil, a) }
-
-func validateIdentifier(field, value string) error {
-	switch {
-	case value == "":
-		return newInvalidError("%s is missing or empty, expected 1 to %d bytes", field, maxIdentifierBytes)
-	case len(value) > maxIdentifierBytes:
-		return apierror.New(apierror.TooLarge, "%s has %d bytes, the limit is %d", field, len(value), maxIdentifierBytes)
-	case !utf8.ValidString(value):
-		return newInvalidError("%s is not valid UTF-8", field)
-	}
-	return nil
-}
 
 func validateLimit(limit int64) error {
 	if limit < 1 || limit > maxPageLimit {

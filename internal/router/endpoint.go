@@ -34,6 +34,8 @@ type endpoint struct {
 	maxBodyBytes int64
 	// isLongRunning replaces requestTimeout with the handler's own timeouts.
 	isLongRunning bool
+	// hasPuts means that a refused request may have permission changes, which are written nevertheless.
+	hasPuts bool
 	// returnsQueries makes a GET an admin action, since it discloses what users searched for.
 	returnsQueries bool
 
@@ -47,22 +49,23 @@ const (
 	memberPattern     = "/v1/orgs/{org}/groups/{group}/members/{principal}"
 	generationPattern = "/v1/generations/{name}"
 	restorePattern    = "/v1/restores/{id}"
+	repairsPattern    = "/v1/orgs/{org}/repairs"
 	drainPattern      = "/v1/nodes/{name}/drain"
 )
 
 var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: "/v1/orgs/{org}/search", access: accessOrgSearch, class: classQuery, handle: (*server).handleSearch, maxBodyBytes: maxSearchBodyBytes},
 	{method: "GET", pattern: documentPattern, access: accessOrgSearch, class: classQuery, handle: (*server).handleGetDocument, queryNames: []string{"user"}},
-	{method: "PUT", pattern: documentPattern, access: accessOrgWrite, class: classEdit, handle: (*server).handlePutDocument, maxBodyBytes: maxTextBodyBytes},
-	{method: "DELETE", pattern: documentPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleDeleteDocument, queryNames: []string{"version"}},
+	{method: "PUT", pattern: documentPattern, access: accessOrgWrite, class: classEdit, handle: (*server).handlePutDocument, maxBodyBytes: maxTextBodyBytes, hasPuts: true},
+	{method: "DELETE", pattern: documentPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleDeleteDocument, queryNames: []string{"version", "epoch"}},
 	{method: "PUT", pattern: documentPattern + "/acl", access: accessOrgWrite, class: classPermission, handle: (*server).handleSetACL, maxBodyBytes: maxACLBodyBytes},
 	{method: "GET", pattern: documentPattern + "/acl", access: accessOrgWrite, class: classQuery, handle: (*server).handleGetACL},
 	{method: "PUT", pattern: documentPattern + "/attributes", access: accessOrgWrite, class: classEdit, handle: (*server).handleSetAttributes, maxBodyBytes: maxSearchBodyBytes},
 	{method: "GET", pattern: "/v1/orgs/{org}/users/{id}/groups", access: accessOrgWrite, class: classQuery, handle: (*server).handleListGroups},
 	{method: "GET", pattern: "/v1/orgs/{org}/groups/{group}/members", access: accessOrgWrite, class: classQuery, handle: (*server).handleListMembers, queryNames: []string{"after", "limit"}},
-	{method: "PUT", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version"}},
-	{method: "DELETE", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version", "verbatim"}},
-	{method: "POST", pattern: "/v1/bulk", access: accessBulk, class: classBulk, handle: (*server).handleBulk, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true},
+	{method: "PUT", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version", "epoch"}},
+	{method: "DELETE", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version", "epoch", "verbatim"}},
+	{method: "POST", pattern: "/v1/bulk", access: accessBulk, class: classBulk, handle: (*server).handleBulk, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true, hasPuts: true},
 	{method: "GET", pattern: "/v1/changes", access: accessFeed, class: classExport, handle: handleChanges, queryNames: []string{"after", "limit", "org", "shard", "snapshot"}, isLongRunning: true},
 	{method: "POST", pattern: "/v1/cuts", access: accessFeed, class: classExport, handle: newCutHandler(handleBeginCut), queryNames: []string{"org"}, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
 	{method: "GET", pattern: "/v1/cuts/lines", access: accessFeed, class: classExport, handle: handleReadCutPage, queryNames: []string{"org", "cursor"}, isLongRunning: true},
@@ -88,7 +91,10 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "DELETE", pattern: drainPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDrain},
 	{method: "POST", pattern: "/v1/orgs/{org}/split", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleSplit, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
 	{method: "DELETE", pattern: "/v1/orgs/{org}", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleEraseOrg},
-	{method: "POST", pattern: "/v1/orgs/{org}/repair", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleRepair, maxBodyBytes: maxTextBodyBytes},
+	{method: "GET", pattern: "/v1/orgs/{org}/register", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleGetRegister, queryNames: []string{"register", "id", "group", "principal"}},
+	{method: "GET", pattern: repairsPattern, access: accessOrgAdmin, class: classExport, handle: (*server).handleListRepairs},
+	{method: "POST", pattern: repairsPattern, access: accessOrgAdmin, class: classAdmin, handle: (*server).handleBeginRepair, maxBodyBytes: maxSmallBodyBytes},
+	{method: "POST", pattern: repairsPattern + "/complete", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleCompleteRepair, maxBodyBytes: maxTextBodyBytes},
 	{method: "POST", pattern: "/v1/tokens", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCreateToken, maxBodyBytes: maxSearchBodyBytes},
 	{method: "GET", pattern: "/v1/tokens", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleListTokens},
 	{method: "DELETE", pattern: "/v1/tokens/{id}", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleRevokeToken, queryNames: []string{"descendants"}, isLongRunning: true},
@@ -155,7 +161,13 @@ func (e *endpoint) matchesPath(segments []string) bool {
 	return true
 }
 
+// oneStepRepair is the call of earlier releases, which could undo a revocation.
+var oneStepRepair = compileEndpoints([]*endpoint{{pattern: "/v1/orgs/{org}/repair"}})[0]
+
 func rejectPath(x *exchange, allowedMethods []string) response {
+	if oneStepRepair.matchesPath(splitPath(x.request.URL)) {
+		return buildProblem(newInvalidError("a repair has two steps: POST %s, read the value from the source system, and POST %[1]s/complete; `genswitch repair` does both", repairsPattern))
+	}
 	if len(allowedMethods) == 0 {
 		return buildProblem(apierror.New(apierror.NotFound, "the API has no path %.200q", x.request.URL.Path))
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/router/ingest"
 )
 
 // maxConcurrentErasures bounds the partitions that erase an organization at a time.
@@ -52,14 +53,13 @@ func (s *server) eraseOrg(ctx context.Context, org string) (api.WriteResult, err
 
 // erasePartition fails with WrongRange unless the partition holds all keys of org that the map assigns to it.
 func (s *server) erasePartition(ctx context.Context, partition *clustermap.Partition, org string) (api.WriteResult, error) {
+	return s.writer.WriteToPartition(ctx, partition.ID, &pb.Operation{Kind: kindEraseOrg, Org: org, Version: 1, Range: getOrgKeysOfPartition(org, partition).Encode()})
+}
+
+func getOrgKeysOfPartition(org string, partition *clustermap.Partition) keyspace.Range {
 	keys := keyspace.GetOrgRange(org)
 	keys.First.DocumentHash, keys.Last.DocumentHash = partition.Range.GetDocumentHashes(keys.First.OrgHash)
-	operation := &pb.Operation{Kind: kindEraseOrg, Org: org, Version: 1, Range: keys.Encode()}
-	outcome, err := s.writeRecord(ctx, partition.ID, pb.WriteClass_WRITE_CLASS_PERMISSION, []*pb.Operation{operation}, false)
-	if err != nil {
-		return api.WriteResult{}, err
-	}
-	return formatWriteResult(partition.ID, operation, outcome.results[0])
+	return keys
 }
 
 // fetchErasure reports whether the home partition has erased org.
@@ -73,15 +73,15 @@ func (s *server) fetchErasure(ctx context.Context, org string) (isErased bool, e
 	})
 }
 
-func (i *bulkItem) isPendingErasure() bool { return i.operation.GetKind() == kindEraseOrg }
+func (i *bulkItem) isPendingErasure() bool { return i.Operation.GetKind() == kindEraseOrg }
 
 // takeErasures returns copies of the erase_org lines, which belong to no single partition, and the other valid lines.
-func takeErasures(items []bulkItem) (erasures, others []*bulkItem) {
+func takeErasures(items []bulkItem) (erasures []*bulkItem, others []*ingest.Line) {
 	for i := range items {
 		if item := &items[i]; item.isPendingErasure() {
 			erasures = append(erasures, new(*item))
-		} else if item.operation != nil {
-			others = append(others, item)
+		} else if item.Operation != nil {
+			others = append(others, &item.Line)
 		}
 	}
 	return erasures, others
@@ -89,14 +89,13 @@ func takeErasures(items []bulkItem) (erasures, others []*bulkItem) {
 
 // writeErasures sets the outcome of erasures. The first error fails the remaining ones.
 func (s *server) writeErasures(ctx context.Context, erasures []*bulkItem, timeout time.Duration) {
-	for i, item := range erasures {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		result, err := s.eraseOrg(ctx, item.operation.Org)
-		cancel()
-		if err != nil {
-			failItems(erasures[i:], err)
-			return
+	var err error
+	for _, item := range erasures {
+		if err == nil {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			item.Result, err = s.eraseOrg(ctx, item.erasedOrg)
+			cancel()
 		}
-		item.setOutcome(result, nil)
+		item.Err = err
 	}
 }

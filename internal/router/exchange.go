@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
 )
@@ -32,21 +33,20 @@ type exchange struct {
 	// bodyReader yields the part of the body that is not in body yet. It is nil after the end.
 	bodyReader io.Reader
 	body       []byte
+	// filter, if set, drops part of the receivedBytes that have been read from bodyReader.
+	filter        *contentFilter
+	receivedBytes int64
 	// hasReadFailed means that the upload timed out or was evicted.
 	hasReadFailed bool
-	// inspectUnreadBody, if set, may read the body before finish drops it.
-	inspectUnreadBody func()
 	// ticket is nil until the request is admitted.
 	ticket *admission.Ticket
 	class  requestClass
 	// hasSplitMembershipTicket means that ticket is of classSplitMembership, although class is classBulk.
 	hasSplitMembershipTicket bool
-	// refusal is the error of classEdit, for a put that was admitted as classRevokingPut, or that of classBulk,
-	// for a request whose permission changes were salvaged.
-	refusal error
-	// revokingLines has the salvaged puts by their line numbers.
-	revokingLines map[int][]byte
-	refusedEdits  refusedEdits
+	// prepaidBytes is the part of ticket that is not in use yet.
+	prepaidBytes int64
+	// editRefusal is the error of classEdit or classBulk, if the request runs only for its permission changes.
+	editRefusal error
 }
 
 func newExchange(writer http.ResponseWriter, request *http.Request) *exchange {
@@ -75,9 +75,7 @@ func (x *exchange) releaseTicket() {
 func (x *exchange) finish() {
 	x.releaseTicket()
 	if x.hasLargeUnreadBody() && x.controller.Flush() == nil {
-		if x.setReadDeadline(0); x.inspectUnreadBody != nil {
-			x.inspectUnreadBody()
-		}
+		x.setReadDeadline(0)
 		_, _ = io.CopyN(io.Discard, x.bodyReader, maxDiscardedBytes)
 	}
 }
@@ -85,7 +83,7 @@ func (x *exchange) finish() {
 // parseURL validates the identifiers of the path and the names of the query parameters.
 func (x *exchange) parseURL(endpoint *endpoint, segments []string) (err error) {
 	for i, pattern := range endpoint.segments {
-		target, validate := (*string)(nil), validateIdentifier
+		target, validate := (*string)(nil), identifier.Validate
 		switch pattern {
 		case "{org}":
 			target = &x.org
@@ -96,7 +94,7 @@ func (x *exchange) parseURL(endpoint *endpoint, segments []string) (err error) {
 		case "{name}":
 			target = &x.name
 		case "{principal}":
-			target, validate = &x.principal, validatePrincipal
+			target, validate = &x.principal, identifier.ValidatePrincipal
 		default:
 			continue
 		}
@@ -131,7 +129,7 @@ func (x *exchange) getQueryIdentifier(name string) (string, error) {
 	if !x.query.Has(name) {
 		return "", nil
 	}
-	return x.query.Get(name), validateIdentifier(name, x.query.Get(name))
+	return x.query.Get(name), identifier.Validate(name, x.query.Get(name))
 }
 
 // getQueryBoolean returns false if the parameter is absent.
@@ -156,7 +154,7 @@ func (x *exchange) getQueryPositiveInteger(name string) (value *uint64, _ error)
 }
 
 func (x *exchange) checkBodyLength(maxBytes int64) error {
-	if max(x.request.ContentLength, int64(len(x.body))) > maxBytes {
+	if max(x.request.ContentLength, x.receivedBytes) > maxBytes {
 		return apierror.New(apierror.TooLarge, "request body exceeds the limit of %d bytes", maxBytes)
 	}
 	return nil

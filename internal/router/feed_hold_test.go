@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/router/feed"
+	"github.com/genswitch/genswitch/internal/router/ingest"
 )
 
 func TestFeedHoldsMembershipsAfterFindingNoCut(t *testing.T) {
@@ -86,13 +86,13 @@ func TestRequestThatLeftTheBulkClassMayWaitForALeader(t *testing.T) {
 	server := startFixture(t, &fakeNode{}).server
 	_, err := server.waitForMap(t.Context())
 	require.NoError(t, err)
-	key := keyspace.GetOperationKey(&pb.Operation{Kind: kindAddMember, Org: splitOrg, Id: "agents", Principal: "user:ann"})
+	lines := []*ingest.Line{{Operation: &pb.Operation{Kind: kindAddMember, Org: splitOrg, Id: "agents", Principal: "user:ann"}}}
 	// These requests take over half of the bytes of classSplitMembership, and an eighth of those of classBulk.
 	for index := range 12 {
 		x := &exchange{request: &http.Request{}, org: splitOrg, class: classBulk}
-		x.ticket, err = server.limiters[classBulk].Acquire(t.Context(), splitOrg, bulkExpansion*maxRecordBytes)
+		x.ticket, err = server.limiters[classBulk].Acquire(t.Context(), splitOrg, bulkExpansion*ingest.MaxRecordBytes)
 		require.NoError(t, err)
-		server.releaseBulkTicket(x, []bulkItem{{kind: kindAddMember, key: key}}, maxRecordBytes)
+		(&bulkRequest{server: server, exchange: x, bodyBytes: ingest.MaxRecordBytes}).releaseBulkTicket(lines)
 		require.True(t, x.isClassHalfFree(), index)
 	}
 }

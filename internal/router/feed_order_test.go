@@ -58,11 +58,6 @@ func TestFeedDeliversIndependentWritesOnce(t *testing.T) {
 	require.NotEmpty(t, isDelivered)
 }
 
-func TestProvisionalPositionReplaysWithTimestampOfItsWrite(t *testing.T) {
-	position := keyspace.FeedPosition{Complete: keyspace.Position{Timestamp: 5, Partition: 2}, Change: keyspace.Position{Timestamp: 9, Partition: 1}}
-	require.EqualValues(t, 9, (&lineJSON{Position: new(position.String())}).getFeedTimestamp())
-}
-
 // The position is from a reader of other partitions, so next cannot advance.
 func TestIdleFeedCatchesUpAfterProvisionalPosition(t *testing.T) {
 	after := keyspace.FeedPosition{Complete: keyspace.Position{Timestamp: 5, Partition: math.MaxUint32}, Change: keyspace.Position{Timestamp: 9}}.String()

@@ -37,20 +37,19 @@ type fakeNode struct {
 	// partitionCount, if not 0, replaces the constant.
 	partitionCount uint32
 
-	mutex              sync.Mutex
-	fetchedCount       int
-	onWrite            func(*pb.WriteRequest) (*pb.WriteResponse, error)
-	onAppend           func(*pb.AppendRequest) (*pb.AppendResponse, error)
-	onGetDocument      func(*pb.GetDocumentRequest) (*pb.GetDocumentResponse, error)
-	onSearch           func(*fakeSearch) (*pb.SearchResponse, error)
-	onStatistics       func(*fakeSearch) (*pb.PartitionStatistics, error)
-	onRead             func(*pb.PartitionRead) (timestamp uint64)
-	onResolveUser      func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error)
-	onReadChanges      func(*pb.ReadChangesRequest) (*pb.ReadChangesResponse, error)
-	onReadRevocations  func(*pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error)
-	onFindRevokingPuts func(*pb.FindRevokingPutsRequest) (*pb.FindRevokingPutsResponse, error)
-	onGetRevision      func(*pb.GetRevisionRequest) (*pb.GetRevisionResponse, error)
-	onCutover          func(*pb.CutoverRequest) (*pb.CutoverResponse, error)
+	mutex             sync.Mutex
+	fetchedCount      int
+	onWrite           func(*pb.WriteRequest) (*pb.WriteResponse, error)
+	onAppend          func(*pb.AppendRequest) (*pb.AppendResponse, error)
+	onGetDocument     func(*pb.GetDocumentRequest) (*pb.GetDocumentResponse, error)
+	onSearch          func(*fakeSearch) (*pb.SearchResponse, error)
+	onStatistics      func(*fakeSearch) (*pb.PartitionStatistics, error)
+	onRead            func(*pb.PartitionRead) (timestamp uint64)
+	onResolveUser     func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error)
+	onReadChanges     func(*pb.ReadChangesRequest) (*pb.ReadChangesResponse, error)
+	onReadRevocations func(*pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error)
+	onGetRevision     func(*pb.GetRevisionRequest) (*pb.GetRevisionResponse, error)
+	onCutover         func(*pb.CutoverRequest) (*pb.CutoverResponse, error)
 }
 
 func runScript[Request, Reply any](n *fakeNode, script *func(Request) (Reply, error), request Request) (Reply, error) {
@@ -81,10 +80,6 @@ func (n *fakeNode) ReadChanges(_ context.Context, r *pb.ReadChangesRequest) (*pb
 
 func (n *fakeNode) ReadRevocations(_ context.Context, r *pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error) {
 	return runScript(n, &n.onReadRevocations, r)
-}
-
-func (n *fakeNode) FindRevokingPuts(_ context.Context, r *pb.FindRevokingPutsRequest) (*pb.FindRevokingPutsResponse, error) {
-	return runScript(n, &n.onFindRevokingPuts, r)
 }
 
 func (n *fakeNode) Cutover(_ context.Context, r *pb.CutoverRequest) (*pb.CutoverResponse, error) {

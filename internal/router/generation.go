@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -79,7 +80,7 @@ func (s *server) handleCreateGeneration(ctx context.Context, x *exchange) (respo
 	if err := decodeJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
-	if err := validateIdentifier("name", body.Name); err != nil {
+	if err := identifier.Validate("name", body.Name); err != nil {
 		return response{}, err
 	}
 	scheme, err := parseScheme(body.Scheme)

@@ -51,11 +51,11 @@ func newRouterMetrics(registerer prometheus.Registerer) *routerMetrics {
 	}
 	// A series that starts at 0 makes rate() count its first failures.
 	for _, status := range []string{"429", "503"} {
-		for _, class := range []requestClass{classQuery, classBulk, classEdit, classPermission, classPermissionBulk, classExport, classAdmin} {
+		for _, class := range []requestClass{classQuery, classBulk, classEdit, classRefusedEdit, classPermission, classPermissionBulk, classExport, classAdmin} {
 			metrics.failures.WithLabelValues(string(class), status)
 		}
-		for _, op := range operationNames[kindPut:] {
-			metrics.failedLines.WithLabelValues(op, status)
+		for _, kind := range append([]pb.OperationKind{kindEraseOrg}, writeRoleKinds...) {
+			metrics.failedLines.WithLabelValues(operationNames[kind], status)
 		}
 	}
 	return metrics

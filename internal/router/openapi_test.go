@@ -71,7 +71,8 @@ func listFieldNames(structType reflect.Type) (names []string) {
 
 func TestStrictTypesHaveTheFieldsOfPublicTypes(t *testing.T) {
 	for _, pair := range [][2]any{
-		{aclJSON{}, api.ACL{}}, {putJSON{}, api.Document{}}, {lineJSON{}, api.Operation{}}, {repairJSON{}, api.RepairRequest{}},
+		{aclJSON{}, api.ACL{}}, {putJSON{}, api.Document{}}, {lineJSON{}, api.Operation{}},
+		{beginRepairJSON{}, api.BeginRepairRequest{}}, {completeRepairJSON{}, api.CompleteRepairRequest{}},
 		{changesResponseJSON{}, api.ChangesResponse{}}, {searchRequestJSON{}, api.SearchRequest{}}, {hitJSON{}, api.Hit{}},
 		{searchResponseJSON{}, api.SearchResponse{}}, {progressJSON{}, api.Progress{}}, {generationJSON{}, api.Generation{}},
 		{cutoverJSON{}, api.CutoverRequest{}}, {routeJSON{}, api.Route{}}, {analyzeRequestJSON{}, api.AnalyzeRequest{}},

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -17,34 +17,44 @@ const (
 	kindAddMember     = pb.OperationKind_OPERATION_KIND_ADD_MEMBER
 	kindRemoveMember  = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
 	kindSetAttributes = pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES
+	kindAwaitText     = pb.OperationKind_OPERATION_KIND_AWAIT_TEXT
 	kindEraseOrg      = pb.OperationKind_OPERATION_KIND_ERASE_ORG
 	kindResetContent  = pb.OperationKind_OPERATION_KIND_RESET_CONTENT
 	kindResetACL      = pb.OperationKind_OPERATION_KIND_RESET_ACL
 	kindResetMember   = pb.OperationKind_OPERATION_KIND_RESET_MEMBER
 )
 
-// operationNames holds the value of "op" for each kind.
+// operationNames holds the value of "op" for each kind that has one. Only the feed has resets.
 var operationNames = []string{
 	kindPut: "put", kindDelete: "delete", kindSetACL: "set_acl", kindAddMember: "add_member", kindRemoveMember: "remove_member",
 	kindEraseOrg: "erase_org", kindResetContent: "reset_content", kindResetACL: "reset_acl", kindResetMember: "reset_member",
-	kindSetAttributes: "set_attributes",
+	kindSetAttributes: "set_attributes", kindAwaitText: "await_text",
 }
 
-// In the types of this file, a field that is absent or null is nil. They serve both directions,
-// so the feed's output is valid bulk input.
+// In the types of this file, a field that is absent or null is nil. They serve both requests and responses.
 
 type aclJSON struct {
 	Version version        `json:"version"`
 	Allow   *principalList `json:"allow"`
 	Deny    *principalList `json:"deny"`
+	Epoch   uint64         `json:"epoch,omitzero"`
+	boundsJSON
+}
+
+// boundsJSON is the versions of the content to which an ACL applies.
+type boundsJSON struct {
+	AwaitedVersion           versionOrZero `json:"awaited_version,omitzero"`
+	AwaitedAttributesVersion versionOrZero `json:"awaited_attributes_version,omitzero"`
+	ExactText                bool          `json:"exact_text,omitzero"`
 }
 
 type putJSON struct {
-	Version    version            `json:"version"`
+	Version    version            `json:"version,omitzero"`
 	Title      *string            `json:"title,omitzero"`
 	Body       *string            `json:"body,omitzero"`
 	Attributes *encodedAttributes `json:"attributes,omitzero"`
 	ACL        *aclJSON           `json:"acl,omitzero"`
+	Epoch      uint64             `json:"epoch,omitzero"`
 }
 
 // lineJSON is a line of a bulk request or a change of the feed.
@@ -55,17 +65,11 @@ type lineJSON struct {
 	Group     *string `json:"group,omitzero"`
 	Principal *string `json:"principal,omitzero"`
 	putJSON
-	Allow     *principalList `json:"allow,omitzero"`
-	Deny      *principalList `json:"deny,omitzero"`
-	Position  *string        `json:"position,omitzero"`
-	Repair    *api.Repair    `json:"repair,omitzero"`
-	ACLRepair *api.Repair    `json:"acl_repair,omitzero"`
-
-	PastWrites    pastWriteList `json:"past_writes,omitzero"`
-	ACLPastWrites pastWriteList `json:"acl_past_writes,omitzero"`
-	// Backups of record version 2 have these instead: the highest removal among each register's past writes.
-	DeletedVersion  version `json:"deleted_version,omitzero"`
-	EmptyACLVersion version `json:"empty_acl_version,omitzero"`
+	Allow *principalList `json:"allow,omitzero"`
+	Deny  *principalList `json:"deny,omitzero"`
+	boundsJSON
+	// Position is only in the feed.
+	Position *string `json:"position,omitzero"`
 }
 
 // buildACL validates an ACL whose fields are named with prefix, and turns its lists into sets.
@@ -73,7 +77,7 @@ func (a *aclJSON) buildACL(prefix string) (*pb.ACL, error) {
 	if err := requireVersion(prefix+"version", a.Version); err != nil {
 		return nil, err
 	}
-	if len(getValue(a.Allow))+len(getValue(a.Deny)) > maxACLPrincipals {
+	if len(getValue(a.Allow))+len(getValue(a.Deny)) > identifier.MaxACLPrincipals {
 		return nil, errTooManyPrincipals
 	}
 	allow, allowErr := buildPrincipalSet(prefix+"allow", getValue(a.Allow))
@@ -81,9 +85,21 @@ func (a *aclJSON) buildACL(prefix string) (*pb.ACL, error) {
 	return &pb.ACL{Version: int64(a.Version), Allow: allow, Deny: deny}, cmp.Or(allowErr, denyErr)
 }
 
+// buildOperation validates a set_acl.
+func (a *aclJSON) buildOperation(org, id string) (*pb.Operation, error) {
+	acl, err := a.buildACL("")
+	if err == nil && a.ExactText && a.AwaitedVersion == 0 {
+		err = newInvalidError("exact_text requires awaited_version")
+	}
+	return &pb.Operation{
+		Kind: kindSetACL, Org: org, Id: id, Acl: acl, Epoch: a.Epoch,
+		AwaitedVersion: int64(a.AwaitedVersion), AwaitedAttributesVersion: int64(a.AwaitedAttributesVersion), ExactText: a.ExactText,
+	}, err
+}
+
 func buildPrincipalSet(field string, principals []string) ([]string, error) {
 	for _, principal := range principals {
-		if err := validatePrincipal(field, principal); err != nil {
+		if err := identifier.ValidatePrincipal(field, principal); err != nil {
 			return nil, err
 		}
 	}
@@ -101,8 +117,12 @@ func (p *putJSON) buildOperation(org, id string) (*pb.Operation, error) {
 	if textBytes := len(title) + len(body); textBytes > document.MaxTextBytes {
 		return nil, apierror.New(apierror.TooLarge, "title and body have %d bytes together, the limit is %d (8 MiB)", textBytes, document.MaxTextBytes)
 	}
-	operation := &pb.Operation{Kind: kindPut, Org: org, Id: id, Version: int64(p.Version)}
+	operation := &pb.Operation{Kind: kindPut, Org: org, Id: id, Version: int64(p.Version), Epoch: p.Epoch}
 	if p.ACL != nil {
+		if p.ACL.AwaitedVersion != 0 || p.ACL.AwaitedAttributesVersion != 0 {
+			return nil, newInvalidError("acl.awaited_version and acl.awaited_attributes_version are not allowed: the ACL of a put awaits that put")
+		}
+		operation.AclEpoch, operation.ExactText = p.ACL.Epoch, p.ACL.ExactText
 		if operation.Acl, err = p.ACL.buildACL("acl."); err != nil {
 			return nil, err
 		}
@@ -111,56 +131,67 @@ func (p *putJSON) buildOperation(org, id string) (*pb.Operation, error) {
 	return operation, nil
 }
 
+// backupFields occur only in the feed, and in the backups of earlier releases.
+var backupFields = []string{"position", "repair", "acl_repair", "past_writes", "acl_past_writes", "deleted_version", "empty_acl_version"}
+
+func newBackupLineError(subject string) error {
+	return newInvalidError("%s belongs to a backup or the change feed, which cannot be merged into a cluster: load a backup with `genswitch restore`, "+
+		"and repair a register with `genswitch repair` or POST /v1/orgs/{org}/repairs", subject)
+}
+
 // parseLine converts one line of a bulk request.
 func parseLine(data []byte) (*pb.Operation, error) {
 	var line lineJSON
 	if err := decodeJSON(data, &line); err != nil {
+		if field := summarizeLine(data).backupField; field != "" {
+			return nil, newBackupLineError("the field " + field)
+		}
 		return nil, err
 	}
 	operation, err := line.buildLineOperation()
 	if err != nil {
 		return nil, err
 	}
-	return operation, line.setReplayFields(operation)
+	return operation, rejectPrefixedIDs(operation)
 }
 
 func (l *lineJSON) buildLineOperation() (*pb.Operation, error) {
-	operation, err := l.buildVerbatimOperation()
-	if err == nil && l.getFeedTimestamp() == 0 {
-		err = rejectPrefixedIDs(operation)
-	}
-	return operation, err
-}
-
-func (l *lineJSON) buildVerbatimOperation() (*pb.Operation, error) {
 	kind := pb.OperationKind(slices.Index(operationNames, l.Op))
-	if kind < kindPut {
-		return nil, newInvalidError("op is %.40q, expected put, delete, set_attributes, set_acl, add_member or remove_member", l.Op)
+	switch {
+	case kind < kindPut:
+		return nil, newInvalidError("op is %.40q, expected put, delete, set_attributes, set_acl, await_text, add_member or remove_member", l.Op)
+	case kind == kindResetContent || kind == kindResetACL || kind == kindResetMember:
+		return nil, newBackupLineError("the op " + l.Op)
+	case l.Position != nil:
+		return nil, newBackupLineError("the field position")
 	}
-	if err := cmp.Or(l.checkFields(kind), validateIdentifier("org", l.Org), requireVersion("version", l.Version)); err != nil {
+	requiredVersion := l.Version
+	if kind == kindAwaitText {
+		requiredVersion = cmp.Or(l.Version, version(l.AwaitedAttributesVersion))
+	}
+	if err := cmp.Or(l.checkFields(kind), identifier.Validate("org", l.Org), requireVersion("version", requiredVersion)); err != nil {
 		return nil, err
 	}
 	if kind == kindEraseOrg {
 		return &pb.Operation{Kind: kind, Org: l.Org}, nil
 	}
 	if isMembership(kind) {
-		operation := &pb.Operation{Kind: kind, Org: l.Org, Id: getValue(l.Group), Principal: getValue(l.Principal), Version: int64(l.Version)}
-		return operation, cmp.Or(validateIdentifier("group", operation.Id), validatePrincipal("principal", operation.Principal))
+		operation := &pb.Operation{Kind: kind, Org: l.Org, Id: getValue(l.Group), Principal: getValue(l.Principal), Version: int64(l.Version), Epoch: l.Epoch}
+		return operation, cmp.Or(identifier.Validate("group", operation.Id), identifier.ValidatePrincipal("principal", operation.Principal))
 	}
 	id := getValue(l.ID)
-	if err := validateIdentifier("id", id); err != nil {
+	if err := identifier.Validate("id", id); err != nil {
 		return nil, err
 	}
 	switch kind {
 	case kindPut:
 		return l.buildOperation(l.Org, id)
 	case kindSetAttributes:
-		return attributeUpdateJSON{l.Version, l.Attributes}.buildOperation(l.Org, id)
-	case kindDelete, kindResetContent, kindResetACL:
-		return &pb.Operation{Kind: kind, Org: l.Org, Id: id, Version: int64(l.Version)}, nil
+		return attributeUpdateJSON{l.Version, l.Attributes, l.Epoch}.buildOperation(l.Org, id)
+	case kindSetACL:
+		return (&aclJSON{l.Version, l.Allow, l.Deny, l.Epoch, l.boundsJSON}).buildOperation(l.Org, id)
 	default:
-		acl, err := (&aclJSON{l.Version, l.Allow, l.Deny}).buildACL("")
-		return &pb.Operation{Kind: kind, Org: l.Org, Id: id, Acl: acl}, err
+		return &pb.Operation{Kind: kind, Org: l.Org, Id: id, Version: int64(l.Version), Epoch: l.Epoch, AwaitedAttributesVersion: int64(l.AwaitedAttributesVersion)}, nil
 	}
 }
 
@@ -179,10 +210,14 @@ func (l *lineJSON) checkFields(kind pb.OperationKind) error {
 		{"principal", l.Principal != nil, isMembership(kind)},
 		{"title", l.Title != nil, kind == kindPut},
 		{"body", l.Body != nil, kind == kindPut},
-		{"attributes", l.Attributes != nil, isEdit(kind)},
+		{"attributes", l.Attributes != nil, kind == kindPut || kind == kindSetAttributes},
 		{"acl", l.ACL != nil, kind == kindPut},
 		{"allow", l.Allow != nil, kind == kindSetACL},
 		{"deny", l.Deny != nil, kind == kindSetACL},
+		{"awaited_version", l.AwaitedVersion != 0, kind == kindSetACL},
+		{"awaited_attributes_version", l.AwaitedAttributesVersion != 0, kind == kindSetACL || kind == kindAwaitText},
+		{"exact_text", l.ExactText, kind == kindSetACL},
+		{"epoch", l.Epoch != 0, kind != kindEraseOrg},
 	} {
 		if field.isPresent && !field.isAllowed {
 			return newInvalidError("unknown field %q for op %s", field.name, l.Op)
@@ -195,7 +230,7 @@ func formatACL(acl *pb.ACL) *aclJSON {
 	if acl.GetVersion() == 0 {
 		return nil
 	}
-	return &aclJSON{version(acl.Version), new(principalList(acl.Allow)), new(principalList(acl.Deny))}
+	return &aclJSON{Version: version(acl.Version), Allow: new(principalList(acl.Allow)), Deny: new(principalList(acl.Deny))}
 }
 
 // formatPut is the inverse of putJSON.buildOperation.
@@ -211,20 +246,29 @@ func formatPut(operation *pb.Operation) (putJSON, error) {
 // formatLine is the inverse of parseLine.
 func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 	line = lineJSON{Op: operationNames[operation.Kind], Org: operation.Org, ID: new(operation.Id)}
-	line.Version, line.Repair, line.ACLRepair = version(operation.Version), formatRepair(operation.Repair), formatRepair(operation.AclRepair)
-	line.PastWrites, line.ACLPastWrites = formatPastWrites(operation.PastWrites), formatPastWrites(operation.AclPastWrites)
+	line.Version = version(operation.Version)
 	switch operation.Kind {
 	case kindPut:
-		line.putJSON, err = formatPut(operation)
+		if line.putJSON, err = formatPut(operation); line.ACL != nil {
+			line.ACL.Epoch, line.ACL.ExactText = operation.AclEpoch, operation.ExactText
+		}
 	case kindSetAttributes:
 		line.Attributes = new(encodedAttributes(operation.Content.GetAttributes()))
 	case kindSetACL:
 		acl := formatACL(operation.Acl)
 		line.Version, line.Allow, line.Deny = acl.Version, acl.Allow, acl.Deny
+		line.boundsJSON = boundsJSON{versionOrZero(operation.AwaitedVersion), versionOrZero(operation.AwaitedAttributesVersion), operation.ExactText}
+	case kindAwaitText:
+		line.AwaitedAttributesVersion = versionOrZero(operation.AwaitedAttributesVersion)
 	case kindEraseOrg:
 		line.ID = nil
 	case kindAddMember, kindRemoveMember, kindResetMember:
 		line.ID, line.Group, line.Principal = nil, line.ID, new(operation.Principal)
 	}
+	line.Epoch = operation.Epoch
 	return line, err
+}
+
+func measureUncompressedBytes(operation *pb.Operation) int {
+	return operation.SizeVT() - len(operation.Content.GetText()) + int(operation.Content.GetTextBytes())
 }

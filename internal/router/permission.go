@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -42,7 +43,7 @@ func (s *server) handleListMembers(ctx context.Context, x *exchange) (response, 
 	org, group, after := x.org, x.group, x.query.Get("after")
 	limit, err := x.getQueryLimit()
 	if after != "" {
-		err = cmp.Or(err, validatePrincipal("after", after))
+		err = cmp.Or(err, identifier.ValidatePrincipal("after", after))
 	}
 	if err = cmp.Or(err, validateUnprefixedID("group", group)); err != nil {
 		return response{}, err

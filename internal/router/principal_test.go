@@ -29,7 +29,7 @@ func TestPermissionMistakesReachNoNode(t *testing.T) {
 		{"POST /v1/orgs/o/documents/d/explain", `{"query":"q","user":"user:bob"}`, `such as "bob"`},
 		{"POST /v1/compare", `{"baseline":"a","candidate":"b","queries":[{"org":"o","query":"q","user":"group:fin"}]}`, "queries[0]: user"},
 		{"POST /v1/tokens", `{"role":"search","orgs":["o"],"user":"user:bob"}`, `such as "bob"`},
-		{"POST /v1/orgs/o/repair", `{"stuck_version":9,"write":{"op":"remove_member","group":"group:fin","principal":"user:b","version":1}}`, "group is"},
+		{"POST /v1/orgs/o/repairs/complete", `{"repair_token":"1","write":{"op":"set_acl","id":"d","deny":["user:user:bob"],"version":1}}`, "two prefixes"},
 		{acl, `{"version":1,"allow":["everyone"],"deny":["group:group:fin"]}`, "two prefixes"},
 		{put, `{"version":1,"acl":{"version":1,"allow":["everyone"],"deny":["user:user:bob"]}}`, "two prefixes"},
 		{put, `{"version":1,"acl":null}`, "acl is null"},
@@ -55,7 +55,7 @@ func TestPermissionMistakesReachNoNode(t *testing.T) {
 	f.expectProblem("GET /v1/orgs/o/documents/d", nil, 400, "the token's user")
 }
 
-func TestStoredPrefixedIDsCanBeReplayedAndRemoved(t *testing.T) {
+func TestStoredPrefixedIDsCanBeRemoved(t *testing.T) {
 	var written []string
 	node := &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
 		for _, operation := range request.Operations {
@@ -65,13 +65,10 @@ func TestStoredPrefixedIDsCanBeReplayedAndRemoved(t *testing.T) {
 	}}
 	f := startFixture(t, node)
 	f.sendRequest("POST /v1/bulk", strings.NewReader(`
-		{"op":"add_member","org":"o","group":"group:fin","principal":"user:bob","version":1,"position":"000000000000000100000001"}
-		{"op":"remove_member","org":"o","group":"group:hr","principal":"user:bob","version":1,"position":"row 17"}
-		{"op":"set_acl","org":"o","id":"d","allow":["group:group:fin"],"version":1,"position":"000000000000000200000001"}
 		{"op":"set_acl","org":"o","id":"d","allow":null,"deny":null,"version":2}`))
 	f.sendRequest("DELETE /v1/orgs/o/groups/group:fin/members/user:bob?version=2&verbatim=true", nil)
 	node.runLocked(func() {
-		expected := []string{"add_member group:fin []", "set_acl d [group:group:fin]", "set_acl d []", "remove_member group:fin []"}
+		expected := []string{"set_acl d []", "remove_member group:fin []"}
 		if !slices.Equal(written, expected) {
 			t.Errorf("written = %q, expected %q", written, expected)
 		}

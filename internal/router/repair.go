@@ -3,45 +3,144 @@ package router
 import (
 	"cmp"
 	"context"
-	"net/http"
-	"slices"
+	"fmt"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/api"
-	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 )
 
-type repairJSON struct {
-	StuckVersion    version   `json:"stuck_version"`
-	MinStuckVersion version   `json:"min_stuck_version"`
-	Write           *lineJSON `json:"write"`
+// beginKinds maps api.Register.Kind to the operation that begins a repair of such a register.
+var beginKinds = map[string]pb.OperationKind{
+	api.RegisterContent:    pb.OperationKind_OPERATION_KIND_BEGIN_CONTENT_REPAIR,
+	api.RegisterACL:        pb.OperationKind_OPERATION_KIND_BEGIN_ACL_REPAIR,
+	api.RegisterMembership: pb.OperationKind_OPERATION_KIND_BEGIN_MEMBER_REPAIR,
 }
 
-// handleRepair applies a write in spite of its version, if its register is at the stuck version.
-func (s *server) handleRepair(ctx context.Context, x *exchange) (response, error) {
-	var body repairJSON
-	if err := decodeJSON(x.body, &body); err != nil {
-		return response{}, err
+// buildRegisterName accepts the prefixed IDs that version 0.1.0 stored, since those registers can be stuck too.
+func buildRegisterName(register api.Register) (*pb.RegisterName, error) {
+	name := &pb.RegisterName{Kind: register.Kind, Id: cmp.Or(register.ID, register.Group), Principal: register.Principal}
+	switch _, isKnown := beginKinds[register.Kind]; {
+	case !isKnown:
+		return nil, newInvalidError("register is %.40q, expected content, acl or membership", register.Kind)
+	case register.Kind == api.RegisterMembership && register.ID == "":
+		return name, cmp.Or(identifier.Validate("group", register.Group), identifier.ValidatePrincipal("principal", register.Principal))
+	case register.Kind != api.RegisterMembership && register.Group == "" && register.Principal == "":
+		return name, identifier.Validate("id", register.ID)
 	}
-	operation, err := body.buildOperation(x.org)
+	return nil, newInvalidError("the register membership takes only group and principal, and content and acl take only id")
+}
+
+func formatRepairToken(token uint64) string { return fmt.Sprintf("%016x", token) }
+
+func formatRegisterStatus(status *pb.RegisterStatus) api.RegisterState {
+	name := status.GetName()
+	state := api.RegisterState{
+		Register: api.Register{Kind: name.GetKind(), ID: name.GetId()}, Version: status.GetVersion(), Epoch: int64(status.GetRepair().GetEpoch()), Closed: status.GetIsClosed(),
+		AwaitedVersion: status.GetBounds().GetAwaitedVersion(), MaxTextVersion: status.GetBounds().GetExactTextVersion(),
+		AwaitedAttributesVersion: status.GetBounds().GetAwaitedAttributesVersion(), Awaiting: status.GetIsAwaiting(),
+	}
+	if state.Kind == api.RegisterMembership {
+		state.Register = api.Register{Kind: state.Kind, Group: name.Id, Principal: name.Principal}
+	}
+	if status.GetRepair().GetIsRepairing() {
+		state.RepairToken = formatRepairToken(status.Repair.Token)
+	}
+	for _, fence := range status.GetRepair().GetFences() {
+		state.FencedVersions = append(state.FencedVersions, fence.Version)
+	}
+	return state
+}
+
+func (s *server) fetchRegister(ctx context.Context, org string, name *pb.RegisterName) (api.RegisterState, error) {
+	key := keyspace.GetOperationKey(&pb.Operation{Org: org, Id: name.Id, Principal: name.Principal})
+	status, err := readAtKey(ctx, s, key, func(ctx context.Context, client pb.DataClient, partition uint32) (*pb.RegisterStatus, error) {
+		return client.GetRegister(ctx, &pb.GetRegisterRequest{PartitionId: partition, Org: org, Name: name})
+	})
+	return formatRegisterStatus(status), err
+}
+
+func (s *server) handleGetRegister(ctx context.Context, x *exchange) (response, error) {
+	name, err := buildRegisterName(api.Register{Kind: x.query.Get("register"), ID: x.query.Get("id"), Group: x.query.Get("group"), Principal: x.query.Get("principal")})
 	if err != nil {
 		return response{}, err
 	}
-	class := pb.WriteClass_WRITE_CLASS_PERMISSION
-	if isEdit(operation.Kind) {
-		class = pb.WriteClass_WRITE_CLASS_EDIT
-	}
-	result, err := s.writeOperation(ctx, class, operation)
-	s.logger.Warn("repair of a register", "token_id", x.claims.Id, "org", x.org, "op", body.Write.Op, "id", operation.Id, "principal", operation.Principal,
-		"stuck_version", operation.StuckVersion, "min_stuck_version", operation.MinStuckVersion, "version", operation.Version, "error", err)
-	return result, err
+	state, err := s.fetchRegister(ctx, x.org, name)
+	return response{body: &state}, err
 }
 
-func (r *repairJSON) buildOperation(org string) (*pb.Operation, error) {
-	if err := requireVersion("stuck_version", r.StuckVersion); err != nil {
-		return nil, err
+func (s *server) handleListRepairs(ctx context.Context, x *exchange) (response, error) {
+	org, keys := x.org, keyspace.GetOrgRange(x.org)
+	list, err := followSplits(ctx, s, keys, func(current *clustermap.Map) (*api.RepairList, error) {
+		partitions := current.FindPartitions(keys)
+		replies := make([]*pb.ListRepairsResponse, len(partitions))
+		var calls errgroup.Group
+		for i, partition := range partitions {
+			request := &pb.ListRepairsRequest{PartitionId: uint32(partition.ID), Org: org, Range: getOrgKeysOfPartition(org, partition).Encode(), Limit: maxPageLimit + 1}
+			calls.Go(func() (err error) {
+				replies[i], err = dispatch.CallAnyReplica(ctx, s.dispatcher, partition.ID, func(ctx context.Context, client pb.DataClient) (*pb.ListRepairsResponse, error) {
+					return client.ListRepairs(ctx, request)
+				})
+				return err
+			})
+		}
+		list, err := &api.RepairList{Repairs: []api.RegisterState{}}, calls.Wait()
+		for _, reply := range replies {
+			for _, status := range reply.GetRegisters() {
+				if list.Truncated = len(list.Repairs) == maxPageLimit; list.Truncated {
+					return list, err
+				}
+				list.Repairs = append(list.Repairs, formatRegisterStatus(status))
+			}
+		}
+		return list, err
+	})
+	return response{body: list}, err
+}
+
+type beginRepairJSON struct {
+	api.Register
+	StuckVersion *versionOrZero `json:"stuck_version"`
+	IfEpoch      *uint64        `json:"if_epoch"`
+}
+
+func (s *server) handleBeginRepair(ctx context.Context, x *exchange) (response, error) {
+	var body beginRepairJSON
+	if err := decodeJSON(x.body, &body); err != nil {
+		return response{}, err
+	}
+	name, err := buildRegisterName(body.Register)
+	if err != nil {
+		return response{}, err
+	}
+	if body.StuckVersion == nil || body.IfEpoch == nil {
+		return response{}, newInvalidError("stuck_version and if_epoch are required: GET /v1/orgs/{org}/register returns the register's version and epoch")
+	}
+	operation := &pb.Operation{
+		Kind: beginKinds[name.Kind], Org: x.org, Id: name.Id, Principal: name.Principal, StuckVersion: int64(*body.StuckVersion), Epoch: *body.IfEpoch,
+	}
+	x.auditFields = []any{"register", name.Kind, "id", name.Id, "principal", name.Principal, "stuck_version", operation.StuckVersion, "if_epoch", operation.Epoch}
+	line := s.writer.WriteSingle(ctx, operation, nil)
+	return response{body: &api.RegisterState{
+		Register: body.Register, Version: line.Result.Version, Epoch: int64(operation.Epoch + 1), Closed: true, RepairToken: formatRepairToken(line.RepairToken),
+	}}, line.Err
+}
+
+type completeRepairJSON struct {
+	api.CompleteRepairRequest
+	Write *lineJSON `json:"write"`
+}
+
+func (r *completeRepairJSON) buildOperation(org string) (*pb.Operation, error) {
+	token, err := strconv.ParseUint(r.RepairToken, 16, 64)
+	if err != nil || token == 0 {
+		return nil, newInvalidError("repair_token is %.40q, expected that of POST /v1/orgs/{org}/repairs", r.RepairToken)
 	}
 	if r.Write == nil {
 		return nil, newInvalidError("write is required")
@@ -53,179 +152,25 @@ func (r *repairJSON) buildOperation(org string) (*pb.Operation, error) {
 		return nil, err
 	case operation.Org != org:
 		return nil, newInvalidError("write.org is %q, expected %q", operation.Org, org)
-	case isAdministrative(operation) || operation.Kind == kindSetAttributes:
+	case operation.Kind == kindSetAttributes || operation.Kind == kindAwaitText || operation.Kind == kindEraseOrg:
 		return nil, newInvalidError("write.op is %s, expected put, delete, set_acl, add_member or remove_member", r.Write.Op)
-	case r.Write.Repair != nil || r.Write.ACLRepair != nil:
-		return nil, newInvalidError("write.repair and write.acl_repair are not allowed: the cluster counts the repairs")
-	case r.Write.ACL != nil:
-		return nil, newInvalidError("write.acl is not allowed: a repair writes one register")
-	case r.Write.Version >= r.StuckVersion:
-		return nil, newInvalidError("write.version is %d, expected less than stuck_version %d", r.Write.Version, r.StuckVersion)
-	case r.MinStuckVersion != 0 && (r.MinStuckVersion < r.Write.Version || r.MinStuckVersion > r.StuckVersion):
-		return nil, newInvalidError("min_stuck_version is %d, expected from write.version %d to stuck_version %d", r.MinStuckVersion, r.Write.Version, r.StuckVersion)
 	}
-	operation.Version, operation.StuckVersion, operation.MinStuckVersion = int64(r.Write.Version), int64(r.StuckVersion), int64(r.MinStuckVersion)
-	return operation, nil
+	if operation.RepairToken = token; isMembership(operation.Kind) {
+		// The token shows that the register exists, whatever its name.
+		return operation, nil
+	}
+	return operation, rejectPrefixedIDs(operation)
 }
 
-func newOutdatedRepairError(operation *pb.Operation, result *pb.WriteResult) error {
-	return apierror.New(apierror.VersionConflict, "the repair could undo another acknowledged write: from write.version upward, the register "+
-		"remembers the versions %v, and may have had others. Repair with the source's current value. If that is version %d, and every other write "+
-		"from version %d to %d is mistaken, repeat the repair with min_stuck_version %[3]d",
-		result.KnownVersions, operation.Version, result.MinStuckVersion, operation.StuckVersion)
-}
-
-func newRepairRequiredError(result *pb.WriteResult) error {
-	field := "repair"
-	if result.AclOutcome == result.Outcome {
-		field = "acl_repair"
+func (s *server) handleCompleteRepair(ctx context.Context, x *exchange) (response, error) {
+	var body completeRepairJSON
+	if err := decodeJSON(x.body, &body); err != nil {
+		return response{}, err
 	}
-	return apierror.New(apierror.VersionConflict, "%s discards version %d, which this cluster has acknowledged as a direct write: "+
-		"if that is the same mistake, repair the register here too, and repeat the line", field, result.Version)
-}
-
-func newDiscardedWriteError(result *pb.WriteResult) error {
-	return apierror.New(apierror.VersionConflict, "an imported repair has discarded this write of version %d: "+
-		"replay a line of the feed with its position, or if the write is correct, send it with the next version", result.LostVersion)
-}
-
-// getFeedTimestamp returns 0 for a write of the source system: a line without a position, or with one that is not from a feed.
-func (l *lineJSON) getFeedTimestamp() uint64 {
-	if l.Position != nil {
-		if position, err := keyspace.ParseFeedPosition(*l.Position); err == nil {
-			return uint64(position.Change.Timestamp)
-		}
-	}
-	return 0
-}
-
-// setReplayFields copies the fields that order a change of a feed among the repairs of its register.
-func (l *lineJSON) setReplayFields(operation *pb.Operation) error {
-	operation.FeedTimestamp, operation.DeletedVersion, operation.EmptyAclVersion = l.getFeedTimestamp(), int64(l.DeletedVersion), int64(l.EmptyACLVersion)
-	switch {
-	case l.DeletedVersion != 0 && (operation.Kind != kindPut && operation.Kind != kindDelete || l.DeletedVersion >= l.Version):
-		return newInvalidError("deleted_version %d requires a put or delete with a higher version", l.DeletedVersion)
-	case l.EmptyACLVersion != 0 && operation.EmptyAclVersion >= operation.Acl.GetVersion():
-		return newInvalidError("empty_acl_version %d requires an ACL with a higher version", l.EmptyACLVersion)
-	case l.Repair != nil && operation.Kind == kindEraseOrg:
-		return newInvalidError("unknown field \"repair\" for op %s", l.Op)
-	case l.Repair != nil && isReset(operation.Kind) && l.Repair.Count != operation.Version:
-		return newInvalidError("repair.count is %d, expected the version of the reset, %d", l.Repair.Count, operation.Version)
-	case l.ACLRepair != nil && l.ACL == nil:
-		return newInvalidError("acl_repair requires acl")
-	}
-	var err, aclErr error
-	operation.Repair, err = buildRepair("repair", l.Repair)
-	operation.AclRepair, aclErr = buildRepair("acl_repair", l.ACLRepair)
-	return cmp.Or(err, aclErr, l.setPastWrites(operation))
-}
-
-func buildRepair(field string, repair *api.Repair) (*pb.Repair, error) {
-	if repair == nil {
-		return nil, nil
-	}
-	if repair.Count < 1 || repair.MaxVersion < 0 {
-		return nil, newInvalidError("%s has count %d and max_version %d, expected at least 1 and 0", field, repair.Count, repair.MaxVersion)
-	}
-	if len(repair.Intervals) > document.MaxRepairIntervals {
-		return nil, newInvalidError("%s has %d intervals, the limit is %d", field, len(repair.Intervals), document.MaxRepairIntervals)
-	}
-	hashes, err := decodeHashes(field, repair.DiscardedHashes)
+	operation, err := body.buildOperation(x.org)
 	if err != nil {
-		return nil, err
+		return response{}, err
 	}
-	built := &pb.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion, HasValue: repair.HasValue, DiscardedHashes: hashes}
-	if repair.OriginalPosition != "" {
-		position, err := keyspace.ParsePosition(repair.OriginalPosition)
-		if err != nil {
-			return nil, newInvalidError("%s.original_position: %v", field, err)
-		}
-		built.OriginalTimestamp = uint64(position.Timestamp)
-	}
-	var maxCount int64
-	for i, interval := range repair.Intervals {
-		if interval.Count < 1 || interval.MinStuckVersion < 1 || interval.StuckVersion != 0 && interval.StuckVersion < interval.MinStuckVersion {
-			return nil, newInvalidError("%s.intervals.%d has count %d and the versions %d to %d, expected positive numbers and ascending versions",
-				field, i, interval.Count, interval.MinStuckVersion, interval.StuckVersion)
-		}
-		maxCount = max(maxCount, interval.Count)
-		if interval.MinUnknownVersion < 0 || interval.MinUnknownVersion > interval.MinStuckVersion {
-			return nil, newInvalidError("%s.intervals.%d has min_unknown_version %d, which must be from 1 to min_stuck_version", field, i, interval.MinUnknownVersion)
-		}
-		built.Intervals = append(built.Intervals, &pb.RepairInterval{
-			Count: interval.Count, MinStuckVersion: interval.MinStuckVersion, StuckVersion: interval.StuckVersion, MinUnknownVersion: interval.MinUnknownVersion,
-		})
-	}
-	if maxCount != 0 && maxCount != repair.Count {
-		return nil, newInvalidError("%s.count is %d, expected the highest count of its intervals, %d", field, repair.Count, maxCount)
-	}
-	return built, nil
-}
-
-func formatRepair(repair *pb.Repair) *api.Repair {
-	if repair == nil {
-		return nil
-	}
-	formatted := &api.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion, HasValue: repair.HasValue, DiscardedHashes: encodeHashes(repair.DiscardedHashes)}
-	if repair.OriginalTimestamp != 0 {
-		formatted.OriginalPosition = keyspace.Position{Timestamp: keyspace.Timestamp(repair.OriginalTimestamp)}.String()
-	}
-	for _, interval := range repair.Intervals {
-		formatted.Intervals = append(formatted.Intervals, api.RepairInterval{
-			Count: interval.Count, MinStuckVersion: interval.MinStuckVersion, StuckVersion: interval.StuckVersion, MinUnknownVersion: interval.MinUnknownVersion,
-		})
-	}
-	return formatted
-}
-
-func isReset(kind pb.OperationKind) bool {
-	return kind == kindResetContent || kind == kindResetACL || kind == kindResetMember
-}
-
-// isAdministrative reports whether a line replays an administrator's action.
-func isAdministrative(operation *pb.Operation) bool {
-	return !slices.Contains(writeRoleKinds, operation.Kind) || operation.Repair != nil || operation.AclRepair != nil
-}
-
-// isResetItem marks the lines that no line of the same register may pass, and that may pass none.
-func isResetItem(item *bulkItem) bool { return isReset(item.operation.GetKind()) }
-
-// findResetValues maps each reset from a feed of release 0.1.0 to the next value of its register.
-func findResetValues(items []*bulkItem) map[*bulkItem]*bulkItem {
-	resets, values := map[registerID]*bulkItem{}, map[*bulkItem]*bulkItem{}
-	for _, item := range items {
-		operation, id := item.operation, getRegisterID(item.operation)
-		if isReset(operation.Kind) && operation.Repair == nil {
-			resets[id] = item
-		} else if reset := resets[id]; reset != nil && operation.Kind != kindSetAttributes && operation.FeedTimestamp > reset.operation.FeedTimestamp {
-			values[reset] = item
-			delete(resets, id)
-		}
-	}
-	return values
-}
-
-// completeResets withdraws the lost version of the pending resets that their values have applied.
-func completeResets(values map[*bulkItem]*bulkItem) {
-	for reset, value := range values {
-		if isPending := reset.LostVersion == reset.Version; isPending && value.Status == http.StatusOK {
-			reset.LostVersion = 0
-		}
-	}
-}
-
-type registerID struct {
-	resetKind          pb.OperationKind
-	org, id, principal string
-}
-
-// getRegisterID returns the content's register for a put, which may write the ACL too.
-func getRegisterID(operation *pb.Operation) registerID {
-	id := registerID{kindResetContent, operation.Org, operation.Id, operation.Principal}
-	if isMembership(operation.Kind) {
-		id.resetKind = kindResetMember
-	} else if operation.Kind == kindSetACL || operation.Kind == kindResetACL {
-		id.resetKind = kindResetACL
-	}
-	return id
+	x.auditFields = []any{"op", body.Write.Op, "id", operation.Id, "principal", operation.Principal, "version", int64(body.Write.Version)}
+	return s.writeOperation(ctx, x, operation)
 }

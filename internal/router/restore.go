@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -52,7 +53,7 @@ func handleCreateRestore(s *server, ctx context.Context, x *exchange) (response,
 	}
 	err := decodeOptionalJSON(x.body, &body)
 	if err == nil && body.Org != nil {
-		err = validateIdentifier("org", *body.Org)
+		err = identifier.Validate("org", *body.Org)
 	}
 	if err != nil {
 		return response{}, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/rollout"
 )
@@ -72,7 +73,7 @@ func parseStage(body cutoverJSON) (*pb.Stage, error) {
 		return nil, newInvalidError("orgs must be an array of 1 to %d organizations", rollout.MaxOrgCount)
 	}
 	for i, org := range stage.Orgs {
-		if err := validateIdentifier(fmt.Sprintf("orgs[%d]", i), org); err != nil {
+		if err := identifier.Validate(fmt.Sprintf("orgs[%d]", i), org); err != nil {
 			return nil, err
 		}
 	}
@@ -115,7 +116,7 @@ func (s *server) handleRollback(ctx context.Context, x *exchange) (response, err
 	if err := decodeOptionalJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
-	if err := validateIdentifier("from", body.From); err != nil {
+	if err := identifier.Validate("from", body.From); err != nil {
 		return response{}, err
 	}
 	x.auditFields = []any{"from", body.From}

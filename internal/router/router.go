@@ -27,6 +27,7 @@ import (
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/router/compare"
 	"github.com/genswitch/genswitch/internal/router/console"
+	"github.com/genswitch/genswitch/internal/router/ingest"
 )
 
 const (
@@ -118,6 +119,7 @@ type server struct {
 	pool         *transport.Pool
 	watcher      *clustermap.Watcher
 	dispatcher   *dispatch.Dispatcher
+	writer       *ingest.Writer
 	learned      learnedSplits
 	sample       *compare.Sample
 	mirror       *mirror
@@ -147,6 +149,7 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
 	s.watcher.SupersedeMap = func(ctx context.Context, lost *pb.ClusterMap) { _ = s.supersedeMap(ctx, lost) } // The watcher repeats the call.
 	s.dispatcher = dispatch.New(s.pool, s.getMap)
+	s.writer = ingest.NewWriter(ingest.Config{Dispatcher: s.dispatcher, WaitForMap: s.waitForMap, LearnSplits: s.learnSplits})
 	s.lease = access.NewLease(s.confirmRegistry)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopWatcher = cancel
@@ -177,7 +180,6 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	status := max(result.status, http.StatusOK)
 	s.metrics.recordRequest(x, status)
-	s.metrics.recordRefusedPermissionChange(x, status)
 	s.logAdminAction(x, status)
 	if result.status == http.StatusTooManyRequests {
 		x.reportRefusal()
@@ -219,8 +221,8 @@ func (s *server) handleRequest(x *exchange) (response, error) {
 		return response{}, err
 	}
 	result, err := s.admitAndRunHandler(x, endpoint)
-	if x.class == classBulk && apierror.HasCode(err, apierror.Overloaded) && s.salvagePermissionChanges(x, err) {
-		return s.runHandler(x, endpoint)
+	if x.mayHaveRevocation(err) {
+		return s.runWithoutEdits(x, err)
 	}
 	return result, err
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
@@ -20,8 +21,8 @@ import (
 func TestInvalidRequestsReachNoNode(t *testing.T) {
 	f := startFixture(t, &fakeNode{})
 	const put, acl, search = "PUT /v1/orgs/o/documents/d", "PUT /v1/orgs/o/documents/d/acl", "POST /v1/orgs/o/search"
-	longID := strings.Repeat("x", maxIdentifierBytes+1)
-	halfACL := `[` + strings.Repeat(`"everyone",`, maxACLPrincipals/2) + `"everyone"]`
+	longID := strings.Repeat("x", identifier.MaxBytes+1)
+	halfACL := `[` + strings.Repeat(`"everyone",`, identifier.MaxACLPrincipals/2) + `"everyone"]`
 	for _, test := range []struct {
 		target, body string
 		status       int

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -147,7 +148,7 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 		query.Query = search.MatchAllQuery
 	}
 	if body.Generation != nil {
-		if err := validateIdentifier("generation", query.GenerationName); err != nil {
+		if err := identifier.Validate("generation", query.GenerationName); err != nil {
 			return nil, err
 		}
 	}

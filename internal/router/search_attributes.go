@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -25,7 +26,7 @@ func validateAttributeNames(field string, names []string, maxCount int) error {
 		return newInvalidError("%s has %d elements, the limit is %d", field, len(names), maxCount)
 	}
 	for i, name := range names {
-		if err := validateIdentifier(fmt.Sprintf("%s[%d]", field, i), name); err != nil {
+		if err := identifier.Validate(fmt.Sprintf("%s[%d]", field, i), name); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -22,7 +23,7 @@ func (s *sortJSON) buildSort() (*pb.Sort, error) {
 	if order != "asc" && order != "desc" {
 		return nil, newInvalidError("sort.order is %.40q, expected asc or desc", order)
 	}
-	return &pb.Sort{Attribute: s.Attribute, Descending: order == "desc"}, validateIdentifier("sort.attribute", s.Attribute)
+	return &pb.Sort{Attribute: s.Attribute, Descending: order == "desc"}, identifier.Validate("sort.attribute", s.Attribute)
 }
 
 // formatSort is the inverse of buildSort.

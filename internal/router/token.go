@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
 )
@@ -85,7 +86,7 @@ func (body *createTokenJSON) buildClaims() (*pb.TokenClaims, error) {
 		return nil, newInvalidError("orgs has %d elements, expected 1 to %d, or no orgs for all organizations", len(body.Orgs), maxTokenOrgs)
 	}
 	for i, org := range body.Orgs {
-		if err := validateIdentifier(fmt.Sprintf("orgs[%d]", i), org); err != nil {
+		if err := identifier.Validate(fmt.Sprintf("orgs[%d]", i), org); err != nil {
 			return nil, err
 		}
 	}
@@ -120,7 +121,7 @@ func (s *server) handleCreateToken(ctx context.Context, x *exchange) (response, 
 	}
 	claims, err := body.buildClaims()
 	if err == nil && body.Name != nil {
-		err = validateIdentifier("name", *body.Name)
+		err = identifier.Validate("name", *body.Name)
 	}
 	if err == nil {
 		claims.ExpiryTime, err = x.computeExpiryTime(body.TTLSeconds, maxTokenTTL)

@@ -56,23 +56,29 @@ func (x *exchange) receiveBody(maxBytes int64) error {
 	return err
 }
 
-// readBody relies on the ticket to cover a declared length, and grows it with any other.
+// readBody relies on the ticket to cover a declared length, and grows it with any other body.
 func (x *exchange) readBody(maxBytes int64) error {
-	for nextReportBytes := 0; ; {
-		if len(x.body) == cap(x.body) {
-			if err := x.growBody(maxBytes); err != nil {
-				return err
-			}
+	for nextReportBytes, deadlineBytes := int64(0), int64(0); ; {
+		if x.receivedBytes >= deadlineBytes {
+			deadlineBytes = max(x.request.ContentLength+1, min(2*x.receivedBytes, maxBytes+1), initialBodyBytes)
+			x.setReadDeadline(deadlineBytes)
 			// The new deadline may have replaced that of an eviction.
 			nextReportBytes = 0
 		}
-		if len(x.body) >= nextReportBytes {
+		if x.receivedBytes >= nextReportBytes {
 			if err := x.ticket.ReportProgress(); err != nil {
 				return err
 			}
-			nextReportBytes = len(x.body) + progressBytes
+			nextReportBytes = x.receivedBytes + progressBytes
 		}
-		count, err := x.bodyReader.Read(x.body[len(x.body):cap(x.body)])
+		if err := x.growBody(maxBytes); err != nil {
+			return err
+		}
+		free := x.body[len(x.body):cap(x.body)]
+		count, err := x.bodyReader.Read(free)
+		if x.receivedBytes += int64(count); x.filter != nil {
+			count = len(x.filter.removeContent(free[:count]))
+		}
 		x.body = x.body[:len(x.body)+count]
 		switch {
 		case err == io.EOF:
@@ -81,25 +87,30 @@ func (x *exchange) readBody(maxBytes int64) error {
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			x.hasReadFailed = true
 			// The request may be valid, so its client must retry it.
-			return apierror.New(apierror.Overloaded, "request body: timeout after %d bytes", len(x.body))
+			return apierror.New(apierror.Overloaded, "request body: timeout after %d bytes", x.receivedBytes)
 		case err != nil:
 			return newInvalidError("request body: %v", err)
 		}
 	}
 }
 
+// growBody makes room in x.body for the next read.
 func (x *exchange) growBody(maxBytes int64) error {
-	if err := x.checkBodyLength(maxBytes); err != nil {
+	minFreeBytes, minCapacity := 1, initialBodyBytes
+	if x.filter != nil {
+		// A filtered body may never fill its last bytes, and would then be read in steps of that size.
+		minFreeBytes, minCapacity = filteredBodyBytes/2, filteredBodyBytes
+	}
+	if err := x.checkBodyLength(maxBytes); err != nil || cap(x.body)-len(x.body) >= minFreeBytes {
 		return err
 	}
 	capacity := x.request.ContentLength + 1
-	if x.request.ContentLength < 0 {
-		capacity = min(max(2*int64(len(x.body)), initialBodyBytes), maxBytes+1)
-		if err := x.ticket.ReserveBytes(capacity - int64(len(x.body))); err != nil {
+	if x.request.ContentLength < 0 || x.filter != nil {
+		capacity = min(int64(max(2*cap(x.body), minCapacity)), maxBytes+int64(minFreeBytes))
+		if err := x.reserveBytes(capacity - int64(cap(x.body))); err != nil {
 			return err
 		}
 	}
-	x.setReadDeadline(capacity)
 	x.body = append(make([]byte, 0, capacity), x.body...)
 	return nil
 }

@@ -12,13 +12,14 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 var errNodeOverloaded = apierror.New(apierror.Overloaded, "node is overloaded")
 
 func refuseAllButPermissions(request *pb.WriteRequest) (*pb.WriteResponse, error) {
-	if request.Class != pb.WriteClass_WRITE_CLASS_PERMISSION {
+	if slices.ContainsFunc(request.Operations, document.IsEdit) {
 		return nil, errNodeOverloaded
 	}
 	return acknowledgeWrite(request), nil
@@ -67,7 +68,7 @@ func TestBulkReportsEachLine(t *testing.T) {
 		return reply, nil
 	}})
 	result, err := f.client.WriteBulkLines(t.Context(), []byte("\uFEFF"+strings.Join([]string{
-		`{"op":"put","org":"o","id":"a","version":1,"body":"text","position":"ignored"}`,
+		`{"op":"put","org":"o","id":"a","version":1,"body":"text"}`,
 		` `,
 		`{"op":"put","org":"o","id":"a","version":1`,
 		`{"op":"put","org":"o","id":"a","version":1,"deny":["everyone"]}`,
@@ -98,8 +99,8 @@ func TestBulkKeepsTheOrderOfEachDocument(t *testing.T) {
 				t.Errorf("document %s: line %d arrived after line %d", operation.Id, version, lastVersions[operation.Id])
 			}
 			lastVersions[operation.Id] = reply.Results[i].Version
-			if operation.Kind == kindPut && request.Class != pb.WriteClass_WRITE_CLASS_BULK || len(request.Operations) > maxRecordOperations {
-				t.Errorf("record of class %s has %d operations, one of kind %s", request.Class, len(request.Operations), operation.Kind)
+			if !request.IsBulk || len(request.Operations) > 250 {
+				t.Errorf("record with is_bulk=%t has %d operations", request.IsBulk, len(request.Operations))
 			}
 		}
 		return reply, nil
@@ -149,33 +150,6 @@ func TestRefusalAfterUnknownOutcomeIsUnavailable(t *testing.T) {
 	}
 }
 
-func TestOnlyRevokingPutsPassAnOverload(t *testing.T) {
-	f := startFixture(t, newOverloadedNode())
-	checkPuts := func() {
-		for acl, expected := range map[string]int{
-			``: 429,
-			`,"acl":{"version":6,"allow":["user:a","user:b","user:c"]}`:          429,
-			`,"acl":{"version":4,"allow":["user:a"]}`:                            429,
-			`,"acl":{"version":6,"allow":["user:a"]}`:                            200,
-			`,"acl":{"version":6,"allow":["user:a","user:b"],"deny":["user:a"]}`: 200,
-		} {
-			reply, _ := f.sendRequest("PUT /v1/orgs/o/documents/d", strings.NewReader(`{"version":1`+acl+`}`))
-			if reply.StatusCode != expected || (reply.Header.Get("Retry-After") != "") != (expected == 429) {
-				t.Errorf("put with acl %s: status %d and header %v, expected %d", acl, reply.StatusCode, reply.Header, expected)
-			}
-		}
-	}
-	checkPuts()
-	// Now the router itself refuses edits, because permission changes are congested.
-	permissions := f.server.limiters[classPermission]
-	for _, org := range []string{"a", "o"} {
-		_, err := permissions.Acquire(t.Context(), org, 60<<20)
-		require.NoError(t, err)
-	}
-	checkPuts()
-	f.expectProblem("POST /v1/bulk", strings.NewReader(`{"org":"o"}`), 429, "bulk")
-}
-
 func TestCongestedBulkClassRefusesOnlyPuts(t *testing.T) {
 	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) { return acknowledgeWrite(request), nil }})
 	for _, org := range []string{"a", "o"} {
@@ -202,6 +176,9 @@ func TestCongestedBulkClassRefusesOnlyPuts(t *testing.T) {
 func FuzzParseLine(f *testing.F) {
 	f.Add([]byte(`{"op":"put","org":"o","id":"a","version":"7","title":"t","body":"b","attributes":{"a":[1.0]},"acl":{"version":1,"deny":["user:u"]}}`))
 	f.Add([]byte(`{"op":"set_acl","org":"o","id":"a","version":1,"allow":["everyone"]}`))
+	f.Add([]byte(`{"op":"put","org":"o","id":"a","version":7,"epoch":1,"acl":{"version":1,"epoch":2,"exact_text":true}}`))
+	f.Add([]byte(`{"op":"set_acl","org":"o","id":"a","version":1,"epoch":1,"awaited_version":2,"awaited_attributes_version":3,"exact_text":true}`))
+	f.Add([]byte(`{"op":"await_text","org":"o","id":"a","awaited_attributes_version":3}`))
 	f.Add([]byte(`{"op":"delete","org":"o","id":"a","version":1}`))
 	f.Add([]byte(`{"op":"add_member","org":"o","group":"g","principal":"group:h","version":1}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -220,4 +197,39 @@ func FuzzParseLine(f *testing.F) {
 			t.Fatalf("%s is formatted as %s, which parses as %v, %v", data, encoded, again, err)
 		}
 	})
+}
+
+func TestRepeatedRecordCountsOnlyLinesThatLostToOtherWrites(t *testing.T) {
+	var attemptCount int
+	f := startFixture(t, &fakeNode{partitionCount: 1, onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		if attemptCount++; attemptCount == 1 {
+			return nil, apierror.New(apierror.Unavailable, "the leader has crashed")
+		}
+		// Every register has version 2.
+		reply := acknowledgeWrite(request)
+		for i, result := range reply.Results {
+			result.Outcome = map[int64]pb.Outcome{1: pb.Outcome_OUTCOME_SUPERSEDED, 2: pb.Outcome_OUTCOME_DUPLICATE}[result.Version]
+			if request.Operations[i].Kind == kindPut {
+				result.AclOutcome = result.Outcome
+			}
+		}
+		return reply, nil
+	}})
+	var lines []byte
+	for id, versions := range map[string][]int{"ascending": {1, 2}, "descending": {2, 1}} {
+		for _, version := range versions {
+			lines = fmt.Appendf(lines, `{"op":"set_acl","org":"o","id":%q,"version":%d}
+				{"op":"add_member","org":"o","group":%[1]q,"principal":"user:u","version":%d}`+"\n", id, version)
+		}
+	}
+	for _, expectedCount := range []int{1, 2} {
+		result, err := f.client.WriteBulkLines(t.Context(), lines)
+		require.NoError(t, err)
+		require.Equal(t, [2]int{expectedCount, expectedCount}, [2]int{result.SupersededACLCount, result.SupersededMembershipCount})
+		var recounted client.BulkResponse
+		for _, item := range result.Items {
+			recounted.CountItem(client.OpSetACL, item)
+		}
+		require.Equal(t, 2*expectedCount, recounted.SupersededACLCount, "a client that counts the items itself")
+	}
 }

@@ -21,57 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Overload refuses bulk writes first, then edits, and permission changes last.
-type WriteClass int32
-
-const (
-	WriteClass_WRITE_CLASS_EDIT WriteClass = 0
-	WriteClass_WRITE_CLASS_BULK WriteClass = 1
-	// ACLs, memberships and deletes: operations without text.
-	WriteClass_WRITE_CLASS_PERMISSION WriteClass = 2
-)
-
-// Enum value maps for WriteClass.
-var (
-	WriteClass_name = map[int32]string{
-		0: "WRITE_CLASS_EDIT",
-		1: "WRITE_CLASS_BULK",
-		2: "WRITE_CLASS_PERMISSION",
-	}
-	WriteClass_value = map[string]int32{
-		"WRITE_CLASS_EDIT":       0,
-		"WRITE_CLASS_BULK":       1,
-		"WRITE_CLASS_PERMISSION": 2,
-	}
-)
-
-func (x WriteClass) Enum() *WriteClass {
-	p := new(WriteClass)
-	*p = x
-	return p
-}
-
-func (x WriteClass) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (WriteClass) Descriptor() protoreflect.EnumDescriptor {
-	return file_data_proto_enumTypes[0].Descriptor()
-}
-
-func (WriteClass) Type() protoreflect.EnumType {
-	return &file_data_proto_enumTypes[0]
-}
-
-func (x WriteClass) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use WriteClass.Descriptor instead.
-func (WriteClass) EnumDescriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{0}
-}
-
 type Outcome int32
 
 const (
@@ -90,6 +39,8 @@ const (
 	Outcome_OUTCOME_EPOCH_CONFLICT Outcome = 9
 	// The organization is being restored.
 	Outcome_OUTCOME_RESTORING Outcome = 41
+	// The leader has not proposed an operation of WriteRequest.optional_indexes.
+	Outcome_OUTCOME_OMITTED Outcome = 30
 )
 
 // Enum value maps for Outcome.
@@ -106,6 +57,7 @@ var (
 		8:  "OUTCOME_FENCED",
 		9:  "OUTCOME_EPOCH_CONFLICT",
 		41: "OUTCOME_RESTORING",
+		30: "OUTCOME_OMITTED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":      0,
@@ -119,6 +71,7 @@ var (
 		"OUTCOME_FENCED":           8,
 		"OUTCOME_EPOCH_CONFLICT":   9,
 		"OUTCOME_RESTORING":        41,
+		"OUTCOME_OMITTED":          30,
 	}
 )
 
@@ -133,11 +86,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_data_proto_enumTypes[1].Descriptor()
+	return file_data_proto_enumTypes[0].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_data_proto_enumTypes[1]
+	return &file_data_proto_enumTypes[0]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -146,7 +99,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{1}
+	return file_data_proto_rawDescGZIP(), []int{0}
 }
 
 // SnapshotAction applies to the replica's snapshot with snapshot_id. The error is not_found if it has none.
@@ -193,11 +146,11 @@ func (x SnapshotAction) String() string {
 }
 
 func (SnapshotAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_data_proto_enumTypes[2].Descriptor()
+	return file_data_proto_enumTypes[1].Descriptor()
 }
 
 func (SnapshotAction) Type() protoreflect.EnumType {
-	return &file_data_proto_enumTypes[2]
+	return &file_data_proto_enumTypes[1]
 }
 
 func (x SnapshotAction) Number() protoreflect.EnumNumber {
@@ -206,16 +159,17 @@ func (x SnapshotAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotAction.Descriptor instead.
 func (SnapshotAction) EnumDescriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{2}
+	return file_data_proto_rawDescGZIP(), []int{1}
 }
 
 type WriteRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	Class       WriteClass             `protobuf:"varint,2,opt,name=class,proto3,enum=genswitch.v1.WriteClass" json:"class,omitempty"`
 	Operations  []*Operation           `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
-	// The timestamp of an earlier FENCED result, which proves that this request was sent after the repairs up to it.
-	FenceTimestamp uint64 `protobuf:"fixed64,15,opt,name=fence_timestamp,json=fenceTimestamp,proto3" json:"fence_timestamp,omitempty"`
+	// Overload refuses a record with the edits of a bulk request first, then other edits, and one without edits last.
+	IsBulk bool `protobuf:"varint,30,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// The SET_ACL operations, in ascending order, that the leader omits if they change nobody's access.
+	OptionalIndexes []uint32 `protobuf:"varint,31,rep,packed,name=optional_indexes,json=optionalIndexes,proto3" json:"optional_indexes,omitempty"`
 	// Record.ends_holds. The leader sets it.
 	EndsHolds     bool `protobuf:"varint,35,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -259,13 +213,6 @@ func (x *WriteRequest) GetPartitionId() uint32 {
 	return 0
 }
 
-func (x *WriteRequest) GetClass() WriteClass {
-	if x != nil {
-		return x.Class
-	}
-	return WriteClass_WRITE_CLASS_EDIT
-}
-
 func (x *WriteRequest) GetOperations() []*Operation {
 	if x != nil {
 		return x.Operations
@@ -273,11 +220,18 @@ func (x *WriteRequest) GetOperations() []*Operation {
 	return nil
 }
 
-func (x *WriteRequest) GetFenceTimestamp() uint64 {
+func (x *WriteRequest) GetIsBulk() bool {
 	if x != nil {
-		return x.FenceTimestamp
+		return x.IsBulk
 	}
-	return 0
+	return false
+}
+
+func (x *WriteRequest) GetOptionalIndexes() []uint32 {
+	if x != nil {
+		return x.OptionalIndexes
+	}
+	return nil
 }
 
 func (x *WriteRequest) GetEndsHolds() bool {
@@ -878,122 +832,6 @@ func (x *GetDocumentResponse) GetUnreadableAcl() *ACL {
 	return nil
 }
 
-type FindRevokingPutsRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	// Only org, id and acl are set.
-	Puts []*Operation `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
-	// Instead, find the ACLs that certainly admit no new reader, behind a read barrier.
-	FindsNonGranting bool `protobuf:"varint,3,opt,name=finds_non_granting,json=findsNonGranting,proto3" json:"finds_non_granting,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *FindRevokingPutsRequest) Reset() {
-	*x = FindRevokingPutsRequest{}
-	mi := &file_data_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindRevokingPutsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindRevokingPutsRequest) ProtoMessage() {}
-
-func (x *FindRevokingPutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindRevokingPutsRequest.ProtoReflect.Descriptor instead.
-func (*FindRevokingPutsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *FindRevokingPutsRequest) GetPartitionId() uint32 {
-	if x != nil {
-		return x.PartitionId
-	}
-	return 0
-}
-
-func (x *FindRevokingPutsRequest) GetPuts() []*Operation {
-	if x != nil {
-		return x.Puts
-	}
-	return nil
-}
-
-func (x *FindRevokingPutsRequest) GetFindsNonGranting() bool {
-	if x != nil {
-		return x.FindsNonGranting
-	}
-	return false
-}
-
-type FindRevokingPutsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The puts whose ACL supersedes that of a live document, and drops an allow or adds a deny.
-	Indexes []uint32 `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	// With finds_non_granting, the last puts of this number need another request. That is never all of them.
-	RemainingCount uint32 `protobuf:"varint,2,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *FindRevokingPutsResponse) Reset() {
-	*x = FindRevokingPutsResponse{}
-	mi := &file_data_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindRevokingPutsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindRevokingPutsResponse) ProtoMessage() {}
-
-func (x *FindRevokingPutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindRevokingPutsResponse.ProtoReflect.Descriptor instead.
-func (*FindRevokingPutsResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *FindRevokingPutsResponse) GetIndexes() []uint32 {
-	if x != nil {
-		return x.Indexes
-	}
-	return nil
-}
-
-func (x *FindRevokingPutsResponse) GetRemainingCount() uint32 {
-	if x != nil {
-		return x.RemainingCount
-	}
-	return 0
-}
-
 type ResolveUserRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -1007,7 +845,7 @@ type ResolveUserRequest struct {
 
 func (x *ResolveUserRequest) Reset() {
 	*x = ResolveUserRequest{}
-	mi := &file_data_proto_msgTypes[10]
+	mi := &file_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +857,7 @@ func (x *ResolveUserRequest) String() string {
 func (*ResolveUserRequest) ProtoMessage() {}
 
 func (x *ResolveUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[10]
+	mi := &file_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +870,7 @@ func (x *ResolveUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveUserRequest.ProtoReflect.Descriptor instead.
 func (*ResolveUserRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{10}
+	return file_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResolveUserRequest) GetPartitionId() uint32 {
@@ -1074,7 +912,7 @@ type ResolveUserResponse struct {
 
 func (x *ResolveUserResponse) Reset() {
 	*x = ResolveUserResponse{}
-	mi := &file_data_proto_msgTypes[11]
+	mi := &file_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +924,7 @@ func (x *ResolveUserResponse) String() string {
 func (*ResolveUserResponse) ProtoMessage() {}
 
 func (x *ResolveUserResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[11]
+	mi := &file_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +937,7 @@ func (x *ResolveUserResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveUserResponse.ProtoReflect.Descriptor instead.
 func (*ResolveUserResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{11}
+	return file_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResolveUserResponse) GetPrincipals() *Principals {
@@ -1127,7 +965,7 @@ type ChangedGroups struct {
 
 func (x *ChangedGroups) Reset() {
 	*x = ChangedGroups{}
-	mi := &file_data_proto_msgTypes[12]
+	mi := &file_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +977,7 @@ func (x *ChangedGroups) String() string {
 func (*ChangedGroups) ProtoMessage() {}
 
 func (x *ChangedGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[12]
+	mi := &file_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +990,7 @@ func (x *ChangedGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangedGroups.ProtoReflect.Descriptor instead.
 func (*ChangedGroups) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{12}
+	return file_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangedGroups) GetGained() []string {
@@ -1197,7 +1035,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1047,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1060,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{13}
+	return file_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadChangesRequest) GetPartitionId() uint32 {
@@ -1321,7 +1159,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1171,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1184,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
+	return file_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetTimestamp() uint64 {
@@ -1396,7 +1234,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1246,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1259,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadChangesResponse) GetRange() *KeyRange {
@@ -1499,7 +1337,7 @@ type ReadRevocationsRequest struct {
 
 func (x *ReadRevocationsRequest) Reset() {
 	*x = ReadRevocationsRequest{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1349,7 @@ func (x *ReadRevocationsRequest) String() string {
 func (*ReadRevocationsRequest) ProtoMessage() {}
 
 func (x *ReadRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1362,7 @@ func (x *ReadRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadRevocationsRequest) GetPartitionId() uint32 {
@@ -1562,7 +1400,7 @@ type ReadRevocationsResponse struct {
 
 func (x *ReadRevocationsResponse) Reset() {
 	*x = ReadRevocationsResponse{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1412,7 @@ func (x *ReadRevocationsResponse) String() string {
 func (*ReadRevocationsResponse) ProtoMessage() {}
 
 func (x *ReadRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1425,7 @@ func (x *ReadRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadRevocationsResponse) GetRange() *KeyRange {
@@ -1636,7 +1474,7 @@ type SplitPartitionRequest struct {
 
 func (x *SplitPartitionRequest) Reset() {
 	*x = SplitPartitionRequest{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1486,7 @@ func (x *SplitPartitionRequest) String() string {
 func (*SplitPartitionRequest) ProtoMessage() {}
 
 func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1499,7 @@ func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
 func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SplitPartitionRequest) GetPartitionId() uint32 {
@@ -1722,7 +1560,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1572,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1585,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListSplitsRequest) GetPartitionId() uint32 {
@@ -1767,7 +1605,7 @@ type SplitList struct {
 
 func (x *SplitList) Reset() {
 	*x = SplitList{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1617,7 @@ func (x *SplitList) String() string {
 func (*SplitList) ProtoMessage() {}
 
 func (x *SplitList) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1630,7 @@ func (x *SplitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitList.ProtoReflect.Descriptor instead.
 func (*SplitList) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitList) GetSplits() []*Split {
@@ -1819,7 +1657,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1669,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1682,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifyRequest) GetPartitionId() uint32 {
@@ -1907,7 +1745,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1757,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +1770,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyResponse) GetRange() *KeyRange {
@@ -1992,7 +1830,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +1842,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +1855,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 type GenerationStatus struct {
@@ -2042,7 +1880,7 @@ type GenerationStatus struct {
 
 func (x *GenerationStatus) Reset() {
 	*x = GenerationStatus{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +1892,7 @@ func (x *GenerationStatus) String() string {
 func (*GenerationStatus) ProtoMessage() {}
 
 func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +1905,7 @@ func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStatus.ProtoReflect.Descriptor instead.
 func (*GenerationStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GenerationStatus) GetGenerationId() uint64 {
@@ -2161,7 +1999,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2011,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2024,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaStatus) GetPartitionId() uint32 {
@@ -2270,7 +2108,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2120,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2133,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
@@ -2322,7 +2160,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2172,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2185,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetErasureRequest) GetPartitionId() uint32 {
@@ -2373,7 +2211,7 @@ type GetErasureResponse struct {
 
 func (x *GetErasureResponse) Reset() {
 	*x = GetErasureResponse{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2223,7 @@ func (x *GetErasureResponse) String() string {
 func (*GetErasureResponse) ProtoMessage() {}
 
 func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2236,7 @@ func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureResponse.ProtoReflect.Descriptor instead.
 func (*GetErasureResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetErasureResponse) GetIsErased() bool {
@@ -2413,16 +2251,16 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x10permission.proto\x1a\frecord.proto\x1a\x13restore_calls.proto\x1a\vtoken.proto\"\xe2\x01\n" +
+	"data.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x10permission.proto\x1a\frecord.proto\x1a\x13restore_calls.proto\x1a\frepair.proto\x1a\vtoken.proto\"\xd9\x01\n" +
 	"\fWriteRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12.\n" +
-	"\x05class\x18\x02 \x01(\x0e2\x18.genswitch.v1.WriteClassR\x05class\x127\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x127\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x17.genswitch.v1.OperationR\n" +
-	"operations\x12'\n" +
-	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\x12\x1d\n" +
+	"operations\x12\x17\n" +
+	"\ais_bulk\x18\x1e \x01(\bR\x06isBulk\x12)\n" +
+	"\x10optional_indexes\x18\x1f \x03(\rR\x0foptionalIndexes\x12\x1d\n" +
 	"\n" +
-	"ends_holds\x18# \x01(\bR\tendsHolds\"\xfd\x03\n" +
+	"ends_holds\x18# \x01(\bR\tendsHoldsJ\x04\b\x02\x10\x03J\x04\b\x0f\x10\x10\"\xfd\x03\n" +
 	"\vWriteResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.genswitch.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1c\n" +
@@ -2475,14 +2313,7 @@ const file_data_proto_rawDesc = "" +
 	"\bdocument\x18\x01 \x01(\v2\x17.genswitch.v1.OperationR\bdocument\x12'\n" +
 	"\x0fwrite_timestamp\x18\x02 \x01(\x06R\x0ewriteTimestamp\x12#\n" +
 	"\racl_timestamp\x18\x03 \x01(\x06R\faclTimestamp\x128\n" +
-	"\x0eunreadable_acl\x18\x04 \x01(\v2\x11.genswitch.v1.ACLR\runreadableAcl\"\x97\x01\n" +
-	"\x17FindRevokingPutsRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12+\n" +
-	"\x04puts\x18\x02 \x03(\v2\x17.genswitch.v1.OperationR\x04puts\x12,\n" +
-	"\x12finds_non_granting\x18\x03 \x01(\bR\x10findsNonGranting\"]\n" +
-	"\x18FindRevokingPutsResponse\x12\x18\n" +
-	"\aindexes\x18\x01 \x03(\rR\aindexes\x12'\n" +
-	"\x0fremaining_count\x18\x02 \x01(\rR\x0eremainingCount\"\xb6\x01\n" +
+	"\x0eunreadable_acl\x18\x04 \x01(\v2\x11.genswitch.v1.ACLR\runreadableAcl\"\xb6\x01\n" +
 	"\x12ResolveUserRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x12\n" +
@@ -2605,12 +2436,7 @@ const file_data_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\"1\n" +
 	"\x12GetErasureResponse\x12\x1b\n" +
-	"\tis_erased\x18\x01 \x01(\bR\bisErased*T\n" +
-	"\n" +
-	"WriteClass\x12\x14\n" +
-	"\x10WRITE_CLASS_EDIT\x10\x00\x12\x14\n" +
-	"\x10WRITE_CLASS_BULK\x10\x01\x12\x1a\n" +
-	"\x16WRITE_CLASS_PERMISSION\x10\x02*\x9d\x02\n" +
+	"\tis_erased\x18\x01 \x01(\bR\bisErased*\xb2\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x15\n" +
@@ -2622,18 +2448,20 @@ const file_data_proto_rawDesc = "" +
 	"\x17OUTCOME_REPAIR_REQUIRED\x10\a\x12\x12\n" +
 	"\x0eOUTCOME_FENCED\x10\b\x12\x1a\n" +
 	"\x16OUTCOME_EPOCH_CONFLICT\x10\t\x12\x15\n" +
-	"\x11OUTCOME_RESTORING\x10)*\x98\x01\n" +
+	"\x11OUTCOME_RESTORING\x10)\x12\x13\n" +
+	"\x0fOUTCOME_OMITTED\x10\x1e*\x98\x01\n" +
 	"\x0eSnapshotAction\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_NONE\x10\x00\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_KEEP\x10\x01\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_READ\x10\x02\x12\x1b\n" +
 	"\x17SNAPSHOT_ACTION_RELEASE\x10\x03\x12\x1b\n" +
-	"\x17SNAPSHOT_ACTION_CONFIRM\x10\x042\xc6\v\n" +
+	"\x17SNAPSHOT_ACTION_CONFIRM\x10\x042\x86\f\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
-	"\vGetDocument\x12 .genswitch.v1.GetDocumentRequest\x1a!.genswitch.v1.GetDocumentResponse\x12a\n" +
-	"\x10FindRevokingPuts\x12%.genswitch.v1.FindRevokingPutsRequest\x1a&.genswitch.v1.FindRevokingPutsResponse\x12R\n" +
+	"\vGetDocument\x12 .genswitch.v1.GetDocumentRequest\x1a!.genswitch.v1.GetDocumentResponse\x12M\n" +
+	"\vGetRegister\x12 .genswitch.v1.GetRegisterRequest\x1a\x1c.genswitch.v1.RegisterStatus\x12R\n" +
+	"\vListRepairs\x12 .genswitch.v1.ListRepairsRequest\x1a!.genswitch.v1.ListRepairsResponse\x12R\n" +
 	"\vResolveUser\x12 .genswitch.v1.ResolveUserRequest\x1a!.genswitch.v1.ResolveUserResponse\x12R\n" +
 	"\vReadChanges\x12 .genswitch.v1.ReadChangesRequest\x1a!.genswitch.v1.ReadChangesResponse\x12^\n" +
 	"\x0fReadRevocations\x12$.genswitch.v1.ReadRevocationsRequest\x1a%.genswitch.v1.ReadRevocationsResponse\x12N\n" +
@@ -2663,135 +2491,136 @@ func file_data_proto_rawDescGZIP() []byte {
 	return file_data_proto_rawDescData
 }
 
-var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_data_proto_goTypes = []any{
-	(WriteClass)(0),                  // 0: genswitch.v1.WriteClass
-	(Outcome)(0),                     // 1: genswitch.v1.Outcome
-	(SnapshotAction)(0),              // 2: genswitch.v1.SnapshotAction
-	(*WriteRequest)(nil),             // 3: genswitch.v1.WriteRequest
-	(*WriteResult)(nil),              // 4: genswitch.v1.WriteResult
-	(*WriteResponse)(nil),            // 5: genswitch.v1.WriteResponse
-	(*AppendRequest)(nil),            // 6: genswitch.v1.AppendRequest
-	(*AppendResponse)(nil),           // 7: genswitch.v1.AppendResponse
-	(*Principals)(nil),               // 8: genswitch.v1.Principals
-	(*GetDocumentRequest)(nil),       // 9: genswitch.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 10: genswitch.v1.GetDocumentResponse
-	(*FindRevokingPutsRequest)(nil),  // 11: genswitch.v1.FindRevokingPutsRequest
-	(*FindRevokingPutsResponse)(nil), // 12: genswitch.v1.FindRevokingPutsResponse
-	(*ResolveUserRequest)(nil),       // 13: genswitch.v1.ResolveUserRequest
-	(*ResolveUserResponse)(nil),      // 14: genswitch.v1.ResolveUserResponse
-	(*ChangedGroups)(nil),            // 15: genswitch.v1.ChangedGroups
-	(*ReadChangesRequest)(nil),       // 16: genswitch.v1.ReadChangesRequest
-	(*Change)(nil),                   // 17: genswitch.v1.Change
-	(*ReadChangesResponse)(nil),      // 18: genswitch.v1.ReadChangesResponse
-	(*ReadRevocationsRequest)(nil),   // 19: genswitch.v1.ReadRevocationsRequest
-	(*ReadRevocationsResponse)(nil),  // 20: genswitch.v1.ReadRevocationsResponse
-	(*SplitPartitionRequest)(nil),    // 21: genswitch.v1.SplitPartitionRequest
-	(*ListSplitsRequest)(nil),        // 22: genswitch.v1.ListSplitsRequest
-	(*SplitList)(nil),                // 23: genswitch.v1.SplitList
-	(*VerifyRequest)(nil),            // 24: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 25: genswitch.v1.VerifyResponse
-	(*GetStatusRequest)(nil),         // 26: genswitch.v1.GetStatusRequest
-	(*GenerationStatus)(nil),         // 27: genswitch.v1.GenerationStatus
-	(*ReplicaStatus)(nil),            // 28: genswitch.v1.ReplicaStatus
-	(*GetStatusResponse)(nil),        // 29: genswitch.v1.GetStatusResponse
-	(*GetErasureRequest)(nil),        // 30: genswitch.v1.GetErasureRequest
-	(*GetErasureResponse)(nil),       // 31: genswitch.v1.GetErasureResponse
-	(*Operation)(nil),                // 32: genswitch.v1.Operation
-	(*Configuration)(nil),            // 33: genswitch.v1.Configuration
-	(*KeyRange)(nil),                 // 34: genswitch.v1.KeyRange
-	(*CutRecord)(nil),                // 35: genswitch.v1.CutRecord
-	(*CutResult)(nil),                // 36: genswitch.v1.CutResult
-	(*ACL)(nil),                      // 37: genswitch.v1.ACL
-	(*Key)(nil),                      // 38: genswitch.v1.Key
-	(*Split)(nil),                    // 39: genswitch.v1.Split
-	(*GetRevisionRequest)(nil),       // 40: genswitch.v1.GetRevisionRequest
-	(*GetACLRequest)(nil),            // 41: genswitch.v1.GetACLRequest
-	(*ListMembersRequest)(nil),       // 42: genswitch.v1.ListMembersRequest
-	(*InstallLinesRequest)(nil),      // 43: genswitch.v1.InstallLinesRequest
-	(*AdvanceRestoreRequest)(nil),    // 44: genswitch.v1.AdvanceRestoreRequest
-	(*InspectRestoreRequest)(nil),    // 45: genswitch.v1.InspectRestoreRequest
-	(*GetRevisionResponse)(nil),      // 46: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),           // 47: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),      // 48: genswitch.v1.ListMembersResponse
-	(*InstallLinesResponse)(nil),     // 49: genswitch.v1.InstallLinesResponse
-	(*AdvanceRestoreResponse)(nil),   // 50: genswitch.v1.AdvanceRestoreResponse
-	(*InspectRestoreResponse)(nil),   // 51: genswitch.v1.InspectRestoreResponse
+	(Outcome)(0),                    // 0: genswitch.v1.Outcome
+	(SnapshotAction)(0),             // 1: genswitch.v1.SnapshotAction
+	(*WriteRequest)(nil),            // 2: genswitch.v1.WriteRequest
+	(*WriteResult)(nil),             // 3: genswitch.v1.WriteResult
+	(*WriteResponse)(nil),           // 4: genswitch.v1.WriteResponse
+	(*AppendRequest)(nil),           // 5: genswitch.v1.AppendRequest
+	(*AppendResponse)(nil),          // 6: genswitch.v1.AppendResponse
+	(*Principals)(nil),              // 7: genswitch.v1.Principals
+	(*GetDocumentRequest)(nil),      // 8: genswitch.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),     // 9: genswitch.v1.GetDocumentResponse
+	(*ResolveUserRequest)(nil),      // 10: genswitch.v1.ResolveUserRequest
+	(*ResolveUserResponse)(nil),     // 11: genswitch.v1.ResolveUserResponse
+	(*ChangedGroups)(nil),           // 12: genswitch.v1.ChangedGroups
+	(*ReadChangesRequest)(nil),      // 13: genswitch.v1.ReadChangesRequest
+	(*Change)(nil),                  // 14: genswitch.v1.Change
+	(*ReadChangesResponse)(nil),     // 15: genswitch.v1.ReadChangesResponse
+	(*ReadRevocationsRequest)(nil),  // 16: genswitch.v1.ReadRevocationsRequest
+	(*ReadRevocationsResponse)(nil), // 17: genswitch.v1.ReadRevocationsResponse
+	(*SplitPartitionRequest)(nil),   // 18: genswitch.v1.SplitPartitionRequest
+	(*ListSplitsRequest)(nil),       // 19: genswitch.v1.ListSplitsRequest
+	(*SplitList)(nil),               // 20: genswitch.v1.SplitList
+	(*VerifyRequest)(nil),           // 21: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 22: genswitch.v1.VerifyResponse
+	(*GetStatusRequest)(nil),        // 23: genswitch.v1.GetStatusRequest
+	(*GenerationStatus)(nil),        // 24: genswitch.v1.GenerationStatus
+	(*ReplicaStatus)(nil),           // 25: genswitch.v1.ReplicaStatus
+	(*GetStatusResponse)(nil),       // 26: genswitch.v1.GetStatusResponse
+	(*GetErasureRequest)(nil),       // 27: genswitch.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),      // 28: genswitch.v1.GetErasureResponse
+	(*Operation)(nil),               // 29: genswitch.v1.Operation
+	(*Configuration)(nil),           // 30: genswitch.v1.Configuration
+	(*KeyRange)(nil),                // 31: genswitch.v1.KeyRange
+	(*CutRecord)(nil),               // 32: genswitch.v1.CutRecord
+	(*CutResult)(nil),               // 33: genswitch.v1.CutResult
+	(*ACL)(nil),                     // 34: genswitch.v1.ACL
+	(*Key)(nil),                     // 35: genswitch.v1.Key
+	(*Split)(nil),                   // 36: genswitch.v1.Split
+	(*GetRegisterRequest)(nil),      // 37: genswitch.v1.GetRegisterRequest
+	(*ListRepairsRequest)(nil),      // 38: genswitch.v1.ListRepairsRequest
+	(*GetRevisionRequest)(nil),      // 39: genswitch.v1.GetRevisionRequest
+	(*GetACLRequest)(nil),           // 40: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),      // 41: genswitch.v1.ListMembersRequest
+	(*InstallLinesRequest)(nil),     // 42: genswitch.v1.InstallLinesRequest
+	(*AdvanceRestoreRequest)(nil),   // 43: genswitch.v1.AdvanceRestoreRequest
+	(*InspectRestoreRequest)(nil),   // 44: genswitch.v1.InspectRestoreRequest
+	(*RegisterStatus)(nil),          // 45: genswitch.v1.RegisterStatus
+	(*ListRepairsResponse)(nil),     // 46: genswitch.v1.ListRepairsResponse
+	(*GetRevisionResponse)(nil),     // 47: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),          // 48: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),     // 49: genswitch.v1.ListMembersResponse
+	(*InstallLinesResponse)(nil),    // 50: genswitch.v1.InstallLinesResponse
+	(*AdvanceRestoreResponse)(nil),  // 51: genswitch.v1.AdvanceRestoreResponse
+	(*InspectRestoreResponse)(nil),  // 52: genswitch.v1.InspectRestoreResponse
 }
 var file_data_proto_depIdxs = []int32{
-	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	32, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
-	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
-	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
-	4,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	33, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	34, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	35, // 7: genswitch.v1.AppendRequest.cut:type_name -> genswitch.v1.CutRecord
-	34, // 8: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
-	36, // 9: genswitch.v1.AppendResponse.cut:type_name -> genswitch.v1.CutResult
-	8,  // 10: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	32, // 11: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
-	37, // 12: genswitch.v1.GetDocumentResponse.unreadable_acl:type_name -> genswitch.v1.ACL
-	32, // 13: genswitch.v1.FindRevokingPutsRequest.puts:type_name -> genswitch.v1.Operation
-	8,  // 14: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
-	15, // 15: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
-	2,  // 16: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
-	17, // 17: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
-	34, // 18: genswitch.v1.ReadChangesRequest.range:type_name -> genswitch.v1.KeyRange
-	32, // 19: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	34, // 20: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	17, // 21: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	34, // 22: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
-	17, // 23: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
-	34, // 24: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	38, // 25: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	39, // 26: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	34, // 27: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	34, // 28: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	27, // 29: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	28, // 30: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	3,  // 31: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	6,  // 32: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	9,  // 33: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	11, // 34: genswitch.v1.Data.FindRevokingPuts:input_type -> genswitch.v1.FindRevokingPutsRequest
-	13, // 35: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	16, // 36: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	19, // 37: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
-	21, // 38: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	22, // 39: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	40, // 40: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	30, // 41: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	41, // 42: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
-	42, // 43: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	43, // 44: genswitch.v1.Data.InstallLines:input_type -> genswitch.v1.InstallLinesRequest
-	44, // 45: genswitch.v1.Data.AdvanceRestore:input_type -> genswitch.v1.AdvanceRestoreRequest
-	45, // 46: genswitch.v1.Data.InspectRestore:input_type -> genswitch.v1.InspectRestoreRequest
-	24, // 47: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	26, // 48: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	5,  // 49: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	7,  // 50: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	10, // 51: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	12, // 52: genswitch.v1.Data.FindRevokingPuts:output_type -> genswitch.v1.FindRevokingPutsResponse
-	14, // 53: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	18, // 54: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	20, // 55: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
-	23, // 56: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	23, // 57: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	46, // 58: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	31, // 59: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	47, // 60: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	48, // 61: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	49, // 62: genswitch.v1.Data.InstallLines:output_type -> genswitch.v1.InstallLinesResponse
-	50, // 63: genswitch.v1.Data.AdvanceRestore:output_type -> genswitch.v1.AdvanceRestoreResponse
-	51, // 64: genswitch.v1.Data.InspectRestore:output_type -> genswitch.v1.InspectRestoreResponse
-	25, // 65: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	29, // 66: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	49, // [49:67] is the sub-list for method output_type
-	31, // [31:49] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	29, // 0: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	0,  // 1: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
+	0,  // 2: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
+	3,  // 3: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
+	30, // 4: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	31, // 5: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	32, // 6: genswitch.v1.AppendRequest.cut:type_name -> genswitch.v1.CutRecord
+	31, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	33, // 8: genswitch.v1.AppendResponse.cut:type_name -> genswitch.v1.CutResult
+	7,  // 9: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
+	29, // 10: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	34, // 11: genswitch.v1.GetDocumentResponse.unreadable_acl:type_name -> genswitch.v1.ACL
+	7,  // 12: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
+	12, // 13: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
+	1,  // 14: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
+	14, // 15: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
+	31, // 16: genswitch.v1.ReadChangesRequest.range:type_name -> genswitch.v1.KeyRange
+	29, // 17: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	31, // 18: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	14, // 19: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	31, // 20: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
+	14, // 21: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
+	31, // 22: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	35, // 23: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	36, // 24: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	31, // 25: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	31, // 26: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	24, // 27: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	25, // 28: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	2,  // 29: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	5,  // 30: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	8,  // 31: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	37, // 32: genswitch.v1.Data.GetRegister:input_type -> genswitch.v1.GetRegisterRequest
+	38, // 33: genswitch.v1.Data.ListRepairs:input_type -> genswitch.v1.ListRepairsRequest
+	10, // 34: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	13, // 35: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	16, // 36: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
+	18, // 37: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	19, // 38: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	39, // 39: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	27, // 40: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	40, // 41: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	41, // 42: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	42, // 43: genswitch.v1.Data.InstallLines:input_type -> genswitch.v1.InstallLinesRequest
+	43, // 44: genswitch.v1.Data.AdvanceRestore:input_type -> genswitch.v1.AdvanceRestoreRequest
+	44, // 45: genswitch.v1.Data.InspectRestore:input_type -> genswitch.v1.InspectRestoreRequest
+	21, // 46: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	23, // 47: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 48: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 49: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 50: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	45, // 51: genswitch.v1.Data.GetRegister:output_type -> genswitch.v1.RegisterStatus
+	46, // 52: genswitch.v1.Data.ListRepairs:output_type -> genswitch.v1.ListRepairsResponse
+	11, // 53: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	15, // 54: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	17, // 55: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
+	20, // 56: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	20, // 57: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	47, // 58: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	28, // 59: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	48, // 60: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	49, // 61: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	50, // 62: genswitch.v1.Data.InstallLines:output_type -> genswitch.v1.InstallLinesResponse
+	51, // 63: genswitch.v1.Data.AdvanceRestore:output_type -> genswitch.v1.AdvanceRestoreResponse
+	52, // 64: genswitch.v1.Data.InspectRestore:output_type -> genswitch.v1.InspectRestoreResponse
+	22, // 65: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	26, // 66: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	48, // [48:67] is the sub-list for method output_type
+	29, // [29:48] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2803,15 +2632,16 @@ func file_data_proto_init() {
 	file_permission_proto_init()
 	file_record_proto_init()
 	file_restore_calls_proto_init()
+	file_repair_proto_init()
 	file_token_proto_init()
-	file_data_proto_msgTypes[10].OneofWrappers = []any{}
+	file_data_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   29,
+			NumEnums:      2,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,24 +19,25 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Data_Write_FullMethodName            = "/genswitch.v1.Data/Write"
-	Data_Append_FullMethodName           = "/genswitch.v1.Data/Append"
-	Data_GetDocument_FullMethodName      = "/genswitch.v1.Data/GetDocument"
-	Data_FindRevokingPuts_FullMethodName = "/genswitch.v1.Data/FindRevokingPuts"
-	Data_ResolveUser_FullMethodName      = "/genswitch.v1.Data/ResolveUser"
-	Data_ReadChanges_FullMethodName      = "/genswitch.v1.Data/ReadChanges"
-	Data_ReadRevocations_FullMethodName  = "/genswitch.v1.Data/ReadRevocations"
-	Data_SplitPartition_FullMethodName   = "/genswitch.v1.Data/SplitPartition"
-	Data_ListSplits_FullMethodName       = "/genswitch.v1.Data/ListSplits"
-	Data_GetRevision_FullMethodName      = "/genswitch.v1.Data/GetRevision"
-	Data_GetErasure_FullMethodName       = "/genswitch.v1.Data/GetErasure"
-	Data_GetACL_FullMethodName           = "/genswitch.v1.Data/GetACL"
-	Data_ListMembers_FullMethodName      = "/genswitch.v1.Data/ListMembers"
-	Data_InstallLines_FullMethodName     = "/genswitch.v1.Data/InstallLines"
-	Data_AdvanceRestore_FullMethodName   = "/genswitch.v1.Data/AdvanceRestore"
-	Data_InspectRestore_FullMethodName   = "/genswitch.v1.Data/InspectRestore"
-	Data_Verify_FullMethodName           = "/genswitch.v1.Data/Verify"
-	Data_GetStatus_FullMethodName        = "/genswitch.v1.Data/GetStatus"
+	Data_Write_FullMethodName           = "/genswitch.v1.Data/Write"
+	Data_Append_FullMethodName          = "/genswitch.v1.Data/Append"
+	Data_GetDocument_FullMethodName     = "/genswitch.v1.Data/GetDocument"
+	Data_GetRegister_FullMethodName     = "/genswitch.v1.Data/GetRegister"
+	Data_ListRepairs_FullMethodName     = "/genswitch.v1.Data/ListRepairs"
+	Data_ResolveUser_FullMethodName     = "/genswitch.v1.Data/ResolveUser"
+	Data_ReadChanges_FullMethodName     = "/genswitch.v1.Data/ReadChanges"
+	Data_ReadRevocations_FullMethodName = "/genswitch.v1.Data/ReadRevocations"
+	Data_SplitPartition_FullMethodName  = "/genswitch.v1.Data/SplitPartition"
+	Data_ListSplits_FullMethodName      = "/genswitch.v1.Data/ListSplits"
+	Data_GetRevision_FullMethodName     = "/genswitch.v1.Data/GetRevision"
+	Data_GetErasure_FullMethodName      = "/genswitch.v1.Data/GetErasure"
+	Data_GetACL_FullMethodName          = "/genswitch.v1.Data/GetACL"
+	Data_ListMembers_FullMethodName     = "/genswitch.v1.Data/ListMembers"
+	Data_InstallLines_FullMethodName    = "/genswitch.v1.Data/InstallLines"
+	Data_AdvanceRestore_FullMethodName  = "/genswitch.v1.Data/AdvanceRestore"
+	Data_InspectRestore_FullMethodName  = "/genswitch.v1.Data/InspectRestore"
+	Data_Verify_FullMethodName          = "/genswitch.v1.Data/Verify"
+	Data_GetStatus_FullMethodName       = "/genswitch.v1.Data/GetStatus"
 )
 
 // DataClient is the client API for Data service.
@@ -52,8 +53,10 @@ type DataClient interface {
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// Any replica, behind the read barrier.
 	GetDocument(ctx context.Context, in *GetDocumentRequest, opts ...grpc.CallOption) (*GetDocumentResponse, error)
-	// Best asked of the leader. It passes no read barrier: the answer decides only the priority of puts.
-	FindRevokingPuts(ctx context.Context, in *FindRevokingPutsRequest, opts ...grpc.CallOption) (*FindRevokingPutsResponse, error)
+	// Any replica, behind the read barrier.
+	GetRegister(ctx context.Context, in *GetRegisterRequest, opts ...grpc.CallOption) (*RegisterStatus, error)
+	// Any replica, behind the read barrier.
+	ListRepairs(ctx context.Context, in *ListRepairsRequest, opts ...grpc.CallOption) (*ListRepairsResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ResolveUser(ctx context.Context, in *ResolveUserRequest, opts ...grpc.CallOption) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
@@ -123,10 +126,20 @@ func (c *dataClient) GetDocument(ctx context.Context, in *GetDocumentRequest, op
 	return out, nil
 }
 
-func (c *dataClient) FindRevokingPuts(ctx context.Context, in *FindRevokingPutsRequest, opts ...grpc.CallOption) (*FindRevokingPutsResponse, error) {
+func (c *dataClient) GetRegister(ctx context.Context, in *GetRegisterRequest, opts ...grpc.CallOption) (*RegisterStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(FindRevokingPutsResponse)
-	err := c.cc.Invoke(ctx, Data_FindRevokingPuts_FullMethodName, in, out, cOpts...)
+	out := new(RegisterStatus)
+	err := c.cc.Invoke(ctx, Data_GetRegister_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) ListRepairs(ctx context.Context, in *ListRepairsRequest, opts ...grpc.CallOption) (*ListRepairsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRepairsResponse)
+	err := c.cc.Invoke(ctx, Data_ListRepairs_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -286,8 +299,10 @@ type DataServer interface {
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
 	// Any replica, behind the read barrier.
 	GetDocument(context.Context, *GetDocumentRequest) (*GetDocumentResponse, error)
-	// Best asked of the leader. It passes no read barrier: the answer decides only the priority of puts.
-	FindRevokingPuts(context.Context, *FindRevokingPutsRequest) (*FindRevokingPutsResponse, error)
+	// Any replica, behind the read barrier.
+	GetRegister(context.Context, *GetRegisterRequest) (*RegisterStatus, error)
+	// Any replica, behind the read barrier.
+	ListRepairs(context.Context, *ListRepairsRequest) (*ListRepairsResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ResolveUser(context.Context, *ResolveUserRequest) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
@@ -336,8 +351,11 @@ func (UnimplementedDataServer) Append(context.Context, *AppendRequest) (*AppendR
 func (UnimplementedDataServer) GetDocument(context.Context, *GetDocumentRequest) (*GetDocumentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDocument not implemented")
 }
-func (UnimplementedDataServer) FindRevokingPuts(context.Context, *FindRevokingPutsRequest) (*FindRevokingPutsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method FindRevokingPuts not implemented")
+func (UnimplementedDataServer) GetRegister(context.Context, *GetRegisterRequest) (*RegisterStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRegister not implemented")
+}
+func (UnimplementedDataServer) ListRepairs(context.Context, *ListRepairsRequest) (*ListRepairsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRepairs not implemented")
 }
 func (UnimplementedDataServer) ResolveUser(context.Context, *ResolveUserRequest) (*ResolveUserResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveUser not implemented")
@@ -456,20 +474,38 @@ func _Data_GetDocument_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Data_FindRevokingPuts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FindRevokingPutsRequest)
+func _Data_GetRegister_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRegisterRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(DataServer).FindRevokingPuts(ctx, in)
+		return srv.(DataServer).GetRegister(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Data_FindRevokingPuts_FullMethodName,
+		FullMethod: Data_GetRegister_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(DataServer).FindRevokingPuts(ctx, req.(*FindRevokingPutsRequest))
+		return srv.(DataServer).GetRegister(ctx, req.(*GetRegisterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_ListRepairs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRepairsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).ListRepairs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_ListRepairs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).ListRepairs(ctx, req.(*ListRepairsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -746,8 +782,12 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Data_GetDocument_Handler,
 		},
 		{
-			MethodName: "FindRevokingPuts",
-			Handler:    _Data_FindRevokingPuts_Handler,
+			MethodName: "GetRegister",
+			Handler:    _Data_GetRegister_Handler,
+		},
+		{
+			MethodName: "ListRepairs",
+			Handler:    _Data_ListRepairs_Handler,
 		},
 		{
 			MethodName: "ResolveUser",

@@ -157,7 +157,7 @@ func (b *batch) writeRecords(ctx context.Context, limiter *concurrencyLimiter) (
 				ctx, cancel = context.WithTimeout(ctx, divisibleRequestTimeout)
 				defer cancel()
 			}
-			response, err := limiter.api.WriteOrderedBulkLines(ctx, body)
+			response, err := limiter.api.WriteBulkLines(ctx, body)
 			if len(pending) == 1 && client.HasCode(err, client.CodeTooLarge) {
 				pending[0].outcome = client.BulkItem{Status: http.StatusRequestEntityTooLarge, Code: client.CodeTooLarge, Detail: err.Error()}
 				return false, nil

@@ -224,13 +224,8 @@ func (m *importer) commitBatch(next *batch) error {
 func (m *importer) countRecord(summary *ImportSummary, done *record) error {
 	summary.RecordCount++
 	switch outcome := done.outcome; {
-	case outcome.Status != http.StatusOK || outcome.LostVersion != 0:
+	case outcome.Status != http.StatusOK:
 		refusal := done.buildRefusal()
-		if outcome.LostVersion != 0 {
-			summary.LostCount++
-			refusal.Code, refusal.Detail = "lost_version", fmt.Sprintf(
-				"version %d of the register is not in effect because of a repair; send the source's current value again", outcome.LostVersion)
-		}
 		if summary.RefusedCount++; len(summary.FirstRefusals) < maxSampleRefusals {
 			sample := refusal
 			sample.Text = ""

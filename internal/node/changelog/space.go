@@ -92,11 +92,7 @@ func (g *Group) checkDiskSpace(class Class) error {
 	return g.checkSpaceLevels(spaceLevel(class))
 }
 
-// CheckUrgentEditSpace must precede the proposal of an edit in ClassUrgent. Edits are large, so they leave the last quarter
-// of a majority's reserve to the other entries of that class.
-func (g *Group) CheckUrgentEditSpace() error { return g.checkMajoritySpace(spaceExhausted) }
-
-// CheckPermissionSpace must precede the proposal of a client's other writes in ClassUrgent, except erasures.
+// CheckPermissionSpace must precede the proposal of a client's writes in ClassUrgent, except erasures.
 func (g *Group) CheckPermissionSpace() error { return g.checkMajoritySpace(spaceForErasures - 1) }
 
 func (g *Group) checkMajoritySpace(maxLevel spaceLevel) error {

@@ -14,11 +14,11 @@ func TestACLWorkOfWaitingDeletesDoesNotFillTheQueue(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		const aclBytes = 2 << 20
 		limiter := newRequestLimiter(nil)
-		request := &pb.WriteRequest{Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{storetest.NewDelete("acme", "wide", 1)}}
+		request := &pb.WriteRequest{Operations: []*pb.Operation{storetest.NewDelete("acme", "wide", 1)}}
 		var clients sync.WaitGroup
 		for range 100 {
 			clients.Go(func() {
-				release, err := limiter.admitRecord(t.Context(), request, estimateCost(request.Operations)+aclBytes, aclBytes)
+				release, err := limiter.admitRecord(t.Context(), request.Operations, classifyRecord(request), estimateCost(request.Operations)+aclBytes, aclBytes)
 				if err != nil {
 					t.Error(err)
 					return

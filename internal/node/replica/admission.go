@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/load/pressure"
+	"github.com/genswitch/genswitch/internal/node/changelog"
 )
 
 const (
@@ -24,7 +26,6 @@ const (
 	// The sum of these is within the log's reserve for changelog.ClassUrgent, which has no share for each organization.
 	maxSmallPermissionBytes = 3 << 20
 	maxLargePermissionBytes = 4 << 20
-	maxRevokingPutBytes     = 1 << 20
 
 	maxPermissionWait  = 250 * time.Millisecond
 	maxEditWait        = 500 * time.Millisecond
@@ -38,9 +39,10 @@ const (
 type requestLimiter struct {
 	edits, permissions                 *admission.Limiter
 	bulk, largeEdits, largePermissions *admission.Limiter
-	largeRevokingPuts                  *admission.Limiter
-	pressure                           *pressure.Controller
-	coreCount                          int64
+	// aclLookups bounds the cores that compare the ACLs of refused puts.
+	aclLookups *admission.Limiter
+	pressure   *pressure.Controller
+	coreCount  int64
 }
 
 func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
@@ -54,7 +56,7 @@ func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
 	l := &requestLimiter{pressure: controller, coreCount: coreCount}
 	l.permissions = newWriteLimiter("permission changes", getPermissionCapacity(maxSmallPermissionBytes), maxPermissionWait)
 	l.largePermissions = newWriteLimiter("batches of permission changes", getPermissionCapacity(maxLargePermissionBytes), maxLargeRecordWait)
-	l.largeRevokingPuts = newWriteLimiter("large revoking puts", getPermissionCapacity(maxRevokingPutBytes), maxLargeRecordWait)
+	l.aclLookups = newWriteLimiter("ACLs of refused puts", admission.Usage{RequestCount: max(2, coreCount/2), ByteCount: maxQueuedBytes}, maxLargeRecordWait)
 	capacity := admission.Usage{RequestCount: 32 * coreCount, ByteCount: 32 * coreCount * largeRecordBytes}
 	l.edits = newWriteLimiter("edits", capacity, maxEditWait, l.permissions, l.largePermissions)
 	l.largeEdits = newWriteLimiter("large edits", capacity, maxLargeRecordWait, l.permissions, l.largePermissions)
@@ -88,26 +90,36 @@ func estimateCost(operations []*pb.Operation) (byteCount int64) {
 	return byteCount
 }
 
+// classifyRecord decides the priority of a record. No record with an edit is urgent.
+func classifyRecord(request *pb.WriteRequest) changelog.Class {
+	switch {
+	case !slices.ContainsFunc(request.Operations, document.IsEdit):
+		return changelog.ClassUrgent
+	case request.IsBulk:
+		return changelog.ClassBulk
+	default:
+		return changelog.ClassEdit
+	}
+}
+
 // admitRecord admits a record whose cost is estimateCost plus aclBytes, or fails with Overloaded. The record
 // counts for the organization of its first operation.
-func (l *requestLimiter) admitRecord(ctx context.Context, request *pb.WriteRequest, cost, aclBytes int64) (release func(), err error) {
+func (l *requestLimiter) admitRecord(ctx context.Context, operations []*pb.Operation, class changelog.Class, cost, aclBytes int64) (release func(), err error) {
 	limiter, isLarge := l.edits, cost > largeRecordBytes
 	switch {
-	case len(request.Operations) == 0:
+	case len(operations) == 0:
 		return func() {}, nil
-	case request.Class == pb.WriteClass_WRITE_CLASS_PERMISSION && isLarge && slices.ContainsFunc(request.Operations, isPut):
-		limiter = l.largeRevokingPuts
-	case request.Class == pb.WriteClass_WRITE_CLASS_PERMISSION:
+	case class == changelog.ClassUrgent:
 		// Its operations are not indexed.
-		if limiter, cost = l.permissions, cost-int64(len(request.Operations))*(operationCostBytes-permissionCostBytes); isLarge {
+		if limiter, cost = l.permissions, cost-int64(len(operations))*(operationCostBytes-permissionCostBytes); isLarge {
 			limiter = l.largePermissions
 		}
-	case request.Class == pb.WriteClass_WRITE_CLASS_BULK:
+	case class == changelog.ClassBulk:
 		limiter = l.bulk
 	case isLarge:
 		limiter = l.largeEdits
 	}
-	ticket, err := limiter.AcquireWithWork(ctx, request.Operations[0].Org, cost, aclBytes)
+	ticket, err := limiter.AcquireWithWork(ctx, operations[0].Org, cost, aclBytes)
 	if limiter != l.bulk && limiter != l.largeEdits {
 		return ticket.Release, err
 	}

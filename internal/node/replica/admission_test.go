@@ -22,9 +22,9 @@ import (
 // countAdmittedACLs admits up to maxCount records of operationCount ACLs each, and releases none.
 func countAdmittedACLs(t *testing.T, l *requestLimiter, org string, operationCount, aclBytes, maxCount int) int {
 	operation := &pb.Operation{Org: org, Acl: &pb.ACL{Allow: []string{strings.Repeat("x", aclBytes)}}}
-	request := &pb.WriteRequest{Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: slices.Repeat([]*pb.Operation{operation}, operationCount)}
+	request := &pb.WriteRequest{Operations: slices.Repeat([]*pb.Operation{operation}, operationCount)}
 	for count := range maxCount {
-		if _, err := l.admitRecord(t.Context(), request, estimateCost(request.Operations), 0); err != nil {
+		if _, err := l.admitRecord(t.Context(), request.Operations, classifyRecord(request), estimateCost(request.Operations), 0); err != nil {
 			return count
 		}
 	}
@@ -104,18 +104,4 @@ func TestUserWithManyGroupsIsResolvedOnlyInASlot(t *testing.T) {
 			require.Equal(t, isRefused, apierror.HasCode(err, apierror.Overloaded), "read of %s: %v", user, err)
 		}
 	}))
-}
-
-func TestRevokingPutsHoldNoCapacityOfPermissionBatches(t *testing.T) {
-	put := storetest.NewPut("acme", "d", 1, strings.Repeat("x", 500<<10), nil)
-	fakeclock.RunTest(t, func(t *testing.T) {
-		controller := pressure.New(vfs.Default, t.TempDir())
-		expectedCount := countAdmittedACLs(t, newRequestLimiter(controller), "acme", 250, 10, 1000)
-		l := newRequestLimiter(controller)
-		request := &pb.WriteRequest{Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{put}}
-		for err := error(nil); err == nil; {
-			_, err = l.admitRecord(t.Context(), request, estimateCost(request.Operations), 0)
-		}
-		require.Equal(t, expectedCount, countAdmittedACLs(t, l, "acme", 250, 10, 1000))
-	})
 }

@@ -98,7 +98,7 @@ func (s *Service) proposeRestoreRecord(ctx context.Context, r *replica, group *c
 		if err := s.checkIndexingLag(r, current, writes, maxLagForBulk); err != nil {
 			return nil, err
 		}
-		release, err := s.limiter.admitRecord(ctx, &pb.WriteRequest{Class: pb.WriteClass_WRITE_CLASS_BULK, Operations: writes}, cost, 0)
+		release, err := s.limiter.admitRecord(ctx, writes, changelog.ClassBulk, cost, 0)
 		if err != nil {
 			return nil, err
 		}

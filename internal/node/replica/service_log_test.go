@@ -97,7 +97,7 @@ func TestReadConfirmsTheRecordsThatWereAppliedAfterItsBarrier(t *testing.T) {
 func TestLeaderKeepsWriteOutsideItsRangeOutOfTheLog(t *testing.T) {
 	n, group := openLeadingNode(t)
 	const principalBytes = 10 << 10
-	_, err := n.Write(t.Context(), &pb.WriteRequest{PartitionId: uint32(splitChildID), Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{
+	_, err := n.Write(t.Context(), &pb.WriteRequest{PartitionId: uint32(splitChildID), Operations: []*pb.Operation{
 		storetest.NewMembership(splitOrg, "agents", strings.Repeat("x", principalBytes), 1, true),
 	}})
 	require.True(t, apierror.HasCode(err, apierror.WrongRange), err)

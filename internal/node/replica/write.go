@@ -14,34 +14,47 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
-// Write implements pb.DataServer. It keeps the operations of erased organizations out of the log. An erasure is
-// irreversible, so they need no position in it.
+// Write implements pb.DataServer. It keeps omitted ACLs and the operations of erased organizations out of the log. An erasure is
+// irreversible, so those need no position in it.
 func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
-	var erasedIndexes []int
+	omittedIndexes, err := s.findOmittedACLs(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]*pb.WriteResult, len(request.Operations))
+	logged := &pb.WriteRequest{PartitionId: request.PartitionId, IsBulk: request.IsBulk, Operations: make([]*pb.Operation, 0, len(results))}
 	for i, operation := range request.Operations {
-		if operation.Kind != pb.OperationKind_OPERATION_KIND_ERASE_ORG && s.store.IsErased(operation.Org, keyspace.GetOperationKey(operation)) {
-			erasedIndexes = append(erasedIndexes, i)
+		if !isErasure(operation) && s.store.IsErased(operation.Org, keyspace.GetOperationKey(operation)) {
+			results[i] = &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED}
+		} else if slices.Contains(omittedIndexes, uint32(i)) {
+			results[i] = &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_OMITTED}
+		} else {
+			logged.Operations = append(logged.Operations, operation)
 		}
 	}
-	if len(erasedIndexes) > 0 {
-		request = request.CloneVT()
+	if len(logged.Operations) == 0 && len(omittedIndexes) > 0 {
+		return &pb.WriteResponse{Results: results}, nil
 	}
-	for _, index := range slices.Backward(erasedIndexes) {
-		request.Operations = slices.Delete(request.Operations, index, index+1)
-	}
-	response, err := s.writeAfterHolds(ctx, request)
+	response, err := s.writeAfterHolds(ctx, logged)
 	if err != nil {
 		if r := s.getReplica(keyspace.PartitionID(request.PartitionId)); r != nil && slices.ContainsFunc(request.Operations, isErasure) {
 			r.hasFailedErasure.Store(true)
 		}
 		return nil, err
 	}
-	for _, index := range erasedIndexes {
-		if index <= len(response.Results) {
-			response.Results = slices.Insert(response.Results, index, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED})
+	return &pb.WriteResponse{Results: fillResults(results, response.Results)}, nil
+}
+
+// fillResults replaces each nil of results by the next of logged, and truncates results where those run out.
+func fillResults(results, logged []*pb.WriteResult) []*pb.WriteResult {
+	for i := range results {
+		if results[i] == nil && len(logged) == 0 {
+			return results[:i]
+		} else if results[i] == nil {
+			results[i], logged = logged[0], logged[1:]
 		}
 	}
-	return response, nil
+	return results
 }
 
 // writeOperations truncates request.Operations at maxRecordACLBytes.
@@ -50,20 +63,16 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 		if current := r.state.Load(); current != nil {
 			r.membershipHold.waitForHold(ctx, current.keys, request.Operations)
 		}
-		class := changelog.ClassUrgent
-		if request.Class != pb.WriteClass_WRITE_CLASS_PERMISSION {
-			var maxLag time.Duration
-			if class, maxLag = changelog.ClassEdit, maxLagForEdits; request.Class == pb.WriteClass_WRITE_CLASS_BULK {
-				class, maxLag = changelog.ClassBulk, maxLagForBulk
+		class := classifyRecord(request)
+		if class != changelog.ClassUrgent {
+			maxLag := maxLagForEdits
+			if class == changelog.ClassBulk {
+				maxLag = maxLagForBulk
 			}
 			if current := r.state.Load(); current != nil && group.GetStatus().IsLeader {
 				if err := s.checkIndexingLag(r, current, request.Operations, maxLag); err != nil {
 					return nil, err
 				}
-			}
-		} else if slices.ContainsFunc(request.Operations, isPut) {
-			if err := group.CheckUrgentEditSpace(); err != nil {
-				return nil, err
 			}
 		} else if len(request.Operations) > 0 && !slices.ContainsFunc(request.Operations, isErasure) {
 			if err := group.CheckPermissionSpace(); err != nil {
@@ -78,7 +87,7 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 		request.Operations = request.Operations[:operationCount]
 		cost := estimateCost(request.Operations) + aclBytes
 		if group.GetStatus().IsLeader {
-			release, err := s.limiter.admitRecord(ctx, request, cost, aclBytes)
+			release, err := s.limiter.admitRecord(ctx, request.Operations, class, cost, aclBytes)
 			if err != nil {
 				return nil, err
 			}
@@ -127,7 +136,7 @@ func (s *Service) proposeWrite(ctx context.Context, group *changelog.Group, requ
 	if cost <= largeRecordBytes {
 		defer s.config.Pressure.StartWait().End()
 	}
-	return proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, FenceTimestamp: request.FenceTimestamp, EndsHolds: request.EndsHolds}, class)
+	return proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, EndsHolds: request.EndsHolds}, class)
 }
 
 // Append implements pb.DataServer.

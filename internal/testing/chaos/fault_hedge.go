@@ -52,7 +52,7 @@ func pauseNodeBriefly(j *injection) error {
 // pauseReloadedNodeBriefly hedges calls from a node that has loaded its state from its store to nodes that have applied the log.
 func pauseReloadedNodeBriefly(j *injection) error {
 	node := j.drawNode()
-	return j.repairs.RunAfterReset(j.ctx, func() error {
+	return j.repairs.RunDuringRepair(j.ctx, func() error {
 		if err := splitOrg(j); err != nil { // A split flushes the store.
 			return err
 		}

@@ -224,10 +224,7 @@ func TestRestoreKeepsRepairsAndErasures(t *testing.T) {
 
 	repair := repaired.newPut(formatID(0))
 	repair.ACL = nil
-	_, err = callUntilAnswered(source.ctx, func() (*client.WriteResult, error) {
-		return source.api.RepairRegister(source.ctx, stuckVersion, repair)
-	})
-	require.NoError(t, err)
+	source.repairRegister(stuckVersion, repair)
 	_, err = callUntilAnswered(source.ctx, func() (*client.WriteResult, error) { return source.api.EraseOrg(source.ctx, erased.name) })
 	require.NoError(t, err)
 	options.After = summary.Position

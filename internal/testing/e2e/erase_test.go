@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"math"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -107,68 +105,4 @@ func TestErasureDuringWritesAndBuildLeavesNothing(t *testing.T) {
 	f.waitUntilNewGenerationIsReady()
 	f.cutOver()
 	erased.requireErased()
-}
-
-func TestRepairLowersStuckVersionsInSourceAndCopy(t *testing.T) {
-	const stuckVersion = math.MaxInt64
-	source := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"acme": 2}})
-	destination := startFixture(t, localcluster.Config{PartitionCount: 1})
-	org, copied := source.newOrganization("acme"), destination.newOrganization("acme")
-	var next string
-	replayFeed := func() (changes []client.Operation) {
-		changes, next = followFeed(source, "", next)
-		copied.writeOperations(changes...)
-		return changes
-	}
-	repairRegister := func(version int64, write client.Operation) (*client.WriteResult, error) {
-		return callUntilAnswered(source.ctx, func() (*client.WriteResult, error) { return source.api.RepairRegister(source.ctx, version, write) })
-	}
-	// The second round repeats the mistake.
-	for range 2 {
-		stuckWrites := []client.Operation{org.newPut("d"), org.newRevocation("d"), org.newMembership(client.OpRemoveMember, "staff", "user:member")}
-		writes := []client.Operation{org.newPut("d"), org.newOperation(client.OpSetACL, "d"), org.newMembership(client.OpAddMember, "staff", "user:member")}
-		stuckWrites[0].ACL, writes[0].ACL, writes[1].Allow = nil, nil, []string{"group:staff"}
-		for i := range stuckWrites {
-			stuckWrites[i].Version = stuckVersion
-		}
-		org.writeOperations(stuckWrites...)
-		replayFeed()
-		for _, write := range writes {
-			_, err := repairRegister(stuckVersion-1, write)
-			requireCode(t, err, client.CodeVersionConflict)
-			for range 2 {
-				result, err := repairRegister(stuckVersion, write)
-				if require.NoError(t, err); result.Version != write.Version {
-					t.Fatalf("the repair of %s returned %+v, expected version %d", write.Op, result, write.Version)
-				}
-			}
-		}
-		org.documents["d"] = writes[0]
-		org.requireMatchingIDs(source.api, client.SearchRequest{Query: commonTerm, User: "member"}, "d")
-		// A later write takes the repaired one out of the feed, but not the reset.
-		later := org.newPut("d")
-		later.ACL = nil
-		org.writeOperations(later)
-		resets := slices.DeleteFunc(replayFeed(), func(change client.Operation) bool { return change.Version > 2 })
-		if len(resets) != len(writes) {
-			t.Fatalf("the feed has the resets %+v, expected %d", resets, len(writes))
-		}
-		copied.writeOperations(resets...)
-		copied.requireMatchingIDs(destination.api, client.SearchRequest{Query: commonTerm, User: "member"}, "d")
-		copied.requireMatchingIDs(destination.api, client.SearchRequest{Query: commonTerm, User: "other"})
-		if expected, actual := listState(source), listState(destination); !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("the copy has %+v, expected %+v", actual, expected)
-		}
-	}
-}
-
-// listState returns the whole feed by operation name, without positions.
-func listState(f *fixture) map[string][]client.Operation {
-	changes, _ := followFeed(f, "", "")
-	state := map[string][]client.Operation{}
-	for _, change := range changes {
-		change.Position = ""
-		state[change.Op] = append(state[change.Op], change)
-	}
-	return state
 }

@@ -35,7 +35,7 @@ func (o *organization) eraseLastPartition() {
 		erasure := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: o.name, Version: 1, Range: keys.Encode()}
 		_, err = transport.Call(o.ctx, pool, transport.Target{Address: address}, time.Minute, pb.NewDataClient,
 			func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
-				return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(partition.ID), Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{erasure}})
+				return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(partition.ID), Operations: []*pb.Operation{erasure}})
 			})
 		return err
 	}))

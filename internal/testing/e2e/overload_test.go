@@ -94,12 +94,14 @@ func (p *admissionProbe) tryNewDocument(send func(client.Operation) error) error
 
 func (p *admissionProbe) waitUntilRefused(kind string, send func(client.Operation) error) {
 	p.t.Helper()
-	waitUntil(p.t, kind+" is refused", func() error {
-		if err := p.tryNewDocument(send); !client.HasCode(err, client.CodeOverloaded) {
-			return fmt.Errorf("error is %v", err)
-		}
-		return nil
-	})
+	waitUntil(p.t, kind+" is refused", func() error { return checkOverloaded(p.tryNewDocument(send)) })
+}
+
+func checkOverloaded(err error) error {
+	if !client.HasCode(err, client.CodeOverloaded) {
+		return fmt.Errorf("error is %v", err)
+	}
+	return nil
 }
 
 // requireRevocationsPass deletes the document firstIndex and revokes the next three, each through
@@ -119,10 +121,18 @@ func (p *admissionProbe) requireRevocationsPass(firstIndex int) {
 		_, memberErr := p.singleAttempt.RemoveMember(p.ctx, p.name, "agents", "user:"+readerUser, single.Version)
 		return errors.Join(deleteErr, aclErr, memberErr, p.sendBulkPut(inBulk))
 	})
-	requireAccepted(func() error { return p.sendPut(inPut) })
-	delete(p.documents, deletion.ID)
-	p.documents[inPut.ID], p.deleted[deletion.ID] = inPut, true
-	p.revoked[single.ID], p.revoked[inBulk.ID], p.revoked[inPut.ID] = true, true, true
+	requireAccepted(func() error {
+		err := p.sendPut(inPut)
+		if refusal, isRefused := errors.AsType[*client.Error](err); isRefused && refusal.ACLResult != "" {
+			return nil
+		}
+		return err
+	})
+	_, err := callUntilAnswered(p.ctx, func() (*client.Document, error) { return p.api.GetDocumentAsUser(p.ctx, p.name, inPut.ID, readerUser) })
+	requireCode(p.t, err, client.CodeNotFound)
+	p.recordOperations(deletion, single, inBulk)
+	// While the document awaits its text, answers are stale.
+	p.writeOperations(p.newDelete(inPut.ID))
 }
 
 func (p *admissionProbe) requireRefusedDocumentsAbsent() {

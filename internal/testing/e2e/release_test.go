@@ -157,8 +157,7 @@ func writeEveryRegisterKind(org *organization, prefix string, beforeRepairs func
 	}
 	beforeRepairs()
 	for _, writes := range repairs {
-		_, err := org.api.RepairRegister(org.ctx, stuckVersion, writes[1])
-		require.NoError(t, err)
+		org.repairRegister(stuckVersion, writes[1])
 	}
 	org.writeOperations(org.newDelete(prefix + "-deleted-after-repair"))
 	update := org.newOperation(client.OpSetAttributes, prefix+"-tagged")

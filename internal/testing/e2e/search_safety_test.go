@@ -16,14 +16,15 @@ import (
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
-// The first round goes to a replica that has loaded its catalog since a reset_acl. The scoring round fails over.
+// The first round goes to a replica that has loaded its catalog since a repair has discarded an ACL. The scoring round fails over.
 func TestScoringAfterFailoverNeverPrecedesRevocation(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"acme": 2}, PartitionCount: 2})
 	org, node, id := f.newOrganization("acme"), f.Nodes[0], formatID(3)
 	org.loadDocuments(20)
 	org.requireActiveAnswers(oldGeneration)
-	org.writeOperations(org.newRevocation(id))
-	org.writeOperations(client.Operation{Op: client.OpResetACL, Org: "acme", ID: id, Version: 1})
+	revocation := org.newRevocation(id)
+	org.writeOperations(revocation)
+	org.beginRepair(revocation.Version, revocation)
 	// With an empty disk, the node loads its catalog from a snapshot.
 	require.NoError(t, node.Terminate())
 	require.NoError(t, os.RemoveAll(node.DataDirectory))

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,7 +25,8 @@ const (
 
 var supersededRemovalBinary = flag.String("superseded-removal-binary", "", "make TestWriteSupersededRemovalArchive write its archive with this binary of 0.1.0")
 
-func TestRepairAppliesTheRemovalsThatAnEarlierReleaseSuperseded(t *testing.T) {
+// The cluster has no record of those removals. Only the source system has, which the command reads after it has closed the register.
+func TestRepairRevivesNothingThatAnEarlierReleaseSuperseded(t *testing.T) {
 	testcluster.RunInParallel(t)
 	directory := extractArchive(t, supersededRemovalArchive)
 	var repairs []client.Operation
@@ -31,15 +34,17 @@ func TestRepairAppliesTheRemovalsThatAnEarlierReleaseSuperseded(t *testing.T) {
 	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &repairs)))
 	require.Len(t, repairs, 2)
 	f := startSingleNode(t, testcluster.GetBinary(t), directory)
-	for _, repair := range repairs {
-		// If the search of the log times out, the repair is refused and changes nothing.
-		var result *client.WriteResult
-		waitUntil(t, "the repair succeeds", func() (err error) {
-			result, err = f.api.RepairRegister(f.ctx, archivedStuckVersion, repair)
-			return err
-		})
-		require.Equal(t, client.ResultSuperseded, result.Result)
-		require.Equal(t, repair.Version+1, result.Version)
+	for index, outdated := range repairs {
+		body, err := json.Marshal(map[string]any{"stuck_version": archivedStuckVersion, "min_stuck_version": archivedStuckVersion, "write": outdated})
+		require.NoError(t, err)
+		refused := f.sendRead(recordedRead{Method: http.MethodPost, Path: "/v1/orgs/" + archivedOrg + "/repair", Body: string(body)})
+		require.Equal(t, http.StatusBadRequest, refused.Status)
+
+		removal := fmt.Sprintf(`{"op": %q, "version": 9}`, []string{client.OpDelete, client.OpSetACL}[index])
+		f.runRepair(0, archivedOrg, "--document", outdated.ID, "--stuck-version", fmt.Sprint(archivedStuckVersion), "--", "/bin/sh", "-c", `echo "$0"`, removal)
+		response, err := f.api.WriteBulk(f.ctx, []client.Operation{outdated})
+		require.NoError(t, err)
+		require.Equal(t, []any{client.ResultSuperseded, int64(9)}, []any{response.Items[0].Result, response.Items[0].Version})
 	}
 }
 

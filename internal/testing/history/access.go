@@ -88,7 +88,7 @@ func (a *access) mayRead(document *documentModel, content state[contentValue]) b
 			bounds = a.resolvePrincipals(instant, instant)
 		}
 		some, _ := document.acl.classifyStates(instant, instant, func(acl state[accessList]) bool {
-			return acl.rank.getVersion() >= content.value.minACLVersion && bounds.mayPass(acl)
+			return acl.rank.getVersion() >= content.value.minACLVersion && content.rank.getVersion() >= acl.value.awaitedVersion && bounds.mayPass(acl)
 		})
 		return some
 	}

@@ -102,6 +102,8 @@ func (c *checker) checkAnswers(path string, total tally) (comparisons []*Search,
 				c.checkFeed(record.Feed, counts)
 			case record.Listing != nil && record.Listing.Outcome == OutcomeOK:
 				c.checkListing(record.Listing, counts)
+			case record.Bulk != nil:
+				checkBulk(record.Bulk, counts)
 			case record.Search != nil && record.Search.Outcome == OutcomeOK:
 				if err := c.checkSearch(record.Search, counts); err != nil {
 					return err

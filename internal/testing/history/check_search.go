@@ -144,9 +144,9 @@ func (c *checker) checkProbe(s subject, search *Search, user *access) {
 	if !search.Stale {
 		s.checkRule(RuleFreshComplete, isShown, explain)
 	}
-	// A stale answer may omit a document whose latest write is recent, whatever came before.
+	// A stale answer may omit a document whose latest write is recent, whatever came before, or is awaited.
 	if _, isUnchanged := document.content.classifyStates(search.Start, search.End,
-		func(content state[contentValue]) bool { return content.rank == floor.rank }); !isUnchanged {
+		func(content state[contentValue]) bool { return content.rank == floor.rank }); !isUnchanged || search.Stale && document.mayAwaitText(search.Start, search.End) {
 		return
 	}
 	if !c.timeline.overlapsFault(search.Start-VisibilityLimit, search.End) {

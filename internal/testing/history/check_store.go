@@ -106,7 +106,7 @@ func (c *checker) checkRead(r *Read, counts tally) {
 	}
 	if r.Content == nil {
 		_, isLive := document.content.classifyStates(r.Start, r.End, hasValue)
-		s.checkRule(RuleNoLostWrite, !isLive || user != nil && !user.mustRead(document), func() string {
+		s.checkRule(RuleNoLostWrite, !isLive || user != nil && (!user.mustRead(document) || document.mayAwaitText(r.Start, r.End)), func() string {
 			floor := document.content.getFloor(r.Start)
 			return fmt.Sprintf("document %d is not found, but %v was acknowledged or shown at %s",
 				r.Document, floor.rank, formatTime(floor.settled))

@@ -13,19 +13,50 @@ import (
 type contentValue struct {
 	Content
 	revision int32
-	// minACLVersion is the lowest ACL version that came with any put of this content. A put is
-	// atomic, so this content is never visible under an older ACL.
+	// minACLVersion is the lowest ACL version that came with any put of this content. That ACL is
+	// written first, so this content is never visible under an older one.
 	minACLVersion int64
 	// lacksBodyHash marks the content of a Load, whose body is generated only if an answer shows it.
 	lacksBodyHash bool
 }
 
 // accessList is an ACL without its version.
-type accessList struct{ allow, deny []string }
+type accessList struct {
+	allow, deny []string
+	// awaitedVersion is the lowest content that can be read under it. It is 0 unless only puts have brought these lists.
+	awaitedVersion int64
+}
 
 type documentModel struct {
 	content register[contentValue]
 	acl     register[accessList]
+	// awaitedPuts are those whose ACL may have been written without their content.
+	awaitedPuts []awaitedPut
+}
+
+type awaitedPut struct {
+	version int64
+	sent    Time
+}
+
+// mayAwaitText reports whether an ACL can have hidden the document at some instant of [from, to].
+func (d *documentModel) mayAwaitText(from, to Time) bool {
+	return slices.ContainsFunc(d.awaitedPuts, func(put awaitedPut) bool {
+		return put.sent <= to && d.content.getFloor(from).rank.getVersion() < put.version
+	})
+}
+
+// lowerAwaitedVersions allows for an ACL that repeats the stored lists, and so awaits no more than those did.
+func (d *documentModel) lowerAwaitedVersions() {
+	lowestVersions := map[string]int64{}
+	for i := range d.acl {
+		value := &d.acl[i].value
+		lists := fmt.Sprintf("%q %q", normalizeSet(value.allow), normalizeSet(value.deny))
+		if lowest, found := lowestVersions[lists]; found {
+			value.awaitedVersion = min(value.awaitedVersion, lowest)
+		}
+		lowestVersions[lists] = value.awaitedVersion
+	}
 }
 
 // membership is the register of one principal in one group.
@@ -109,7 +140,7 @@ func (m *model) completeDocument(index DocumentIndex, document *documentModel) {
 	if call := m.loads.findCall(index); call != nil {
 		write := m.buildLoadWrite(index, call)
 		document.addPut(write, true)
-		document.addACL(write.ACL.Version, call, accessList{write.ACL.Allow, write.ACL.Deny})
+		document.addACL(write.ACL.Version, call, accessList{allow: write.ACL.Allow, deny: write.ACL.Deny})
 	}
 	if len(m.erasures) > 0 {
 		for _, call := range m.erasures[OrgIndex(corpus.FindOrg(m.header.Orgs, int(index)))] {
@@ -117,7 +148,9 @@ func (m *model) completeDocument(index DocumentIndex, document *documentModel) {
 		}
 	}
 	document.content.computeBounds()
-	document.acl.computeBounds()
+	if document.acl.computeBounds(); len(document.acl) > 1 {
+		document.lowerAwaitedVersions()
+	}
 }
 
 func (d *documentModel) addPut(w *Write, lacksBodyHash bool) {
@@ -135,6 +168,9 @@ func (d *documentModel) addPut(w *Write, lacksBodyHash bool) {
 }
 
 func (d *documentModel) addACL(version int64, call *Call, value accessList) {
+	if earlier, found := d.acl.findSent(makeRank(version, false), never-1); found {
+		value.awaitedVersion = min(value.awaitedVersion, earlier.value.awaitedVersion)
+	}
 	if s := d.acl.addWrite(makeRank(version, false), call); s != nil {
 		s.value = value
 	}
@@ -190,7 +226,7 @@ func (m *model) addRecord(record Record) error {
 		m.faults = append(m.faults, record.Fault)
 	case record.Transition != nil:
 		m.sequences[record.Transition.Org] = append(m.sequences[record.Transition.Org], record.Transition)
-	case record.Phase == nil && record.Listing == nil:
+	case record.Phase == nil && record.Listing == nil && record.Bulk == nil:
 		return fmt.Errorf("a record has no known type")
 	}
 	return nil
@@ -231,8 +267,16 @@ func (m *model) addWrite(w *Write) error {
 	default:
 		return fmt.Errorf("write of document %d has op %q without the fields of that op", w.Document, w.Op)
 	}
-	if w.ACL != nil {
-		document.addACL(w.ACL.Version, &w.Call, accessList{m.internPrincipals(w.ACL.Allow), m.internPrincipals(w.ACL.Deny)})
+	if w.ACL == nil {
+		return nil
+	}
+	call := w.Call
+	if w.ACLResult != "" {
+		call.Outcome = OutcomeOK
+	}
+	document.addACL(w.ACL.Version, &call, accessList{m.internPrincipals(w.ACL.Allow), m.internPrincipals(w.ACL.Deny), w.Version})
+	if w.Op == client.OpPut && call.mayTakeEffect() && (w.Outcome != OutcomeOK || w.RetryCount > 0) {
+		document.awaitedPuts = append(document.awaitedPuts, awaitedPut{w.Version, w.Start})
 	}
 	return nil
 }

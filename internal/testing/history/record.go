@@ -52,6 +52,7 @@ type Record struct {
 
 	Transition *Transition `json:"transition,omitempty"`
 	Listing    *Listing    `json:"listing,omitempty"`
+	Bulk       *Bulk       `json:"bulk,omitempty"`
 }
 
 // Outcome is what a client learned about a call.
@@ -139,9 +140,10 @@ type ACL struct {
 
 // isSameSet reports whether a and b hold the same principals, in any order.
 func isSameSet(a, b []string) bool {
-	normalize := func(list []string) []string { return slices.Compact(slices.Sorted(slices.Values(list))) }
-	return slices.Equal(normalize(a), normalize(b))
+	return slices.Equal(normalizeSet(a), normalizeSet(b))
 }
+
+func normalizeSet(list []string) []string { return slices.Compact(slices.Sorted(slices.Values(list))) }
 
 // Change is a new value for one register, or for two if it is a put with an ACL. Op is one of the
 // operation names of the bulk API. An erasure of the organization has no other field.
@@ -164,7 +166,7 @@ type Write struct {
 	Change
 	// Revision names the text of a put: see GetDocumentText.
 	Revision int32 `json:"revision,omitempty"`
-	// Result, ACLResult and ResultVersion are the fields of the reply.
+	// Result, ACLResult and ResultVersion are the fields of the reply. A put that has failed has ACLResult if its ACL is durable.
 	Result        string `json:"result,omitempty"`
 	ACLResult     string `json:"acl_result,omitempty"`
 	ResultVersion int64  `json:"result_version,omitempty"`

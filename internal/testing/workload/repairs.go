@@ -25,8 +25,8 @@ const (
 	listingInterval = 70 * time.Millisecond
 )
 
-// Repairs is the traffic of an administrator, in organizations outside the corpus: mistaken versions, repairs, resets, backups,
-// repeated restores and erasures, among ordinary writes. Searches follow and overlap each call.
+// Repairs is the traffic of an administrator, in organizations outside the corpus: mistaken versions, repairs, repeated mistakes,
+// awaited texts and erasures, among ordinary writes. Searches follow and overlap each call.
 type Repairs struct {
 	writers []*repairWriter
 	cancel  context.CancelFunc
@@ -86,17 +86,19 @@ func (r *Repairs) SuspendWrites() (resume func()) {
 	})
 }
 
-// RunAfterReset calls during while the last write of each organization is a reset of the ACL of a readable document.
-// A reset removes state, so this is when a replica that loads its data is most likely to differ from the others.
-func (r *Repairs) RunAfterReset(ctx context.Context, during func() error) error {
+// RunDuringRepair calls during while the last write of each organization has discarded the ACL of a readable document.
+// That removes state, so this is when a replica that loads its data is most likely to differ from the others.
+func (r *Repairs) RunDuringRepair(ctx context.Context, during func() error) error {
 	defer r.SuspendWrites()()
 	for _, writer := range r.writers {
-		id := fmt.Sprint("reset-", writer.lastVersion)
-		content, acl := registerKey{resetOp: client.OpResetContent, id: id}, registerKey{resetOp: client.OpResetACL, id: id}
+		if writer.isErased {
+			continue
+		}
+		id := fmt.Sprint("closed-", writer.lastVersion)
+		content, acl := client.Register{Kind: client.RegisterContent, ID: id}, client.Register{Kind: client.RegisterACL, ID: id}
 		grant := writer.createWrite(acl, true)
-		grant.Allow = []string{"everyone"}
-		err := errors.Join(writer.sendLine(ctx, acl, grant), writer.sendLine(ctx, content, writer.createWrite(content, false)),
-			writer.sendLine(ctx, acl, writer.createReset(acl)))
+		grant.Version, grant.Allow = grant.Version+stuckVersionOffset, []string{"everyone"}
+		err := errors.Join(writer.sendLines(ctx, acl, grant), writer.sendLines(ctx, content, writer.createWrite(content, false)), writer.beginRepair(ctx, acl))
 		if err != nil {
 			return err
 		}
@@ -104,11 +106,10 @@ func (r *Repairs) RunAfterReset(ctx context.Context, during func() error) error 
 	return during()
 }
 
-// sendTransition repeats attempt until it is acknowledged, records it, and then searches org. It returns the number of attempts
-// whose outcome is unknown.
+// sendTransition repeats attempt until it is acknowledged, records it, and then searches org.
 func (w *Workload) sendTransition(
 	ctx context.Context, org, description string, expected map[string]history.ExpectedDocument, attempt attemptFunc,
-) (int, error) {
+) error {
 	transition := &history.Transition{Org: org, Description: description, Documents: expected}
 	start := w.GetTime()
 	err := w.retryUntilDone(ctx, "send "+description, client.IsTransient, func() error {
@@ -122,7 +123,7 @@ func (w *Workload) sendTransition(
 	transition.Start = start
 	w.recorder.AddRecord(history.Record{Transition: transition})
 	w.listDocuments(ctx, org)
-	return transition.RetryCount, err
+	return err
 }
 
 func (w *Workload) listDocuments(ctx context.Context, org string) {

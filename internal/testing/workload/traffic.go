@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
@@ -216,7 +217,7 @@ func (r *trafficRun) startWrite(random *rand.Rand, stream *writeStream, schedule
 }
 
 // runWrite sends e and starts its probes. A refused event is never sent again, so that the checker
-// can require that it never shows.
+// can require that it never shows, unless its ACL may be awaiting it.
 func (r *trafficRun) runWrite(random *rand.Rand, stream *writeStream, e *event, scheduled history.Time) history.Outcome {
 	isProbed := drawChance(random, r.traffic.ProbeShare)
 	if isProbed && drawChance(random, racingProbeShare) {
@@ -225,6 +226,12 @@ func (r *trafficRun) runWrite(random *rand.Rand, stream *writeStream, e *event, 
 	write := r.sendEvent(r.requestCtx, e, scheduled)
 	if write.Outcome == history.OutcomeUnknown || write.Outcome == history.OutcomeOK && drawChance(random, duplicateShare) {
 		stream.redeliveries.pushEvent(e, write.End)
+	}
+	if write.Op == client.OpPut && write.ACL != nil && (write.Outcome == history.OutcomeUnknown || write.Outcome == history.OutcomeRefused && write.ACLResult != "") {
+		// Otherwise its readers' answers could stay stale for ever. The history has the error of each attempt.
+		r.tasks.Go(func() {
+			_ = r.retryCall(r.requestCtx, "repeat a put", func() history.Call { return r.sendEvent(r.requestCtx, e, 0).Call })
+		})
 	}
 	if !isProbed {
 		return write.Outcome

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/testing/history"
@@ -69,6 +70,8 @@ func (w *Workload) sendEvent(ctx context.Context, e *event, scheduled history.Ti
 		result, err := sendOperation(ctx, router, &operation)
 		if err == nil {
 			setResult(write, result)
+		} else if failure, isResponse := errors.AsType[*client.Error](err); isResponse {
+			write.ACLResult = failure.ACLResult
 		}
 		return err
 	})

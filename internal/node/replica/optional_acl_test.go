@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+func TestOptionalACLIsOmittedOnlyIfItChangesNobodysAccess(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r, wide := n.loadParent(2), "user:"+strings.Repeat("w", 8<<10)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{
+		storetest.NewPut(splitOrg, "0", 9, "ticket", nil), newACLWrite("0", 5, "user:a", "user:b"), newACLWrite("1", 5, wide),
+	}})
+	same, denial, exact := newACLWrite("0", 7, "user:a", "user:b"), newACLWrite("0", 6, "user:a", "user:b"), newACLWrite("0", 6, "user:a", "user:b")
+	denial.Acl.Deny = []string{"user:a"}
+	exact.ExactText, exact.AwaitedVersion = true, 8
+	for name, row := range map[string]struct {
+		// Only the last operation is optional.
+		operations []*pb.Operation
+		isOmitted  bool
+	}{
+		"same lists":            {[]*pb.Operation{same}, true},
+		"same wide lists":       {[]*pb.Operation{newACLWrite("1", 6, wide)}, true},
+		"older version":         {[]*pb.Operation{newACLWrite("0", 4)}, true},
+		"absent document":       {[]*pb.Operation{newACLWrite("absent", 6, "everyone")}, true},
+		"dropped allow":         {[]*pb.Operation{newACLWrite("0", 6, "user:a")}, false},
+		"dropped wide lists":    {[]*pb.Operation{newACLWrite("1", 6)}, false},
+		"added deny":            {[]*pb.Operation{denial}, false},
+		"text above exact_text": {[]*pb.Operation{exact}, false},
+		"earlier grant":         {[]*pb.Operation{newACLWrite("0", 6, "everyone"), same}, false},
+	} {
+		omitted, err := n.selectOmittedACLs(r.state.Load(), &pb.WriteRequest{Operations: row.operations, OptionalIndexes: []uint32{uint32(len(row.operations) - 1)}})
+		require.NoError(t, err)
+		require.Equal(t, row.isOmitted, len(omitted) > 0, name)
+	}
+}

@@ -1,0 +1,178 @@
+package ingest
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/node/replica/register"
+)
+
+const (
+	splitOrg, wholeOrg = "split", "whole"
+	testUser           = "user:u"
+)
+
+var (
+	errOverloaded  = apierror.New(apierror.Overloaded, "simulated overload")
+	errUnavailable = apierror.New(apierror.Unavailable, "simulated crash")
+)
+
+type rowID struct{ org, id, principal string }
+
+func getRowID(operation *pb.Operation) rowID {
+	return rowID{operation.Org, operation.Id, operation.Principal}
+}
+
+// registerTable is the state of the source system or of the cluster.
+type registerTable map[rowID]register.State
+
+func (r registerTable) applyOperation(t *testing.T, operation *pb.Operation) (result *pb.WriteResult) {
+	var err error
+	r[getRowID(operation)], result, err = register.Merge(r[getRowID(operation)], operation, 1)
+	assert.NoError(t, err)
+	return result
+}
+
+func (r registerTable) canRead(id rowID) bool {
+	isHeld := func(principal string) bool {
+		return principal == testUser || r[rowID{id.org, principal[len("group:"):], testUser}].Membership.IsPresent
+	}
+	state := r[id]
+	return state.Content.IsPresent && state.Bounds.ContainsVersions(state.Content.Version, max(state.Content.Version, state.Attributes.Version)) &&
+		slices.ContainsFunc(state.ACL.ACL.GetAllow(), isHeld) && !slices.ContainsFunc(state.ACL.ACL.GetDeny(), isHeld)
+}
+
+type recordFault int
+
+const (
+	noFault recordFault = iota
+	editsRefused
+	orgLagging
+	recordTruncated
+	partitionSplit
+	// The faults from here on can fail a permission change, or repeat it.
+	recordRefused
+	replyLost
+	requestLost
+	recordRepeated
+	repeatedRecordTruncated
+	repeatedRecordSplit
+	faultCount
+)
+
+// simulatedCluster stands for the leaders of all partitions. splitOrg spans them all.
+type simulatedCluster struct {
+	t *testing.T
+	// drawFault and afterOperation are called under mutex.
+	drawFault      func(*pb.WriteRequest) recordFault
+	afterOperation func()
+
+	mutex       sync.Mutex
+	registers   registerTable
+	boundaries  []uint64
+	recordCount int
+	// actual differs from known between a split and its discovery.
+	actual, known *clustermap.Map
+}
+
+func newSimulatedCluster(t *testing.T) *simulatedCluster {
+	c := &simulatedCluster{t: t, registers: registerTable{}, drawFault: func(*pb.WriteRequest) recordFault { return noFault }, afterOperation: func() {}}
+	c.splitAt(math.MaxUint64 / 2)
+	c.known = c.actual
+	return c
+}
+
+// splitAt gives the next partition ID to the documents of splitOrg from boundary to the next one.
+func (c *simulatedCluster) splitAt(boundary uint64) {
+	if boundary == 0 || slices.Contains(c.boundaries, boundary) {
+		return
+	}
+	c.boundaries = append(c.boundaries, boundary)
+	orgHash, last := keyspace.HashName(splitOrg), &clustermap.Partition{ID: 1, Range: keyspace.FullRange}
+	c.actual = &clustermap.Map{Partitions: []*clustermap.Partition{last}}
+	for _, first := range slices.Sorted(slices.Values(c.boundaries)) {
+		next := &clustermap.Partition{ID: keyspace.PartitionID(2 + slices.Index(c.boundaries, first)), Range: keyspace.FullRange}
+		last.Range.Last, next.Range.First = keyspace.Key{OrgHash: orgHash, DocumentHash: first - 1}, keyspace.Key{OrgHash: orgHash, DocumentHash: first}
+		c.actual.Partitions, last = append(c.actual.Partitions, next), next
+	}
+}
+
+func (c *simulatedCluster) newWriter() *Writer {
+	return &Writer{sendRecord: c.handleRecord, config: Config{
+		WaitForMap: func(context.Context) (*clustermap.Map, error) { return c.known, nil },
+		LearnSplits: func(context.Context, []*clustermap.Partition) (hasLearned bool) {
+			hasLearned, c.known = c.known != c.actual, c.actual
+			return hasLearned
+		},
+	}}
+}
+
+func (c *simulatedCluster) isMisrouted(request *pb.WriteRequest) bool {
+	return slices.ContainsFunc(request.Operations, func(operation *pb.Operation) bool {
+		return uint32(c.actual.FindPartition(keyspace.GetOperationKey(operation)).ID) != request.PartitionId
+	})
+}
+
+func (c *simulatedCluster) handleRecord(_ context.Context, request *pb.WriteRequest) (outcome recordOutcome, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recordCount++
+	fault, operationCount := c.drawFault(request), len(request.Operations)
+	if outcome.hasUnknownAttempt = fault >= replyLost; outcome.hasUnknownAttempt && fault != requestLost && !c.isMisrouted(request) {
+		c.applyOperations(request, operationCount)
+	}
+	if last := request.Operations[operationCount-1]; (fault == partitionSplit || fault == repeatedRecordSplit) && last.Org == splitOrg {
+		c.splitAt(keyspace.GetOperationKey(last).DocumentHash)
+	}
+	switch editIndex := slices.IndexFunc(request.Operations, document.IsEdit); {
+	case c.isMisrouted(request):
+		return outcome, apierror.New(apierror.WrongRange, "simulated split")
+	case fault == recordRefused || fault == editsRefused && editIndex >= 0:
+		return outcome, errOverloaded
+	case fault == orgLagging && editIndex >= 0:
+		return outcome, &apierror.Error{Code: apierror.Overloaded, LaggingOrgs: []string{request.Operations[editIndex].Org}}
+	case fault == replyLost || fault == requestLost:
+		return outcome, errUnavailable
+	case fault == recordTruncated || fault == repeatedRecordTruncated:
+		operationCount = 1
+	}
+	outcome.results = c.applyOperations(request, operationCount)
+	return outcome, nil
+}
+
+func (c *simulatedCluster) applyOperations(request *pb.WriteRequest, count int) (results []*pb.WriteResult) {
+	for index, operation := range request.Operations[:count] {
+		stored := c.registers[getRowID(operation)]
+		hasSameLists := slices.Equal(stored.ACL.ACL.GetAllow(), operation.Acl.GetAllow()) && slices.Equal(stored.ACL.ACL.GetDeny(), operation.Acl.GetDeny())
+		if slices.Contains(request.OptionalIndexes, uint32(index)) && (!stored.Content.IsPresent || operation.Acl.Version <= stored.ACL.Version || hasSameLists) {
+			results = append(results, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_OMITTED})
+			continue
+		}
+		results = append(results, c.registers.applyOperation(c.t, operation))
+		c.afterOperation()
+	}
+	return results
+}
+
+// injectFaults draws faults below limit. Each partition has its own generator, since partitions are written concurrently.
+func (c *simulatedCluster) injectFaults(seed uint64, limit recordFault) {
+	generators := map[uint32]*rand.Rand{}
+	c.drawFault = func(request *pb.WriteRequest) recordFault {
+		if generators[request.PartitionId] == nil {
+			generators[request.PartitionId] = rand.New(rand.NewPCG(seed, uint64(request.PartitionId)))
+		}
+		random := generators[request.PartitionId]
+		return []recordFault{noFault, editsRefused, recordFault(random.IntN(int(limit)))}[random.IntN(3)]
+	}
+}

@@ -1,0 +1,36 @@
+package router
+
+import (
+	"github.com/genswitch/genswitch/internal/base/apierror"
+)
+
+// filteredBodyBytes is the first capacity of a filtered body. A request waits for twice as much, so that a flood
+// cannot refuse the later reservations of a small one.
+const filteredBodyBytes = 16 << 10
+
+// mayHaveRevocation reports whether err is the router's refusal of a put or a bulk request, of which nothing has been written.
+func (x *exchange) mayHaveRevocation(err error) bool {
+	return x.endpoint.hasPuts && (x.class == classEdit || x.class == classBulk) && !x.hasReadFailed && apierror.HasCode(err, apierror.Overloaded)
+}
+
+// runWithoutEdits runs a refused request as one of classRefusedEdit: it reads the body without the content of its edits, which
+// fail with refusal, and writes its permission changes.
+func (s *server) runWithoutEdits(x *exchange, refusal error) (result response, err error) {
+	x.reportRefusal()
+	x.editRefusal, x.filter = refusal, &contentFilter{isLineDelimited: x.class == classBulk}
+	if err := s.receiveFilteredBody(x); err != nil {
+		x.class = classRefusedEdit
+		return response{}, err
+	}
+	return s.runHandler(x, x.endpoint)
+}
+
+func (s *server) receiveFilteredBody(x *exchange) error {
+	received := x.filter.removeContent(x.body)
+	ticket, err := s.limiters[classRefusedEdit].Acquire(x.request.Context(), x.org, int64(len(received))+2*filteredBodyBytes)
+	if x.releaseTicket(); err != nil {
+		return err
+	}
+	x.ticket, x.prepaidBytes, x.body = ticket, 2*filteredBodyBytes, append([]byte(nil), received...)
+	return x.receiveBody(x.endpoint.getMaxBodyBytes())
+}
