@@ -29,6 +29,8 @@ class Session:
             response = next(self.clients).send_request(method, path, body)
             if response.status == 429:
                 self.expect_equal("Retry-After of a 429", "retry-after" in response.headers, True)
+            if response.body.get("code") == "restoring":
+                return response
             if (response.status not in (0, 429, 503) and not response.body.get("stale")) or response.end > deadline:
                 return response
             time.sleep(0.3)

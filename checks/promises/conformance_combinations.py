@@ -64,7 +64,7 @@ def check_cursor_across_switches_and_restarts(session: Session) -> None:
 
 
 def check_backups_around_repairs(session: Session) -> None:
-    """Backups from before and after the repairs of all three registers are restored in any order, also after a crash."""
+    """Backups from before and after the repairs of all three registers restore only as a chain, and undo no repair."""
     session.put_document("repaired", "kept", "word")
     session.put_document("repaired", "deleted", "word", version=STUCK_VERSION)
     session.put_document("repaired", "edited", "word", version=STUCK_VERSION)
@@ -82,22 +82,28 @@ def check_backups_around_repairs(session: Session) -> None:
     session.expect_response("POST", "/v1/orgs/repaired/split", {"partitions": 4})
     increment_path, later_path = export_backup(session, "increment", full_path), export_backup(session, "later")
 
-    def restore_backups(destination: Session, paths: list[Path]) -> None:
-        for path in paths:
-            expect_command(destination, "import", str(path), "--checkpoint", f"{path}.checkpoint", "--refused", f"{path}.refused")
-        destination.expect_hits("repaired", "word", "kept")
-        destination.expect_hits("repaired", "other", "edited")
+    def expect_repaired_state(target: Session, *refused_paths: Path) -> None:
+        for path in refused_paths:
+            target.expect_equal(f"exit code of a restore of {path.name} over data", target.cluster.run_command("restore", str(path)).returncode, 3)
+        target.expect_hits("repaired", "word", "kept")
+        target.expect_hits("repaired", "other", "edited")
 
-    restore_backups(session, [full_path])
-    for index, paths in enumerate([[increment_path, full_path], [later_path, full_path], [full_path, later_path]]):
+    expect_repaired_state(session, full_path)
+    for index, paths in enumerate([[full_path, increment_path], [later_path]]):
         with Cluster(session.cluster.binary, full_path.parent / f"restored{index}", ["--nodes", "1", "--routers", "1"]) as cluster:
             destination = Session(cluster, session.verdict)
             destination.section = session.section
-            restore_backups(destination, paths)
+            for path in paths:
+                expect_command(destination, "restore", str(path))
+                restart_nodes(destination)
+                destination.expect_response("POST", "/v1/orgs/repaired/search", {"query": "word", "user": "u"}, 503, code="restoring")
+                destination.expect_response("DELETE", "/v1/orgs/repaired/documents/kept?version=9", None, 503, code="restoring")
+            destination.expect_equal("exit code of an older backup on a standby", cluster.run_command("restore", str(full_path)).returncode, 3)
+            expect_command(destination, "restore", "activate")
+            expect_repaired_state(destination, full_path, increment_path)
             restart_nodes(destination)
-            restore_backups(destination, [full_path])
-            # A backup of the copy has other positions than those of the source.
-            restore_backups(session, [export_backup(destination, "copy")])
+            expect_repaired_state(destination)
+            expect_repaired_state(session, export_backup(destination, "copy"))
 
 
 def check_repeated_ticket_list(session: Session) -> None:
@@ -175,9 +181,11 @@ def check_erasure_with_backup_and_absent_node(session: Session) -> None:
     except TimeoutError:
         pass
     session.expect_equal("files with the marker", list_files_containing(nodes, marker.encode()), [])
-    lines = [line for line in map(json.loads, backup_path.read_text().splitlines()) if line.get("org") == "erased"]
+    result = session.cluster.run_command("restore", str(backup_path), "--org", "erased", "--activate")
+    session.expect_equal("a restore's exit code, and whether it names the erasure", (result.returncode, "org_erased" in result.stderr), (3, True))
+    lines = [{"op": "put", "org": "erased", "id": f"d{index}", "version": 2, "acl": PUBLIC_ACL} for index in range(20)]
     items = session.expect_response("POST", "/v1/bulk", "\n".join(map(json.dumps, lines)).encode())["items"]
-    session.expect_equal("codes of restored lines", [item.get("code") for item in items], ["org_erased"] * 20)
+    session.expect_equal("codes of later puts", [item.get("code") for item in items], ["org_erased"] * 20)
     session.expect_hits("erased", "*", "")
 
 

@@ -202,7 +202,10 @@ def check_feed_replay(session: Session) -> None:
     for org in ("split", "acl"):
         changes = read_feed(session, org)
         session.expect_equal("feed filtered by org", {change["org"] for change in changes}, {org})
-        replay = "\n".join(json.dumps(change | {"org": f"{org}-copy"}) for change in changes)
+        copies = [change | {"org": f"{org}-copy"} for change in changes]
+        items = session.expect_response("POST", "/v1/bulk", "\n".join(map(json.dumps, copies)).encode())["items"]
+        session.expect_equal("statuses of lines with a position", {item["status"] for item in items}, {400})
+        replay = "\n".join(json.dumps({name: value for name, value in copy.items() if name != "position"}) for copy in copies)
         session.expect_response("POST", "/v1/bulk", replay.encode(), errors=False)
         session.expect_equal("replayed registers", *(
             sorted(json.dumps(change | {"org": "", "position": ""}, sort_keys=True) for change in read_feed(session, name))

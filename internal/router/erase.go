@@ -44,11 +44,11 @@ func (s *server) eraseOrg(ctx context.Context, org string) (api.WriteResult, err
 	})
 	s.sample.RemoveOrg(org)
 	s.logger.Warn("erasure of an organization", "org", org, "result", result.Result, "error", err)
-	if err != nil {
+	if err != nil && !apierror.HasCode(err, apierror.Restoring) {
 		// Some partitions may have erased their part, so no error means "not applied".
 		return result, apierror.New(apierror.Unavailable, "the erasure is incomplete, repeat it: %s", apierror.Convert(err).Detail)
 	}
-	return result, nil
+	return result, err
 }
 
 // erasePartition fails with WrongRange unless the partition holds all keys of org that the map assigns to it.

@@ -2,11 +2,14 @@ package localcluster
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/genswitch/genswitch/api"
 )
 
 const (
@@ -32,7 +35,11 @@ func probeURL(ctx context.Context, url, token string) error {
 	if response.StatusCode == http.StatusOK {
 		return nil
 	}
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProbeBodyBytes)) // Only a diagnostic.
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProbeBodyBytes)) // A failed read leaves an error without a code.
+	// A standby is ready, although it serves no data.
+	if problem := (api.Error{}); json.Unmarshal(body, &problem) == nil && problem.Code == api.CodeRestoring {
+		return nil
+	}
 	return fmt.Errorf("GET %s: %s: %s", url, response.Status, body)
 }
 

@@ -109,7 +109,7 @@ func TestLargestDocumentIsRestored(t *testing.T) {
 	_, err := transfer.ExportFile(f.ctx, f.api, path, transfer.ExportOptions{Compression: transfer.CompressionZstd})
 	require.NoError(t, err)
 	destination := startFixture(t, localcluster.Config{PartitionCount: 1})
-	restoreBackup(destination, path)
+	restoreBackups(destination, path)
 	restored, err := callUntilAnswered(f.ctx, func() (*client.Document, error) { return destination.api.GetDocument(f.ctx, org.name, put.ID) })
 	require.NoError(t, err)
 	require.True(t, restored.Body == put.Body && len(restored.ACL.Allow) == len(acl.Allow))

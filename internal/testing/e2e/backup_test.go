@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"net/http"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -76,18 +75,6 @@ func (l *writeLog) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	l.mutex.Unlock()
 	return http.DefaultTransport.RoundTrip(request)
-}
-
-func restoreBackup(f *fixture, path string) {
-	f.t.Helper()
-	file, err := os.Open(path)
-	require.NoError(f.t, err)
-	options := transfer.ImportOptions{Concurrency: 4, CheckpointPath: path + ".checkpoint", RefusedPath: path + ".refused"}
-	options.Format, options.Compression = transfer.ParseExtensions(path)
-	summary, err := transfer.Import(f.ctx, f.api, []transfer.Input{{Reader: file}}, options)
-	if require.NoError(f.t, errors.Join(err, file.Close())); summary.RefusedCount > 0 {
-		f.t.Fatalf("the restore refused lines: %+v", summary)
-	}
 }
 
 // readRegisters returns the sorted changes of an idle cluster without their positions. The ACL of a
@@ -183,16 +170,18 @@ func TestExportUnderLoadRestoresStateAtItsEnd(t *testing.T) {
 	close(exported)
 	require.NoError(t, errors.Join(err, writers.Wait()))
 
-	restoreBackup(destination, path)
+	restoreBackups(destination, path)
 	for _, model := range requireStateAtEndOfExport(destination, log, orgs) {
 		model.requireStoredDocuments()
 		model.requireActiveAnswers(oldGeneration)
 	}
 
 	// With the writes after the export's end, the two clusters are equal in every register and score.
-	_, err = transfer.ExportFile(source.ctx, source.api, path, transfer.ExportOptions{Compression: transfer.CompressionZstd, After: summary.Position})
+	incrementPath := filepath.Join(t.TempDir(), "increment.ndjson.zst")
+	_, err = transfer.ExportFile(source.ctx, source.api, incrementPath, transfer.ExportOptions{Compression: transfer.CompressionZstd, After: summary.Position})
 	require.NoError(t, err)
-	restoreBackup(destination, path)
+	destination = startFixture(t, localcluster.Config{PartitionCount: 2})
+	restoreBackups(destination, path, incrementPath)
 	if expected, actual := readRegisters(source), readRegisters(destination); !slices.Equal(actual, expected) {
 		t.Fatalf("the %d restored registers differ from the %d of the source", len(actual), len(expected))
 	}
@@ -220,7 +209,7 @@ func TestRestoreKeepsRepairsAndErasures(t *testing.T) {
 	options := transfer.ExportOptions{Compression: transfer.CompressionGzip, Concurrency: exportShardCount}
 	summary, err := transfer.ExportFile(source.ctx, source.api, path, options)
 	require.NoError(t, err)
-	restoreBackup(destination, path)
+	uploadBackups(destination, path)
 
 	repair := repaired.newPut(formatID(0))
 	repair.ACL = nil
@@ -230,7 +219,7 @@ func TestRestoreKeepsRepairsAndErasures(t *testing.T) {
 	options.After = summary.Position
 	_, err = transfer.ExportFile(source.ctx, source.api, path, options)
 	require.NoError(t, err)
-	restoreBackup(destination, path)
+	restoreBackups(destination, path)
 
 	if expected, actual := readRegisters(source), readRegisters(destination); !slices.Equal(actual, expected) {
 		t.Fatalf("the %d restored registers differ from the %d of the source", len(actual), len(expected))

@@ -56,7 +56,7 @@ func TestExportFinishesUnderFasterWrites(t *testing.T) {
 	_, err := transfer.ExportFile(f.ctx, f.api, path, transfer.ExportOptions{OnProgress: rewriteDocuments})
 	require.NoError(t, cmp.Or(err, writeErr))
 	destination := startFixture(t, localcluster.Config{PartitionCount: 1})
-	restoreBackup(destination, path)
+	restoreBackups(destination, path)
 	require.Equal(t, documentCount, len(destination.readSnapshotPages(client.ChangesRequest{})))
 }
 

@@ -53,6 +53,9 @@ func TestFeedReplayReproducesStateInEmptyCluster(t *testing.T) {
 		t.Helper()
 		var changes []client.Operation
 		changes, next = followFeed(source, "", next)
+		for i := range changes {
+			changes[i].Position = ""
+		}
 		destination.newOrganization("").writeOperations(changes...)
 	}
 

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"cmp"
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -14,7 +16,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -93,7 +97,7 @@ func TestReleasesOpenAndRestore(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(releaseDirectory, "*.zip"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
-	for _, path := range paths {
+	for index, path := range paths {
 		directory := extractArchive(t, path)
 		var reads []recordedRead
 		encoded, err := os.ReadFile(filepath.Join(directory, readsFileName))
@@ -104,19 +108,39 @@ func TestReleasesOpenAndRestore(t *testing.T) {
 			f := startSingleNode(t, testcluster.GetBinary(t), directory)
 			f.requireRecordedReads(reads)
 			// A cluster's own older backup undoes nothing.
-			restoreBackup(f, filepath.Join(directory, fullBackupName))
+			require.Contains(t, f.runClientCommand(3, "", "restore", filepath.Join(directory, fullBackupName)), "the cluster has data")
 			f.killProcesses(f.Nodes...)
 			f.restartProcesses(f.Nodes...)
 			f.requireRecordedReads(reads)
 		})
 		t.Run(filepath.Base(path)+"/backups", func(t *testing.T) {
-			f := startFixture(t, localcluster.Config{PartitionCount: 2})
-			restoreBackup(f, filepath.Join(directory, fullBackupName))
-			restoreBackup(f, filepath.Join(directory, incrementalBackupName))
+			f := startFixture(t, localcluster.Config{PartitionCount: 2, SplitOrgs: map[string]int{archivedOrg: 3}})
+			full, increment := filepath.Join(directory, fullBackupName), filepath.Join(directory, incrementalBackupName)
+			require.Contains(t, f.runClientCommand(1, "", "restore", increment, full), "does not continue")
+			// Over the archives, each of the two files has each compression.
+			extensions := []string{"", ".gz", ".zst"}
+			f.runClientCommand(0, "", "restore", compressBackup(t, full, extensions[index%3]), compressBackup(t, increment, extensions[(index+1)%3]), "--activate")
 			// A backup has no tokens.
 			f.requireRecordedReads(slices.DeleteFunc(reads, func(read recordedRead) bool { return read.Token != "" }))
 		})
 	}
+}
+
+// compressBackup returns the path of a copy with the compression that extension names.
+func compressBackup(t *testing.T, path, extension string) string {
+	content := []byte(readBackupFile(t, path))
+	switch extension {
+	case ".gz":
+		var compressed bytes.Buffer
+		writer := gzip.NewWriter(&compressed)
+		require.NoError(t, errors.Join(discardResult(writer.Write(content)), writer.Close()))
+		content = compressed.Bytes()
+	case ".zst":
+		encoder, err := zstd.NewWriter(nil)
+		require.NoError(t, err)
+		content = encoder.EncodeAll(content, nil)
+	}
+	return writeBackupFile(t, filepath.Base(path)+extension, string(content))
 }
 
 // writeEveryRegisterKind writes registers whose IDs start with prefix, and returns the reads that show them.
@@ -200,29 +224,14 @@ func (f *fixture) exportReleaseBackup(path, after string) (position string) {
 	return summary.Position
 }
 
-// importEveryRegisterKind writes the registers in source. Its backups bring the mistakes to f, and then the repairs.
-func (f *fixture) importEveryRegisterKind(source *organization, prefix string, position *string) []recordedRead {
-	copyChanges := func() {
-		path := filepath.Join(f.t.TempDir(), fullBackupName)
-		*position = source.exportReleaseBackup(path, *position)
-		f.runReleaseCommand("import", path)
-	}
-	reads := writeEveryRegisterKind(source, prefix, copyChanges)
-	copyChanges()
-	return slices.DeleteFunc(reads, func(read recordedRead) bool { return read.Token != "" })
-}
-
 func TestWriteReleaseArchive(t *testing.T) {
 	if *releaseName == "" {
 		t.Skip("needs the flags -release-name and -release-binary")
 	}
 	directory, staging := testcluster.CreateDirectory(t), t.TempDir()
 	f := startSingleNode(t, *releaseBinary, directory)
-	source := startFixture(t, localcluster.Config{Binary: *releaseBinary, PartitionCount: 2}).newOrganization(archivedOrg)
-	var sourcePosition string
 	org := f.newOrganization(archivedOrg)
 	reads := writeEveryRegisterKind(org, "stored", func() {})
-	reads = append(reads, f.importEveryRegisterKind(source, "stored-imported", &sourcePosition)...)
 	reads = append(reads, f.writeErasure("stored-erased")...)
 	waitUntil(t, "the erasure's scrub has truncated the log", func() error {
 		if output, err := os.ReadFile(f.Nodes[0].LogPath); !strings.Contains(string(output), "removed deleted data") {
@@ -237,7 +246,6 @@ func TestWriteReleaseArchive(t *testing.T) {
 	_, err := callUntilAnswered(f.ctx, func() (any, error) { return f.api.SplitOrg(f.ctx, archivedOrg, 4) })
 	require.NoError(t, err)
 	reads = append(reads, writeEveryRegisterKind(org, "logged", func() {})...)
-	reads = append(reads, f.importEveryRegisterKind(source, "logged-imported", &sourcePosition)...)
 	org.writeOperations(org.newDelete("stored-repaired-put"), org.newRevocation("stored-plain"))
 	for _, fields := range []string{`"user": "reader"`, `"user": "member"`, `"user": "former", "filter": {"status": "open"}`} {
 		reads = append(reads, recordedRead{Method: http.MethodPost, Path: "/v1/orgs/" + archivedOrg + "/search", Body: `{"query": "ticket", "limit": 100, ` + fields + `}`})
@@ -252,4 +260,47 @@ func TestWriteReleaseArchive(t *testing.T) {
 	f.exportReleaseBackup(filepath.Join(staging, incrementalBackupName), position)
 	require.NoError(t, os.CopyFS(filepath.Join(staging, localcluster.CredentialsDirectoryName), os.DirFS(filepath.Join(directory, localcluster.CredentialsDirectoryName))))
 	f.writeArchive(filepath.Join(releaseDirectory, *releaseName+".zip"), staging, readsFileName, reads)
+}
+
+// buildFeedBackup returns a file of format version 1 with lines of the organization acme.
+func buildFeedBackup(after, position string, lines ...string) string {
+	var body string
+	for _, line := range lines {
+		body += `{"org":"acme",` + line + `,"position":"` + position + "\"}\n"
+	}
+	return fmt.Sprintf("{\"genswitch_backup\":1,\"after\":%q}\n%s{\"genswitch_backup_end\":%d,\"xxh3\":\"%016x\",\"position\":%q}\n", after, body, len(lines), xxh3.HashString(body), position)
+}
+
+func TestLastLineOfEarlierExportFilesWins(t *testing.T) {
+	const public, reset = `,"body":"ticket","acl":{"version":1,"allow":["everyone"],"deny":[]}`, `,"version":1,"repair":{"count":1,"max_version":10}`
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	full := buildFeedBackup("", "10",
+		`"op":"delete","id":"reused-version","version":8`,
+		`"op":"set_attributes","id":"update-before-put","version":9,"attributes":{"status":"closed"}`, `"op":"put","id":"update-before-put","version":2`+public,
+		`"op":"put","id":"stuck-update","version":2`+public, `"op":"set_attributes","id":"stuck-update","version":5000,"attributes":{}`,
+		`"op":"put","id":"stuck-acl","version":1,"body":"ticket","acl":{"version":5000,"allow":["everyone"],"deny":[]},"acl_past_writes":[{"version":1}]`,
+		`"op":"put","id":"reset-content","version":5000,"deleted_version":3`+public, `"op":"put","id":"reset-acl","version":1`+public,
+		`"op":"put","id":"reset-member","version":1,"body":"ticket","acl":{"version":1,"allow":["everyone"],"deny":["group:g"]}`,
+		`"op":"put","id":"prefixed-group","version":1,"body":"ticket","acl":{"version":1,"allow":["group:group:fin"],"deny":[]}`,
+		`"op":"add_member","group":"group:fin","principal":"user:reader","version":1`)
+	increment := buildFeedBackup("10", "20",
+		`"op":"reset_content","id":"reused-version"`+reset, `"op":"put","id":"reused-version","version":8`+public,
+		`"op":"reset_content","id":"stuck-update"`+reset, `"op":"put","id":"stuck-update","version":3`+public,
+		`"op":"reset_acl","id":"stuck-acl"`+reset, `"op":"put","id":"stuck-acl","version":2,"body":"ticket","acl":{"version":2,"allow":["user:other"],"deny":[]}`,
+		`"op":"reset_content","id":"reset-content"`+reset, `"op":"reset_acl","id":"reset-acl"`+reset, `"op":"reset_member","group":"g","principal":"user:reader"`+reset)
+	f.runClientCommand(0, full+increment, "restore", "-")
+	older := buildFeedBackup("10", "15", `"op":"delete","id":"reused-version","version":9`)
+	require.Contains(t, f.runClientCommand(3, older, "restore", "-"), "it is older")
+	f.runClientCommand(0, "", "restore", "activate")
+	search := recordedRead{Method: http.MethodPost, Path: "/v1/orgs/acme/search", Body: `{"query": "ticket", "user": "reader"}`}
+	expected := map[any]any{"reused-version": 8.0, "update-before-put": 9.0, "stuck-update": 3.0, "prefixed-group": 1.0}
+	require.Equal(t, expected, getHitVersions(f.sendRead(search)))
+
+	// An ordinary write gives each register without a value its next one.
+	f.newOrganization("acme").writeOperations(
+		client.Operation{Op: client.OpPut, Org: "acme", ID: "reset-content", Version: 1, Body: commonTerm},
+		client.Operation{Op: client.OpSetACL, Org: "acme", ID: "reset-acl", Version: 1, Allow: []string{"everyone"}},
+		client.Operation{Op: client.OpRemoveMember, Org: "acme", Group: "g", Principal: "user:reader", Version: 1})
+	expected["reset-content"], expected["reset-acl"], expected["reset-member"] = 1.0, 1.0, 1.0
+	require.Equal(t, expected, getHitVersions(f.sendRead(search)))
 }
