@@ -1,20 +1,13 @@
 package router
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
-	"errors"
 	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
+	"github.com/genswitch/genswitch/internal/router/auth"
 )
 
 // accessRule says which tokens may call an endpoint. The zero value admits none.
@@ -37,102 +30,32 @@ const (
 	accessClusterAdmin
 )
 
-// leaseTimeout keeps the wait for a lease, that for admission and requestTimeout under 10 s together.
-const leaseTimeout = 1400 * time.Millisecond
-
-// rootClaims are those of the token in the credentials directory, which is not in the registry.
-var rootClaims = &pb.TokenClaims{Id: access.RootTokenID, Role: pb.Role_ROLE_ADMIN}
-
-var roleNames = map[pb.Role]string{pb.Role_ROLE_SEARCH: "search", pb.Role_ROLE_WRITE: "write", pb.Role_ROLE_ADMIN: "admin"}
-
 // writeRoleKinds are the bulk operations of the write role. Any other needs the admin role.
 var writeRoleKinds = []pb.OperationKind{kindPut, kindDelete, kindSetAttributes, kindSetACL, kindAwaitText, kindAddMember, kindRemoveMember}
 
-var errUnconfirmedRegistry = apierror.New(apierror.Unavailable, "the router reaches no partition, so it cannot confirm that the token is not revoked")
+// isCheckedByPartitions reports whether each success of e calls a partition, which then checks the token again. e may be nil.
+func (e *endpoint) isCheckedByPartitions() bool {
+	return e != nil && e.pattern != userTokensPattern && (e.access == accessOrgSearch || e.access == accessOrgWrite || e.access == accessBulk)
+}
 
 // authenticateRequest sets x.claims if the signature is valid, even if the token no longer is.
-func (s *server) authenticateRequest(x *exchange) error {
-	scheme, token, _ := strings.Cut(x.request.Header.Get("Authorization"), " ")
-	if token = strings.TrimLeft(token, " "); strings.EqualFold(scheme, "Bearer") {
-		if x.claims = s.signer.VerifyToken(token); x.claims == nil && s.isRootToken(token) {
-			x.claims = rootClaims
-			return s.checkConnectivity(x)
+func authenticateRequest(authorizer *auth.Authorizer, x *exchange) (err error) {
+	if x.claims, err = authorizer.VerifyHeader(x.request.Header.Get("Authorization"), x.startTime); err != nil {
+		return err
+	}
+	if auth.IsRoot(x.claims) {
+		// A cut-off router refuses the root token as quickly as any other. Admin requests pass, since they are needed during an outage.
+		if x.endpoint != nil && x.endpoint.class != classAdmin && authorizer.Lease.IsLost() {
+			return authorizer.WaitForPartition(x.request.Context())
 		}
+		return nil
 	}
-	switch {
-	case x.claims == nil:
-		return apierror.New(apierror.Unauthenticated, "the header Authorization must be \"Bearer\" and a valid token")
-	case access.IsExpired(x.claims, x.startTime):
-		return apierror.New(apierror.Unauthenticated, "token %s expired at %s", x.claims.Id,
-			convertUnixTime(x.claims.ExpiryTime).Format(time.RFC3339))
-	case !s.lease.WaitUntilValid(context.WithoutCancel(x.request.Context()), leaseTimeout):
-		return s.addRefusal(errUnconfirmedRegistry)
+	ctx := context.WithoutCancel(x.request.Context())
+	if !x.endpoint.isCheckedByPartitions() {
+		return authorizer.CheckBehindBarrier(ctx, x.claims)
 	}
-	for {
-		isRevoked, current := s.lease.IsRecentlyRevoked(x.claims), s.watcher.GetMap()
-		if isRevoked || access.IsRevoked(x.claims, current.Encoded) {
-			return apierror.New(apierror.Unauthenticated, "token %s is revoked, or belongs to another cluster", x.claims.Id)
-		}
-		if !access.IsNewerThanMap(x.claims, current.Encoded) {
-			return nil
-		}
-		if err := s.waitForMapOfToken(context.WithoutCancel(x.request.Context()), x.claims); err != nil {
-			return err
-		}
-	}
-}
-
-// waitForMapOfToken fails at once if the control group lacks that map too, as after a restore of its disks.
-func (s *server) waitForMapOfToken(ctx context.Context, claims *pb.TokenClaims) error {
-	ctx, cancel := context.WithTimeout(ctx, leaseTimeout)
-	defer cancel()
-	var isLost atomic.Bool
-	var call sync.WaitGroup
-	call.Go(func() {
-		if reply, err := callControl(ctx, s, pb.ControlClient.GetSequence, &pb.GetSequenceRequest{}); err == nil && reply.MapVersion < claims.MapVersion {
-			isLost.Store(true)
-			cancel()
-		}
-	})
-	var err error
-	for current := s.watcher.GetMap(); err == nil && current.Version < claims.MapVersion; {
-		current, err = s.watcher.FetchNewerMap(ctx, current)
-	}
-	cancel()
-	if call.Wait(); isLost.Load() {
-		return apierror.New(apierror.Unauthenticated, "token %s was created after the copy from which the cluster's disks were restored", claims.Id)
-	} else if err != nil {
-		return apierror.New(apierror.Unavailable, "the router has not received the cluster map with token %s yet", claims.Id)
-	}
-	return nil
-}
-
-var errNoPartition = apierror.New(apierror.Unavailable, "the router reaches no partition that has a majority")
-
-// addRefusal extends an error of a router that reaches no node, if it has no cluster ID, or if the nodes run another version or belong to another cluster or history.
-func (s *server) addRefusal(err error) error {
-	if errors.Is(s.lease.GetRenewalError(), errLostMap) {
-		return apierror.New(apierror.Unavailable, "the router cannot confirm that tokens are not revoked: %v", errLostMap)
-	}
-	if refusal := cmp.Or(s.pool.BindFromCredentials(), s.pool.GetRecentRefusal()); refusal != nil {
-		return apierror.New(apierror.Unavailable, "%s: %v", apierror.Convert(err).Detail, refusal)
-	}
+	x.tokenCheck, err = authorizer.CheckUnderLease(ctx, x.claims)
 	return err
-}
-
-// checkConnectivity makes a cut-off router refuse the root token as quickly as any other. Admin requests pass, since
-// they are needed during an outage.
-func (s *server) checkConnectivity(x *exchange) error {
-	if x.endpoint != nil && x.endpoint.class != classAdmin && s.lease.IsLost() && !s.lease.WaitUntilValid(x.request.Context(), leaseTimeout) {
-		return s.addRefusal(errNoPartition)
-	}
-	return nil
-}
-
-// isRootToken compares digests, so that its duration reveals neither the token nor its length.
-func (s *server) isRootToken(token string) bool {
-	digest := sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(digest[:], s.tokenDigest[:]) == 1
 }
 
 // authorizeRequest needs the parsed URL of x.
@@ -141,44 +64,26 @@ func authorizeRequest(x *exchange, rule accessRule) error {
 	case accessPublic, accessAnyToken:
 		return nil
 	case accessOrgSearch:
-		return checkScope(x.claims, pb.Role_ROLE_SEARCH, x.org)
+		return auth.CheckScope(x.claims, pb.Role_ROLE_SEARCH, x.org)
 	case accessOrgWrite:
-		return checkScope(x.claims, pb.Role_ROLE_WRITE, x.org)
+		return auth.CheckScope(x.claims, pb.Role_ROLE_WRITE, x.org)
 	case accessOrgAdmin:
-		return checkScope(x.claims, pb.Role_ROLE_ADMIN, x.org)
+		return auth.CheckScope(x.claims, pb.Role_ROLE_ADMIN, x.org)
 	case accessBulk:
-		return checkRole(x.claims, pb.Role_ROLE_WRITE)
+		return auth.CheckRole(x.claims, pb.Role_ROLE_WRITE)
 	case accessFeed:
-		return checkScope(x.claims, pb.Role_ROLE_ADMIN, x.query.Get("org"))
+		return auth.CheckScope(x.claims, pb.Role_ROLE_ADMIN, x.query.Get("org"))
 	case accessClusterAdmin:
-		return checkScope(x.claims, pb.Role_ROLE_ADMIN, "")
+		return auth.CheckScope(x.claims, pb.Role_ROLE_ADMIN, "")
 	}
 	return apierror.New(apierror.Forbidden, "the endpoint declares no access rule")
 }
 
-func checkRole(claims *pb.TokenClaims, role pb.Role) error {
-	if claims.Role != role && claims.Role != pb.Role_ROLE_ADMIN {
-		return apierror.New(apierror.Forbidden, "token %s has the role %s, expected %s", claims.Id, roleNames[claims.Role], roleNames[role])
-	}
-	return nil
-}
-
-// checkScope requires all organizations if org is empty.
-func checkScope(claims *pb.TokenClaims, role pb.Role, org string) error {
-	if err := checkRole(claims, role); err != nil || access.CoversOrg(claims, org) {
-		return err
-	}
-	if org == "" {
-		return apierror.New(apierror.Forbidden, "token %s is limited to some organizations, and the request concerns all", claims.Id)
-	}
-	return apierror.New(apierror.Forbidden, "token %s does not cover the organization %q", claims.Id, org)
-}
-
 func (x *exchange) authorizeLine(operation *pb.Operation) error {
 	if slices.Contains(writeRoleKinds, operation.Kind) {
-		return checkScope(x.claims, pb.Role_ROLE_WRITE, operation.Org)
+		return auth.CheckScope(x.claims, pb.Role_ROLE_WRITE, operation.Org)
 	}
-	return checkScope(x.claims, pb.Role_ROLE_ADMIN, operation.Org)
+	return auth.CheckScope(x.claims, pb.Role_ROLE_ADMIN, operation.Org)
 }
 
 // authorizeUser returns the user whose permissions apply to a read. It is empty, which means no
@@ -190,7 +95,7 @@ func (x *exchange) authorizeUser(requested string) (string, error) {
 	case bound != "":
 		return bound, validateUnprefixedID("the token's user", bound)
 	case requested == "" && x.claims.Role != pb.Role_ROLE_ADMIN:
-		return "", newInvalidError("user is required for a token with the role %s", roleNames[x.claims.Role])
+		return "", newInvalidError("user is required for a token with the role %s", auth.RoleNames[x.claims.Role])
 	case requested == "":
 		return "", nil
 	}

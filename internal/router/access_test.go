@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"crypto/sha256"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/access"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
+	"github.com/genswitch/genswitch/internal/router/auth"
 )
 
 // The callers of TestEveryEndpointDeclaresAccess. Its requests name the organization "org".
@@ -67,7 +67,7 @@ func (f *fixture) useClaims(claims *pb.TokenClaims) {
 		require.NoError(f.t, f.server.watcher.OfferMap(next))
 	}
 	var err error
-	f.token, err = f.server.signer.SignClaims(claims)
+	f.token, err = f.server.authorizer.Signer.SignClaims(claims)
 	require.NoError(f.t, err)
 }
 
@@ -90,7 +90,7 @@ func TestEveryEndpointDeclaresAccess(t *testing.T) {
 			}
 		}
 	}
-	if err := authorizeRequest(&exchange{claims: rootClaims}, endpoint{}.access); !apierror.HasCode(err, apierror.Forbidden) {
+	if err := authorizeRequest(&exchange{claims: claimsByCaller["admin"]}, endpoint{}.access); !apierror.HasCode(err, apierror.Forbidden) {
 		t.Errorf("error without a rule is %v, expected forbidden", err)
 	}
 }
@@ -132,15 +132,17 @@ func TestMapBehindAPartitionConfirmsNothing(t *testing.T) {
 	next.Version, next.Configuration.Revision = 3, 1
 	next.Tokens = []*pb.TokenRecord{{Claims: &pb.TokenClaims{Id: "t1"}, RevocationRevision: 1}}
 	require.NoError(t, f.server.watcher.OfferMap(next))
-	f.server.lease.WaitUntilValid(t.Context(), time.Minute)
+	f.server.authorizer.Lease.WaitUntilValid(t.Context(), time.Minute)
 	f.expectProblem("GET /v1/openapi.json", nil, 401, "revoked")
 }
 
 // BenchmarkAuthorization measures what a search pays for its token, with a full registry, and for metrics.
 func BenchmarkAuthorization(b *testing.B) {
-	s := &server{signer: access.NewSigner([]byte("key")), tokenDigest: sha256.Sum256([]byte("ROOT")), metrics: newRouterMetrics(nil),
-		watcher: clustermap.NewWatcher(transporttest.NewNetwork(b).NewPool(), nil, nil), lease: access.NewLease(func(context.Context) error { return nil })}
-	go s.lease.Run(b.Context())
+	network := transporttest.NewNetwork(b)
+	s := &server{metrics: newRouterMetrics(nil), watcher: clustermap.NewWatcher(network.NewPool(), nil, nil)}
+	s.authorizer = auth.NewAuthorizer(network.GetCredentials(), nil, s.watcher, nil)
+	s.authorizer.Lease = access.NewLease(func(context.Context) error { return nil })
+	go s.authorizer.Lease.Run(b.Context())
 	placement := &pb.Placement{NodeIds: []uint64{1}}
 	encoded := &pb.ClusterMap{Version: 1, Nodes: []*pb.NodeInfo{{Id: 1}}, Control: placement}
 	for id := uint32(1); id <= partitionCount; id++ {
@@ -152,14 +154,14 @@ func BenchmarkAuthorization(b *testing.B) {
 		encoded.Tokens = slices.Insert(encoded.Tokens, index, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: id, Role: pb.Role_ROLE_SEARCH, Orgs: []string{"acme"}, User: "u1"}})
 	}
 	require.NoError(b, s.watcher.OfferMap(encoded))
-	userToken, err := s.signer.SignClaims(encoded.Tokens[0].Claims)
+	userToken, err := s.authorizer.Signer.SignClaims(encoded.Tokens[0].Claims)
 	require.NoError(b, err)
 	x := &exchange{request: httptest.NewRequest("POST", "/", nil), org: "acme", endpoint: endpoints[0], startTime: time.Now()}
-	for name, token := range map[string]string{"root": "ROOT", "user": userToken} {
+	for name, token := range map[string]string{"root": network.GetCredentials().AdminToken, "user": userToken} {
 		b.Run(name, func(b *testing.B) {
 			x.request.Header.Set("Authorization", "Bearer "+token)
 			for b.Loop() {
-				if s.authenticateRequest(x) != nil || authorizeRequest(x, accessOrgSearch) != nil {
+				if authenticateRequest(s.authorizer, x) != nil || authorizeRequest(x, accessOrgSearch) != nil {
 					b.Fatal("the request was refused")
 				}
 			}

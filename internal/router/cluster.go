@@ -32,13 +32,13 @@ func (s *server) handleHealth(context.Context, *exchange) (response, error) {
 func (s *server) handleReadiness(ctx context.Context, _ *exchange) (response, error) {
 	current := s.watcher.GetMap()
 	if current == nil {
-		return response{}, s.addRefusal(errNoClusterMap)
+		return response{}, s.authorizer.AddRefusalCause(errNoClusterMap)
 	}
 	if current.Encoded.DeliveredConfiguration == nil {
 		return response{}, apierror.New(apierror.Unavailable, "the partitions are not initialized yet")
 	}
-	if !s.lease.WaitUntilValid(ctx, leaseTimeout) {
-		return response{}, s.addRefusal(errNoPartition)
+	if err := s.authorizer.WaitForPartition(ctx); err != nil {
+		return response{}, err
 	}
 	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId), "history_id": feed.FormatHistoryID(current)}}, nil
 }

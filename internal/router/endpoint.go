@@ -50,6 +50,7 @@ const (
 	generationPattern = "/v1/generations/{name}"
 	restorePattern    = "/v1/restores/{id}"
 	repairsPattern    = "/v1/orgs/{org}/repairs"
+	userTokensPattern = "/v1/orgs/{org}/user-tokens"
 	drainPattern      = "/v1/nodes/{name}/drain"
 )
 
@@ -98,7 +99,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: "/v1/tokens", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCreateToken, maxBodyBytes: maxSearchBodyBytes},
 	{method: "GET", pattern: "/v1/tokens", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleListTokens},
 	{method: "DELETE", pattern: "/v1/tokens/{id}", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleRevokeToken, queryNames: []string{"descendants"}, isLongRunning: true},
-	{method: "POST", pattern: "/v1/orgs/{org}/user-tokens", access: accessOrgSearch, class: classQuery, handle: (*server).handleCreateUserToken, maxBodyBytes: maxSmallBodyBytes},
+	{method: "POST", pattern: userTokensPattern, access: accessOrgSearch, class: classQuery, handle: (*server).handleCreateUserToken, maxBodyBytes: maxSmallBodyBytes},
 	{method: "GET", pattern: "/v1/openapi.json", access: accessAnyToken, class: classQuery, handle: (*server).handleGetOpenAPI},
 
 	{method: "GET", pattern: "/v1/restores", access: accessClusterAdmin, class: classAdmin, handle: handleListRestores},

@@ -23,6 +23,8 @@ type exchange struct {
 	// endpoint is nil for an unknown method or path, and claims without a validly signed token.
 	endpoint *endpoint
 	claims   *pb.TokenClaims
+	// tokenCheck is nil unless partitions must check the token again.
+	tokenCheck *pb.TokenCheck
 	// auditFields are further keys and values for the log of an admin action. They hold no text of users.
 	auditFields []any
 

@@ -145,9 +145,14 @@ func startFixture(t *testing.T, node *fakeNode, generations ...*pb.Generation) *
 	for id, count := uint32(1), cmp.Or(node.partitionCount, partitionCount); id <= count; id++ {
 		encoded.Partitions = append(encoded.Partitions, &pb.PartitionInfo{Id: id, Range: getRangeAmong(id, count), Placement: placement})
 	}
-	f := &fixture{t: t, token: credentials.AdminToken, server: newServer(Config{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}, nil)}
-	t.Cleanup(f.server.close)
+	f := startRouter(t, Config{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, f.server.watcher.OfferMap(encoded))
+	return f
+}
+
+func startRouter(t *testing.T, config Config) *fixture {
+	f := &fixture{t: t, token: config.Credentials.AdminToken, server: newServer(config, nil)}
+	t.Cleanup(f.server.close)
 	httpServer := httptest.NewServer(f.server)
 	t.Cleanup(httpServer.Close)
 	f.url = httpServer.URL

@@ -19,7 +19,7 @@ func TestMapOfAnotherRecoveryConfirmsNothing(t *testing.T) {
 	next := f.server.watcher.GetMap().Encoded.CloneVT()
 	next.Version, next.Configuration.RecoveryNumber = 3, 1
 	require.NoError(t, f.server.watcher.OfferMap(next))
-	require.True(t, f.server.lease.WaitUntilValid(t.Context(), time.Minute))
+	require.True(t, f.server.authorizer.Lease.WaitUntilValid(t.Context(), time.Minute))
 }
 
 func TestFeedRefusesPositionFromBeforeRecovery(t *testing.T) {

@@ -16,7 +16,7 @@ func TestLeaseNeedsNoNewMapIfPartitionListsRevocations(t *testing.T) {
 			return &pb.GetRevisionResponse{ConfigurationRevision: 2, RecentRevocations: recent}, nil
 		}})
 		f.useClaims(claimsByCaller["search"])
-		require.True(t, f.server.lease.WaitUntilValid(t.Context(), 30*time.Second))
+		require.True(t, f.server.authorizer.Lease.WaitUntilValid(t.Context(), 30*time.Second))
 		reply, text := f.sendRequest("GET /v1/openapi.json", nil)
 		require.Equal(t, expectedStatus, reply.StatusCode, "%.200s", text)
 	}

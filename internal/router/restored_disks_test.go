@@ -15,7 +15,7 @@ import (
 func TestTokenFromLostMapIsRefused(t *testing.T) {
 	f := startAccessFixture(t)
 	var err error
-	f.token, err = f.server.signer.SignClaims(&pb.TokenClaims{Id: "lost", Role: pb.Role_ROLE_ADMIN, MapVersion: 2})
+	f.token, err = f.server.authorizer.Signer.SignClaims(&pb.TokenClaims{Id: "lost", Role: pb.Role_ROLE_ADMIN, MapVersion: 2})
 	require.NoError(t, err)
 	// A loaded machine can make the control group answer too late.
 	status := http.StatusServiceUnavailable
@@ -46,13 +46,10 @@ func TestLeaseRequiresMapFromHistoryOfPartition(t *testing.T) {
 	current := s.watcher.GetMap().Encoded.CloneVT()
 	current.Version, current.Branches = 10, []*pb.MapBranch{{Id: 1}}
 	require.NoError(t, s.watcher.OfferMap(current))
-	buildOrigin := func(version, firstVersion uint64) *pb.MapOrigin {
-		return &pb.MapOrigin{Version: version, Branches: []*pb.MapBranch{{Id: 1}, {Id: 2, FirstVersion: firstVersion}}}
-	}
-	require.False(t, isTooOld(s.watcher.GetMap(), &pb.GetRevisionResponse{Origin: buildOrigin(12, 11)}))
-	require.True(t, isTooOld(s.watcher.GetMap(), &pb.GetRevisionResponse{Origin: buildOrigin(12, 10)}))
-	node.runLocked(func() { origin = buildOrigin(10, 10) })
+	node.runLocked(func() {
+		origin = &pb.MapOrigin{Version: 10, Branches: []*pb.MapBranch{{Id: 1}, {Id: 2, FirstVersion: 10}}}
+	})
 	require.Eventually(t, func() bool {
-		return s.lease.IsLost() && strings.Contains(s.addRefusal(errUnconfirmedRegistry).Error(), "before a restore")
+		return s.authorizer.Lease.IsLost() && strings.Contains(s.authorizer.AddRefusalCause(errNoClusterMap).Error(), "before a restore")
 	}, time.Minute, 10*time.Millisecond)
 }

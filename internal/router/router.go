@@ -8,7 +8,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -20,11 +19,11 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/cluster/access"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/load/admission"
+	"github.com/genswitch/genswitch/internal/router/auth"
 	"github.com/genswitch/genswitch/internal/router/compare"
 	"github.com/genswitch/genswitch/internal/router/console"
 	"github.com/genswitch/genswitch/internal/router/ingest"
@@ -112,9 +111,7 @@ type server struct {
 	logger       *slog.Logger
 	auditLogger  *slog.Logger
 	metrics      *routerMetrics
-	tokenDigest  [sha256.Size]byte
-	signer       *access.Signer
-	lease        *access.Lease
+	authorizer   *auth.Authorizer
 	cursors      cursorCodec
 	pool         *transport.Pool
 	watcher      *clustermap.Watcher
@@ -134,10 +131,8 @@ type server struct {
 func newServer(config Config, batchClock *batching.Clock) *server {
 	s := &server{
 		logger:       config.Logger,
-		tokenDigest:  sha256.Sum256([]byte(config.Credentials.AdminToken)),
 		auditLogger:  cmp.Or(config.AuditLogger, config.Logger),
 		metrics:      newRouterMetrics(config.Metrics),
-		signer:       access.NewSigner(config.Credentials.DeriveSecret("token signature")),
 		cursors:      newCursorCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption")),
 		pool:         transport.NewPool(config.Credentials),
 		sample:       compare.NewSample(),
@@ -150,14 +145,14 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 	s.watcher.SupersedeMap = func(ctx context.Context, lost *pb.ClusterMap) { _ = s.supersedeMap(ctx, lost) } // The watcher repeats the call.
 	s.dispatcher = dispatch.New(s.pool, s.getMap)
 	s.writer = ingest.NewWriter(ingest.Config{Dispatcher: s.dispatcher, WaitForMap: s.waitForMap, LearnSplits: s.learnSplits})
-	s.lease = access.NewLease(s.confirmRegistry)
+	s.authorizer = auth.NewAuthorizer(config.Credentials, s.pool, s.watcher, s.dispatcher)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopWatcher = cancel
 	s.largeRequests = make(chan struct{}, 1)
 	s.background.Go(func() { s.watcher.Run(ctx) })
 	s.background.Go(func() { s.reportOvertakenMaps(ctx) })
 	s.background.Go(func() { s.runMirror(ctx) })
-	s.background.Go(func() { s.lease.Run(ctx) })
+	s.background.Go(func() { s.authorizer.Lease.Run(ctx) })
 	return s
 }
 
@@ -201,7 +196,7 @@ func (s *server) handleRequest(x *exchange) (response, error) {
 		x.request = x.request.WithContext(ctx)
 	}
 	if x.endpoint = endpoint; endpoint == nil || endpoint.access != accessPublic {
-		if err := s.authenticateRequest(x); err != nil {
+		if err := authenticateRequest(s.authorizer, x); err != nil {
 			return response{}, err
 		}
 	}
@@ -246,7 +241,7 @@ func (s *server) runHandler(x *exchange, endpoint *endpoint) (response, error) {
 			return response{}, err
 		}
 	}
-	ctx := dispatch.WithWaitLimit(x.request.Context(), x.isClassHalfFree)
+	ctx := dispatch.WithWaitLimit(transport.WithTokenCheck(x.request.Context(), x.tokenCheck), x.isClassHalfFree)
 	if !endpoint.isLongRunning {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, requestTimeout)
@@ -267,7 +262,7 @@ func (s *server) waitForMap(ctx context.Context) (*clustermap.Map, error) {
 	defer cancel()
 	current, err := s.watcher.WaitForMap(ctx, 0)
 	if err != nil {
-		return nil, s.addRefusal(errNoClusterMap)
+		return nil, s.authorizer.AddRefusalCause(errNoClusterMap)
 	}
 	return current, nil
 }

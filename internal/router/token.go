@@ -17,6 +17,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
+	"github.com/genswitch/genswitch/internal/router/auth"
 )
 
 const (
@@ -45,7 +46,7 @@ func convertUnixTime(seconds int64) time.Time { return time.Unix(seconds, 0).UTC
 
 func formatToken(record *pb.TokenRecord) *api.AccessToken {
 	claims := record.Claims
-	formatted := &api.AccessToken{ID: claims.Id, Name: record.Name, Role: roleNames[claims.Role], Orgs: claims.Orgs, User: claims.User,
+	formatted := &api.AccessToken{ID: claims.Id, Name: record.Name, Role: auth.RoleNames[claims.Role], Orgs: claims.Orgs, User: claims.User,
 		Attributes: claims.Attributes, State: "active", CreatedBy: record.CreatorId, CreatedAt: convertUnixTime(record.CreationTime)}
 	if claims.ExpiryTime != 0 {
 		formatted.ExpiresAt = convertUnixTime(claims.ExpiryTime)
@@ -74,7 +75,7 @@ func (x *exchange) computeExpiryTime(ttlSeconds *int64, maxTTL time.Duration) (i
 // buildClaims refuses an empty orgs or user, which would otherwise widen the scope silently.
 func (body *createTokenJSON) buildClaims() (*pb.TokenClaims, error) {
 	claims := &pb.TokenClaims{Id: access.GenerateTokenID(), Orgs: slices.Compact(slices.Sorted(slices.Values(body.Orgs))), User: getValue(body.User)}
-	for role, name := range roleNames {
+	for role, name := range auth.RoleNames {
 		if name == body.Role {
 			claims.Role = role
 		}
@@ -162,7 +163,7 @@ func (s *server) handleCreateUserToken(_ context.Context, x *exchange) (response
 
 func (s *server) buildTokenResponse(record *pb.TokenRecord) (_ response, err error) {
 	body := formatToken(record)
-	body.Token, err = s.signer.SignClaims(record.Claims)
+	body.Token, err = s.authorizer.Signer.SignClaims(record.Claims)
 	return response{status: http.StatusCreated, body: body}, err
 }
 
@@ -181,7 +182,7 @@ func (s *server) handleListTokens(ctx context.Context, _ *exchange) (response, e
 
 // handleRevokeToken returns 200 only after every lease that predates the revocation has expired.
 func (s *server) handleRevokeToken(ctx context.Context, x *exchange) (response, error) {
-	if x.id == rootClaims.Id {
+	if x.id == access.RootTokenID {
 		return response{}, newInvalidError("token %s is not in the registry: replace admin-token in the credentials and restart the routers", x.id)
 	}
 	includesDescendants, err := x.getQueryBoolean("descendants")

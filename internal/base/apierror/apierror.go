@@ -53,6 +53,9 @@ const (
 	HedgeExpired Code = "hedge_expired"
 )
 
+// RegistryOutdated means that a partition no longer lists all revocations since the router checked the token.
+const RegistryOutdated Code = "registry_outdated"
+
 // CommandExpired means that this attempt of a control command changed nothing, but that an earlier one may have.
 const CommandExpired Code = "command_expired"
 

@@ -31,6 +31,7 @@ func (m *MultiplexedCall) CloneVT() *MultiplexedCall {
 	r.ForwardNodeId = m.ForwardNodeId
 	r.ForwardTraffic = m.ForwardTraffic
 	r.BatchIntervalMicroseconds = m.BatchIntervalMicroseconds
+	r.TokenCheck = m.TokenCheck.CloneVT()
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -96,6 +97,9 @@ func (this *MultiplexedCall) EqualVT(that *MultiplexedCall) bool {
 		return false
 	}
 	if this.BatchIntervalMicroseconds != that.BatchIntervalMicroseconds {
+		return false
+	}
+	if !this.TokenCheck.EqualVT(that.TokenCheck) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -165,6 +169,18 @@ func (m *MultiplexedCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokenCheck != nil {
+		size, err := m.TokenCheck.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.BatchIntervalMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchIntervalMicroseconds))
@@ -299,6 +315,10 @@ func (m *MultiplexedCall) SizeVT() (n int) {
 	}
 	if m.BatchIntervalMicroseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchIntervalMicroseconds))
+	}
+	if m.TokenCheck != nil {
+		l = m.TokenCheck.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -510,6 +530,42 @@ func (m *MultiplexedCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenCheck", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TokenCheck == nil {
+				m.TokenCheck = &TokenCheck{}
+			}
+			if err := m.TokenCheck.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -568,6 +568,59 @@ func (x *GetRevisionResponse) GetOrigin() *MapOrigin {
 	return nil
 }
 
+// A router has found that no configuration up to revision revokes the token of a request.
+type TokenCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenCheck) Reset() {
+	*x = TokenCheck{}
+	mi := &file_token_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenCheck) ProtoMessage() {}
+
+func (x *TokenCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_token_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenCheck.ProtoReflect.Descriptor instead.
+func (*TokenCheck) Descriptor() ([]byte, []int) {
+	return file_token_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TokenCheck) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *TokenCheck) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
@@ -611,7 +664,11 @@ const file_token_proto_rawDesc = "" +
 	"\x16configuration_revision\x18\x01 \x01(\x04R\x15configurationRevision\x12'\n" +
 	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\x12N\n" +
 	"\x12recent_revocations\x18F \x01(\v2\x1f.genswitch.v1.RecentRevocationsR\x11recentRevocations\x12/\n" +
-	"\x06origin\x18G \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin*M\n" +
+	"\x06origin\x18G \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin\"C\n" +
+	"\n" +
+	"TokenCheck\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision*M\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_SEARCH\x10\x01\x12\x0e\n" +
@@ -633,7 +690,7 @@ func file_token_proto_rawDescGZIP() []byte {
 }
 
 var file_token_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_token_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_token_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_token_proto_goTypes = []any{
 	(Role)(0),                   // 0: genswitch.v1.Role
 	(*TokenClaims)(nil),         // 1: genswitch.v1.TokenClaims
@@ -644,8 +701,9 @@ var file_token_proto_goTypes = []any{
 	(*RevokeTokenResponse)(nil), // 6: genswitch.v1.RevokeTokenResponse
 	(*GetRevisionRequest)(nil),  // 7: genswitch.v1.GetRevisionRequest
 	(*GetRevisionResponse)(nil), // 8: genswitch.v1.GetRevisionResponse
-	(*RecentRevocations)(nil),   // 9: genswitch.v1.RecentRevocations
-	(*MapOrigin)(nil),           // 10: genswitch.v1.MapOrigin
+	(*TokenCheck)(nil),          // 9: genswitch.v1.TokenCheck
+	(*RecentRevocations)(nil),   // 10: genswitch.v1.RecentRevocations
+	(*MapOrigin)(nil),           // 11: genswitch.v1.MapOrigin
 }
 var file_token_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.TokenClaims.role:type_name -> genswitch.v1.Role
@@ -653,8 +711,8 @@ var file_token_proto_depIdxs = []int32{
 	2,  // 2: genswitch.v1.ListTokensResponse.tokens:type_name -> genswitch.v1.TokenRecord
 	2,  // 3: genswitch.v1.RevokeTokenResponse.record:type_name -> genswitch.v1.TokenRecord
 	2,  // 4: genswitch.v1.RevokeTokenResponse.possible_descendants:type_name -> genswitch.v1.TokenRecord
-	9,  // 5: genswitch.v1.GetRevisionResponse.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	10, // 6: genswitch.v1.GetRevisionResponse.origin:type_name -> genswitch.v1.MapOrigin
+	10, // 5: genswitch.v1.GetRevisionResponse.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	11, // 6: genswitch.v1.GetRevisionResponse.origin:type_name -> genswitch.v1.MapOrigin
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -674,7 +732,7 @@ func file_token_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_token_proto_rawDesc), len(file_token_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

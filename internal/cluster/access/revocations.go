@@ -3,6 +3,7 @@ package access
 import (
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -30,7 +31,33 @@ func RecordRevocations(next *pb.ClusterMap, previous *pb.Configuration) {
 // SetRecentRevocations lets a confirmation add the revocations that the registry lacks. recent may be nil.
 func (l *Lease) SetRecentRevocations(recent *pb.RecentRevocations) { l.recentRevocations.Store(recent) }
 
-// IsRecentlyRevoked reports whether the last SetRecentRevocations listed the token. The caller must read the registry afterward.
-func (l *Lease) IsRecentlyRevoked(claims *pb.TokenClaims) bool {
-	return slices.ContainsFunc(l.recentRevocations.Load().GetRevocations(), func(revocation *pb.Revocation) bool { return revocation.TokenId == claims.Id })
+// GetRecentRevocations returns the argument of the last SetRecentRevocations. The caller must read the registry afterward.
+func (l *Lease) GetRecentRevocations() *pb.RecentRevocations { return l.recentRevocations.Load() }
+
+// IsRevokedAfter reports whether recent lists the token above revision.
+func IsRevokedAfter(tokenID string, revision uint64, recent *pb.RecentRevocations) bool {
+	for _, revocation := range slices.Backward(recent.GetRevocations()) {
+		if revocation.Revision <= revision {
+			break
+		} else if revocation.TokenId == tokenID {
+			return true
+		}
+	}
+	return false
+}
+
+// NewRevokedError returns the refusal of a token that the registry does not have as valid.
+func NewRevokedError(tokenID string) error {
+	return apierror.New(apierror.Unauthenticated, "token %s is revoked, or belongs to another cluster", tokenID)
+}
+
+// CompleteTokenCheck extends a router's check to the revocations in a partition's configuration.
+func CompleteTokenCheck(check *pb.TokenCheck, configuration *pb.Configuration) error {
+	recent := configuration.GetRecentRevocations()
+	if IsRevokedAfter(check.TokenId, check.Revision, recent) {
+		return NewRevokedError(check.TokenId)
+	} else if check.Revision < recent.GetBaseRevision() {
+		return apierror.New(apierror.RegistryOutdated, "the router checked token %s at revision %d, expected at least %d", check.TokenId, check.Revision, recent.BaseRevision)
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -26,8 +27,17 @@ func TestEveryRevocationAfterBaseRevisionIsListed(t *testing.T) {
 		require.LessOrEqual(t, len(recent.Revocations), maxRecentRevocationCount)
 		lease.SetRecentRevocations(recent)
 		for _, record := range m.Tokens {
-			require.True(t, record.RevocationRevision <= recent.BaseRevision || lease.IsRecentlyRevoked(record.Claims), record)
+			require.True(t, record.RevocationRevision <= recent.BaseRevision || IsRevokedAfter(record.Claims.Id, 0, lease.GetRecentRevocations()), record)
 		}
-		require.False(t, lease.IsRecentlyRevoked(&pb.TokenClaims{Id: "other"}))
+		require.False(t, IsRevokedAfter("other", 0, lease.GetRecentRevocations()))
 	}
+}
+
+func TestPartitionCompletesTheCheckOfARouter(t *testing.T) {
+	configuration := &pb.Configuration{RecentRevocations: &pb.RecentRevocations{
+		BaseRevision: 5, Revocations: []*pb.Revocation{{TokenId: "a", Revision: 6}, {TokenId: "b", Revision: 8}},
+	}}
+	require.True(t, apierror.HasCode(CompleteTokenCheck(&pb.TokenCheck{TokenId: "a", Revision: 5}, configuration), apierror.Unauthenticated))
+	require.True(t, apierror.HasCode(CompleteTokenCheck(&pb.TokenCheck{TokenId: "c", Revision: 4}, configuration), apierror.RegistryOutdated))
+	require.NoError(t, CompleteTokenCheck(&pb.TokenCheck{TokenId: "c", Revision: 5}, configuration))
 }

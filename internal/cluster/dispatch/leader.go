@@ -22,7 +22,7 @@ const lookupInterval = 200 * time.Millisecond
 const confirmationTimeout = 4 * time.Second
 
 // CallLeader runs an idempotent write on the leader of a partition, following leader changes. The
-// error is an *apierror.Error, and never Overloaded after an attempt whose outcome is unknown.
+// error is an *apierror.Error, and never Overloaded or Unauthenticated after an attempt whose outcome is unknown.
 func CallLeader[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID, traffic transport.Traffic,
 	call func(context.Context, pb.DataClient) (Reply, error),
 ) (Reply, error) {
@@ -108,7 +108,7 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 			case apierror.Unavailable:
 				outcomeUnknown, c.unavailablePath = true, result.path
 			case apierror.NotLeader, apierror.ReplicaNotReady:
-			case apierror.Overloaded:
+			case apierror.Unauthenticated, apierror.Overloaded:
 				if outcomeUnknown || len(c.running) > 0 {
 					return none, apierror.New(apierror.Unavailable, "an earlier attempt's outcome is unknown, and the retry was refused: %s", result.err.Detail)
 				}

@@ -47,7 +47,7 @@ func (c *multiplexedConnection) Invoke(ctx context.Context, method string, reque
 	return c.sendCall(ctx, &pb.MultiplexedCall{Method: method}, typedRequest, response.(Message))
 }
 
-// sendCall completes call with request and the deadline of ctx.
+// sendCall completes call with request, and the deadline and the token check of ctx.
 func (c *multiplexedConnection) sendCall(ctx context.Context, call *pb.MultiplexedCall, request, response Message) error {
 	err := ctx.Err()
 	if err != nil {
@@ -59,6 +59,7 @@ func (c *multiplexedConnection) sendCall(ctx context.Context, call *pb.Multiplex
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		call.TimeoutNanoseconds = int64(max(time.Until(deadline), 1))
 	}
+	call.TokenCheck = GetTokenCheck(ctx)
 	interval := c.pool.batchPolicy.RecordCall()
 	c.pool.batchClock.RequestInterval(interval)
 	call.BatchIntervalMicroseconds = uint32(interval.Microseconds())

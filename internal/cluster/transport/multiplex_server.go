@@ -82,7 +82,7 @@ func (e *exchange) startCalls(messages [][]byte) error {
 			continue
 		}
 		e.batchClock.RequestInterval(time.Duration(call.BatchIntervalMicroseconds) * time.Microsecond)
-		running := e.registerCall(e.link.ctx, call)
+		running := e.registerCall(WithTokenCheck(e.link.ctx, call.TokenCheck), call)
 		select {
 		case e.calls <- running:
 		default:

@@ -41,6 +41,8 @@ type replica struct {
 	lags       lagReports
 	// visibleIndex is that of the last record whose changes a read may have seen.
 	visibleIndex atomic.Uint64
+	// barrierTerm is the last term in which checkTokenOnLeader has passed a read barrier.
+	barrierTerm atomic.Uint64
 	// hasFailedErasure is set by a failed write with an erasure, and cleared by announceFailedErasures.
 	hasFailedErasure atomic.Bool
 }

@@ -187,7 +187,7 @@ func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, readE
 	if fault.IsPlanted(fault.SkipReadBarrier) || IsCorruption(readErr) || apierror.HasCode(readErr, apierror.Overloaded) || apierror.HasCode(readErr, apierror.ReplicaNotReady) {
 		return readErr
 	}
-	return cmp.Or(group.ConfirmState(ctx, r.visibleIndex.Load()), readErr)
+	return cmp.Or(group.ConfirmState(ctx, r.visibleIndex.Load()), r.checkToken(ctx), readErr)
 }
 
 func (s *Service) waitForReadBarriers(ctx context.Context, groups ...*changelog.Group) error {

@@ -60,6 +60,9 @@ func fillResults(results, logged []*pb.WriteResult) []*pb.WriteResult {
 // writeOperations truncates request.Operations at maxRecordACLBytes.
 func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
 	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.WriteResponse, error) {
+		if err := r.checkTokenOnLeader(ctx, group); err != nil {
+			return nil, err
+		}
 		if current := r.state.Load(); current != nil {
 			r.membershipHold.waitForHold(ctx, current.keys, request.Operations)
 		}
