@@ -18,11 +18,13 @@ type Replica struct {
 	Healthy bool   `json:"healthy"`
 	NodeID  string `json:"node_id"`
 	// State is "leader", "follower", "leaderless", "learner", "reconfiguring", "lagging", "indexing",
-	// "disconnected", "diverged", "unproven", "missing" or "unreachable".
+	// "disconnected", "diverged", "inconsistent", "unproven", "missing" or "unreachable".
 	State        string `json:"state"`
 	AppliedIndex uint64 `json:"applied_index"`
 	// AwaitedNodes are the voters that an unproven replica waits for.
 	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
+	// AuditFailure is what the last periodic audit of an inconsistent replica has found.
+	AuditFailure string `json:"audit_failure,omitempty"`
 }
 
 // Partition is one range of the key space.
@@ -31,7 +33,7 @@ type Partition struct {
 	// Leader is the address of the leader, or empty.
 	Leader   string    `json:"leader"`
 	Replicas []Replica `json:"replicas"`
-	// Readers are the addresses of the read-only replicas of a hot partition. One that has diverged is in Replicas instead.
+	// Readers are the addresses of the read-only replicas of a hot partition. One that is diverged or inconsistent is in Replicas instead.
 	Readers []string `json:"readers,omitempty"`
 	// MoveTarget is the address of a replica that is being created.
 	MoveTarget string `json:"move_target,omitempty"`

@@ -13,7 +13,7 @@ Fencing removes the known causes. Detection is for the unknown ones: a machine r
 | A hash chain over the store's batches | Changes with the store's layout, so an upgrade that replays a log tail would raise a false alarm. |
 | **A hash chain over each record's index, bytes and write results** | One XXH3 of the record. Snapshots and splits pass it on as 8 bytes. |
 
-The chain misses a register that changes without a record, until a write's result depends on it. Checksums and the gate cover that.
+The chain misses a register that changes without a record, until a write's result depends on it. Checksums, the gate and the [periodic audit](periodic-audit.md) cover that.
 
 ## Who compares
 

@@ -27,6 +27,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} wait for a missing or old disk. Start that node, or run the `genswitch recover` command that `genswitch cluster` prints."}
+      - alert: GenswitchAuditFailed
+        expr: increase(genswitch_node_audits_total{result="failed"}[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "An audit on {{ $labels.instance }} has found data that differs. Its log names the partition."}
       - alert: GenswitchGenerationLagging
         expr: max by (generation) (genswitch_generation_lag_seconds) > 5 and on (generation) genswitch_generation_state{state=~"active|ready"}
         for: 2m

@@ -22,6 +22,18 @@ tests:
       - eval_time: 16m
         alertname: GenswitchBuildStalled
         exp_alerts: [{exp_labels: {generation: g2, severity: warning}, exp_annotations: {summary: The build of g2 makes no progress.}}]
+  - name: one failed audit alerts for an hour
+    interval: 1m
+    input_series:
+      - {series: 'genswitch_node_audits_total{instance="a",result="failed"}', values: 0x5 1x90}
+      - {series: 'genswitch_node_audits_total{instance="b",result="passed"}', values: 0+1x90}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: GenswitchAuditFailed
+        exp_alerts:
+          - exp_labels: {instance: a, result: failed, severity: critical}
+            exp_annotations: {summary: An audit on a has found data that differs. Its log names the partition.}
+      - {eval_time: 80m, alertname: GenswitchAuditFailed}
   - name: a build stalls if it never catches up
     interval: 1m
     input_series:

@@ -61,6 +61,9 @@ func formatGroup(name string, group client.Partition) []string {
 		if len(replica.AwaitedNodes) > 0 {
 			cell += " (waits for " + strings.Join(replica.AwaitedNodes, ", ") + ")"
 		}
+		if replica.AuditFailure != "" {
+			cell += " (" + replica.AuditFailure + ")"
+		}
 		row = append(row, cell)
 	}
 	for _, address := range group.Readers {

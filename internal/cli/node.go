@@ -3,11 +3,13 @@ package cli
 import (
 	"cmp"
 	"path/filepath"
+	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/internal/node"
+	"github.com/genswitch/genswitch/internal/node/replica"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
 )
 
@@ -17,6 +19,7 @@ func newNodeCommand() *cobra.Command {
 	var dataDirectory, markDirectory, zone string
 	var logRetentionMiB, snapshotMiBPerSecond int
 	var resultCacheMiB uint32
+	var auditInterval time.Duration
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one data node",
@@ -24,6 +27,9 @@ func newNodeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := checkPositiveFlags(command, "log-retention-mib", "snapshot-mib-per-second"); err != nil {
 				return err
+			}
+			if auditInterval < time.Second {
+				return newUsageError("--audit-interval %s: expected at least 1s", auditInterval)
 			}
 			advertised := string(cmp.Or(advertise, flags.listen))
 			if parseHostIP(advertised).IsUnspecified() {
@@ -54,6 +60,7 @@ func newNodeCommand() *cobra.Command {
 					Logger:        environment.logger,
 					Metrics:       environment.metrics,
 					Zone:          zone,
+					AuditInterval: auditInterval,
 
 					SnapshotBytesPerSecond: int64(snapshotMiBPerSecond) << 20,
 					LogRetentionBytes:      int64(logRetentionMiB) << 20,
@@ -70,6 +77,7 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().Uint32Var(&resultCacheMiB, "result-cache-mib", query.DefaultCacheBytes>>20, "size of the cache of search responses; 0 disables it")
 	command.Flags().StringVar(&zone, "zone", "", "`NAME` of the node's failure domain; the replicas of a partition go to different ones")
 	command.Flags().IntVar(&snapshotMiBPerSecond, "snapshot-mib-per-second", 0, "limit on the snapshots that the node sends to new replicas (default 128)")
+	command.Flags().DurationVar(&auditInterval, "audit-interval", replica.DefaultAuditInterval, "time between two comparisons of the replicas of each partition that the node leads")
 	markFlagsRequired(command, "data-dir")
 	command.AddCommand(newNodeDrainCommand())
 	return command

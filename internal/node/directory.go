@@ -152,12 +152,16 @@ func (d *dataDirectory) discardCorruptState(markDirectory string) error {
 		return err
 	}
 	if err == nil {
-		err = statefile.Write(d.filesystem, filepath.Join(d.root, discardedName, salvagedLogName), salvagedLogMagic, salvaged)
+		err = d.saveSalvagedLog(salvaged)
 	}
 	if err != nil {
 		d.logger.Warn("cannot salvage the log: other voters must not reboot until this node is replaced", "error", err)
 	}
 	return nil
+}
+
+func (d *dataDirectory) saveSalvagedLog(salvaged *pb.RaftSalvagedLog) error {
+	return statefile.Write(d.filesystem, filepath.Join(d.root, discardedName, salvagedLogName), salvagedLogMagic, salvaged)
 }
 
 // loadSalvagedLog returns nil if there is none, or if it is unreadable.

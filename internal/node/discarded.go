@@ -7,12 +7,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica"
 )
 
 // discardedCheckInterval separates the rounds of calls to all nodes while data is discarded.
@@ -21,12 +24,19 @@ const discardedCheckInterval = time.Second
 // discardedRetryInterval follows a failure to list or delete discarded data.
 const discardedRetryInterval = 5 * time.Second
 
+const (
+	// redactionInterval separates the calls for the other nodes' erasures.
+	redactionInterval = 5 * time.Second
+	// redactionRetryInterval is long, since damage makes every attempt fail.
+	redactionRetryInterval = time.Minute
+)
+
 // unknownNodeID stands for a discarded identity whose file is unreadable, so that it may be any node.
 const unknownNodeID clustermap.NodeID = 0
 
 // deleteDiscardedOnceUnneeded frees the data of earlier identities once no group can need it. It must
 // return before the member's own identity is discarded, which uses the same directory.
-func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context) {
+func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context, keepRedacted func(context.Context)) {
 	ids, err := m.directory.listDiscardedIdentities()
 	for m.waitForDeletionRetry(ctx, err) {
 		ids, err = m.directory.listDiscardedIdentities()
@@ -34,14 +44,43 @@ func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	for m.mayNeedDiscardedData(ctx, ids) {
-		if !ctxtime.TrySleep(ctx, discardedCheckInterval) {
-			return
-		}
+	if !m.keepDiscardedWhileNeeded(ctx, ids, keepRedacted) {
+		return
 	}
 	err = m.directory.deleteDiscardedState()
 	for m.waitForDeletionRetry(ctx, err) {
 		err = m.directory.deleteDiscardedState()
+	}
+}
+
+// keepDiscardedWhileNeeded runs keepRedacted meanwhile. It returns false if ctx ends first.
+func (m *member) keepDiscardedWhileNeeded(ctx context.Context, ids []clustermap.NodeID, keepRedacted func(context.Context)) bool {
+	var redactor sync.WaitGroup
+	defer redactor.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	startRedactor := sync.OnceFunc(func() { redactor.Go(func() { keepRedacted(ctx) }) })
+	for m.mayNeedDiscardedData(ctx, ids) {
+		if startRedactor(); !ctxtime.TrySleep(ctx, discardedCheckInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+// keepDiscardedRedacted deletes erased organizations from the discarded data, until ctx ends.
+func (m *member) keepDiscardedRedacted(ctx context.Context) {
+	redactor := m.replicas.NewRedactor()
+	var retryTime time.Time
+	for ctxtime.TrySleep(ctx, redactionInterval) {
+		if !redactor.FetchErasures(ctx) && (retryTime.IsZero() || time.Now().Before(retryTime)) {
+			continue
+		}
+		retryTime = time.Time{}
+		if err := m.directory.redactDiscardedState(ctx, redactor); err != nil && ctx.Err() == nil {
+			m.Logger.Warn("erased data may remain in the data of earlier identities", "error", err)
+			retryTime = time.Now().Add(redactionRetryInterval)
+		}
 	}
 }
 
@@ -74,21 +113,41 @@ func (m *member) mayNeedDiscardedData(ctx context.Context, ids []clustermap.Node
 		slices.ContainsFunc(current.Nodes, func(node clustermap.Node) bool { return mayBeDiscarded(node.ID) && descriptions[node.ID] == nil })
 }
 
-// listDiscardedIdentities returns fs.ErrNotExist if nothing is discarded.
-func (d *dataDirectory) listDiscardedIdentities() (ids []clustermap.NodeID, _ error) {
+// listDiscardedStates returns the path of each former state directory, or fs.ErrNotExist if nothing is discarded.
+func (d *dataDirectory) listDiscardedStates() (paths []string, _ error) {
 	parent := filepath.Join(d.root, discardedName)
 	names, err := d.filesystem.List(parent)
 	for _, name := range names {
-		if _, err := strconv.Atoi(name); err != nil {
-			continue
+		if _, err := strconv.Atoi(name); err == nil {
+			paths = append(paths, filepath.Join(parent, name))
 		}
+	}
+	return paths, err
+}
+
+// listDiscardedIdentities returns fs.ErrNotExist if nothing is discarded.
+func (d *dataDirectory) listDiscardedIdentities() (ids []clustermap.NodeID, _ error) {
+	paths, err := d.listDiscardedStates()
+	for _, path := range paths {
 		identity := &pb.NodeIdentity{}
-		if statefile.Read(d.filesystem, filepath.Join(parent, name, identityFileName), identityMagic, identity) != nil {
+		if statefile.Read(d.filesystem, filepath.Join(path, identityFileName), identityMagic, identity) != nil {
 			identity.NodeId = uint64(unknownNodeID)
 		}
 		ids = append(ids, clustermap.NodeID(identity.NodeId))
 	}
 	return ids, err
+}
+
+func (d *dataDirectory) redactDiscardedState(ctx context.Context, redactor *replica.Redactor) error {
+	paths, err := d.listDiscardedStates()
+	if salvaged := d.loadSalvagedLog(); changelog.RedactSalvagedLog(salvaged, redactor.RedactEntry) {
+		err = errors.Join(err, d.saveSalvagedLog(salvaged))
+	}
+	for _, path := range paths {
+		log := changelog.DiscardedLog{FS: d.filesystem, Directory: filepath.Join(path, logName)}
+		err = errors.Join(err, redactor.RedactIdentity(ctx, filepath.Join(path, replicasName), log))
+	}
+	return err
 }
 
 func (d *dataDirectory) deleteDiscardedState() error {

@@ -52,7 +52,7 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 	tasks.Go(func() { cancel(m.keepTablesVerified(ctx)) })
 	tasks.Go(func() { m.keepMapSaved(ctx) })
 	tasks.Go(func() { keepNodesConnected(ctx, m.pool, m.listRemoteLeaders) })
-	tasks.Go(func() { m.deleteDiscardedOnceUnneeded(ctx) })
+	tasks.Go(func() { m.deleteDiscardedOnceUnneeded(ctx, m.keepDiscardedRedacted) })
 
 	for followedVersion := uint64(0); ctx.Err() == nil; {
 		current, mapChanged := m.watcher.SubscribeToMap()

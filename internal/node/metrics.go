@@ -41,6 +41,7 @@ var (
 	budgetGauge        = describeMetric("node_background_budget_bytes_per_second", "Bandwidth that background work may use.", "resource")
 	waitGauge          = describeMetric("node_log_wait_seconds", "Mean wait of small requests for the log or the read barrier in the last 100 ms.")
 	spentCounter       = describeMetric("node_background_spent_bytes_total", "Part of that budget spent since the node started.", "class")
+	auditCounter       = describeMetric("node_audits_total", "Periodic audits of this node's replicas. A failed one has found a difference.", "result")
 	windowGauge        = describeMetric("node_write_window_bytes", "Cost of the large records that may be in flight.")
 	workerLimitGauge   = describeMetric("node_worker_limit", "Worker processes that a build may run.")
 	controlLeaderGauge = describeMetric("control_leader", "1 on the leader of the control group, which alone reports the cluster and its generations.")
@@ -161,6 +162,9 @@ func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, curre
 	for class, byteCount := range load.SpentBytes {
 		sink <- prometheus.MustNewConstMetric(spentCounter, prometheus.CounterValue, float64(byteCount), pressure.Class(class).String())
 	}
+	passedCount, failedCount := c.replicas.GetAuditCounts()
+	sink <- prometheus.MustNewConstMetric(auditCounter, prometheus.CounterValue, float64(passedCount), "passed")
+	sink <- prometheus.MustNewConstMetric(auditCounter, prometheus.CounterValue, float64(failedCount), "failed")
 	sink.emitGauge(windowGauge, load.WindowBytes)
 	sink.emitGauge(workerLimitGauge, float64(load.WorkerLimit))
 	var paging float64

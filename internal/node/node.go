@@ -48,6 +48,8 @@ type Config struct {
 	ResultCacheBytes uint64
 	// SnapshotBytesPerSecond limits what the node sends to new replicas. 0 means changelog's default.
 	SnapshotBytesPerSecond int64
+	// AuditInterval separates the periodic audits of a partition. 0 means replica.DefaultAuditInterval.
+	AuditInterval time.Duration
 	// Zone names the node's failure domain, or is empty.
 	Zone string
 	// Listen is a TCP address. Without a host, it is on loopback.

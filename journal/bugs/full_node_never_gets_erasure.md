@@ -10,7 +10,7 @@
 range. If it has missed one, it asks its leader to recreate it. The leader removes it only while the others are a healthy majority with space, and the
 empty successor gets a snapshot once that fits.
 
-**Test.** `TestFullNodeFreesDroppedGenerationAndErasedOrg` and `TestFullReplicaIsRecreatedOnlyIfNoMajorityNeedsIt`.
+**Test.** `TestFullNodeFreesDroppedGenerationAndErasedOrg`. [Redaction](../missed-erasures.md) has since replaced the recreation.
 
 **Cost.** The partition has two voters until the snapshot fits or the replica has moved. Before, the full node could stand in for a failed one if its
 backlog fitted in half of the reserve. A node without any free byte needs [its ballast](erasure_waits_for_disk_without_free_byte.md) to record the removal.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a leader refuses permission changes, and yields to any voter with more space. At a start, a ballast file without blocks counts as 32 MiB freed. A replica that receives entries reports its level.
 
-**Test.** `TestLeaderWithSpaceOnlyForErasuresRefusesPermissionChangesAndYields`, `TestOnlyAnErasureReservesTheBallastAcrossRestarts` and `TestRequestForRecreationHidesNoReservedSpaceOfNeededReplica`.
+**Test.** `TestLeaderWithSpaceOnlyForErasuresRefusesPermissionChangesAndYields` and `TestStartOnFullDiskKeepsTheErasureBallastAndReservesNothing`.
 
 **Cost.** Revocations get 429 until that leader has yielded.

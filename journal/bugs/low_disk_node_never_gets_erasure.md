@@ -10,6 +10,6 @@
 **Fix** A replica remembers the index of a snapshot that it has refused for lack of space. Until it commits that index, it deletes dropped generations,
 and asks to be recreated after a missed erasure, whatever its free space is.
 
-**Test** `TestReplicaWithoutSpaceForItsSnapshotIsRecreated`.
+**Test** `TestReplicaWithoutSpaceForItsSnapshotIsSuspended`. [Redaction](../missed-erasures.md) has since replaced the recreation.
 
 **Cost** The partition has two voters until the snapshot fits or the replica has moved.

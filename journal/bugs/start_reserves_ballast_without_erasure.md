@@ -8,6 +8,6 @@
 
 **Fix** An erasure records its reservation in an empty file, which replaces the count of blocks.
 
-**Test** `diskspace.TestOnlyAnErasureReservesTheBallastAcrossRestarts`.
+**Test** `diskspace.TestStartOnFullDiskKeepsTheErasureBallastAndReservesNothing`.
 
 **Cost** Until an erasure is requested, permission changes can use the space that a start has freed.

@@ -8,6 +8,8 @@
 
 **Failed attempt** Commit 3100d20 also recreated a replica that had refused its snapshot beside a majority under its reserve, and the text was gone after 13 s. But the new replica is a learner, which cannot vote.
 If another node then failed, the partition stopped until that node returned, although all disks had space again (`recreation_on_low_disks_costs_majority`, from an independent model-run test).
-The lagging voter would have caught up, so the commit was undone. Deleting the state but keeping the vote was not tried.
+The lagging voter would have caught up, so the commit was undone.
 
-**Test** The expected failure `suspended_replica_misses_erasure_under_reserve`.
+**Fix** The replica [deletes only the erased organizations](../missed-erasures.md), and keeps its vote.
+
+**Test** `e2e.TestSuspendedReplicaErasesBesideDisksUnderTheirReserveAndKeepsItsVote`, which also stops another node afterwards.

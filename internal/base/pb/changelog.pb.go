@@ -983,8 +983,10 @@ type RaftProtocolMessage struct {
 	HearsCandidate        bool   `protobuf:"varint,23,opt,name=hears_candidate,json=hearsCandidate,proto3" json:"hears_candidate,omitempty"`
 	// The sender reports the maximum delay only because it has resigned the leadership.
 	HasOnlyPenalty bool `protobuf:"varint,72,opt,name=has_only_penalty,json=hasOnlyPenalty,proto3" json:"has_only_penalty,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender's state is redacted, so it takes no entries before a snapshot.
+	NeedsSnapshot bool `protobuf:"varint,61,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftProtocolMessage) Reset() {
@@ -1139,6 +1141,13 @@ func (x *RaftProtocolMessage) GetHearsCandidate() bool {
 func (x *RaftProtocolMessage) GetHasOnlyPenalty() bool {
 	if x != nil {
 		return x.HasOnlyPenalty
+	}
+	return false
+}
+
+func (x *RaftProtocolMessage) GetNeedsSnapshot() bool {
+	if x != nil {
+		return x.NeedsSnapshot
 	}
 	return false
 }
@@ -2546,7 +2555,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x0ecompared_index\x18\x03 \x01(\x04R\rcomparedIndex\x12!\n" +
 	"\fis_different\x18\x04 \x01(\bR\visDifferent\x12#\n" +
 	"\rexpects_reply\x18\x05 \x01(\bR\fexpectsReply\x12'\n" +
-	"\x0fconfirmed_index\x188 \x01(\x04R\x0econfirmedIndex\"\x9c\x05\n" +
+	"\x0fconfirmed_index\x188 \x01(\x04R\x0econfirmedIndex\"\xc3\x05\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2568,7 +2577,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\x12delay_milliseconds\x18\x15 \x01(\rR\x11delayMilliseconds\x126\n" +
 	"\x17unreachable_voter_count\x18\x16 \x01(\rR\x15unreachableVoterCount\x12'\n" +
 	"\x0fhears_candidate\x18\x17 \x01(\bR\x0ehearsCandidate\x12(\n" +
-	"\x10has_only_penalty\x18H \x01(\bR\x0ehasOnlyPenalty\"]\n" +
+	"\x10has_only_penalty\x18H \x01(\bR\x0ehasOnlyPenalty\x12%\n" +
+	"\x0eneeds_snapshot\x18= \x01(\bR\rneedsSnapshot\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -352,6 +352,7 @@ func (m *RaftProtocolMessage) CloneVT() *RaftProtocolMessage {
 	r.UnreachableVoterCount = m.UnreachableVoterCount
 	r.HearsCandidate = m.HearsCandidate
 	r.HasOnlyPenalty = m.HasOnlyPenalty
+	r.NeedsSnapshot = m.NeedsSnapshot
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -1345,6 +1346,9 @@ func (this *RaftProtocolMessage) EqualVT(that *RaftProtocolMessage) bool {
 		return false
 	}
 	if this.HearsCandidate != that.HearsCandidate {
+		return false
+	}
+	if this.NeedsSnapshot != that.NeedsSnapshot {
 		return false
 	}
 	if this.HasOnlyPenalty != that.HasOnlyPenalty {
@@ -2889,6 +2893,18 @@ func (m *RaftProtocolMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.NeedsSnapshot {
+		i--
+		if m.NeedsSnapshot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.HearsCandidate {
 		i--
@@ -4646,6 +4662,9 @@ func (m *RaftProtocolMessage) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableVoterCount))
 	}
 	if m.HearsCandidate {
+		n += 3
+	}
+	if m.NeedsSnapshot {
 		n += 3
 	}
 	if m.HasOnlyPenalty {
@@ -7253,6 +7272,26 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HearsCandidate = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsSnapshot = bool(v != 0)
 		case 72:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyPenalty", wireType)

@@ -1991,6 +1991,8 @@ type ReplicaStatus struct {
 	// Operations applied plus searches served, since the replica was opened.
 	RequestCount uint64 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	IsDiverged   bool   `protobuf:"varint,30,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// What the last periodic audit has found, if anything.
+	AuditFailure string `protobuf:"bytes,61,opt,name=audit_failure,json=auditFailure,proto3" json:"audit_failure,omitempty"`
 	// The memory of the documents' ACLs and attributes, and the weight of the memberships.
 	PayloadBytes  uint64 `protobuf:"varint,31,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2088,6 +2090,13 @@ func (x *ReplicaStatus) GetIsDiverged() bool {
 		return x.IsDiverged
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetAuditFailure() string {
+	if x != nil {
+		return x.AuditFailure
+	}
+	return ""
 }
 
 func (x *ReplicaStatus) GetPayloadBytes() uint64 {
@@ -2415,7 +2424,7 @@ const file_data_proto_rawDesc = "" +
 	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\x12!\n" +
 	"\fis_replaying\x18\t \x01(\bR\visReplaying\x124\n" +
 	"\x16segment_document_count\x18\n" +
-	" \x01(\x04R\x14segmentDocumentCount\"\xa0\x03\n" +
+	" \x01(\x04R\x14segmentDocumentCount\"\xc5\x03\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
@@ -2428,6 +2437,7 @@ const file_data_proto_rawDesc = "" +
 	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\x12\x1f\n" +
 	"\vis_diverged\x18\x1e \x01(\bR\n" +
 	"isDiverged\x12#\n" +
+	"\raudit_failure\x18= \x01(\tR\fauditFailure\x12#\n" +
 	"\rpayload_bytes\x18\x1f \x01(\x04R\fpayloadBytes\"|\n" +
 	"\x11GetStatusResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x12(\n" +

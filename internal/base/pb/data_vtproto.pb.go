@@ -592,6 +592,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.TextBytes = m.TextBytes
 	r.RequestCount = m.RequestCount
 	r.IsDiverged = m.IsDiverged
+	r.AuditFailure = m.AuditFailure
 	r.PayloadBytes = m.PayloadBytes
 	if rhs := m.Generations; rhs != nil {
 		tmpContainer := make([]*GenerationStatus, len(rhs))
@@ -1557,6 +1558,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.PayloadBytes != that.PayloadBytes {
+		return false
+	}
+	if this.AuditFailure != that.AuditFailure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3340,6 +3344,15 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AuditFailure) > 0 {
+		i -= len(m.AuditFailure)
+		copy(dAtA[i:], m.AuditFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AuditFailure)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.PayloadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PayloadBytes))
 		i--
@@ -4239,6 +4252,10 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.PayloadBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PayloadBytes))
+	}
+	l = len(m.AuditFailure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8438,6 +8455,38 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuditFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

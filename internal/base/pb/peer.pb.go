@@ -21,6 +21,119 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AuditReplicaRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId    uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	VerificationId uint64                 `protobuf:"fixed64,2,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
+	Timestamp      uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AuditReplicaRequest) Reset() {
+	*x = AuditReplicaRequest{}
+	mi := &file_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditReplicaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditReplicaRequest) ProtoMessage() {}
+
+func (x *AuditReplicaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditReplicaRequest.ProtoReflect.Descriptor instead.
+func (*AuditReplicaRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AuditReplicaRequest) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *AuditReplicaRequest) GetVerificationId() uint64 {
+	if x != nil {
+		return x.VerificationId
+	}
+	return 0
+}
+
+func (x *AuditReplicaRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+type AuditReplicaResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RegisterDigest uint64                 `protobuf:"fixed64,1,opt,name=register_digest,json=registerDigest,proto3" json:"register_digest,omitempty"`
+	// The catalog or a generation differed from the store.
+	HasFailed     bool `protobuf:"varint,2,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditReplicaResponse) Reset() {
+	*x = AuditReplicaResponse{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditReplicaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditReplicaResponse) ProtoMessage() {}
+
+func (x *AuditReplicaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditReplicaResponse.ProtoReflect.Descriptor instead.
+func (*AuditReplicaResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AuditReplicaResponse) GetRegisterDigest() uint64 {
+	if x != nil {
+		return x.RegisterDigest
+	}
+	return 0
+}
+
+func (x *AuditReplicaResponse) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
+}
+
 type PrepareErasureRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -29,7 +142,7 @@ type PrepareErasureRequest struct {
 
 func (x *PrepareErasureRequest) Reset() {
 	*x = PrepareErasureRequest{}
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +154,7 @@ func (x *PrepareErasureRequest) String() string {
 func (*PrepareErasureRequest) ProtoMessage() {}
 
 func (x *PrepareErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +167,7 @@ func (x *PrepareErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareErasureRequest.ProtoReflect.Descriptor instead.
 func (*PrepareErasureRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{0}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 type PrepareErasureResponse struct {
@@ -65,7 +178,7 @@ type PrepareErasureResponse struct {
 
 func (x *PrepareErasureResponse) Reset() {
 	*x = PrepareErasureResponse{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -77,7 +190,7 @@ func (x *PrepareErasureResponse) String() string {
 func (*PrepareErasureResponse) ProtoMessage() {}
 
 func (x *PrepareErasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -90,7 +203,7 @@ func (x *PrepareErasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareErasureResponse.ProtoReflect.Descriptor instead.
 func (*PrepareErasureResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 type ReadStoredTextRequest struct {
@@ -103,7 +216,7 @@ type ReadStoredTextRequest struct {
 
 func (x *ReadStoredTextRequest) Reset() {
 	*x = ReadStoredTextRequest{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +228,7 @@ func (x *ReadStoredTextRequest) String() string {
 func (*ReadStoredTextRequest) ProtoMessage() {}
 
 func (x *ReadStoredTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +241,7 @@ func (x *ReadStoredTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredTextRequest.ProtoReflect.Descriptor instead.
 func (*ReadStoredTextRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadStoredTextRequest) GetKey() []byte {
@@ -148,7 +261,7 @@ type ReadStoredTextResponse struct {
 
 func (x *ReadStoredTextResponse) Reset() {
 	*x = ReadStoredTextResponse{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +273,7 @@ func (x *ReadStoredTextResponse) String() string {
 func (*ReadStoredTextResponse) ProtoMessage() {}
 
 func (x *ReadStoredTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +286,7 @@ func (x *ReadStoredTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredTextResponse.ProtoReflect.Descriptor instead.
 func (*ReadStoredTextResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadStoredTextResponse) GetRecord() []byte {
@@ -192,7 +305,7 @@ type ErasureList struct {
 
 func (x *ErasureList) Reset() {
 	*x = ErasureList{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +317,7 @@ func (x *ErasureList) String() string {
 func (*ErasureList) ProtoMessage() {}
 
 func (x *ErasureList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +330,7 @@ func (x *ErasureList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureList.ProtoReflect.Descriptor instead.
 func (*ErasureList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ErasureList) GetErasures() []*Erasure {
@@ -241,7 +354,7 @@ type IndexingLagReport struct {
 
 func (x *IndexingLagReport) Reset() {
 	*x = IndexingLagReport{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +366,7 @@ func (x *IndexingLagReport) String() string {
 func (*IndexingLagReport) ProtoMessage() {}
 
 func (x *IndexingLagReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +379,7 @@ func (x *IndexingLagReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexingLagReport.ProtoReflect.Descriptor instead.
 func (*IndexingLagReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexingLagReport) GetPartitionId() uint32 {
@@ -305,7 +418,7 @@ type IndexingLagReceipt struct {
 
 func (x *IndexingLagReceipt) Reset() {
 	*x = IndexingLagReceipt{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +430,7 @@ func (x *IndexingLagReceipt) String() string {
 func (*IndexingLagReceipt) ProtoMessage() {}
 
 func (x *IndexingLagReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +443,7 @@ func (x *IndexingLagReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexingLagReceipt.ProtoReflect.Descriptor instead.
 func (*IndexingLagReceipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -338,7 +451,15 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\fgenswitch.v1\x1a\frecord.proto\x1a\vstore.proto\"\x17\n" +
+	"peer.proto\x12\fgenswitch.v1\x1a\frecord.proto\x1a\vstore.proto\"\x7f\n" +
+	"\x13AuditReplicaRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
+	"\x0fverification_id\x18\x02 \x01(\x06R\x0everificationId\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"^\n" +
+	"\x14AuditReplicaResponse\x12'\n" +
+	"\x0fregister_digest\x18\x01 \x01(\x06R\x0eregisterDigest\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18\x02 \x01(\bR\thasFailed\"\x17\n" +
 	"\x15PrepareErasureRequest\"\x18\n" +
 	"\x16PrepareErasureResponse\")\n" +
 	"\x15ReadStoredTextRequest\x12\x10\n" +
@@ -355,12 +476,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x13OrgNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x14\n" +
-	"\x12IndexingLagReceipt2\xe0\x02\n" +
+	"\x12IndexingLagReceipt2\xb7\x03\n" +
 	"\tPeerStore\x12[\n" +
 	"\x0eReadStoredText\x12#.genswitch.v1.ReadStoredTextRequest\x1a$.genswitch.v1.ReadStoredTextResponse\x12A\n" +
 	"\fListErasures\x12\x16.genswitch.v1.KeyRange\x1a\x19.genswitch.v1.ErasureList\x12V\n" +
 	"\x11ReportIndexingLag\x12\x1f.genswitch.v1.IndexingLagReport\x1a .genswitch.v1.IndexingLagReceipt\x12[\n" +
-	"\x0ePrepareErasure\x12#.genswitch.v1.PrepareErasureRequest\x1a$.genswitch.v1.PrepareErasureResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\x0ePrepareErasure\x12#.genswitch.v1.PrepareErasureRequest\x1a$.genswitch.v1.PrepareErasureResponse\x12U\n" +
+	"\fAuditReplica\x12!.genswitch.v1.AuditReplicaRequest\x1a\".genswitch.v1.AuditReplicaResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -374,35 +496,39 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_peer_proto_goTypes = []any{
-	(*PrepareErasureRequest)(nil),  // 0: genswitch.v1.PrepareErasureRequest
-	(*PrepareErasureResponse)(nil), // 1: genswitch.v1.PrepareErasureResponse
-	(*ReadStoredTextRequest)(nil),  // 2: genswitch.v1.ReadStoredTextRequest
-	(*ReadStoredTextResponse)(nil), // 3: genswitch.v1.ReadStoredTextResponse
-	(*ErasureList)(nil),            // 4: genswitch.v1.ErasureList
-	(*IndexingLagReport)(nil),      // 5: genswitch.v1.IndexingLagReport
-	(*IndexingLagReceipt)(nil),     // 6: genswitch.v1.IndexingLagReceipt
-	nil,                            // 7: genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
-	(*Erasure)(nil),                // 8: genswitch.v1.Erasure
-	(*KeyRange)(nil),               // 9: genswitch.v1.KeyRange
+	(*AuditReplicaRequest)(nil),    // 0: genswitch.v1.AuditReplicaRequest
+	(*AuditReplicaResponse)(nil),   // 1: genswitch.v1.AuditReplicaResponse
+	(*PrepareErasureRequest)(nil),  // 2: genswitch.v1.PrepareErasureRequest
+	(*PrepareErasureResponse)(nil), // 3: genswitch.v1.PrepareErasureResponse
+	(*ReadStoredTextRequest)(nil),  // 4: genswitch.v1.ReadStoredTextRequest
+	(*ReadStoredTextResponse)(nil), // 5: genswitch.v1.ReadStoredTextResponse
+	(*ErasureList)(nil),            // 6: genswitch.v1.ErasureList
+	(*IndexingLagReport)(nil),      // 7: genswitch.v1.IndexingLagReport
+	(*IndexingLagReceipt)(nil),     // 8: genswitch.v1.IndexingLagReceipt
+	nil,                            // 9: genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
+	(*Erasure)(nil),                // 10: genswitch.v1.Erasure
+	(*KeyRange)(nil),               // 11: genswitch.v1.KeyRange
 }
 var file_peer_proto_depIdxs = []int32{
-	8, // 0: genswitch.v1.ErasureList.erasures:type_name -> genswitch.v1.Erasure
-	7, // 1: genswitch.v1.IndexingLagReport.org_nanoseconds:type_name -> genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
-	2, // 2: genswitch.v1.PeerStore.ReadStoredText:input_type -> genswitch.v1.ReadStoredTextRequest
-	9, // 3: genswitch.v1.PeerStore.ListErasures:input_type -> genswitch.v1.KeyRange
-	5, // 4: genswitch.v1.PeerStore.ReportIndexingLag:input_type -> genswitch.v1.IndexingLagReport
-	0, // 5: genswitch.v1.PeerStore.PrepareErasure:input_type -> genswitch.v1.PrepareErasureRequest
-	3, // 6: genswitch.v1.PeerStore.ReadStoredText:output_type -> genswitch.v1.ReadStoredTextResponse
-	4, // 7: genswitch.v1.PeerStore.ListErasures:output_type -> genswitch.v1.ErasureList
-	6, // 8: genswitch.v1.PeerStore.ReportIndexingLag:output_type -> genswitch.v1.IndexingLagReceipt
-	1, // 9: genswitch.v1.PeerStore.PrepareErasure:output_type -> genswitch.v1.PrepareErasureResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	10, // 0: genswitch.v1.ErasureList.erasures:type_name -> genswitch.v1.Erasure
+	9,  // 1: genswitch.v1.IndexingLagReport.org_nanoseconds:type_name -> genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
+	4,  // 2: genswitch.v1.PeerStore.ReadStoredText:input_type -> genswitch.v1.ReadStoredTextRequest
+	11, // 3: genswitch.v1.PeerStore.ListErasures:input_type -> genswitch.v1.KeyRange
+	7,  // 4: genswitch.v1.PeerStore.ReportIndexingLag:input_type -> genswitch.v1.IndexingLagReport
+	2,  // 5: genswitch.v1.PeerStore.PrepareErasure:input_type -> genswitch.v1.PrepareErasureRequest
+	0,  // 6: genswitch.v1.PeerStore.AuditReplica:input_type -> genswitch.v1.AuditReplicaRequest
+	5,  // 7: genswitch.v1.PeerStore.ReadStoredText:output_type -> genswitch.v1.ReadStoredTextResponse
+	6,  // 8: genswitch.v1.PeerStore.ListErasures:output_type -> genswitch.v1.ErasureList
+	8,  // 9: genswitch.v1.PeerStore.ReportIndexingLag:output_type -> genswitch.v1.IndexingLagReceipt
+	3,  // 10: genswitch.v1.PeerStore.PrepareErasure:output_type -> genswitch.v1.PrepareErasureResponse
+	1,  // 11: genswitch.v1.PeerStore.AuditReplica:output_type -> genswitch.v1.AuditReplicaResponse
+	7,  // [7:12] is the sub-list for method output_type
+	2,  // [2:7] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -418,7 +544,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

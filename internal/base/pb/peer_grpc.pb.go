@@ -23,6 +23,7 @@ const (
 	PeerStore_ListErasures_FullMethodName      = "/genswitch.v1.PeerStore/ListErasures"
 	PeerStore_ReportIndexingLag_FullMethodName = "/genswitch.v1.PeerStore/ReportIndexingLag"
 	PeerStore_PrepareErasure_FullMethodName    = "/genswitch.v1.PeerStore/PrepareErasure"
+	PeerStore_AuditReplica_FullMethodName      = "/genswitch.v1.PeerStore/AuditReplica"
 )
 
 // PeerStoreClient is the client API for PeerStore service.
@@ -37,6 +38,8 @@ type PeerStoreClient interface {
 	ReportIndexingLag(ctx context.Context, in *IndexingLagReport, opts ...grpc.CallOption) (*IndexingLagReceipt, error)
 	// Frees the ballast of a full disk, so that its log can take the record of an erasure.
 	PrepareErasure(ctx context.Context, in *PrepareErasureRequest, opts ...grpc.CallOption) (*PrepareErasureResponse, error)
+	// Compares a replica's store, catalog and ready generations at a verification record, with a small share of a core.
+	AuditReplica(ctx context.Context, in *AuditReplicaRequest, opts ...grpc.CallOption) (*AuditReplicaResponse, error)
 }
 
 type peerStoreClient struct {
@@ -87,6 +90,16 @@ func (c *peerStoreClient) PrepareErasure(ctx context.Context, in *PrepareErasure
 	return out, nil
 }
 
+func (c *peerStoreClient) AuditReplica(ctx context.Context, in *AuditReplicaRequest, opts ...grpc.CallOption) (*AuditReplicaResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AuditReplicaResponse)
+	err := c.cc.Invoke(ctx, PeerStore_AuditReplica_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerStoreServer is the server API for PeerStore service.
 // All implementations must embed UnimplementedPeerStoreServer
 // for forward compatibility.
@@ -99,6 +112,8 @@ type PeerStoreServer interface {
 	ReportIndexingLag(context.Context, *IndexingLagReport) (*IndexingLagReceipt, error)
 	// Frees the ballast of a full disk, so that its log can take the record of an erasure.
 	PrepareErasure(context.Context, *PrepareErasureRequest) (*PrepareErasureResponse, error)
+	// Compares a replica's store, catalog and ready generations at a verification record, with a small share of a core.
+	AuditReplica(context.Context, *AuditReplicaRequest) (*AuditReplicaResponse, error)
 	mustEmbedUnimplementedPeerStoreServer()
 }
 
@@ -120,6 +135,9 @@ func (UnimplementedPeerStoreServer) ReportIndexingLag(context.Context, *Indexing
 }
 func (UnimplementedPeerStoreServer) PrepareErasure(context.Context, *PrepareErasureRequest) (*PrepareErasureResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareErasure not implemented")
+}
+func (UnimplementedPeerStoreServer) AuditReplica(context.Context, *AuditReplicaRequest) (*AuditReplicaResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AuditReplica not implemented")
 }
 func (UnimplementedPeerStoreServer) mustEmbedUnimplementedPeerStoreServer() {}
 func (UnimplementedPeerStoreServer) testEmbeddedByValue()                   {}
@@ -214,6 +232,24 @@ func _PeerStore_PrepareErasure_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _PeerStore_AuditReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditReplicaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerStoreServer).AuditReplica(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PeerStore_AuditReplica_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerStoreServer).AuditReplica(ctx, req.(*AuditReplicaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // PeerStore_ServiceDesc is the grpc.ServiceDesc for PeerStore service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -236,6 +272,10 @@ var PeerStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PrepareErasure",
 			Handler:    _PeerStore_PrepareErasure_Handler,
+		},
+		{
+			MethodName: "AuditReplica",
+			Handler:    _PeerStore_AuditReplica_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1851,6 +1851,8 @@ func (x *Revocation) GetRevision() uint64 {
 // One entry of a partition's Raft log.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes whose registers an audit has found to differ from a majority's. Their digests diverge at this record.
+	OutvotedNodeIds []uint64 `protobuf:"varint,62,rep,packed,name=outvoted_node_ids,json=outvotedNodeIds,proto3" json:"outvoted_node_ids,omitempty"`
 	// The proposer's wall clock in Unix nanoseconds, or the timestamp to close if that is later.
 	// Apply raises the partition clock to it.
 	Timestamp     uint64         `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -1905,6 +1907,13 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
 	return file_record_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Record) GetOutvotedNodeIds() []uint64 {
+	if x != nil {
+		return x.OutvotedNodeIds
+	}
+	return nil
 }
 
 func (x *Record) GetTimestamp() uint64 {
@@ -2358,8 +2367,9 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xb2\x04\n" +
-	"\x06Record\x12\x1c\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xe4\x04\n" +
+	"\x06Record\x12*\n" +
+	"\x11outvoted_node_ids\x18> \x03(\x04R\x0foutvotedNodeIds\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x17.genswitch.v1.OperationR\n" +
@@ -2374,7 +2384,7 @@ const file_record_proto_rawDesc = "" +
 	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutRecordR\x03cut\x125\n" +
 	"\arestore\x18) \x01(\v2\x1b.genswitch.v1.RestoreRecordR\arestore\x12\x1d\n" +
 	"\n" +
-	"ends_holds\x18$ \x01(\bR\tendsHolds\"\xcf\x01\n" +
+	"ends_holds\x18$ \x01(\bR\tendsHoldsJ\x04\b=\x10>\"\xcf\x01\n" +
 	"\x05Split\x12\x19\n" +
 	"\bchild_id\x18\x01 \x01(\rR\achildId\x127\n" +
 	"\vchild_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\n" +

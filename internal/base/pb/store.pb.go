@@ -726,8 +726,10 @@ type StoredPartition struct {
 	HasDigestedRegisters bool               `protobuf:"varint,15,opt,name=has_digested_registers,json=hasDigestedRegisters,proto3" json:"has_digested_registers,omitempty"`
 	Holds                []*Hold            `protobuf:"bytes,35,rep,name=holds,proto3" json:"holds,omitempty"`
 	Restores             []*RestoreProgress `protobuf:"bytes,41,rep,name=restores,proto3" json:"restores,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If nonzero, this replica has applied erasures outside its log, which then ended at this index.
+	RedactedIndex uint64 `protobuf:"varint,61,opt,name=redacted_index,json=redactedIndex,proto3" json:"redacted_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredPartition) Reset() {
@@ -835,6 +837,13 @@ func (x *StoredPartition) GetRestores() []*RestoreProgress {
 		return x.Restores
 	}
 	return nil
+}
+
+func (x *StoredPartition) GetRedactedIndex() uint64 {
+	if x != nil {
+		return x.RedactedIndex
+	}
+	return 0
 }
 
 // The first frame of a partition snapshot.
@@ -979,7 +988,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12,\n" +
 	"\x05range\x18\x03 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x120\n" +
-	"\awriters\x18\x04 \x03(\v2\x16.genswitch.v1.AncestorR\awriters\"\xe4\x03\n" +
+	"\awriters\x18\x04 \x03(\v2\x16.genswitch.v1.AncestorR\awriters\"\x8b\x04\n" +
 	"\x0fStoredPartition\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12,\n" +
@@ -993,7 +1002,8 @@ const file_store_proto_rawDesc = "" +
 	"isDiverged\x124\n" +
 	"\x16has_digested_registers\x18\x0f \x01(\bR\x14hasDigestedRegisters\x12(\n" +
 	"\x05holds\x18# \x03(\v2\x12.genswitch.v1.HoldR\x05holds\x129\n" +
-	"\brestores\x18) \x03(\v2\x1d.genswitch.v1.RestoreProgressR\brestores\"\xf5\x01\n" +
+	"\brestores\x18) \x03(\v2\x1d.genswitch.v1.RestoreProgressR\brestores\x12%\n" +
+	"\x0eredacted_index\x18= \x01(\x04R\rredactedIndex\"\xf5\x01\n" +
 	"\x0eSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\tpartition\x18\x02 \x01(\v2\x1d.genswitch.v1.StoredPartitionR\tpartition\x12A\n" +

@@ -237,6 +237,7 @@ func (m *StoredPartition) CloneVT() *StoredPartition {
 	r.Digest = m.Digest
 	r.IsDiverged = m.IsDiverged
 	r.HasDigestedRegisters = m.HasDigestedRegisters
+	r.RedactedIndex = m.RedactedIndex
 	if rhs := m.Ancestors; rhs != nil {
 		tmpContainer := make([]*Ancestor, len(rhs))
 		for k, v := range rhs {
@@ -700,6 +701,9 @@ func (this *StoredPartition) EqualVT(that *StoredPartition) bool {
 				return false
 			}
 		}
+	}
+	if this.RedactedIndex != that.RedactedIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1403,6 +1407,13 @@ func (m *StoredPartition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RedactedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RedactedIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Restores) > 0 {
 		for iNdEx := len(m.Restores) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Restores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1888,6 +1899,9 @@ func (m *StoredPartition) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RedactedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RedactedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3853,6 +3867,25 @@ func (m *StoredPartition) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedactedIndex", wireType)
+			}
+			m.RedactedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RedactedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5977,6 +6010,25 @@ func (m *StoredPartition) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedactedIndex", wireType)
+			}
+			m.RedactedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RedactedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,6 +85,11 @@ func Write(filesystem vfs.FS, path string, magic Magic, message Message) error {
 	if err != nil {
 		return err
 	}
+	return ReplaceFile(filesystem, path, content)
+}
+
+// ReplaceFile is Write for content of any format.
+func ReplaceFile(filesystem vfs.FS, path string, content []byte) error {
 	temporaryPath := path + ".tmp"
 	file, err := filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {

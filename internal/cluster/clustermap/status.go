@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -25,7 +26,7 @@ type ReplicaState string
 // placement: until a replaced voter is removed, the group tolerates fewer failures than it seems to.
 // An indexing one is a healthy voter that has yet to copy or build a generation that is ready or active.
 // A lagging one is a voter that needs a snapshot, or is seconds behind the log. A disconnected one cannot reach
-// another running voter, so the two could not replace the leader.
+// another running voter, so the two could not replace the leader. An inconsistent one has failed its last periodic audit.
 const (
 	ReplicaLeader        ReplicaState = "leader"
 	ReplicaFollower      ReplicaState = "follower"
@@ -35,6 +36,7 @@ const (
 	ReplicaLagging       ReplicaState = "lagging"
 	ReplicaDisconnected  ReplicaState = "disconnected"
 	ReplicaDiverged      ReplicaState = "diverged"
+	ReplicaInconsistent  ReplicaState = "inconsistent"
 	ReplicaLearner       ReplicaState = "learner"
 	ReplicaUnproven      ReplicaState = "unproven"
 	ReplicaMissing       ReplicaState = "missing"
@@ -155,14 +157,14 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 				state = ReplicaIndexing
 			}
 		}
-		if survey.GetReplica(node.ID, group.ID).GetIsDiverged() {
-			state = ReplicaDiverged
-		}
+		surveyed := survey.GetReplica(node.ID, group.ID)
+		state = cmp.Or(classifyContent(surveyed), state)
 		if state.IsHealthy() && slices.ContainsFunc(info.UnreachableVoters, func(id uint64) bool { return descriptions[NodeID(id)] != nil }) {
 			state = ReplicaDisconnected
 		}
 		replica := api.Replica{
 			NodeID: node.ID.String(), Address: node.Address, State: string(state), Healthy: state.IsHealthy(), AppliedIndex: info.GetAppliedIndex(),
+			AuditFailure: surveyed.GetAuditFailure(),
 		}
 		for _, id := range info.GetAwaitedNodeIds() {
 			replica.AwaitedNodes = append(replica.AwaitedNodes, m.GetNodeName(NodeID(id)))
@@ -174,9 +176,11 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 		status.Replicas = append(status.Replicas, replica)
 	}
 	for _, node := range group.Readers {
-		if survey.GetReplica(node.ID, group.ID).GetIsDiverged() {
+		surveyed := survey.GetReplica(node.ID, group.ID)
+		if state := classifyContent(surveyed); state != "" {
 			status.Replicas = append(status.Replicas, api.Replica{
-				NodeID: node.ID.String(), Address: node.Address, State: string(ReplicaDiverged), AppliedIndex: descriptions[node.ID][group.ID].GetAppliedIndex(),
+				NodeID: node.ID.String(), Address: node.Address, State: string(state), AppliedIndex: descriptions[node.ID][group.ID].GetAppliedIndex(),
+				AuditFailure: surveyed.AuditFailure,
 			})
 			status.Healthy = false
 			continue
@@ -188,6 +192,18 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 	}
 	status.Healthy = status.Healthy && status.Leader != ""
 	return status
+}
+
+// classifyContent returns "" unless the data of replica, which may be nil, is known to differ.
+func classifyContent(replica *pb.ReplicaStatus) ReplicaState {
+	switch {
+	case replica.GetIsDiverged():
+		return ReplicaDiverged
+	case replica.GetAuditFailure() != "":
+		return ReplicaInconsistent
+	default:
+		return ""
+	}
 }
 
 func (d Descriptions) isLagging(group *Partition, id NodeID) bool {

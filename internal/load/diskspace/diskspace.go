@@ -48,9 +48,6 @@ func (u Usage) AllowsEdits() bool { return u.AvailableBytes > u.getReserveBytes(
 // AllowsReplication reports whether a replica may store edits that the other replicas have accepted.
 func (u Usage) AllowsReplication() bool { return u.AvailableBytes > u.getReserveBytes()/2 }
 
-// AllowsRevokingEdits reports whether writes with text may be accepted because they also revoke access.
-func (u Usage) AllowsRevokingEdits() bool { return u.AvailableBytes > u.getReserveBytes()/4 }
-
 // AllowsRewrites reports whether the live part of a file may be copied, so that the file can be deleted.
 func (u Usage) AllowsRewrites() bool { return u.GetRewriteBytes() > 0 }
 

@@ -28,6 +28,9 @@ const (
 // While any core is idle it never sleeps. The zero value is ready for use by
 // one goroutine, which must hold no lock that a request needs. journal/wide-profile.md has the measurements.
 type Yielder struct {
+	// SleepFactor makes a loop that nothing waits for also sleep that many times as long as it runs, even on an idle machine.
+	SleepFactor int
+
 	callCount     int
 	start         threadSample
 	sleepDuration time.Duration
@@ -54,7 +57,7 @@ func (y *Yielder) Yield() {
 		return
 	}
 	end := sampleThread()
-	if duration := computeSleep(y.start, end); duration > 0 || hasWaitingGoroutines() {
+	if duration := computeSleep(y.start, end) + time.Duration(y.SleepFactor)*sliceDuration; duration > 0 || hasWaitingGoroutines() {
 		// Requests arrive in bursts, so the length of their queue says little about how long it will last.
 		time.Sleep(max(duration, minSleep))
 		for time.Since(end.time) < maxYieldSleep && hasWaitingGoroutines() {

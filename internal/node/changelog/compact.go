@@ -196,7 +196,7 @@ func (g *Group) vacateSegments(cutoff wal.Sequence, truncationIndex uint64) {
 	g.log.truncatePrefix(truncationIndex)
 	var entries []*raftpb.Entry
 	for _, index := range g.log.findEntriesBefore(cutoff) {
-		entries = append(entries, g.log.readEntry(index))
+		entries = append(entries, g.redaction.redactEntry(g.log.readEntry(index)))
 	}
 	g.writeState(entries)
 }

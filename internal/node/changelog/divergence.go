@@ -58,8 +58,16 @@ func (d *digestExchange) recordDigests(entries []Entry) {
 	d.updateVerdict()
 }
 
+// describeDigest returns nil for a redacted state, which is compared with no other.
+func (d *digestExchange) describeDigest(recipient memberID, expectsReply bool) *pb.RaftDigest {
+	if d.group.redaction.isActive() {
+		return nil
+	}
+	return d.checker.DescribeDigest(recipient, expectsReply)
+}
+
 func (d *digestExchange) sendDigest(recipient memberID, expectsReply bool) {
-	d.group.sendMessage(recipient, &pb.RaftMessage{Digest: d.checker.DescribeDigest(recipient, expectsReply)})
+	d.group.sendMessage(recipient, &pb.RaftMessage{Digest: d.describeDigest(recipient, expectsReply)})
 }
 
 // requestDigests asks the other voters to reply once they have caught up, unless a recent request covers index.
@@ -71,7 +79,7 @@ func (d *digestExchange) requestDigests(index uint64) {
 
 // receiveDigest ignores a nil remote.
 func (d *digestExchange) receiveDigest(sender memberID, remote *pb.RaftDigest) {
-	if remote == nil {
+	if remote == nil || d.group.redaction.isActive() {
 		return
 	}
 	if d.checker.ReceiveDigest(sender, remote) {

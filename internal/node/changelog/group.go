@@ -67,8 +67,6 @@ type Group struct {
 	voteRequests voteRequestSeries
 	// isSuspended means that the leader sends this replica no entries.
 	isSuspended bool
-	// needsRecreation is set by RequestRecreation.
-	needsRecreation bool
 	// refusedSnapshotIndex is the index of the last snapshot for which the disk had no space.
 	refusedSnapshotIndex uint64
 
@@ -91,6 +89,7 @@ type Group struct {
 	progress  progressMonitor
 	digests   digestExchange
 	conflicts conflictDetector
+	redaction redaction
 	// proof is set while state.Unproven or state.ShutdownToken is.
 	proof *diskProof
 	// recoveryNumber identifies the last recovery that started a proof since the replica was opened.
@@ -119,6 +118,7 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 	g.digests.machine, _ = stateMachine.(DigestingStateMachine)
 	g.digests.loadDigest(appliedIndex)()
 	g.log.recordTermJumps(0)
+	g.redaction.machine, _ = stateMachine.(RedactableStateMachine)
 	var err error
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID: state.MemberId, Storage: &g.log, Applied: appliedIndex, Logger: raftLogger{g.logger},
@@ -220,7 +220,6 @@ func (g *Group) advanceTick() {
 	}
 	g.updateQuiescence()
 	g.measureProgress()
-	g.needsRecreation = g.needsRecreation && g.lacksSpace()
 	g.queryPeers()
 	g.digests.advanceTick()
 	g.conflicts.advanceTick()

@@ -122,7 +122,7 @@ type transferPacer struct {
 
 func (g *Group) measureFitness() fitness {
 	measured := fitness{
-		delay: g.host.delay.getMean(), space: g.getReportedSpaceLevel(),
+		delay: g.host.delay.getMean(), space: g.host.getSpaceLevel(),
 		unreachableCount: g.host.reachability.countUnreachable(g.state.Membership.GetVoters()),
 		hearsCandidate:   g.leader != 0 && g.voteRequests.isPersistent(g.tick),
 	}

@@ -150,7 +150,7 @@ func (h *Host) reopenReplica(groupID GroupID, replica *replayedReplica) (*Group,
 	appliedIndex := state.TruncatedIndex
 	isRestoreUnfinished, err := h.hasSnapshotFile(state.SnapshotId)
 	if err == nil && isRestoreUnfinished {
-		err = h.restoreSnapshotFile(state.SnapshotId, appliedIndex, stateMachine)
+		err = h.restoreSnapshotFile(state.SnapshotId, appliedIndex, stateMachine.Restore)
 	} else if state.TruncatedIndex > 0 {
 		appliedIndex = stateMachine.GetAppliedIndex()
 		// Only a bootstrapped group starts from the empty state. A split's child without its state has lost it.

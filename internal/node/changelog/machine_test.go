@@ -26,6 +26,9 @@ type testMachine struct {
 	// digestOffset is added to the last value to form the digest.
 	digestOffset atomic.Uint64
 	isDiverged   atomic.Bool
+	wasDiverged  atomic.Bool
+	// redactedIndex also changes the digest.
+	redactedIndex atomic.Uint64
 	// isDamaged makes CreateSnapshot fail.
 	isDamaged atomic.Bool
 
@@ -108,12 +111,15 @@ func (m *testMachine) computeDigest() uint64 {
 	if len(m.values) == 0 {
 		return 0
 	}
-	return m.values[len(m.values)-1] + m.digestOffset.Load()
+	return m.values[len(m.values)-1] + m.digestOffset.Load() + m.redactedIndex.Load()
 }
 
 func (m *testMachine) GetDigest() (uint64, bool) { return m.computeDigest(), false }
 
-func (m *testMachine) SetDiverged(isDiverged bool) { m.isDiverged.Store(isDiverged) }
+func (m *testMachine) SetDiverged(isDiverged bool) {
+	m.isDiverged.Store(isDiverged)
+	m.wasDiverged.CompareAndSwap(false, isDiverged)
+}
 
 func (m *testMachine) Sync() error {
 	m.mutex.Lock()
@@ -145,6 +151,7 @@ func (m *testMachine) Restore(index uint64, r io.Reader) error {
 	m.mutex.Lock()
 	m.restoreCount, m.isSplitTaken = m.restoreCount+1, false
 	m.mutex.Unlock()
+	m.redactedIndex.Store(0)
 	values, err := readValues(r)
 	return errors.Join(err, m.replaceState(index, values[:len(values)/2]), m.replaceState(index, values))
 }

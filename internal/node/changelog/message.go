@@ -95,6 +95,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	body := convertFromRaftMessage(message)
 	body.IsCatchingUp, body.IsQuiescent = g.isCatchingUp(), g.isQuiescent
 	body.IsReplicationSuspended = g.isReplicationSuspended(g.getPeer(recipient))
+	body.NeedsSnapshot = g.redaction.needsSnapshot(g.state.LastIndex)
 	g.measureFitness().encodeInto(body)
 	if messageType == raftpb.MsgReadIndex && memberID(message.GetFrom()) == g.memberID && g.proof == nil && !g.needsHeartbeat() {
 		// See answerReadIndex. Raft does not use this field of the request.
@@ -103,7 +104,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	outgoing := g.addressMessage(recipient, &pb.RaftMessage{Body: &pb.RaftMessage_Protocol{Protocol: body}})
 	// A forwarded MsgReadIndex names its origin, not this member.
 	if outgoing.FromMemberId = message.GetFrom(); memberID(message.GetFrom()) == g.memberID {
-		outgoing.Digest = g.digests.checker.DescribeDigest(recipient, false)
+		outgoing.Digest = g.digests.describeDigest(recipient, false)
 	}
 	if messageType != raftpb.MsgApp {
 		g.host.messenger.queueMessage(recipient.GetNodeID(), controlLane, outgoing)
@@ -128,6 +129,9 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 			group.digests.receiveDigest(sender, message.Digest)
 			switch body := message.Body.(type) {
 			case *pb.RaftMessage_Protocol:
+				if sender == group.leader {
+					group.redaction.leaderCommitIndex = message.CommitIndex
+				}
 				group.receiveProtocolMessage(sender, body.Protocol)
 			case *pb.RaftMessage_Reply:
 				group.receiveStateReply(sender, body.Reply)
@@ -161,6 +165,9 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 	if sender == g.leader {
 		g.isSuspended = body.IsReplicationSuspended
 	}
+	if body.NeedsSnapshot && g.isLeader() {
+		g.startSnapshotTransfer(sender)
+	}
 	g.followQuiescence(peer, body)
 	isCurrentTerm := body.Term >= g.state.Term
 	switch raftpb.MessageType(body.Type) {
@@ -182,7 +189,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 		if isCurrentTerm {
 			g.leaderContactTick = g.tick
 		}
-		if offersEntries(body) && g.host.backlog.IsApplyQueueFull(g.countCommittedBacklog()) {
+		if offersEntries(body) && (g.host.backlog.IsApplyQueueFull(g.countCommittedBacklog()) || g.redaction.needsSnapshot(g.state.LastIndex)) {
 			return
 		}
 	case raftpb.MsgAppResp:

@@ -108,7 +108,7 @@ func (g *Group) countBlockedQuery(sender memberID, query *pb.RaftStateQuery) {
 func (g *Group) isMemberLost(member memberID) bool {
 	isReplaced, nodeID, peer := g.host.config.IsNodeReplaced, member.GetNodeID(), g.getPeer(member)
 	isSilent := g.tick-max(peer.contactTick, g.proposals.roleChangeTick, g.placement.changeTick) >= leaderlessTicks
-	return peer.blockedQueryCount >= blockedQueryLimit || g.grantsRecreation(peer) ||
+	return peer.blockedQueryCount >= blockedQueryLimit ||
 		isSilent && !g.placement.mayContainNode(nodeID) && isReplaced(nodeID)
 }
 

@@ -192,9 +192,8 @@ func (g *Group) canQuiesceGroup() bool {
 	isIdle := g.id != ControlGroupID && g.tick-g.activityTick >= idleTicks && g.appliedIndex == g.state.LastIndex &&
 		!g.isCatchingUp() && g.isPlacementReached()
 	if isIdle {
-		g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
-			isIdle = isIdle && progress.Match == g.state.LastIndex &&
-				(memberID(member) == g.memberID || g.getPeer(memberID(member)).space != spaceNeedsRecreation)
+		g.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+			isIdle = isIdle && progress.Match == g.state.LastIndex
 		})
 	}
 	return isIdle

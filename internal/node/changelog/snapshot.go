@@ -259,7 +259,7 @@ func (g *Group) restoreSnapshot(snapshot *incomingSnapshot) error {
 		return nil
 	}
 	index := snapshot.header.LastIndex
-	if err := g.host.restoreSnapshotFile(snapshot.id, index, g.stateMachine); err != nil {
+	if err := g.host.restoreSnapshotFile(snapshot.id, index, g.stateMachine.Restore); err != nil {
 		return err
 	}
 	if err := g.createChildren(); err != nil {

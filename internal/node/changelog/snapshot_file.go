@@ -124,8 +124,8 @@ func (h *Host) readSnapshotFile(snapshotID uint64, consume func(io.Reader) error
 
 // restoreSnapshotFile loads a snapshot and durably removes its file, which ends the repetition of the
 // restore after a crash.
-func (h *Host) restoreSnapshotFile(snapshotID, index uint64, stateMachine StateMachine) error {
-	err := h.readSnapshotFile(snapshotID, func(stream io.Reader) error { return stateMachine.Restore(index, stream) })
+func (h *Host) restoreSnapshotFile(snapshotID, index uint64, restore func(index uint64, stream io.Reader) error) error {
+	err := h.readSnapshotFile(snapshotID, func(stream io.Reader) error { return restore(index, stream) })
 	if err != nil {
 		return fmt.Errorf("restore snapshot at index %d: %w", index, err)
 	}

@@ -18,12 +18,8 @@ const (
 	spaceForUrgent = spaceLevel(ClassUrgent)
 	// spaceExhausted means that half of the reserve is used. The rest is kept for a majority that needs this node.
 	spaceExhausted = spaceForUrgent + 1
-	// spaceCritical is spaceExhausted with under a quarter of the reserve left, which no edit may use.
-	spaceCritical = spaceExhausted + 1
-	// spaceNeedsRecreation is what a replica reports after RequestRecreation.
-	spaceNeedsRecreation = spaceCritical + 1
-	// spaceForErasures is spaceCritical with no free space but that of ReserveSpaceForErasures.
-	spaceForErasures = spaceNeedsRecreation + 1
+	// spaceForErasures is spaceExhausted with no free space but that of ReserveSpaceForErasures.
+	spaceForErasures = spaceExhausted + 1
 )
 
 func (l spaceLevel) allowsClass(class Class) bool { return min(l, spaceForUrgent) <= spaceLevel(class) }
@@ -46,8 +42,6 @@ func (h *Host) measureDiskSpace() {
 	case err != nil:
 	case h.erasureBytes.Load() >= max(usage.AvailableBytes, 1):
 		level = spaceForErasures
-	case !usage.AllowsRevokingEdits():
-		level = spaceCritical
 	case !usage.AllowsReplication():
 		level = spaceExhausted
 	case !usage.AllowsEdits():
@@ -57,10 +51,7 @@ func (h *Host) measureDiskSpace() {
 	}
 	if spaceLevel(h.spaceLevel.Swap(int32(level))) != level {
 		// Leaders learn the level from heartbeat responses.
-		h.wakeGroups(func(g *Group) bool {
-			g.needsRecreation = false
-			return true
-		})
+		h.wakeGroups(func(*Group) bool { return true })
 	}
 }
 
@@ -93,15 +84,13 @@ func (g *Group) checkDiskSpace(class Class) error {
 }
 
 // CheckPermissionSpace must precede the proposal of a client's writes in ClassUrgent, except erasures.
-func (g *Group) CheckPermissionSpace() error { return g.checkMajoritySpace(spaceForErasures - 1) }
-
-func (g *Group) checkMajoritySpace(maxLevel spaceLevel) error {
+func (g *Group) CheckPermissionSpace() error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isLeader() || g.hasMajorityWithin(maxLevel) && g.host.getSpaceLevel() != spaceForErasures {
+	if !g.isLeader() || g.hasMajorityWithin(spaceExhausted) && g.host.getSpaceLevel() != spaceForErasures {
 		return nil
 	}
-	return g.checkSpaceLevels(maxLevel)
+	return g.checkSpaceLevels(spaceExhausted)
 }
 
 // checkSpaceLevels returns an error if an active member is above maxLevel.
@@ -117,20 +106,16 @@ func (g *Group) checkSpaceLevels(maxLevel spaceLevel) error {
 // isReplicationSuspended reports whether this leader sends neither entries nor snapshots to peer.
 func (g *Group) isReplicationSuspended(peer *peerState) bool {
 	return peer.space >= spaceExhausted && g.isLeader() && g.id != ControlGroupID &&
-		(g.hasMajorityWithSpace() || peer.space == spaceForErasures && g.hasMajorityWithin(spaceForErasures-1))
+		(g.hasMajorityWithSpace() || peer.space == spaceForErasures && g.hasMajorityWithin(spaceExhausted))
 }
 
 func (g *Group) needsRefusedSnapshot() bool { return g.state.CommitIndex < g.refusedSnapshotIndex }
-
-func (g *Group) lacksSpace() bool {
-	return g.host.getSpaceLevel() >= spaceExhausted || g.needsRefusedSnapshot()
-}
 
 // LacksSpace reports whether the disk is too full for replication, or for the snapshot that this replica needs.
 func (g *Group) LacksSpace() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.lacksSpace()
+	return g.host.getSpaceLevel() >= spaceExhausted || g.needsRefusedSnapshot()
 }
 
 // IsSuspended reports whether this replica receives no entries for lack of disk space: its leader withholds them, or
@@ -138,35 +123,6 @@ func (g *Group) LacksSpace() bool {
 func (g *Group) IsSuspended() (isSuspended bool) {
 	g.update(func() { isSuspended = (g.isSuspended || g.needsRefusedSnapshot()) && !g.isLeader() })
 	return isSuspended
-}
-
-// RequestRecreation is for a replica that must delete data, but whose disk is too full for the entries that say so. Unless a
-// majority needs it, its leader removes it and creates an empty one, which gets a snapshot once that fits. The request
-// ends when the disk has space.
-func (g *Group) RequestRecreation() {
-	g.update(func() {
-		if !g.lacksSpace() {
-			return
-		}
-		if !g.needsRecreation {
-			g.logger.Warn("asking the leader to recreate the replica, whose disk is too full to receive a deletion")
-		}
-		g.needsRecreation = true
-		g.wakeAllReplicas()
-	})
-}
-
-func (g *Group) getReportedSpaceLevel() spaceLevel {
-	// A leader that needs this replica must know of spaceForErasures.
-	level := g.host.getSpaceLevel()
-	if g.needsRecreation && (level != spaceForErasures || g.isSuspended) {
-		return spaceNeedsRecreation
-	}
-	return level
-}
-
-func (g *Group) grantsRecreation(peer *peerState) bool {
-	return peer.space == spaceNeedsRecreation && g.isReplicationSuspended(peer)
 }
 
 // SizedStateMachine is a StateMachine whose Restore frees the previous state before it needs that space.

@@ -78,45 +78,7 @@ func TestSplitIsRefusedOnFullDisks(t *testing.T) {
 	})
 }
 
-func TestFullReplicaIsRecreatedOnlyIfNoMajorityNeedsIt(t *testing.T) {
-	c, availableBytes := startSizedCluster(t)
-	values := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
-	c.stopNode(nodeB)
-	availableBytes[nodeC].Store(1 << 20)
-	leader, full := c.getHost(nodeA).GetGroup(1), c.getHost(nodeC).GetGroup(1)
-	c.waitUntil("the leader needs the full replica", func() (isNeeded bool) {
-		leader.update(func() {
-			leader.wakeAllReplicas()
-			isNeeded = leader.isLeader() && leader.getPeer(full.memberID).space == spaceCritical && !leader.hasMajorityWithSpace()
-		})
-		return isNeeded
-	})
-	full.RequestRecreation()
-	c.waitUntil("the leader has the request", func() (isRequested bool) {
-		leader.update(func() {
-			if isRequested = leader.getPeer(full.memberID).space == spaceNeedsRecreation; leader.isMemberLost(full.memberID) {
-				t.Error("the leader gives up a replica that its majority needs")
-			}
-		})
-		return isRequested
-	})
-	// Quiescence would end the ticks that grant the request.
-	leader.update(func() {
-		if leader.activityTick -= idleTicks; leader.canQuiesceGroup() {
-			t.Error("the group can quiesce with a pending request")
-		}
-	})
-	c.startNode(nodeB)
-	c.waitUntil("the full node has a new, empty replica", func() bool {
-		group := c.getHost(nodeC).GetGroup(1)
-		return group != nil && group != full && group.GetStatus().AppliedIndex == 0
-	})
-	availableBytes[nodeC].Store(5 << 30)
-	c.waitUntilPlaced(nodeA, nodeB, nodeC)
-	c.requireValues(1, values, nodeA, nodeB, nodeC)
-}
-
-func TestReplicaWithoutSpaceForItsSnapshotIsRecreated(t *testing.T) {
+func TestReplicaWithoutSpaceForItsSnapshotIsSuspended(t *testing.T) {
 	c, availableBytes := startSizedCluster(t)
 	values := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
 	host := c.getHost(nodeC)
@@ -139,8 +101,6 @@ func TestReplicaWithoutSpaceForItsSnapshotIsRecreated(t *testing.T) {
 	refuseSnapshot(math.MaxUint64)
 	require.True(t, full.LacksSpace())
 	c.waitUntil("the replica is suspended", full.IsSuspended)
-	full.RequestRecreation()
-	c.waitUntil("the replica is deleted", func() bool { return host.GetGroup(1) != full })
 	c.network.filterMessage.Store(nil)
 	availableBytes[nodeC].Store(5 << 30)
 	c.waitUntilPlaced(nodeA, nodeB, nodeC)
@@ -184,7 +144,7 @@ func TestLeaderWithSpaceOnlyForErasuresRefusesPermissionChangesAndYields(t *test
 		availableBytes[i].Store(reservedBytes)
 	}
 	c.waitUntil("all disks are low", func() bool {
-		return !slices.ContainsFunc([]int{nodeA, nodeB, nodeC}, func(nodeIndex int) bool { return c.getHost(nodeIndex).getSpaceLevel() != spaceCritical })
+		return !slices.ContainsFunc([]int{nodeA, nodeB, nodeC}, func(nodeIndex int) bool { return c.getHost(nodeIndex).getSpaceLevel() != spaceExhausted })
 	})
 	fullIndex := c.waitForLeader(1)
 	full := c.getHost(fullIndex).GetGroup(1)
@@ -197,12 +157,4 @@ func TestLeaderWithSpaceOnlyForErasuresRefusesPermissionChangesAndYields(t *test
 		}
 		return c.waitForLeader(1) != fullIndex
 	})
-}
-
-func TestRequestForRecreationHidesNoReservedSpaceOfNeededReplica(t *testing.T) {
-	g := &Group{host: &Host{}, state: &pb.RaftReplicaState{}, needsRecreation: true}
-	g.host.spaceLevel.Store(int32(spaceForErasures))
-	require.Equal(t, spaceForErasures, g.getReportedSpaceLevel())
-	g.isSuspended = true
-	require.Equal(t, spaceNeedsRecreation, g.getReportedSpaceLevel())
 }

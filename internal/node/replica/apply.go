@@ -61,7 +61,13 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	r.stored.AppliedIndex, batch.Ancestors = entry.Index, r.stored.Ancestors
 	batch.RecordVersion, batch.FenceTimestamp, batch.KeepsLossReports = record.FormatVersion, record.FenceTimestamp, record.KeepsLossReports
+	if r.stored.RedactedIndex != 0 && entry.Index > r.stored.RedactedIndex {
+		r.setRedactedIndex(0) // A recovery continues from this state.
+	}
 	r.extendDigest(batch, xxh3.HashSeed(entry.Data, entry.Index))
+	if node := uint64(r.registry.config.NodeID); slices.Contains(record.OutvotedNodeIds, node) {
+		r.extendDigest(batch, node)
+	}
 	defer func() { entry.Digest = r.stored.Digest }()
 	if err := r.digestRegisters(batch); err != nil {
 		return nil, err

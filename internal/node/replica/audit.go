@@ -23,6 +23,8 @@ const maxListedMismatches = 5
 type audit struct {
 	*checkpoint
 	generations []*generation.Generation
+	// registers is nil in a gate.
+	registers *registerDigest
 
 	documents, permissions mismatchList
 	permissionsDigest      catalog.Digest
@@ -97,7 +99,9 @@ func (a *audit) digestStore(ctx context.Context) (map[string]*catalog.Digests, e
 	}
 	err := a.snapshot.ScanMemberships(a.state.keys, func(membership store.Membership) {
 		a.yielder.Yield()
-		a.permissionsDigest += getDigests(membership.Org).AddMembership(membership)
+		edge := getDigests(membership.Org).AddMembership(membership)
+		a.permissionsDigest += edge
+		a.registers.addMembership(membership, edge)
 	})
 	if err != nil {
 		return nil, err
@@ -109,7 +113,9 @@ func (a *audit) digestStore(ctx context.Context) (map[string]*catalog.Digests, e
 		if digests == nil || document.Org != orgName {
 			orgName, digests = document.Org, getDigests(document.Org)
 		}
-		a.permissionsDigest += digests.AddDocument(document)
+		acl := digests.AddDocument(document)
+		a.permissionsDigest += acl
+		a.registers.addDocument(document, acl)
 		if !document.IsLive() {
 			return nil
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -54,12 +55,21 @@ func BenchmarkAudit(b *testing.B) {
 	current := r.state.Load()
 	captured := r.captureCheckpoint(1, current)
 	defer func() { require.NoError(b, captured.snapshot.Close()) }()
-	b.ReportAllocs()
-	for b.Loop() {
-		audit := &audit{checkpoint: captured, generations: []*generation.Generation{current.generations[1], current.generations[1]}}
-		if require.NoError(b, audit.compareAll(b.Context())); audit.documentCount != documentCount || audit.documents.count > 0 {
-			b.Fatalf("documentCount=%d, expected %d; mismatches: %s", audit.documentCount, documentCount, &audit.documents)
-		}
+	for name, template := range map[string]audit{
+		"gate":             {},
+		"periodic_unpaced": {registers: &registerDigest{}},
+		"periodic":         {registers: &registerDigest{}, yielder: pressure.Yielder{SleepFactor: auditSleepFactor}},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				audit := template
+				audit.checkpoint, audit.generations = captured, []*generation.Generation{current.generations[1], current.generations[1]}
+				if require.NoError(b, audit.compareAll(b.Context())); audit.documentCount != documentCount || audit.documents.count > 0 {
+					b.Fatalf("documentCount=%d, expected %d; mismatches: %s", audit.documentCount, documentCount, &audit.documents)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*documentCount), "ns/document")
+		})
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*documentCount), "ns/document")
 }

@@ -54,11 +54,13 @@ func (s *checkpointSet) addCheckpoint(added *checkpoint) {
 		}))
 	}
 	added.referenceCount = 1
-	s.checkpoints[added] = time.AfterFunc(checkpointLifetime, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.discardLocked(added)
-	})
+	s.checkpoints[added] = time.AfterFunc(checkpointLifetime, func() { s.discardCheckpoint(added) })
+}
+
+func (s *checkpointSet) discardCheckpoint(discarded *checkpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.discardLocked(discarded)
 }
 
 // acquireCheckpoint returns nil if there is no such checkpoint. A retried append can leave two

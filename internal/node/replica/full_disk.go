@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
@@ -23,14 +22,11 @@ import (
 // neither those that would free its disk.
 const (
 	fullDiskInterval = 2 * time.Second
-	// A disk that is full for a shorter time than minFullDiskDuration costs no replica.
+	// A disk that is full for a shorter time than minFullDiskDuration costs no snapshot.
 	minFullDiskDuration = 20 * time.Second
 )
 
-var (
-	errNoMissedErasure = errors.New("the peer has no further erasure")
-	errCallEveryPeer   = errors.New("the calls of the other peers must continue")
-)
+var errCallEveryPeer = errors.New("the calls of the other peers must continue")
 
 // FollowRemovalsWhileFull frees the files of dropped generations and erased organizations while the disk is too full for
 // replication, until ctx ends. It passes the size of the freed ballast to reserveSpace, and must return before Close is called.
@@ -57,9 +53,14 @@ func (s *Service) FollowRemovalsWhileFull(ctx context.Context, reserveSpace func
 				continue
 			}
 			r.dropGenerationsEarly(current.Encoded.Configuration)
-			if time.Since(fullSinceTimes[r]) >= minFullDiskDuration && r.hasMissedErasure(ctx, current) {
-				group.RequestRecreation()
-				hasErasedData = true
+			if time.Since(fullSinceTimes[r]) < minFullDiskDuration {
+				continue
+			}
+			if orgs := r.findMissedErasures(ctx, current); orgs != nil {
+				updateBallast(true) // The store may need the space for any write.
+				if err := group.RedactState(func(lastIndex uint64) error { return r.redactState(orgs, lastIndex) }); err != nil {
+					s.config.OnFatalError(fmt.Errorf("apply the missed erasures of partition %d: %w", r.id, err))
+				}
 			}
 		}
 		updateBallast(hasErasedData)
@@ -129,31 +130,6 @@ func (r *replica) dropGenerationsEarly(latest *pb.Configuration) {
 		// An earlier configuration in the log would open them again, so applyMutex stays locked.
 		r.deleteGenerations(dropped, latest)
 	}
-}
-
-// hasMissedErasure reports whether another voter has applied an erasure in this replica's range that this one has not. Applying
-// it out of order would change the results of the records before it, so the replica can only be deleted as a whole.
-func (r *replica) hasMissedErasure(ctx context.Context, current *clustermap.Map) bool {
-	loaded := r.state.Load()
-	if loaded == nil {
-		return false
-	}
-	isMissed := func(erasure *pb.Erasure) bool {
-		key := keyspace.DecodeRange(erasure.Range).First
-		if !loaded.keys.Contains(key) {
-			key = loaded.keys.First
-		}
-		return !r.registry.store.IsErased(erasure.Org, key)
-	}
-	return slices.ContainsFunc(current.FindPartitions(loaded.keys), func(partition *clustermap.Partition) bool {
-		return r.registry.config.callPeers(ctx, partition, func(ctx context.Context, peer pb.PeerStoreClient) error {
-			listed, err := peer.ListErasures(ctx, loaded.keys.Encode())
-			if err == nil && !slices.ContainsFunc(listed.Erasures, isMissed) {
-				return errNoMissedErasure
-			}
-			return err
-		}) == nil
-	})
 }
 
 // MeasureStoredBytes implements changelog.SizedStateMachine.

@@ -39,6 +39,10 @@ type replica struct {
 	holdTimers cut.HoldTimers
 	isDiverged atomic.Bool
 	lags       lagReports
+	// lastAudit is nil until the first periodic audit.
+	lastAudit atomic.Pointer[auditResult]
+	// redactedIndex is that of stored, for readers without applyMutex.
+	redactedIndex atomic.Uint64
 	// visibleIndex is that of the last record whose changes a read may have seen.
 	visibleIndex atomic.Uint64
 	// barrierTerm is the last term in which checkTokenOnLeader has passed a read barrier.
@@ -71,6 +75,9 @@ func (r *replica) getState() (*state, error) {
 	if r.isDiverged.Load() {
 		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d on this node has diverged from another replica", r.id)
 	}
+	if r.redactedIndex.Load() != 0 {
+		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d on this node waits for a snapshot after a missed erasure", r.id)
+	}
 	// A generation is missing after dropGenerationsEarly.
 	if current := r.state.Load(); current != nil && len(current.generations) == len(current.configuration.GetGenerations()) {
 		return current, nil
@@ -81,7 +88,7 @@ func (r *replica) getState() (*state, error) {
 // hasApplied reports whether the log is applied up to a position. It is false for 0, which stands for none.
 func (r *replica) hasApplied(timestamp keyspace.Timestamp) bool {
 	current := r.state.Load()
-	return timestamp != 0 && current != nil && current.clock >= timestamp && !r.isDiverged.Load()
+	return timestamp != 0 && current != nil && current.clock >= timestamp && !r.isDiverged.Load() && r.redactedIndex.Load() == 0
 }
 
 // checkKey returns WrongRange unless the partition holds key.
@@ -101,6 +108,7 @@ func (r *replica) loadState() error {
 	r.stored, r.reportedSplitCount = stored, 0
 	r.startedSplitCount.Store(int64(len(stored.Splits)))
 	r.visibleIndex.Store(stored.AppliedIndex)
+	r.redactedIndex.Store(stored.RedactedIndex)
 	if configuration == nil {
 		return nil
 	}

@@ -32,6 +32,12 @@ import (
 // that takes longer fails and is retried.
 const supersededTextRetention = 10 * time.Second
 
+// The entries of Config.Directory.
+const (
+	storeName    = "store"
+	segmentsName = "segments"
+)
+
 // Config configures a Service.
 type Config struct {
 	FS        vfs.FS
@@ -66,7 +72,8 @@ type Service struct {
 	limiter     *requestLimiter
 	readLimiter *query.Limiter
 	// isErasureWaiting means that a record of an erasure may lack space in the log. FollowRemovalsWhileFull clears it.
-	isErasureWaiting atomic.Bool
+	isErasureWaiting                   atomic.Bool
+	passedAuditCount, failedAuditCount atomic.Uint64
 
 	// storeUsers counts the requests and goroutines that Close must wait for.
 	storeUsers sync.WaitGroup
@@ -83,18 +90,12 @@ func (s *Service) VerifyTables(ctx context.Context) error { return s.store.Verif
 func Open(config Config) (*Service, error) {
 	// Neither the store nor the log opens without writing.
 	config.logBallastError(config.newBallast().FreeForStart())
-	documents, err := store.Open(store.Config{
-		FS: config.Pressure.WrapBackground(config.FS, pressure.Store), Directory: config.FS.PathJoin(config.Directory, "store"),
-		Logger: config.Logger, OnFatalError: config.OnFatalError, PurgeLog: config.PurgeLog, FetchText: config.fetchText,
-		SpendDiskBudget: func(ctx context.Context, byteCount int64) error {
-			return config.Pressure.Spend(ctx, pressure.Merge, byteCount)
-		},
-	})
+	documents, err := config.openStore()
 	if err != nil {
 		return nil, err
 	}
 	indexer, err := generation.StartIndexer(generation.IndexerConfig{
-		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, "segments"), Store: documents.Reader,
+		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, segmentsName), Store: documents.Reader,
 		Pressure: config.Pressure, Logger: config.Logger, OnFatalError: config.OnFatalError,
 	})
 	if err != nil {
@@ -110,6 +111,16 @@ func Open(config Config) (*Service, error) {
 	s.storeUsers.Go(s.runFeedSnapshotExpiry)
 	s.storeUsers.Go(func() { config.Pressure.Run(s.stop, s.limiter.applyState) })
 	return s, nil
+}
+
+func (c *Config) openStore() (*store.Store, error) {
+	return store.Open(store.Config{
+		FS: c.Pressure.WrapBackground(c.FS, pressure.Store), Directory: c.FS.PathJoin(c.Directory, storeName),
+		Logger: c.Logger, OnFatalError: c.OnFatalError, PurgeLog: c.PurgeLog, FetchText: c.fetchText,
+		SpendDiskBudget: func(ctx context.Context, byteCount int64) error {
+			return c.Pressure.Spend(ctx, pressure.Merge, byteCount)
+		},
+	})
 }
 
 func (s *Service) runSweeper() {
@@ -212,6 +223,7 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 	response := &pb.GetStatusResponse{DiskBuildBytes: usage.GetBuildBytes()}
 	for _, r := range s.getReplicas() {
 		status := &pb.ReplicaStatus{PartitionId: uint32(r.id), RequestCount: r.load.requestCount.Load(), IsDiverged: r.isDiverged.Load()}
+		status.AuditFailure = r.getLastAudit().failure
 		response.Replicas = append(response.Replicas, status)
 		if current := r.state.Load(); current != nil {
 			size := current.catalog.GetSize()

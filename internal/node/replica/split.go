@@ -108,6 +108,7 @@ func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Spl
 	}
 	child := &replica{registry: s, id: id, stored: stored}
 	child.visibleIndex.Store(stored.AppliedIndex)
+	child.redactedIndex.Store(stored.RedactedIndex)
 	child.applyMutex.Lock()
 	s.addReplica(child)
 	return child, nil

@@ -35,38 +35,48 @@ func (s *Service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.Ve
 		if captured == nil {
 			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d has no state of verification %d on this node", r.id, request.VerificationId)
 		}
-		return s.runAudit(ctx, r, &audit{checkpoint: captured, generations: current.getVerifiedGenerations(request)}, request, response)
+		return s.runAudit(ctx, r, &audit{checkpoint: captured, generations: current.getVerifiedGenerations(request)}, response)
 	})
 }
 
 // runAudit completes response, and releases the checkpoint of audit.
-func (s *Service) runAudit(ctx context.Context, r *replica, audit *audit, request *pb.VerifyRequest, response *pb.VerifyResponse) (_ *pb.VerifyResponse, err error) {
+func (s *Service) runAudit(ctx context.Context, r *replica, audit *audit, response *pb.VerifyResponse) (_ *pb.VerifyResponse, err error) {
 	start := time.Now()
 	s.indexer.RunInBackground(func() { err = audit.compareAll(ctx) })
 	if duration := time.Since(start); duration > slowAuditDuration {
 		s.config.Logger.Info("finished an audit", "partition", r.id, "documents", audit.documentCount,
 			"duration", duration.Round(time.Millisecond), "yielded", audit.yielder.GetSleepDuration().Round(time.Millisecond))
 	}
-	r.checkpoints.releaseCheckpoint(audit.checkpoint)
-	if err != nil {
+	if err := s.finishAudit(r, audit, err); err != nil {
 		return nil, err
-	}
-	if r.hasSplitSince(audit.state) {
-		return nil, apierror.New(apierror.WrongRange, "partition %d split after verification %d", r.id, request.VerificationId)
-	}
-	// The files of a generation that was closed meanwhile read as if they lacked its documents.
-	if latest := r.state.Load(); latest == nil || !slices.Equal(latest.getVerifiedGenerations(request), audit.generations) {
-		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d was unloaded on this node during verification %d", r.id, request.VerificationId)
 	}
 	response.DocumentsFailure, response.PermissionsFailure = audit.documents.String(), audit.permissions.String()
 	response.PermissionsDigest, response.DocumentCount = uint64(audit.permissionsDigest), audit.documentCount
+	return response, nil
+}
+
+// finishAudit releases the checkpoint of audit, and reloads a damaged catalog. It returns compareErr, or another reason why the result is void.
+func (s *Service) finishAudit(r *replica, audit *audit, compareErr error) error {
+	r.checkpoints.releaseCheckpoint(audit.checkpoint)
+	if compareErr != nil {
+		return compareErr
+	}
+	if r.hasSplitSince(audit.state) {
+		return apierror.New(apierror.WrongRange, "partition %d split after verification %d", r.id, audit.id)
+	}
+	// The files of a generation that was closed meanwhile read as if they lacked its documents.
+	latest := r.state.Load()
+	isClosed := func(g *generation.Generation) bool { return latest.generations[generation.ID(g.GetSettings().Id)] != g }
+	if latest == nil || latest.catalog != audit.state.catalog || slices.ContainsFunc(audit.generations, isClosed) {
+		return apierror.New(apierror.ReplicaNotReady, "partition %d was unloaded on this node during verification %d", r.id, audit.id)
+	}
 	if audit.isCatalogDamaged {
 		s.config.Logger.Error("the catalog differs from the store; reloading it", "partition", r.id)
 		if err := r.reloadState(audit.state.catalog); err != nil {
 			s.config.OnFatalError(err)
 		}
 	}
-	return response, nil
+	return nil
 }
 
 // getVerifiedGenerations returns the candidate and then the active generation, or nil if one is unknown.

@@ -24,6 +24,6 @@ func TestReplicaThatIsRemovedDuringItsAuditCountsAsUnreachable(t *testing.T) {
 	r.checkpoints.addCheckpoint(r.captureCheckpoint(1, current))
 	started := &audit{checkpoint: r.checkpoints.acquireCheckpoint(1, current.clock), generations: current.getVerifiedGenerations(request)}
 	require.NoError(t, r.Destroy())
-	_, err := n.runAudit(t.Context(), r, started, request, &pb.VerifyResponse{})
+	_, err := n.runAudit(t.Context(), r, started, &pb.VerifyResponse{})
 	require.True(t, apierror.HasCode(err, apierror.ReplicaNotReady), "the error is %v", err)
 }

@@ -165,7 +165,7 @@ func (r *run) startCluster(ctx context.Context, config Config) error {
 		NodeCount:      s.NodeCount,
 		PartitionCount: s.PartitionCount,
 		SplitOrgs:      splitOrgs,
-		NodeArguments:  []string{"--log-retention-mib", strconv.Itoa(max(config.logRetentionMiB, 1))},
+		NodeArguments:  []string{"--log-retention-mib", strconv.Itoa(max(config.logRetentionMiB, 1)), "--audit-interval", "3s"},
 		SpareNodeCount: 1,
 		InitArguments: append(s.getSplitArguments(),
 			"--dead-node-timeout", s.DeadNodeTimeout.String(), "--hot-reads-per-second", strconv.Itoa(s.HotReadsPerSecond)),

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -106,4 +107,79 @@ func TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks(t *testin
 	})
 	f.waitUntilNoFileHas(residueMarker)
 	f.setFaults(f.Nodes, fault.Plan{})
+}
+
+// The first erasure frees the ballast of the full node, whose leader then withholds entries from it. Its snapshot would not fit.
+func TestSuspendedReplicaErasesBesideDisksUnderTheirReserveAndKeepsItsVote(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	first, erased, kept, full := f.newOrganization("first"), f.newOrganization("erased"), f.newOrganization("kept"), f.Nodes[2]
+	first.loadDocuments(1)
+	kept.loadDocuments(20)
+	erased.writeOperations(erased.newMarkedPut())
+	f.waitUntilDirectoryHas(full.DataDirectory, residueMarker)
+	f.waitForBallasts()
+	ballastBytes := measureBallast(full)
+	for node, freeBytes := range map[*localcluster.Process]int64{f.Nodes[0]: 180 << 20, f.Nodes[1]: 180 << 20, full: 1 << 20} {
+		f.limitSpaceBesideBallast(node, freeBytes)
+	}
+	first.eraseOrg()
+	waitUntil(t, "the full node frees its ballast", func() error {
+		if measureBallast(full) >= ballastBytes {
+			return errors.New("the ballast is allocated")
+		}
+		return nil
+	})
+	for index := range 80 {
+		acl := newWideACL()
+		_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) { return f.api.SetACL(f.ctx, "other", fmt.Sprint(index), acl) })
+		require.NoError(t, err)
+	}
+	// The full node would compute another result for this write.
+	_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) {
+		return f.api.AddMember(f.ctx, erased.name, "agents", "user:ann", 1)
+	})
+	require.NoError(t, err)
+	erased.eraseOrg()
+	f.waitUntilNoFileHas(residueMarker)
+
+	f.killProcesses(f.Nodes[0], full)
+	f.setFaults(f.Nodes, fault.Plan{})
+	f.restartProcesses(full)
+	kept.writeRange(0, 5, kept.newChange)
+	f.restartProcesses(f.Nodes[0])
+	f.waitUntilHealthy()
+	f.runOnReplica(full, func(api *client.Client) { kept.requireReferenceAnswers(api, oldGeneration, true) })
+}
+
+func TestErasedOrgLeavesDiscardedDataWhileAMajorityIsLost(t *testing.T) {
+	const keptMarker = "qkeptmarker"
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	erased, kept, lost, damaged := f.newOrganization("erased"), f.newOrganization("kept"), f.Nodes[1], f.Nodes[2]
+	keptPut := kept.newPut("ticket")
+	keptPut.Title = keptMarker
+	// One record has both organizations.
+	response, err := callUntilAnswered(f.ctx, func() (*client.BulkResponse, error) {
+		return f.api.WriteBulk(f.ctx, []client.Operation{erased.newMarkedPut(), keptPut})
+	})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(response.Items[0].GetError(), response.Items[1].GetError()))
+	// A build writes segment files, and a split flushes the store.
+	f.buildNewGeneration()
+	kept.splitInto(2)
+	f.waitUntilHealthy()
+	for _, name := range []string{"log", "replicas/store", "replicas/segments"} {
+		f.waitUntilDirectoryHas(filepath.Join(damaged.DataDirectory, "state", name), residueMarker)
+	}
+	f.killProcesses(damaged)
+	erased.eraseOrg()
+	f.killProcesses(lost)
+	require.NoError(t, os.RemoveAll(lost.DataDirectory))
+	require.NoError(t, os.WriteFile(filepath.Join(damaged.DataDirectory, "state/identity"), []byte("damaged"), 0o600))
+	f.restartProcesses(damaged)
+
+	f.waitUntilNoFileHas(residueMarker)
+	for _, name := range []string{"log", "replicas/store/texts"} {
+		f.waitUntilDirectoryHas(filepath.Join(damaged.DataDirectory, "discarded/1", name), keptMarker)
+	}
+	require.Empty(t, f.findFilesWith(residueMarker))
 }

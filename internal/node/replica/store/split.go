@@ -32,6 +32,7 @@ func (b *Batch) CommitSplit(parent *pb.StoredPartition, configuration *pb.Config
 	childID := keyspace.PartitionID(split.ChildId)
 	child := &pb.StoredPartition{
 		AppliedIndex: 1, Clock: split.Clock, Range: split.ChildRange, Digest: parent.Digest, IsDiverged: parent.IsDiverged,
+		RedactedIndex:        min(parent.RedactedIndex, 1),
 		Ancestors:            append(slices.Clone(parent.Ancestors), &pb.Ancestor{PartitionId: uint32(b.partition), Clock: split.Clock}),
 		HasDigestedRegisters: parent.HasDigestedRegisters,
 		Restores:             inheritRestores(parent.Restores),

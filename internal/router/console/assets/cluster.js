@@ -9,7 +9,7 @@ import {createBadge, createElement, createTable, findElement} from "./dom.js";
  */
 
 const MAX_LISTED_PARTITIONS = 200;
-const VOTING_STATES = ["leader", "follower", "leaderless", "reconfiguring", "lagging", "disconnected", "indexing"];
+const VOTING_STATES = ["leader", "follower", "leaderless", "reconfiguring", "lagging", "disconnected", "indexing", "inconsistent"];
 
 /**
  * @template {{healthy: boolean}} Item

@@ -1,0 +1,74 @@
+package changelog
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A replica whose disk is too full for the entries that delete data must still delete it. It redacts its state: it
+// changes it outside the log. Later entries would then have other results than on its peers, so it continues only from a
+// snapshot. It keeps its vote and the rest of its data meanwhile. journal/missed-erasures.md has the alternatives.
+
+// RedactableStateMachine is a StateMachine that supports Group.RedactState. Its methods are called concurrently with the
+// others, and must not block.
+type RedactableStateMachine interface {
+	// GetRedactedIndex returns the lastIndex of RedactState, also after a restart. It returns 0 after Restore, and
+	// once a later entry has been applied, as after a recovery. The child of a redacted state has the index 1.
+	GetRedactedIndex() uint64
+	// RedactEntry returns data without what RedactState has deleted, at the same length. It must not modify data.
+	RedactEntry(data []byte) []byte
+}
+
+// redaction is the part of a Group that keeps a redacted state apart from the log.
+type redaction struct {
+	// machine is nil if the state machine is no RedactableStateMachine.
+	machine RedactableStateMachine
+	// pendingIndex is the last index of the log during RedactState, and otherwise 0.
+	pendingIndex uint64
+	// leaderCommitIndex is from the leader's last message.
+	leaderCommitIndex uint64
+}
+
+// getIndex returns 0 unless the state is redacted.
+func (r *redaction) getIndex() uint64 {
+	if r.machine == nil {
+		return 0
+	}
+	return max(r.pendingIndex, r.machine.GetRedactedIndex())
+}
+
+func (r *redaction) isActive() bool { return r.getIndex() != 0 }
+
+// needsSnapshot reports whether a log that ends at lastIndex must take no entries.
+func (r *redaction) needsSnapshot(lastIndex uint64) bool {
+	return r.getIndex() >= max(lastIndex, 1)
+}
+
+// redactEntry returns what the write-ahead log may keep of entry.
+func (r *redaction) redactEntry(entry *raftpb.Entry) *raftpb.Entry {
+	if !r.isActive() || entry.GetType() != raftpb.EntryNormal {
+		return entry
+	}
+	return &raftpb.Entry{Type: entry.Type, Term: entry.Term, Index: entry.Index, Data: r.machine.RedactEntry(entry.GetData())}
+}
+
+// RedactState calls redact, serialized with Apply and Restore, if the log lacks a committed entry: the replica then cannot
+// become the leader, and a snapshot will replace its log. Otherwise, and while the replica applies entries, it does nothing.
+func (g *Group) RedactState(redact func(lastIndex uint64) error) error {
+	if !g.applyMutex.TryLock() {
+		return nil
+	}
+	defer g.applyMutex.Unlock()
+	var lastIndex uint64
+	g.update(func() {
+		if g.state.LastIndex < g.redaction.leaderCommitIndex && !g.isLeader() && !g.isRestoring() && !g.isDetached() {
+			lastIndex, g.redaction.pendingIndex = g.state.LastIndex, g.state.LastIndex
+			// The peers' digests of unapplied entries would differ.
+			g.digests.checker.RetainMembers(nil)
+		}
+	})
+	if lastIndex == 0 {
+		return nil
+	}
+	defer g.update(func() { g.redaction.pendingIndex = 0 })
+	return redact(lastIndex)
+}
