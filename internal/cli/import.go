@@ -30,9 +30,9 @@ func newImportCommand() *cobra.Command {
 	var f importFlags
 	command := &cobra.Command{
 		Use:   "import FILE...",
-		Short: "Write documents from NDJSON or CSV, or restore a backup; FILE - is standard input",
+		Short: "Write documents from NDJSON or CSV files; FILE - is standard input",
 		Example: "  genswitch import tickets.csv --org acme --allow group:agents\n" +
-			"  genswitch import backup.ndjson.zst --resume",
+			"  genswitch import may.csv june.csv.gz members.ndjson --org acme --resume",
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := command.Flags()

@@ -31,7 +31,7 @@ func TestImportIsRefusedOnlyIfItChangedNothing(t *testing.T) {
 		expectedCode int
 	}{
 		{"", `{"id": 401}`, exitRefused},
-		{"", `{"op": "reset_acl", "id": 1}` + "\n" + `{"id": 401}`, exitFailure},
+		{"", `{"op": "erase_org"}` + "\n" + `{"id": 401}`, exitFailure},
 		{"--timeout 300ms", `{"id": 429}`, exitIncomplete},
 		{"--allow group:a;group:b", `{"id": 1}`, exitUsage},
 	} {

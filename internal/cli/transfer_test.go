@@ -21,7 +21,7 @@ func TestImportExitCodes(t *testing.T) {
 		{"import - --org a --format csv", "id\n1", exitSuccess, "1 documents have no allow list"},
 		{"import - --org a --json", "{\"id\": 1}\n{", exitPartial, `"refused_path": "stdin.refused.ndjson"`},
 		{"import -", `{"id": 1}`, exitRefused, "line 1: org is missing"},
-		{"import -", `{"genswitch_backup":1}`, exitFailure, "truncated"},
+		{"import -", `{"genswitch_backup":1}`, exitFailure, "genswitch restore"},
 		{"import - --org a --format csv --json", "id\n1\n\"", exitFailure, "nothing was imported"},
 		{"import - --org a --format csv --json", "id,version\n1,1\n2,x\n3,1", exitRefused, `line 3: version is "x"`},
 		{"import - --org a --format csv --skip-lines 1 --skip-footer", "Report\nid,title\n1,a\n(1 row)", exitSuccess, "line 4 is skipped as a title or footer"},

@@ -115,7 +115,8 @@ func (s *csvSource) readRecord() (record, error) {
 	if err != nil {
 		return record{}, newLineError(next.lineNumber, fmt.Errorf("the file has changed since its validation: %w", err))
 	}
-	result := record{lineNumber: next.lineNumber, text: next.text, hasNoACL: put.ACL == nil, hasNoReaders: put.ACL != nil && len(put.ACL.Allow) == 0}
+	result := record{lineNumber: next.lineNumber, text: next.text, hasNoReaders: put.ACL != nil && len(put.ACL.Allow) == 0}
+	result.recordKey = newRecordKey(put.Op, put.Org, put.ID, put.Version, put.ACL != nil)
 	result.line, err = json.Marshal(put, json.Deterministic(true))
 	return result, err
 }

@@ -109,13 +109,3 @@ func TestImportFromAnOpenPipe(t *testing.T) {
 		require.Empty(t, lockPaths)
 	})
 }
-
-func TestBackupWithADamagedHeaderWritesNothing(t *testing.T) {
-	const input = `{"genswitch_bacjup":1}
-{"op":"delete","org":"acme","id":"1","version":3,"position":"01"}
-{"genswitch_backup_end":1}`
-	mock := startMockBulk(t)
-	_, err := importReader(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
-	require.ErrorContains(t, err, "no header")
-	require.Empty(t, mock.lines)
-}

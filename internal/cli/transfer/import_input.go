@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"time"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // maxBatchDelay limits the time for which the records of a pipe wait for further ones.
@@ -24,7 +22,6 @@ type readResult struct {
 func (m *importer) readInput(ctx context.Context, resumed checkpoint, digest *lineDigest, results chan<- readResult) error {
 	errOtherPrefix := fmt.Errorf("the first %d records or the options differ from those of the checkpoint; run without --resume to start again", resumed.Summary.RecordCount)
 	skipCount := resumed.Summary.RecordCount
-	var decoder jsontext.Decoder
 	for next, err := range m.iterateRecords() {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
@@ -36,7 +33,6 @@ func (m *importer) readInput(ctx context.Context, resumed checkpoint, digest *li
 			}
 			continue
 		}
-		next.orgHash, next.documentHash = hashDocument(&decoder, next.line)
 		select {
 		case results <- readResult{record: next}:
 		case <-ctx.Done():
@@ -67,7 +63,7 @@ func (m *importer) formBatches(ctx context.Context, resumed checkpoint, startBat
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if len(current.records) > 0 && (isDue || next.err != nil || !current.canAppend(&next.record)) {
+		if len(current.records) > 0 && (isDue || next.err != nil || !current.canAppend(&next.record, cmp.Or(m.options.batchRecordLimit, maxBatchRecords))) {
 			current.checksum = digest.formatChecksum()
 			if err := startBatch(current); err != nil {
 				return err

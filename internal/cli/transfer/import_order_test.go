@@ -2,12 +2,15 @@ package transfer
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -37,49 +40,74 @@ func TestLineWaitsForAnEarlierBatchWithItsDocument(t *testing.T) {
 	}
 }
 
-func TestNewMemberWaitsForAnACLThatMayBeRefusedWithItsEdit(t *testing.T) {
-	for row, expectedDelay := range map[struct{ id, org string }]time.Duration{{"t", "acme"}: time.Second, {"other", "acme"}: 0, {"t", "other"}: 0} {
-		fakeclock.RunTest(t, func(t *testing.T) {
-			startTime, memberDelay := time.Now(), time.Duration(-1)
-			api := bulkTransport(func(body []byte) (string, time.Duration) {
-				if bytes.Contains(body, []byte("add_member")) {
-					memberDelay = time.Since(startTime)
-				}
-				return appliedItem, time.Second
-			}).newClient()
-			input := `{"op":"put","org":"acme","id":"` + row.id + `","version":2,"body":"edited"}
-{"op":"set_acl","org":"acme","id":"t","version":2,"allow":["group:legal"]}
-{"op":"add_member","org":"` + row.org + `","group":"agents","principal":"user:eve","version":1}`
-			options := newImportOptions(t, FormatNDJSON)
-			options.Org = ""
-			_, err := importReader(t.Context(), api, strings.NewReader(input), options)
-			require.NoError(t, err)
-			require.Equal(t, expectedDelay, memberDelay, row)
-		})
+func TestInterleavedMembershipsShareRequests(t *testing.T) {
+	var input strings.Builder
+	for index := range maxBatchRecords {
+		fmt.Fprintf(&input, `{"op":"put","id":"%d","version":1}
+{"op":"set_acl","id":"%[1]d","version":1,"allow":["group:customer"]}
+{"op":"add_member","group":"customer","principal":"user:%[1]d","version":1}
+`, index)
 	}
+	var requestCount atomic.Int64
+	api := bulkTransport(func([]byte) (string, time.Duration) {
+		requestCount.Add(1)
+		return appliedItem, 0
+	}).newClient()
+	_, err := importReader(t.Context(), api, strings.NewReader(input.String()), newImportOptions(t, FormatNDJSON))
+	require.NoError(t, err)
+	require.EqualValues(t, 3, requestCount.Load())
 }
 
-func TestNewMemberWaitsForARefusedEditWhoseACLHasApplied(t *testing.T) {
-	for _, fillerCount := range []int{0, maxBatchRecords} {
-		fakeclock.RunTest(t, func(t *testing.T) {
-			var isMemberSent atomic.Bool
-			api := lineTransport(func(line []byte) string {
-				if bytes.Contains(line, []byte("redacted")) {
-					return `{"status":429,"code":"overloaded"}`
-				} else if bytes.Contains(line, []byte("add_member")) {
-					isMemberSent.Store(true)
-				}
-				return appliedItem
-			}).newClient()
-			input := `{"op":"put","id":"t","version":2,"body":"redacted"}
-{"op":"set_acl","id":"t","version":2,"allow":["group:agents"]}
-` + formatDocuments(0, fillerCount) + `{"op":"add_member","group":"agents","principal":"user:eve","version":1}`
-			_, err := importReader(t.Context(), api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
-			require.ErrorContains(t, err, "overloaded")
-			require.False(t, isMemberSent.Load(), fillerCount)
-		})
-	}
+func TestPermissionChangesOfAllBatchesPassEditsThatStayRefused(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		const batchCount = 100
+		var permissionCount atomic.Int64
+		startTime, options := time.Now(), newImportOptions(t, FormatNDJSON)
+		api := lineTransport(func(line []byte) string {
+			if bytes.Contains(line, []byte(`"put"`)) {
+				return overloadedItem
+			} else if !bytes.Contains(line, []byte(client.OpAwaitText)) && time.Since(startTime) == 0 {
+				permissionCount.Add(1)
+			}
+			return appliedItem
+		}).newClient()
+		input := strings.Repeat(`{"op":"put","id":"t","version":2}
+{"op":"set_acl","id":"t","version":2}
+{"op":"remove_member","group":"agents","principal":"user:eve","version":1}
+`, batchCount) + `{"op":"erase_org","version":1}`
+		options.batchRecordLimit = 3
+		summary, err := importReader(t.Context(), api, strings.NewReader(input), options)
+		require.ErrorContains(t, err, "overloaded")
+		require.EqualValues(t, 2*batchCount+1, permissionCount.Load())
+		require.Zero(t, summary.RecordCount, "the checkpoint has passed a refused edit")
+	})
 }
+
+func TestRefusedEditsStopTheInputAtTheMemoryLimit(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		const bodyBytes = maxBatchBytes / 2
+		input := strings.NewReader(strings.Repeat(`{"id":1,"body":"`+strings.Repeat("a", bodyBytes)+"\"}\n", 3*maxRefusedBytes/2/bodyBytes))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := importReader(ctx, lineTransport(func([]byte) string { return overloadedItem }).newClient(), input, newImportOptions(t, FormatNDJSON))
+		require.ErrorContains(t, err, "overloaded")
+		synctest.Wait()
+		require.InDelta(t, maxRefusedBytes*9/8, input.Size()-int64(input.Len()), maxRefusedBytes/8)
+	})
+}
+
+func TestACLOfARefusedPutIsCountedByItsFirstResult(t *testing.T) {
+	items := []string{`{"status":429,"acl_result":"applied"}`, `{"status":200,"result":"duplicate","acl_result":"superseded"}`}
+	api := lineTransport(func([]byte) (item string) {
+		item, items = items[0], items[1:]
+		return item
+	}).newClient()
+	summary, err := importReader(t.Context(), api, strings.NewReader(`{"id":1,"allow":["everyone"]}`), newImportOptions(t, FormatNDJSON))
+	require.NoError(t, err)
+	require.Equal(t, ImportSummary{RecordCount: 1, AppliedCount: 1, MayHaveWritten: true}, summary)
+}
+
+const overloadedItem = `{"status":429,"code":"overloaded"}`
 
 // lineTransport returns the bulk item of each line.
 type lineTransport func(line []byte) (item string)
@@ -119,15 +147,4 @@ func TestImportFailsAcrossARecovery(t *testing.T) {
 	_, err := importReader(t.Context(), mock.api, strings.NewReader(formatDocuments(0, 1)), options)
 	require.NoError(t, err)
 	require.Len(t, mock.lines, 2)
-}
-
-func TestImportRequestsAreOrdered(t *testing.T) {
-	router := startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodPost && request.Header.Get("Genswitch-Ordered") != "true" {
-			writer.WriteHeader(http.StatusBadRequest)
-		}
-		_, _ = writer.Write([]byte(`{"items":[{"status":200}]}`))
-	})
-	_, err := importReader(t.Context(), router, strings.NewReader(formatDocuments(0, 1)), newImportOptions(t, FormatNDJSON))
-	require.NoError(t, err)
 }

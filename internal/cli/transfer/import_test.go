@@ -61,24 +61,36 @@ func TestResumedImportWritesAndRefusesEachRecordOnce(t *testing.T) {
 	}
 }
 
-func TestOrderedOperationWaitsForRetriedWrites(t *testing.T) {
+func TestErasureKeepsItsOrderInItsOrganization(t *testing.T) {
 	const earlierCount = 2*maxBatchRecords + 10
-	input := formatDocuments(0, earlierCount) + `{"op":"reset_content","id":"repaired"}` + "\n" + formatDocuments(earlierCount, 2*earlierCount)
-	mock := startMockBulk(t)
-	attemptCounts := map[string]int{}
+	mock, attemptCount := startMockBulk(t), 0
+	isErasure := func(line string) bool { return strings.Contains(line, "erase_org") }
 	mock.getStatus = func(line string) int {
-		if attemptCounts[line]++; attemptCounts[line] <= 2 && hasID(line, 3) {
+		if isErasure(line) && attemptCount < 2 {
+			attemptCount++
 			return http.StatusServiceUnavailable
-		} else if attemptCounts[line] <= 2 && strings.Contains(line, "repaired") {
-			return http.StatusTooManyRequests
 		}
 		return http.StatusOK
 	}
+	input := formatDocuments(0, earlierCount) + `{"op":"erase_org"}` + "\n" + formatDocuments(earlierCount, 2*earlierCount)
 	_, err := importReader(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
 	require.NoError(t, err)
-	repairIndex := slices.IndexFunc(mock.lines, func(line string) bool { return strings.Contains(line, "repaired") })
-	retriedIndex := slices.IndexFunc(mock.lines, func(line string) bool { return hasID(line, 3) })
-	if repairIndex != earlierCount || retriedIndex > repairIndex || len(mock.lines) != 2*earlierCount+1 {
-		t.Errorf("the repair is write %d of %d and the retried line %d, expected the repair to be write %d", repairIndex, len(mock.lines), retriedIndex, earlierCount)
+	require.Equal(t, earlierCount, slices.IndexFunc(mock.lines, isErasure))
+}
+
+func TestBackupIsRefusedWithTheNameOfRestore(t *testing.T) {
+	for _, line := range []string{
+		`{"genswitch_backup":1}`, `{"genswitch_backup":2,"cut":"a"}`, `{"genswitch_backup_end":1}`, `{"op":"reset_member","group":"g"}`,
+		`{"op":"delete","org":"other","id":"1","position":"01"}`, `{"op":"put","repair":{"count":1}}`, `{"op":"put","acl_repair":{"count":1}}`,
+	} {
+		mock, options := startMockBulk(t), newImportOptions(t, FormatNDJSON)
+		_, err := Import(t.Context(), mock.api, []Input{{"a", strings.NewReader(formatDocuments(0, 1))}, {"b", strings.NewReader(line)}}, options)
+		require.ErrorContains(t, err, "genswitch restore", line)
+		require.Empty(t, mock.lines)
+		_, err = importReader(t.Context(), mock.api, newPipe(formatDocuments(0, 1)+line+"\n"+formatDocuments(1, 2)), options)
+		require.ErrorContains(t, err, "genswitch restore", line)
+		require.Len(t, mock.lines, 1)
 	}
+	const line = `{"op":"put","org":"acme","id":"1","attributes":{"position":3}}`
+	requireLines(t, newImportOptions(t, FormatNDJSON), line, line)
 }

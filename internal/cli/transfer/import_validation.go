@@ -39,7 +39,7 @@ func (m *importer) validateInputs(ctx context.Context) (summary ImportSummary, e
 	for progress := time.Tick(validationProgressInterval); err == nil; {
 		select {
 		case invalid := <-invalidRows:
-			err = m.countRecord(&summary, &invalid)
+			err = m.refuseRecord(&summary, &invalid)
 		case <-progress:
 			if m.options.OnValidationProgress != nil {
 				m.options.OnValidationProgress(m.inputByteCount.Load())
@@ -80,12 +80,17 @@ func (f *inputFile) validateContent(ctx context.Context, refuseRow func(record))
 	case f.seeker == nil:
 		return nil
 	default:
-		err = verifyBackup(ctx, f, &f.options)
+		err = f.checkFirstLine()
 	}
 	if err == nil {
 		_, err = f.seeker.Seek(f.startOffset, io.SeekStart)
 	}
 	return err
+}
+
+// checkFirstLine refuses a file that is empty, no NDJSON, or a backup.
+func (f *inputFile) checkFirstLine() error {
+	return f.readRecords(func(record, error) bool { return false })
 }
 
 // spoolCSV validates a pipe, and replaces it by a temporary file with its bytes.

@@ -114,7 +114,7 @@ func TestLineEndingsWithCR(t *testing.T) {
 }
 
 func TestPutWithoutACLIsReported(t *testing.T) {
-	const input = `{"op":"put","id":"1","version":1}` + "\n" + `{"op":"put","id":"2","version":1,"position":"01"}`
+	const input = `{"op":"put","id":"1","version":1}` + "\n" + `{"op":"put","id":"2","version":1,"acl":{"version":1}}`
 	options := newImportOptions(t, FormatNDJSON)
 	summary, err := importReader(t.Context(), startMockBulk(t).api, strings.NewReader(input), options)
 	require.NoError(t, err)

@@ -5,14 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/transform"
-
-	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
 const (
@@ -56,41 +52,6 @@ type SourceOptions struct {
 	DecimalSeparator byte
 	// PrincipalsAsText accepts a cell such as user:ann in a CSV file whose readers are Allow.
 	PrincipalsAsText bool
-}
-
-// record is one NDJSON line or CSV row. Its slices are never reused.
-type record struct {
-	// fileName is empty if the import has one input.
-	fileName string
-	// isFromPipe means that the next record may arrive after any delay.
-	isFromPipe bool
-	// lineNumber counts from 1. It is that of the first line of a CSV row.
-	lineNumber int64
-	// text is the record as the input has it.
-	text []byte
-	// line is the bulk line without a terminator, or nil if the record is invalid.
-	line []byte
-	// isOrdered marks an operation that does not commute with others, such as a repair.
-	isOrdered bool
-	// orgHash and documentHash are the results of hashDocument.
-	orgHash, documentHash uint64
-	// isACL marks a set_acl line, and isMemberAddition an add_member line.
-	isACL, isMemberAddition bool
-	// hasNoACL marks a plain document that leaves its ACL unchanged, and hasNoReaders one with an empty allow list.
-	hasNoACL, hasNoReaders bool
-	// outcome has the status 0 until the record is written or refused.
-	outcome client.BulkItem
-}
-
-func (r *record) setInvalid(err error) {
-	r.line, r.outcome = nil, client.BulkItem{Status: http.StatusBadRequest, Code: client.CodeInvalidRequest, Detail: err.Error()}
-	if typed, isTyped := err.(*apierror.Error); isTyped {
-		r.outcome.Detail = typed.Detail
-	}
-}
-
-func (r *record) buildRefusal() Refusal {
-	return Refusal{File: r.fileName, Line: r.lineNumber, Code: r.outcome.Code, Detail: r.outcome.Detail, Text: string(r.text)}
 }
 
 // source yields records, and then io.EOF. Any other error ends the import.

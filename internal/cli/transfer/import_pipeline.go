@@ -1,0 +1,137 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+const (
+	// maxRefusedBytes is the memory of refused records at which an import stops reading until some are written or committed.
+	maxRefusedBytes = 64 << 20
+	// maxUncommittedBatches limits the finished batches behind one with a refused edit. Each holds only its counts.
+	maxUncommittedBatches = 1 << 16
+)
+
+// batchPipeline writes batches concurrently. A batch whose edits are refused gives up its slot, and repeats them
+// under a second limiter, so that the permission changes of later batches do not wait for them.
+type batchPipeline struct {
+	order                 batchOrder
+	slots, memory         *semaphore.Weighted
+	maxMemoryBytes        int64
+	limiter, retryLimiter *concurrencyLimiter
+	// started has the batches in input order.
+	started chan *batch
+}
+
+func (m *importer) newPipeline() *batchPipeline {
+	concurrency := m.options.Concurrency
+	maxMemoryBytes := maxRefusedBytes + int64(concurrency)*(maxBatchBytes+maxBatchRecords*recordOverheadBytes)
+	return &batchPipeline{
+		slots: semaphore.NewWeighted(int64(concurrency)), memory: semaphore.NewWeighted(maxMemoryBytes), maxMemoryBytes: maxMemoryBytes,
+		limiter: newConcurrencyLimiter(m.api, concurrency), retryLimiter: newConcurrencyLimiter(m.api, concurrency),
+		started: make(chan *batch, maxUncommittedBatches),
+	}
+}
+
+// startBatch waits for capacity until inputContext ends, and writes next until ctx does. After a failure, it calls stopInput.
+func (p *batchPipeline) startBatch(ctx, inputContext context.Context, stopInput func(), next *batch) error {
+	heldBytes := min(next.estimateMemoryBytes(), p.maxMemoryBytes)
+	if err := cmp.Or(p.memory.Acquire(inputContext, heldBytes), p.slots.Acquire(inputContext, 1)); err != nil {
+		return err
+	}
+	select {
+	case p.started <- next:
+	case <-inputContext.Done():
+		return inputContext.Err()
+	}
+	releaseWrittenRecords := func(err error) {
+		if err != nil {
+			stopInput()
+		}
+		next.countWrittenRecords()
+		releasedBytes := max(heldBytes-next.estimateMemoryBytes(), 0)
+		heldBytes -= releasedBytes
+		p.memory.Release(releasedBytes)
+	}
+	progress, predecessors := p.order.addBatch(next)
+	go func() {
+		writer := &batchWriter{batch: next, maxRequestBytes: maxBatchBytes}
+		earlierEdits, err := waitForPermissions(ctx, predecessors)
+		if err == nil {
+			progress.refusedEdits, err = writer.writePermissions(ctx, p.limiter, earlierEdits)
+		}
+		progress.err = err
+		close(progress.permissionsWritten)
+		releaseWrittenRecords(err)
+		if p.slots.Release(1); err == nil {
+			err = writer.writeLines(ctx, p.retryLimiter, writer.listPendingRecords)
+		}
+		if releaseWrittenRecords(err); err == nil {
+			close(progress.finished)
+		}
+		next.result <- err
+	}()
+	return nil
+}
+
+// runPipeline commits the batches in input order.
+func (m *importer) runPipeline(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	inputContext, stopInput := context.WithCancel(ctx)
+	defer stopInput()
+	pipeline, resumed := m.newPipeline(), m.committed
+	var readErr error
+	go func() {
+		defer close(pipeline.started)
+		readErr = m.formBatches(inputContext, resumed, func(next *batch) error { return pipeline.startBatch(ctx, inputContext, stopInput, next) })
+	}()
+	for next := range pipeline.started {
+		err = cmp.Or(err, <-next.result)
+		if next.summary.MayHaveWritten {
+			m.committed.Summary.MayHaveWritten = true
+		}
+		if err == nil {
+			err = m.commitBatch(next)
+		}
+		if err != nil && (m.committed.Summary.MayHaveWritten || client.IsTransient(err)) {
+			cancel()
+		} else if err != nil {
+			// Only the responses to the batches in flight show whether the import changed nothing.
+			stopInput()
+		}
+	}
+	return cmp.Or(err, readErr)
+}
+
+// commitBatch adds next, in which only refused records remain, to the checkpoint.
+func (m *importer) commitBatch(next *batch) error {
+	summary := m.committed.Summary
+	summary.addWrittenCounts(next.summary)
+	for i := range next.records {
+		if err := m.refuseRecord(&summary, &next.records[i]); err != nil {
+			return err
+		}
+	}
+	m.committed.Summary, m.committed.Checksum = summary, next.checksum
+	if time.Since(m.checkpointTime) >= checkpointInterval {
+		if err := m.saveCheckpoint(); err != nil {
+			return err
+		}
+	}
+	if m.options.OnProgress != nil {
+		m.options.OnProgress(summary, m.inputByteCount.Load())
+	}
+	return nil
+}
+
+func (m *importer) refuseRecord(summary *ImportSummary, refused *record) error {
+	refusal := refused.buildRefusal()
+	summary.countRefusal(refusal)
+	return m.refusals.appendRefusal(refusal)
+}

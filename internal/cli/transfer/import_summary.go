@@ -1,0 +1,68 @@
+package transfer
+
+import "github.com/genswitch/genswitch/client"
+
+const maxSampleRefusals = 5
+
+// ImportSummary counts the records of a prefix of the input, those before a resumption included.
+type ImportSummary struct {
+	// RecordCount is the sum of the next four counts.
+	RecordCount     int64 `json:"record_count"`
+	AppliedCount    int64 `json:"applied_count"`
+	DuplicateCount  int64 `json:"duplicate_count"`
+	SupersededCount int64 `json:"superseded_count"`
+	RefusedCount    int64 `json:"refused_count"`
+	// SupersededACLCount counts the records whose ACL lost to one of a higher version, whatever became of their content.
+	SupersededACLCount int64 `json:"superseded_acl_count"`
+	// NoACLCount counts the documents without an ACL. Each keeps the one that it had, if any.
+	NoACLCount int64 `json:"no_acl_count"`
+	// NoReadersCount counts the plain documents whose empty allow list took effect.
+	NoReadersCount int64 `json:"no_readers_count"`
+	// ResumedCount is the number of records that were skipped because of the checkpoint.
+	ResumedCount int64 `json:"resumed_count"`
+	// MayHaveWritten is false only if the cluster has certainly applied no record, within the prefix or after it.
+	MayHaveWritten bool `json:"-"`
+	// FirstRefusals are the first refused lines, without their text.
+	FirstRefusals []Refusal `json:"first_refusals,omitempty"`
+}
+
+func (s *ImportSummary) countRefusal(refusal Refusal) {
+	s.RecordCount++
+	if s.RefusedCount++; len(s.FirstRefusals) < maxSampleRefusals {
+		refusal.Text = ""
+		s.FirstRefusals = append(s.FirstRefusals, refusal)
+	}
+}
+
+func (s *ImportSummary) countWrittenRecord(written *record) {
+	s.RecordCount++
+	outcome := &written.outcome
+	switch {
+	case outcome.Result == client.ResultSuperseded:
+		s.SupersededCount++
+	case outcome.Result == client.ResultApplied || outcome.ACLResult == client.ResultApplied:
+		s.AppliedCount++
+	default:
+		s.DuplicateCount++
+	}
+	switch {
+	case outcome.SupersededByLaterLine:
+	case outcome.ACLResult == client.ResultSuperseded || written.op == client.OpSetACL && outcome.Result == client.ResultSuperseded:
+		s.SupersededACLCount++
+	case written.op == client.OpPut && !written.hasACL:
+		s.NoACLCount++
+	case written.hasNoReaders:
+		s.NoReadersCount++
+	}
+}
+
+// addWrittenCounts adds what countWrittenRecord has counted in other.
+func (s *ImportSummary) addWrittenCounts(other ImportSummary) {
+	s.RecordCount += other.RecordCount
+	s.AppliedCount += other.AppliedCount
+	s.DuplicateCount += other.DuplicateCount
+	s.SupersededCount += other.SupersededCount
+	s.SupersededACLCount += other.SupersededACLCount
+	s.NoACLCount += other.NoACLCount
+	s.NoReadersCount += other.NoReadersCount
+}

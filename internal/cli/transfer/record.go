@@ -1,0 +1,84 @@
+package transfer
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+)
+
+// recordKey is what decides the order of a record's line among others.
+type recordKey struct {
+	op string
+	// documentHash is 0 if the line concerns no single document.
+	orgHash, documentHash uint64
+	// version is 0 if the line has no valid one.
+	version int64
+	// hasACL marks a put with an ACL.
+	hasACL bool
+}
+
+func newRecordKey(op, org, id string, version int64, hasACL bool) recordKey {
+	key := recordKey{op: op, orgHash: xxh3.HashString(org), version: version, hasACL: hasACL && op == client.OpPut}
+	if id != "" {
+		key.documentHash = xxh3.HashStringSeed(id, key.orgHash)
+	}
+	return key
+}
+
+// isEdit reports whether the cluster refuses the line under overload, in favor of all others, which are permission changes.
+func (k *recordKey) isEdit() bool { return k.op == client.OpPut || k.op == client.OpSetAttributes }
+
+func (k *recordKey) isMembershipChange() bool {
+	return k.op == client.OpAddMember || k.op == client.OpRemoveMember
+}
+
+// record is one NDJSON line or CSV row. Its slices are never reused.
+type record struct {
+	recordKey
+	// fileName is empty if the import has one input.
+	fileName string
+	// isFromPipe means that the next record may arrive after any delay.
+	isFromPipe bool
+	// lineNumber counts from 1. It is that of the first line of a CSV row.
+	lineNumber int64
+	// text is the record as the input has it.
+	text []byte
+	// line is the bulk line without a terminator, or nil if the record is invalid.
+	line []byte
+	// hasNoReaders marks a plain document with an empty allow list.
+	hasNoReaders bool
+	// isACLOptional means that the cluster has refused the edit, and has written its ACL if that revokes access.
+	isACLOptional bool
+	refusedEdit   *refusedEdit
+	// outcome has the status 0 until the record is written or refused.
+	outcome client.BulkItem
+}
+
+func (r *record) setInvalid(err error) {
+	r.line, r.outcome = nil, client.BulkItem{Status: http.StatusBadRequest, Code: client.CodeInvalidRequest, Detail: err.Error()}
+	if typed, isTyped := err.(*apierror.Error); isTyped {
+		r.outcome.Detail = typed.Detail
+	}
+}
+
+func (r *record) buildRefusal() Refusal {
+	return Refusal{File: r.fileName, Line: r.lineNumber, Code: r.outcome.Code, Detail: r.outcome.Detail, Text: string(r.text)}
+}
+
+func (r *record) wrapError(err error) error {
+	return fmt.Errorf("%s: %w", Refusal{File: r.fileName, Line: r.lineNumber}.FormatLocation(), err)
+}
+
+func (r *record) isPending() bool { return r.outcome.Status == 0 }
+
+// markRefusedEdit returns the same value each time.
+func (r *record) markRefusedEdit() *refusedEdit {
+	if r.refusedEdit == nil {
+		r.refusedEdit = &refusedEdit{recordKey: r.recordKey, line: r.line}
+	}
+	return r.refusedEdit
+}

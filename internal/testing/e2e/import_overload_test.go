@@ -1,0 +1,113 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/cli/transfer"
+)
+
+// editRefusingTransport answers 429 to each request that has the word "printer", until acceptsEdit is set.
+type editRefusingTransport struct {
+	acceptsEdit atomic.Bool
+	// afterRequest is called after each request that has reached the router.
+	afterRequest func()
+}
+
+func (p *editRefusingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPost && !p.acceptsEdit.Load() {
+		reader, _ := request.GetBody() // The body is in memory.
+		if body, _ := io.ReadAll(reader); bytes.Contains(body, []byte("printer")) {
+			refusal := httptest.NewRecorder()
+			refusal.WriteHeader(http.StatusTooManyRequests)
+			return refusal.Result(), nil
+		}
+	}
+	defer p.afterRequest()
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+// formatFillerLines returns more lines than a batch of an import holds.
+func formatFillerLines(format string) string {
+	var lines strings.Builder
+	for index := range 2100 {
+		fmt.Fprintf(&lines, format+"\n", index)
+	}
+	return lines.String()
+}
+
+func TestImportOrdersPermissionChangesAroundARefusedEdit(t *testing.T) {
+	const (
+		edit    = `{"op":"put","id":"t-1","version":2,"body":"printer"}` + "\n"
+		removal = `{"op":"remove_member","group":"contractors","principal":"user:eve","version":2}` + "\n"
+		// This line depends on all others.
+		lastLine = `{"op":"add_member","group":"done","principal":"user:ann","version":1}`
+	)
+	deletes := formatFillerLines(`{"op":"delete","id":"filler-%d","version":1}`)
+	f := startParallelFixture(t, localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 1})
+	for org, test := range map[string]struct {
+		input string
+		// isRevocation means that eve may read the first text at the start.
+		isRevocation bool
+		finalBody    string
+	}{
+		"removal-follows-acl": {input: edit + `{"op":"set_acl","id":"t-1","version":2,"allow":["group:legal"]}` + "\n" + deletes + removal},
+		"removal-awaits-text": {input: edit + deletes + removal, finalBody: "printer"},
+		"grant-awaits-text":   {input: edit + deletes + `{"op":"set_acl","id":"t-1","version":2,"allow":["user:eve"]}` + "\n", finalBody: "printer"},
+		"acl-of-put-revokes":  {input: `{"id":"t-1","version":2,"body":"printer","allow":[]}` + "\n", isRevocation: true},
+		"later-batch-revokes": {isRevocation: true, input: `{"op":"put","id":"t-2","version":1,"body":"printer"}` + "\n" +
+			formatFillerLines(`{"op":"remove_member","group":"sales","principal":"user:u%d","version":1}`) +
+			`{"op":"set_attributes","id":"t-2","version":2,"attributes":{"status":"closed"}}` + "\n" + `{"op":"set_acl","id":"t-1","version":2,"allow":[]}` + "\n"},
+	} {
+		_, err := f.api.PutDocument(f.ctx, org, "t-1", client.Document{
+			Version: 1, Body: "password", ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}, Deny: []string{"group:contractors"}},
+		})
+		if require.NoError(t, err); !test.isRevocation {
+			_, err = f.api.AddMember(f.ctx, org, "contractors", "user:eve", 1)
+			require.NoError(t, err)
+		}
+		readBody := func() string {
+			document, err := f.api.GetDocumentAsUser(f.ctx, org, "t-1", "eve")
+			if client.HasCode(err, client.CodeNotFound) {
+				return ""
+			} else if err != nil {
+				return err.Error()
+			}
+			return document.Body
+		}
+		proxy := &editRefusingTransport{}
+		proxy.afterRequest = func() {
+			done, err := f.api.ListMembers(f.ctx, org, "done", "")
+			isDone := err == nil && len(done.Members) > 0
+			if (isDone || !test.isRevocation) && readBody() == "password" {
+				t.Errorf("%s: eve reads the first text", org)
+			}
+			proxy.acceptsEdit.CompareAndSwap(false, isDone)
+		}
+		importThroughTransport(f.ctx, f, proxy, org, test.input+lastLine)
+		require.Equal(t, test.finalBody, readBody(), org)
+	}
+}
+
+func importThroughTransport(ctx context.Context, f *fixture, transport http.RoundTripper, org, input string) {
+	api := client.New(f.GetRouterURLs(), f.Token, client.WithHTTPClient(&http.Client{Transport: transport}), client.WithoutRetries())
+	defer api.Close()
+	path := filepath.Join(f.t.TempDir(), org)
+	summary, err := transfer.Import(ctx, api, []transfer.Input{{Reader: strings.NewReader(input)}}, transfer.ImportOptions{
+		SourceOptions: transfer.SourceOptions{Org: org}, Concurrency: 8, CheckpointPath: path + ".checkpoint", RefusedPath: path + ".refused",
+	})
+	require.NoError(f.t, err, org)
+	require.Empty(f.t, summary.FirstRefusals, org)
+}
