@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,16 +17,12 @@ import (
 )
 
 const (
-	// maxRequestBytes is exceeded only by a request with one line.
-	maxRequestBytes = 1 << 20
-	writeTimeout    = time.Minute
-	pollInterval    = 100 * time.Millisecond
+	writeTimeout = time.Minute
+	pollInterval = 100 * time.Millisecond
 	// retryDelay follows a failed claim, and a change that must wait for a revocation.
 	retryDelay = 500 * time.Millisecond
 	// leaseDuration is the time after which a failed entry, or that of a killed feeder, is due again.
 	leaseDuration = 5 * time.Second
-	// maxBackfillBatchCount leaves the other slots of the queue to live entries.
-	maxBackfillBatchCount = 16
 )
 
 // feeder sends the entries of one queue.
@@ -35,6 +30,7 @@ type feeder struct {
 	queue
 	outbox outbox
 	search *client.Client
+	window *sendWindow
 	// printError receives the failures of statements and requests, but not those of single lines.
 	printError func(format string, arguments ...any)
 }
@@ -60,19 +56,19 @@ func (f feeder) feedQueue(ctx context.Context) {
 	// Entries are claimed only once a connection can read them, so that a more urgent one can still go first.
 	slots, readers := semaphore.NewWeighted(int64(f.maxBatchCount)), semaphore.NewWeighted(maxConnectionCount)
 	cursor := firstOrgCursor
-	var backfillBatchCount atomic.Int64
+	counts := batchCounts{byOwner: map[int64]int{}}
 	for slots.Acquire(ctx, 1) == nil && readers.Acquire(ctx, 1) == nil {
 		releaseReader := sync.OnceFunc(func() { readers.Release(1) })
-		batch, nextCursor, hasBackfill, err := f.outbox.claimEntries(ctx, f.queue, cursor, backfillBatchCount.Load() < maxBackfillBatchCount)
+		batch, nextCursor, hasBackfill, err := f.outbox.claimEntries(ctx, f.queue, cursor, counts.getClaimLimits(f.maxBatchCount))
 		if cursor = nextCursor; len(batch) > 0 {
+			owner := cursor
 			if hasBackfill {
-				backfillBatchCount.Add(1)
+				owner = backfillOwner
 			}
+			counts.addCount(owner, 1)
 			batches.Go(func() {
 				defer slots.Release(1)
-				if hasBackfill {
-					defer backfillBatchCount.Add(-1)
-				}
+				defer counts.addCount(owner, -1)
 				f.feedBatch(ctx, batch, releaseReader)
 			})
 			continue
@@ -110,7 +106,7 @@ func (f feeder) feedBatch(ctx context.Context, batch [][]int64, beforeSend func(
 	}
 	var changes []change
 	var waitingIDs []int64
-	byteCount := 0
+	byteCount, isBacklog := 0, !f.isRevocation && len(slices.Concat(batch...)) >= maxBatchEntries
 	for _, entryIDs := range batch {
 		next, err := f.outbox.readChange(ctx, entryIDs)
 		switch {
@@ -122,16 +118,17 @@ func (f feeder) feedBatch(ctx context.Context, batch [][]int64, beforeSend func(
 		case next.line == nil:
 			waitingIDs = append(waitingIDs, entryIDs...)
 		default:
-			if byteCount += len(next.line); byteCount > maxRequestBytes {
+			if byteCount += len(next.line); byteCount > maxRequestBytes || isBacklog && byteCount > f.window.getMaxRequestBytes() {
+				isBacklog = isBacklog || len(changes) > 0 && !f.isRevocation
 				beforeSend()
-				f.logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
+				f.logError(ctx, "send outbox entries", f.sendChanges(ctx, changes, isBacklog))
 				changes, byteCount = nil, len(next.line)
 			}
 			changes = append(changes, next)
 		}
 	}
 	beforeSend()
-	f.logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
+	f.logError(ctx, "send outbox entries", f.sendChanges(ctx, changes, isBacklog))
 	if stopRenewal(); len(waitingIDs) > 0 {
 		f.logError(ctx, "limit the awaited revocations", f.outbox.limitAwaitedRevocations(ctx, waitingIDs))
 		f.logError(ctx, "postpone outbox entries", f.outbox.postponeEntries(ctx, waitingIDs, retryDelay))
@@ -152,15 +149,33 @@ func (f feeder) handleEncodingError(ctx context.Context, entryIDs []int64) error
 	return errors.Join(err, f.outbox.scheduleEditRevocations(ctx, entryIDs[:1]))
 }
 
+// sendRequest waits for the window if isBacklog, which is false for revocations and for a batch of one request that is not full.
+func (f feeder) sendRequest(ctx context.Context, body []byte, isBacklog bool) (response *client.BulkResponse, err error) {
+	if isBacklog {
+		if err := f.window.acquireBytes(ctx, len(body)); err != nil {
+			return nil, err
+		}
+		defer func(startTime time.Time) {
+			duration := time.Since(startTime)
+			// The wait for an unavailable partition says nothing about the link.
+			if err == nil && slices.ContainsFunc(response.Items, func(item client.BulkItem) bool { return item.Status == http.StatusServiceUnavailable }) {
+				duration = 0
+			}
+			f.window.releaseBytes(len(body), duration, err == nil)
+		}(time.Now())
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	return f.search.WriteBulkLines(ctx, body)
+}
+
 // writeLines does not repeat failed lines, which the queues of retries do.
-func (f feeder) writeLines(ctx context.Context, changes []change) ([]client.BulkItem, error) {
+func (f feeder) writeLines(ctx context.Context, changes []change, isBacklog bool) ([]client.BulkItem, error) {
 	var body []byte
 	for _, next := range changes {
 		body = append(append(body, next.line...), '\n')
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
-	response, err := f.search.WriteBulkLines(ctx, body)
+	response, err := f.sendRequest(ctx, body, isBacklog)
 	switch {
 	case len(changes) == 1 && client.HasCode(err, client.CodeTooLarge):
 		return []client.BulkItem{{Status: http.StatusRequestEntityTooLarge, Code: client.CodeTooLarge, Detail: err.Error()}}, nil
@@ -173,11 +188,11 @@ func (f feeder) writeLines(ctx context.Context, changes []change) ([]client.Bulk
 }
 
 // sendChanges deletes an outbox entry only after genswitch has acknowledged it.
-func (f feeder) sendChanges(ctx context.Context, changes []change) error {
+func (f feeder) sendChanges(ctx context.Context, changes []change, isBacklog bool) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	items, err := f.writeLines(ctx, changes)
+	items, err := f.writeLines(ctx, changes, isBacklog)
 	if err != nil {
 		return err
 	}
@@ -207,5 +222,5 @@ func (f feeder) sendChanges(ctx context.Context, changes []change) error {
 			}
 		}
 	}
-	return errors.Join(f.completeChanges(ctx, acknowledged), f.outbox.scheduleEditRevocations(ctx, refusedIDs), f.sendChanges(ctx, deletes))
+	return errors.Join(f.completeChanges(ctx, acknowledged), f.outbox.scheduleEditRevocations(ctx, refusedIDs), f.sendChanges(ctx, deletes, false))
 }

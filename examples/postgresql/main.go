@@ -46,6 +46,7 @@ func main() {
 // runFeeders feeds every queue until ctx ends.
 func runFeeders(ctx context.Context, databaseURL string, search *client.Client, printError func(format string, arguments ...any)) error {
 	feeders, ctx := errgroup.WithContext(ctx)
+	window := newSendWindow()
 	for _, source := range queues {
 		feeders.Go(func() error {
 			database, err := openOutbox(ctx, databaseURL)
@@ -53,7 +54,7 @@ func runFeeders(ctx context.Context, databaseURL string, search *client.Client, 
 				return err
 			}
 			defer database.Close()
-			feeder{source, database, search, printError}.feedQueue(ctx)
+			feeder{source, database, search, window, printError}.feedQueue(ctx)
 			return nil
 		})
 	}

@@ -79,16 +79,16 @@ func TestSupersededEditBlocksNoMember(t *testing.T) {
 func TestEditThatWaitedOvertakesRepeatedFailures(t *testing.T) {
 	f := startFedFixture(t)
 	lastQueue := queues[len(queues)-1]
-	f.executeSQL(fmt.Sprintf("INSERT INTO search_outbox (key, attempt_count) SELECT ARRAY['ticket', 'globex', id::text], %d FROM generate_series(1, %d) AS id",
-		lastQueue.attemptCount, (lastQueue.maxBatchCount+1)*maxBatchEntries))
+	f.executeSQL(fmt.Sprintf("INSERT INTO search_outbox (key, attempt_count) SELECT ARRAY['ticket', 'globex' || id %% %d, id::text], %d FROM generate_series(1, %d) AS id",
+		lastQueue.maxBatchCount+1, lastQueue.attemptCount, (lastQueue.maxBatchCount+1)*maxBatchEntries))
 	var hasEditWaited atomic.Bool
 	defer f.runFeeders(f.startFailingProxy(func(request *http.Request, operation client.Operation) bool {
-		if operation.Org == "globex" {
+		if operation.Org != "acme" {
 			<-request.Context().Done()
 		}
-		return operation.Org == "globex" || !hasEditWaited.Load()
+		return operation.Org != "acme" || !hasEditWaited.Load()
 	}))()
-	isLastBatchQueued := func() bool { return f.countEntries("key[2] = 'globex' AND due_time = '-infinity'") == maxBatchEntries }
+	isLastBatchQueued := func() bool { return f.countEntries("key[2] <> 'acme' AND due_time = '-infinity'") == maxBatchEntries }
 	f.waitUntil("failing entries fill their queue", isLastBatchQueued)
 	f.executeSQL("DELETE FROM team_members; UPDATE comments SET body = 'redacted'")
 	f.waitUntil("the edit waits", func() bool { return f.countEntries("waiting_version IS NOT NULL") > 0 })

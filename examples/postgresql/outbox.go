@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,15 +66,42 @@ func openOutbox(ctx context.Context, databaseURL string) (outbox, error) {
 	return outbox{pool}, err
 }
 
+// claimLimits selects the entries that may be claimed.
+type claimLimits struct {
+	allowsBackfill bool
+	// excludedOrgHashes is sorted. It does not apply to backfill entries.
+	excludedOrgHashes []int64
+}
+
 // claimEntries leases the next due entries of source, with all others of their keys, and returns the IDs for each key.
 // They become retries, which are due if they still exist when the lease ends.
-// It starts with the organization after cursor, in round-robin order. If allowsBackfill, a claim at firstOrgCursor ends with backfill keys.
-func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64, allowsBackfill bool) (batch [][]int64, nextCursor int64, hasBackfill bool, err error) {
+// It starts with the organization after cursor, in round-robin order. Only a claim at firstOrgCursor ends with backfill keys.
+func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64, limits claimLimits) (batch [][]int64, nextCursor int64, hasBackfill bool, err error) {
+	// One statement for each range between the excluded organizations reads none of their entries.
+	startHash := cursor
+	for _, endHash := range append(slices.Clone(limits.excludedOrgHashes), math.MaxInt64) {
+		if endHash <= startHash {
+			continue
+		}
+		includesBackfill := limits.allowsBackfill && cursor == firstOrgCursor && endHash == math.MaxInt64
+		if batch, nextCursor, hasBackfill, err = o.claimRange(ctx, source, startHash, endHash, includesBackfill); len(batch) > 0 || err != nil {
+			return batch, nextCursor, hasBackfill, err
+		}
+		startHash = endHash
+	}
+	if cursor != firstOrgCursor {
+		return o.claimEntries(ctx, source, firstOrgCursor, limits)
+	}
+	return nil, cursor, false, nil
+}
+
+// claimRange is claimEntries for the organizations strictly between two hashes. Those with few keys come first in the batch.
+func (o outbox) claimRange(ctx context.Context, source queue, startHash, endHash int64, includesBackfill bool) (batch [][]int64, lastHash int64, hasBackfill bool, err error) {
 	// ForEachRow returns the error.
 	rows, _ := o.Query(ctx, `
 		WITH next AS (
 			SELECT key, is_backfill FROM search_outbox WHERE (is_revocation, attempt_count) = ($1, $2) AND due_time <= now()
-				AND (is_backfill, hashtext(key[2])) > (false, $6::bigint) AND is_backfill <= ($6 = $7::bigint AND $8)
+				AND (is_backfill, hashtext(key[2])) > (false, $6::bigint) AND (is_backfill, hashtext(key[2])) < ($8, $9::bigint)
 			ORDER BY is_backfill, hashtext(key[2]), due_time, id LIMIT $3
 		), claimed AS (
 			UPDATE search_outbox SET attempt_count = $5, is_backfill = false, due_time = now() + $4 WHERE id = ANY(ARRAY(
@@ -84,23 +112,18 @@ func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64, al
 				) AS entries))
 			RETURNING id, key
 		)
-		SELECT array_agg(id ORDER BY id DESC), (SELECT coalesce(max(hashtext(key[2])), $7) FROM next WHERE NOT is_backfill),
+		SELECT array_agg(id ORDER BY id DESC), (SELECT coalesce(max(hashtext(key[2])), $7::bigint) FROM next WHERE NOT is_backfill),
 			key NOT IN (SELECT key FROM next WHERE NOT is_backfill) AS is_backfill
-		FROM claimed GROUP BY key ORDER BY is_backfill, min(id)`,
-		source.isRevocation, source.attemptCount, maxBatchEntries, leaseDuration, min(source.attemptCount+1, maxAttemptCount), cursor, firstOrgCursor, allowsBackfill)
+		FROM claimed GROUP BY key ORDER BY is_backfill, count(*) OVER (PARTITION BY key[2]), min(id)`,
+		source.isRevocation, source.attemptCount, maxBatchEntries, leaseDuration, min(source.attemptCount+1, maxAttemptCount), startHash, firstOrgCursor, includesBackfill, endHash)
 	var entryIDs []int64
-	if _, err := pgx.ForEachRow(rows, []any{&entryIDs, &nextCursor, &hasBackfill}, func() error {
+	if _, err := pgx.ForEachRow(rows, []any{&entryIDs, &lastHash, &hasBackfill}, func() error {
 		batch, entryIDs = append(batch, entryIDs), nil
 		return nil
 	}); err != nil {
-		return nil, cursor, false, err
+		return nil, startHash, false, err
 	}
-	if len(batch) > 0 {
-		return batch, nextCursor, hasBackfill, nil
-	} else if cursor != firstOrgCursor {
-		return o.claimEntries(ctx, source, firstOrgCursor, allowsBackfill)
-	}
-	return nil, cursor, false, nil
+	return batch, lastHash, hasBackfill, nil
 }
 
 func (o outbox) postponeEntries(ctx context.Context, entryIDs []int64, delay time.Duration) error {

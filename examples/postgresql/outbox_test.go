@@ -12,6 +12,13 @@ import (
 	"github.com/genswitch/genswitch/client"
 )
 
+func (f *fixture) openOutbox() outbox {
+	database, err := openOutbox(f.Context(), f.database.Config().ConnString())
+	f.requireNoError(err)
+	f.Cleanup(database.Close)
+	return database
+}
+
 func TestBacklogDelaysNoOtherOrganization(t *testing.T) {
 	const backlogCount = 4 * maxBatchEntries
 	for _, isRevocation := range []bool{false, true} {
@@ -22,12 +29,11 @@ func TestBacklogDelaysNoOtherOrganization(t *testing.T) {
 			INSERT INTO search_outbox (key, revoked_version)
 			SELECT ARRAY['ticket', 'org' || org, id::text], CASE WHEN %t THEN 1 END
 			FROM generate_series(1, 9) AS org, generate_series(1, CASE WHEN org <= 2 THEN %d ELSE 1 END) AS id ORDER BY org`, isRevocation, backlogCount))
-		database, err := openOutbox(t.Context(), f.database.Config().ConnString())
-		require.NoError(t, err)
-		t.Cleanup(database.Close)
+		database := f.openOutbox()
 		cursor := firstOrgCursor
 		for range 3 {
-			_, cursor, _, err = database.claimEntries(t.Context(), queue{isRevocation: isRevocation}, cursor, true)
+			var err error
+			_, cursor, _, err = database.claimEntries(t.Context(), queue{isRevocation: isRevocation}, cursor, claimLimits{allowsBackfill: true})
 			require.NoError(t, err)
 		}
 		require.Zero(t, f.countEntries("attempt_count = 0 AND key[2] NOT IN ('org1', 'org2', 'backfill')"))
@@ -35,16 +41,21 @@ func TestBacklogDelaysNoOtherOrganization(t *testing.T) {
 	}
 }
 
-func TestBackfillLeavesSlotsToLiveEntries(t *testing.T) {
+func TestBacklogLeavesSlotsToLiveEntries(t *testing.T) {
+	for org, isBackfill := range map[string]bool{"globex": true, "large": false} {
+		t.Run(org, func(t *testing.T) { checkBacklogLeavesSlots(t, org, isBackfill) })
+	}
+}
+
+func checkBacklogLeavesSlots(t *testing.T, org string, isBackfill bool) {
+	const slotCount, unclaimedCount = 4, 3 * maxBatchEntries
 	f := startFixture(t)
 	f.executeFile("outbox.sql")
 	f.executeSQL(fmt.Sprintf(`INSERT INTO search_outbox (key, is_backfill)
-		SELECT ARRAY['ticket', 'globex', id::text], true FROM generate_series(1, %d) AS id`, (maxBackfillBatchCount+1)*maxBatchEntries))
-	database, err := openOutbox(t.Context(), f.database.Config().ConnString())
-	require.NoError(t, err)
-	t.Cleanup(database.Close)
+		SELECT ARRAY['ticket', '%s', id::text], %t FROM generate_series(1, %d) AS id`, org, isBackfill, slotCount/2*maxBatchEntries+unclaimedCount))
+	database := f.openOutbox()
 	search := f.startFailingProxy(func(_ *http.Request, operation client.Operation) bool {
-		if operation.Org == "globex" {
+		if operation.Org == org {
 			panic(http.ErrAbortHandler)
 		}
 		return false
@@ -53,27 +64,41 @@ func TestBackfillLeavesSlotsToLiveEntries(t *testing.T) {
 	var feederLoop sync.WaitGroup
 	defer feederLoop.Wait()
 	defer cancel()
-	// Blocking in printError keeps a backfill batch in flight regardless of writeTimeout.
+	// Blocking in printError keeps a batch in flight regardless of writeTimeout.
 	blockBatch := func(string, ...any) { <-ctx.Done() }
 	feederLoop.Go(func() {
-		feeder{queue: queue{maxBatchCount: maxBackfillBatchCount + 1}, outbox: database, search: search, printError: blockBatch}.feedQueue(ctx)
+		feeder{queue: queue{maxBatchCount: slotCount}, outbox: database, search: search, window: newSendWindow(), printError: blockBatch}.feedQueue(ctx)
 	})
-	f.waitUntil("the backfill holds its slots", func() bool { return f.countEntries("is_backfill") <= maxBatchEntries })
+	const isUnclaimed = "attempt_count = 0 AND key[2] <> 'acme'"
+	f.waitUntil("the backlog holds its slots", func() bool { return f.countEntries(isUnclaimed) <= unclaimedCount })
 	f.executeSQL("INSERT INTO tickets VALUES ('acme', 1, 'ticket', 'open', 'ann', 'support')")
 	f.waitUntil("the live entry is sent", func() bool {
-		require.Equal(t, maxBatchEntries, f.countEntries("is_backfill"))
+		require.Equal(t, unclaimedCount, f.countEntries(isUnclaimed))
 		return f.canRead("ann")
 	})
+}
+
+func TestClaimSkipsOnlyTheExcludedOrganizations(t *testing.T) {
+	f := startFixture(t)
+	f.executeFile("outbox.sql")
+	f.executeSQL("INSERT INTO search_outbox (key, is_backfill) SELECT ARRAY['ticket', 'org' || id % 5, id::text], id = 6 FROM generate_series(1, 6) AS id")
+	hashes := queryRows[struct{ Hash int64 }](f, "SELECT DISTINCT hashtext(key[2]) FROM search_outbox ORDER BY 1")
+	database, limits := f.openOutbox(), claimLimits{allowsBackfill: true, excludedOrgHashes: []int64{hashes[1].Hash, hashes[3].Hash}}
+	cursor := firstOrgCursor
+	for range 6 {
+		var err error
+		_, cursor, _, err = database.claimEntries(t.Context(), queue{}, cursor, limits)
+		require.NoError(t, err)
+	}
+	require.Equal(t, 6, f.countEntries(fmt.Sprintf("(attempt_count = 0) = (id < 6 AND hashtext(key[2]) IN (%d, %d))", hashes[1].Hash, hashes[3].Hash)))
 }
 
 func TestLiveEntriesPrecedeBackfillInBatch(t *testing.T) {
 	f := startFixture(t)
 	f.executeFile("outbox.sql")
 	f.executeSQL("INSERT INTO search_outbox (key, is_backfill) VALUES ('{ticket,globex,1}', true), ('{ticket,acme,1}', false)")
-	database, err := openOutbox(t.Context(), f.database.Config().ConnString())
-	require.NoError(t, err)
-	t.Cleanup(database.Close)
-	batch, _, hasBackfill, err := database.claimEntries(t.Context(), queue{}, firstOrgCursor, true)
+	database := f.openOutbox()
+	batch, _, hasBackfill, err := database.claimEntries(t.Context(), queue{}, firstOrgCursor, claimLimits{allowsBackfill: true})
 	require.NoError(t, err)
 	require.True(t, hasBackfill)
 	require.Equal(t, [][]int64{{2}, {1}}, batch)
