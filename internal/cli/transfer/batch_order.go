@@ -33,7 +33,7 @@ func (o *batchOrder) addBatch(next *batch) (progress *batchProgress, predecessor
 	for i := range next.records {
 		if line := &next.records[i]; line.isPending() && line.documentHash == 0 {
 			progress.orgs[line.orgHash], progress.wholeOrgs[line.orgHash] = true, true
-		} else if line.isPending() {
+		} else if line.isPending() || line.isInvalidEdit() {
 			progress.orgs[line.orgHash], progress.documents[line.documentHash] = true, true
 		}
 	}

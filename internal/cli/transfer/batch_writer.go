@@ -81,15 +81,17 @@ func (w *batchWriter) listPrerequisites(earlierEdits []*refusedEdit) (lines []re
 // listPermissionChanges returns the pending lines other than edits, each after the lines that let it pass the batch's edits.
 func (w *batchWriter) listPermissionChanges() (lines []requestLine) {
 	index := newEditIndex(nil)
-	for _, pending := range w.listPendingRecords() {
-		if !pending.record.isEdit() {
-			lines = append(append(lines, index.takePrerequisites(pending.record.recordKey)...), pending)
-			continue
-		}
-		index.addEdit(pending.record.markRefusedEdit())
-		// A router that answers for a put has written its ACL, unless that revokes nothing or follows a refused permission change.
-		if !pending.record.isACLOptional {
-			lines = append(lines, index.takePrerequisites(pending.record.recordKey)...)
+	for i := range w.records {
+		switch next := &w.records[i]; {
+		case next.isInvalidEdit():
+			index.addEdit(next.markRefusedEdit())
+		case !next.isPending():
+		case !next.isEdit():
+			lines = append(append(lines, index.takePrerequisites(next.recordKey)...), requestLine{text: next.line, record: next})
+		default:
+			if index.addEdit(next.markRefusedEdit()); !next.isACLOptional {
+				lines = append(lines, index.takePrerequisites(next.recordKey)...)
+			}
 		}
 	}
 	return lines

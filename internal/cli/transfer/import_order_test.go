@@ -107,6 +107,34 @@ func TestACLOfARefusedPutIsCountedByItsFirstResult(t *testing.T) {
 	require.Equal(t, ImportSummary{RecordCount: 1, AppliedCount: 1, MayHaveWritten: true}, summary)
 }
 
+func TestGrantAwaitsAnInvalidEditOfAnEarlierBatch(t *testing.T) {
+	for _, fields := range []string{`"title":"refused by the router"`, `"unknown":1`, "\"title\":\"\xff\""} {
+		for grant, expected := range map[string]string{
+			`{"op":"set_acl","id":"t"}`:       `{"op":"set_acl","org":"acme","id":"t","awaited_version":2}`,
+			`{"op":"add_member","group":"g"}`: `{"op":"await_text","org":"acme","version":2,"id":"t"}`,
+		} {
+			mock, options := startMockBulk(t), newImportOptions(t, FormatNDJSON)
+			options.batchRecordLimit, options.Concurrency, mock.getStatus = 1, 1, func(line string) int {
+				if strings.Contains(line, `"put"`) {
+					return http.StatusRequestEntityTooLarge
+				}
+				return http.StatusOK
+			}
+			_, err := importReader(t.Context(), mock.api, strings.NewReader(`{"id":"t","version":2,`+fields+"}\n"+formatDocuments(0, 3)+grant), options)
+			require.NoError(t, err)
+			require.Contains(t, mock.lines, expected, fields)
+		}
+	}
+}
+
+func TestGrantAfterTooManyInvalidEditsEndsTheImport(t *testing.T) {
+	mock := startMockBulk(t)
+	input := strings.Repeat(`{"id":1,"a":1}`+"\n", maxInvalidEditCount+1) + `{"op":"set_acl","id":"t"}`
+	_, err := importReader(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+	require.ErrorContains(t, err, "correct those first")
+	require.Empty(t, mock.lines)
+}
+
 const overloadedItem = `{"status":429,"code":"overloaded"}`
 
 // lineTransport returns the bulk item of each line.

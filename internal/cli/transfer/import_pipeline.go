@@ -21,6 +21,7 @@ const (
 // under a second limiter, so that the permission changes of later batches do not wait for them.
 type batchPipeline struct {
 	order                 batchOrder
+	invalidEdits          *invalidEdits
 	slots, memory         *semaphore.Weighted
 	maxMemoryBytes        int64
 	limiter, retryLimiter *concurrencyLimiter
@@ -34,7 +35,7 @@ func (m *importer) newPipeline() *batchPipeline {
 	return &batchPipeline{
 		slots: semaphore.NewWeighted(int64(concurrency)), memory: semaphore.NewWeighted(maxMemoryBytes), maxMemoryBytes: maxMemoryBytes,
 		limiter: newConcurrencyLimiter(m.api, concurrency), retryLimiter: newConcurrencyLimiter(m.api, concurrency),
-		started: make(chan *batch, maxUncommittedBatches),
+		invalidEdits: &invalidEdits{index: newEditIndex(nil)}, started: make(chan *batch, maxUncommittedBatches),
 	}
 }
 
@@ -61,15 +62,13 @@ func (p *batchPipeline) startBatch(ctx, inputContext context.Context, stopInput 
 	progress, predecessors := p.order.addBatch(next)
 	go func() {
 		writer := &batchWriter{batch: next, maxRequestBytes: maxBatchBytes}
-		earlierEdits, err := waitForPermissions(ctx, predecessors)
-		if err == nil {
-			progress.refusedEdits, err = writer.writePermissions(ctx, p.limiter, earlierEdits)
-		}
-		progress.err = err
+		progress.refusedEdits, progress.err = p.writePermissions(ctx, writer, predecessors)
+		err := progress.err
 		close(progress.permissionsWritten)
 		releaseWrittenRecords(err)
 		if p.slots.Release(1); err == nil {
 			err = writer.writeLines(ctx, p.retryLimiter, writer.listPendingRecords)
+			p.invalidEdits.addRecords(next.records)
 		}
 		if releaseWrittenRecords(err); err == nil {
 			close(progress.finished)
@@ -77,6 +76,21 @@ func (p *batchPipeline) startBatch(ctx, inputContext context.Context, stopInput 
 		next.result <- err
 	}()
 	return nil
+}
+
+func (p *batchPipeline) writePermissions(ctx context.Context, writer *batchWriter, predecessors []*batchProgress) ([]*refusedEdit, error) {
+	refusedEdits, err := waitForPermissions(ctx, predecessors)
+	if err != nil {
+		return nil, err
+	}
+	// No router sees the records that the import itself has found invalid.
+	p.invalidEdits.addRecords(writer.records)
+	invalidEdits, err := p.invalidEdits.findEdits(writer.records)
+	if err != nil {
+		return nil, err
+	}
+	defer p.invalidEdits.addRecords(writer.records)
+	return writer.writePermissions(ctx, p.limiter, append(refusedEdits, invalidEdits...))
 }
 
 // runPipeline commits the batches in input order.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/backup"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 )
 
 // backupFields are the fields that only the lines of a backup or of the change feed have.
@@ -73,9 +74,7 @@ func (s *ndjsonSource) readRecord() (record, error) {
 	}
 	s.hasRecord = true
 	result := record{lineNumber: s.lineNumber, text: text}
-	if err = s.options.validateText(text); err == nil {
-		err = s.convertLine(&result)
-	}
+	err = cmp.Or(s.options.validateText(text), s.convertLine(&result))
 	if _, isBackup := err.(backupError); isBackup {
 		return record{}, newLineError(s.lineNumber, err)
 	} else if err != nil {
@@ -137,14 +136,14 @@ func (s *ndjsonSource) convertLine(result *record) (err error) {
 		err = errors.New(`--allow does not apply to a line with op, and this put has no acl; add one, or remove "op" or --allow`)
 	}
 	org, orgErr := s.completeOrg(&line)
-	if err = cmp.Or(err, orgErr); err != nil {
-		return err
-	}
 	// The router refuses an invalid ID or version.
 	id, _ := jsontext.AppendUnquote(nil, line.ID)
 	version, _ := strconv.ParseUint(strings.Trim(string(line.Version), `"`), 10, 64)
-	if result.line, err = json.Marshal(&line, verbatimStrings); err == nil {
+	if orgErr == nil && max(len(org), len(id)) <= identifier.MaxBytes {
 		result.recordKey = newRecordKey(line.Op, org, string(id), max(int64(version), 0), len(line.ACL) > 0)
+	}
+	if err = cmp.Or(err, orgErr); err == nil {
+		result.line, err = json.Marshal(&line, verbatimStrings)
 	}
 	return err
 }
@@ -161,12 +160,12 @@ func (s *ndjsonSource) completeOrg(line *inputLine) (org string, err error) {
 
 // completeDocument turns a plain document into a put. Its allow and deny become an ACL of the same version.
 func (s *ndjsonSource) completeDocument(line *inputLine, result *record) (err error) {
-	if name := line.findOtherField(func(string) bool { return true }); name != "" {
-		return errors.New("unknown field " + name)
-	}
 	line.Op = client.OpPut
 	if isAbsent(line.Version) {
 		line.Version = formatVersion(s.options.Version)
+	}
+	if name := line.findOtherField(func(string) bool { return true }); name != "" {
+		return errors.New("unknown field " + name)
 	}
 	hasLists := !isAbsent(line.Allow) || !isAbsent(line.Deny)
 	if !isAbsent(line.ACL) && hasLists {

@@ -12,7 +12,7 @@ import (
 
 // recordKey is what decides the order of a record's line among others.
 type recordKey struct {
-	op string
+	op, org, id string
 	// documentHash is 0 if the line concerns no single document.
 	orgHash, documentHash uint64
 	// version is 0 if the line has no valid one.
@@ -22,7 +22,7 @@ type recordKey struct {
 }
 
 func newRecordKey(op, org, id string, version int64, hasACL bool) recordKey {
-	key := recordKey{op: op, orgHash: xxh3.HashString(org), version: version, hasACL: hasACL && op == client.OpPut}
+	key := recordKey{op: op, org: org, id: id, orgHash: xxh3.HashString(org), version: version, hasACL: hasACL && op == client.OpPut}
 	if id != "" {
 		key.documentHash = xxh3.HashStringSeed(id, key.orgHash)
 	}
@@ -52,8 +52,9 @@ type record struct {
 	// hasNoReaders marks a plain document with an empty allow list.
 	hasNoReaders bool
 	// isACLOptional means that the cluster has refused the edit, and has written its ACL if that revokes access.
-	isACLOptional bool
-	refusedEdit   *refusedEdit
+	isACLOptional    bool
+	isInInvalidEdits bool
+	refusedEdit      *refusedEdit
 	// outcome has the status 0 until the record is written or refused.
 	outcome client.BulkItem
 }

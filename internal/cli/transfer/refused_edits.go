@@ -10,10 +10,11 @@ import (
 	"github.com/genswitch/genswitch/client"
 )
 
-// refusedEdit is a put or an attribute update that a request has failed to write, and that will be sent again.
+// refusedEdit is a put or an attribute update that a request has failed to write.
 // A later line may pass it, once the lines of listPrerequisites have made sure that nobody gains access to the previous content.
 type refusedEdit struct {
 	recordKey
+	// line is nil if the edit is invalid.
 	line []byte
 	// aclOutcome is set once the put's ACL has an outcome, and awaitOutcome once an await_text line for the edit has.
 	aclOutcome, awaitOutcome atomic.Pointer[client.BulkItem]
@@ -85,24 +86,18 @@ func addAwaitedVersions(line []byte, versions awaitedVersions) ([]byte, error) {
 // listPrerequisites returns the put's ACL, unless it has an outcome. If mustHide, it adds a line that hides the document
 // until the edit is written: a membership change can grant access without any change of the ACL.
 func (e *refusedEdit) listPrerequisites(needsACL, mustHide bool) (lines []requestLine) {
-	needsACL, mustHide = needsACL && e.hasACL && e.aclOutcome.Load() == nil, mustHide && e.awaitOutcome.Load() == nil
-	var edit inputLine
-	if !needsACL && !mustHide || json.Unmarshal(e.line, &edit, verbatimStrings) != nil {
-		return nil
-	}
 	appendLine := func(value any, outcome *atomic.Pointer[client.BulkItem]) {
-		// An edit whose parts cannot be encoded is invalid, and the router refuses all of it.
+		// An ACL that cannot be encoded is invalid, and the router refuses its put.
 		if text, err := json.Marshal(value, verbatimStrings); err == nil && e.version > 0 {
 			lines = append(lines, requestLine{text: text, prerequisiteOutcome: outcome})
 		}
 	}
-	if needsACL {
-		appendLine(&aclLine{Op: client.OpSetACL, Org: edit.Org, ID: edit.ID, AwaitedVersion: edit.Version, Others: edit.ACL}, &e.aclOutcome)
+	var put inputLine
+	if needsACL && e.hasACL && e.aclOutcome.Load() == nil && json.Unmarshal(e.line, &put, verbatimStrings) == nil {
+		appendLine(&aclLine{Op: client.OpSetACL, Org: put.Org, ID: put.ID, AwaitedVersion: put.Version, Others: put.ACL}, &e.aclOutcome)
 	}
-	if mustHide && e.op == client.OpPut {
-		appendLine(&inputLine{Op: client.OpAwaitText, Org: edit.Org, ID: edit.ID, Version: edit.Version}, &e.awaitOutcome)
-	} else if mustHide {
-		appendLine(&aclLine{Op: client.OpAwaitText, Org: edit.Org, ID: edit.ID, AwaitedAttributesVersion: edit.Version}, &e.awaitOutcome)
+	if versions := (awaitedVersions{}).addEdit(e.recordKey); mustHide && e.awaitOutcome.Load() == nil {
+		appendLine(&client.Operation{Op: client.OpAwaitText, Org: e.org, ID: e.id, Version: versions.text, AwaitedAttributesVersion: versions.attributes}, &e.awaitOutcome)
 	}
 	return lines
 }
