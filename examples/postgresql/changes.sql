@@ -24,8 +24,8 @@ END || CASE
             'attributes', jsonb_build_object('ticket', tickets.id, 'status', status),
             'acl', jsonb_build_object(
                 'version', coalesce(version, 1),
-                'allow', CASE WHEN is_text_stuck THEN '{}'
-                    ELSE array_remove(ARRAY['group:' || team, CASE WHEN key[1] = 'ticket' THEN 'user:' || requester END], NULL) END))
+                'exact_text', true,
+                'allow', array_remove(ARRAY['group:' || team, CASE WHEN key[1] = 'ticket' THEN 'user:' || requester END], NULL)))
         FROM (
             SELECT id, body, sum(octet_length(body)) OVER (ORDER BY id) - octet_length(body) AS byte_offset FROM comments
             WHERE (comments.org, ticket_id, is_private) = (tickets.org, tickets.id, key[1] = 'notes')

@@ -213,7 +213,6 @@ func (f feeder) sendChanges(ctx context.Context, changes []change, isBacklog boo
 			if item.Result == client.ResultSuperseded || item.ACLResult == client.ResultSuperseded {
 				sent.WinningVersion = max(item.Version, sent.Version+1)
 			}
-			sent.isTextSuperseded = sent.Op == client.OpPut && item.Result == client.ResultSuperseded
 			acknowledged = append(acknowledged, sent)
 		default:
 			log.Printf("outbox entry %d will be retried: %v", sent.EntryIDs[0], item.GetError())

@@ -40,7 +40,20 @@ func main() {
 	if urls == "" || token == "" {
 		log.Fatal("set GENSWITCH_URL, GENSWITCH_TOKEN, and DATABASE_URL or the PG variables of psql")
 	}
-	log.Fatal(runFeeders(context.Background(), os.Getenv("DATABASE_URL"), client.New(strings.Split(urls, ","), token), log.Printf))
+	ctx, databaseURL, search := context.Background(), os.Getenv("DATABASE_URL"), client.New(strings.Split(urls, ","), token)
+	if len(os.Args) == 1 {
+		log.Fatal(runFeeders(ctx, databaseURL, search, log.Printf))
+	} else if os.Args[1] != "repair" {
+		log.Fatalf("the arguments are %q, expected none, or repair and a key such as ticket acme 17", os.Args[1:])
+	}
+	database, err := openOutbox(ctx, databaseURL)
+	if err == nil {
+		err = repairKey(ctx, database, search, os.Args[2:])
+		database.Close()
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
 }
 
 // runFeeders feeds every queue until ctx ends.

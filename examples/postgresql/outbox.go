@@ -35,9 +35,8 @@ type change struct {
 	// EntryIDs has the newest entry first.
 	EntryIDs []int64 `json:"entry_ids,omitempty"`
 	// WinningVersion is 0 unless the line was superseded, and then the least version that the cluster can hold.
-	WinningVersion   int64 `json:"winning_version,omitempty"`
-	isTextSuperseded bool
-	isInvalidPut     bool
+	WinningVersion int64 `json:"winning_version,omitempty"`
+	isInvalidPut   bool
 	// The next fields are those of line.
 	Op        string     `json:"op"`
 	Org       string     `json:"org"`
@@ -161,8 +160,12 @@ func (o outbox) scheduleEditRevocations(ctx context.Context, entryIDs []int64) e
 
 // readChange returns a change without a line if it must wait for a revocation, or has been sent meanwhile.
 func (o outbox) readChange(ctx context.Context, entryIDs []int64) (change, error) {
+	return scanChange(o.QueryRow(ctx, changesQuery, entryIDs[0]), entryIDs)
+}
+
+func scanChange(row pgx.Row, entryIDs []int64) (change, error) {
 	result := change{EntryIDs: entryIDs}
-	err := o.QueryRow(ctx, changesQuery, entryIDs[0]).Scan(&result.line)
+	err := row.Scan(&result.line)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return result, nil
 	} else if err == nil && result.line != nil {

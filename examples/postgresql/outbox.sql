@@ -4,10 +4,8 @@
 -- Rows are never deleted, so a ticket that is created again continues above its tombstone.
 -- A key without a row has not changed since the triggers were installed, and has version 1.
 CREATE TABLE IF NOT EXISTS search_versions (
-    key           text[] PRIMARY KEY,
-    version       bigint NOT NULL,
-    -- The cluster has another text at a higher version, which nobody may read.
-    is_text_stuck boolean NOT NULL DEFAULT false
+    key     text[] PRIMARY KEY,
+    version bigint NOT NULL
 );
 
 -- Every change has an entry that sends the key's current state. One that takes a reader or text away also has a revocation.
@@ -70,26 +68,6 @@ CREATE OR REPLACE TRIGGER search AFTER INSERT OR UPDATE OR DELETE ON team_member
 CREATE OR REPLACE FUNCTION enqueue_revocation(revoked_key text[], team text, send_time timestamptz) RETURNS void LANGUAGE sql AS $$
     INSERT INTO search_outbox (key, revoked_version, revoked_team, due_time)
     SELECT key, version - 1, left(team, 256), send_time FROM search_versions WHERE key = revoked_key;
-$$;
-
--- The feeder calls the next two functions. Each changes the document's ACL, and so raises its version.
-CREATE OR REPLACE FUNCTION hide_stuck_document(stuck_key text[]) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    INSERT INTO search_versions VALUES (stuck_key, 1, true) ON CONFLICT (key) DO UPDATE SET is_text_stuck = true WHERE NOT search_versions.is_text_stuck;
-    IF FOUND THEN
-        PERFORM raise_version(stuck_key);
-        PERFORM enqueue_revocation(stuck_key, (SELECT team FROM tickets WHERE (org, id) = (stuck_key[2], stuck_key[3]::bigint)), '-infinity');
-    END IF;
-END
-$$;
-
-CREATE OR REPLACE FUNCTION show_repaired_document(repaired_key text[]) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    UPDATE search_versions SET is_text_stuck = false WHERE key = repaired_key AND is_text_stuck;
-    IF FOUND THEN
-        PERFORM enqueue_key(repaired_key);
-    END IF;
-END
 $$;
 
 CREATE OR REPLACE FUNCTION revoke_member() RETURNS trigger LANGUAGE plpgsql AS $$

@@ -1,30 +1,48 @@
 package main
 
 import (
+	"io"
+	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
 )
 
-func TestDocumentIsHiddenWhileItsTextIsStuck(t *testing.T) {
+func TestStuckTextIsHiddenWithoutAnyResponseUntilItsRepair(t *testing.T) {
 	f := startFedFixture(t)
-	_, err := f.search.WriteBulkLines(t.Context(), []byte(`{"op":"put","org":"acme","id":"ticket-1","version":9000000000000000000,"title":"ticket"}`))
+	_, err := f.search.PutDocument(t.Context(), "acme", "ticket-1", client.Document{Version: stuckVersion, Title: "ticket", Body: "a password"})
+	require.NoError(t, err)
+	f.executeSQL("DELETE FROM comments; UPDATE tickets SET requester = 'eve'")
+	stop := f.runFeeders(f.startMockRouter(func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		_, _ = f.search.WriteBulkLines(request.Context(), body) // The feeder repeats it.
+		panic(http.ErrAbortHandler)
+	}))
+	f.waitUntil("the ACL allows the new requester", func() bool {
+		acl, err := f.search.GetACL(t.Context(), "acme", "ticket-1")
+		require.NoError(t, err)
+		return slices.Contains(acl.Allow, "user:eve")
+	})
+	stop()
+	require.False(t, f.canRead("eve") || f.canRead("ann") || f.canRead("bob"))
+
+	require.NoError(t, repairKey(t.Context(), f.openOutbox(), f.search, ticketKey))
+	require.True(t, f.canRead("eve"))
+	f.executeSQL("UPDATE search_outbox SET due_time = now()")
+	f.requireNoDifference("ann", "bob", "eve")
+}
+
+func TestStuckTextIsHiddenFromANewMemberUntilTheDatabasePassesItsVersion(t *testing.T) {
+	f := startFedFixture(t)
+	_, err := f.search.PutDocument(t.Context(), "acme", "ticket-1", client.Document{Version: stuckVersion, Title: "ticket"})
 	require.NoError(t, err)
 	f.executeSQL("DELETE FROM comments; INSERT INTO team_members VALUES ('acme', 'support', 'eve')")
 	defer f.runFeeders(f.search)()
-	waitUntilHidden := func() {
-		f.waitUntil("the latest put allows nobody", func() bool {
-			acl, err := f.search.GetACL(t.Context(), "acme", "ticket-1")
-			require.NoError(t, err)
-			latest := queryRows[struct{ Version int64 }](f, "SELECT version FROM search_versions WHERE key = '{ticket,acme,1}'")
-			return acl.Version == latest[0].Version && len(acl.Allow) == 0
-		})
-	}
 	f.waitUntilSent("key[1] = 'member'")
-	waitUntilHidden()
-	f.executeSQL("UPDATE tickets SET status = 'closed'")
-	waitUntilHidden()
-	require.False(t, f.canRead("eve"))
+	require.False(t, f.canRead("eve") || f.canRead("ann"))
 
 	f.executeSQL("UPDATE search_versions SET version = 9000000000000000000 WHERE key = '{ticket,acme,1}'; SELECT enqueue_key('{ticket,acme,1}')")
 	f.waitUntil("the document is readable again", func() bool { return f.canRead("eve") })

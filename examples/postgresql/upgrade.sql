@@ -9,7 +9,8 @@ ALTER TABLE search_outbox
     ADD IF NOT EXISTS waiting_version bigint,
     ADD IF NOT EXISTS max_awaited_id bigint,
     ADD IF NOT EXISTS is_revocation boolean GENERATED ALWAYS AS (revoked_version IS NOT NULL) STORED;
-ALTER TABLE search_versions ADD IF NOT EXISTS is_text_stuck boolean NOT NULL DEFAULT false;
+ALTER TABLE search_versions DROP IF EXISTS is_text_stuck;
+DROP FUNCTION IF EXISTS hide_stuck_document, show_repaired_document;
 DROP INDEX IF EXISTS search_outbox_is_backfill_id_idx, search_outbox_queues;
 \ir outbox.sql
 \ir backfill.sql
