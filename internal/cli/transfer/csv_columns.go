@@ -54,7 +54,6 @@ type rowLayout struct {
 	// fieldCount is that of the first row with a valid shape, or 0.
 	fieldCount int
 	numbers    numberParser
-	principals principalCache
 }
 
 func (o *SourceOptions) renameColumn(name string) string {
@@ -90,7 +89,7 @@ func (o *SourceOptions) areMostlyColumnNames(cells []string) bool {
 }
 
 func newRowLayout(header []string, delimiter rune, options *SourceOptions) (*rowLayout, error) {
-	layout := &rowLayout{options: options, delimiter: delimiter, indexesByField: map[string][]int{}, principals: principalCache{}}
+	layout := &rowLayout{options: options, delimiter: delimiter, indexesByField: map[string][]int{}}
 	layout.numbers = numberParser{
 		delimiter: delimiter, isUnquoted: options.Unquoted, ambiguousByMark: map[byte]error{},
 		decimalSeparator: options.DecimalSeparator, isDeclared: options.DecimalSeparator != 0,
@@ -223,8 +222,8 @@ func (l *rowLayout) parseVersion(cells []string, field string, defaultVersion in
 // allow cell means nobody.
 func (l *rowLayout) parseACL(cells []string, contentVersion int64) (*client.ACL, error) {
 	version, versionErr := l.parseVersion(cells, columnACLVersion, contentVersion)
-	allow, allowErr := l.joinLists(cells, columnAllow, l.principals.parseCell)
-	deny, denyErr := l.joinLists(cells, columnDeny, l.principals.parseCell)
+	allow, allowErr := l.joinLists(cells, columnAllow, parsePrincipals)
+	deny, denyErr := l.joinLists(cells, columnDeny, parsePrincipals)
 	if _, hasAllow := l.indexesByField[columnAllow]; !hasAllow {
 		if allow = l.options.Allow; len(allow)+len(deny) == 0 {
 			return nil, cmp.Or(versionErr, denyErr)

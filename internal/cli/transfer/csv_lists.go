@@ -18,32 +18,6 @@ var (
 	backslashEscape = regexp.MustCompile(`(?s)\\(.)`)
 )
 
-// A principalCache holds at most maxCachedCellCount cells of maxCachedCellBytes.
-const (
-	maxCachedCellCount = 4096
-	maxCachedCellBytes = 1024
-)
-
-// principalCache has the principals of valid allow and deny cells, by field and cell. Most rows repeat those of earlier ones.
-type principalCache map[[2]string][]string
-
-// parseCell is parsePrincipals. The caller does not modify the result.
-func (c principalCache) parseCell(field, cell string) ([]string, error) {
-	if principals, isCached := c[[2]string{field, cell}]; isCached {
-		return principals, nil
-	}
-	// A cell shares the memory of its whole row.
-	cell = strings.Clone(cell)
-	principals, err := parsePrincipals(field, cell)
-	if err == nil && len(cell) <= maxCachedCellBytes {
-		if len(c) == maxCachedCellCount {
-			clear(c)
-		}
-		c[[2]string{field, cell}] = principals
-	}
-	return principals, err
-}
-
 // isPrincipalList reports whether cell has one or more principals and nothing else.
 func isPrincipalList(cell string) bool {
 	start := strings.TrimLeft(cell, "[{\",;| \t\r\n")

@@ -28,11 +28,22 @@ func newEscapeError(identifier string) error {
 	return fmt.Errorf("%+.80q has an invisible or escaped character; remove it", identifier)
 }
 
+// isPlainASCII reports whether id has only letters, digits, and the punctuation of an email address.
+// It spares most cells the regular expressions, which would take half of an import's time.
+func isPlainASCII(id string) bool {
+	return strings.TrimLeft(id, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_.@-") == "" && !strings.Contains(id, "_x00")
+}
+
+func isPlainPrincipal(principal string) bool {
+	kind, id, _ := strings.Cut(principal, ":")
+	return principal == "everyone" || (kind == "user" || kind == "group") && isPlainASCII(id) && !strings.HasSuffix(id, "everyone")
+}
+
 // checkIdentifier refuses an identifier that the program that wrote the file has probably altered.
 func checkIdentifier(identifier string) error {
-	if floatID.MatchString(identifier) {
+	if strings.ContainsAny(identifier, ".,+") && floatID.MatchString(identifier) {
 		return fmt.Errorf("%.80q is an identifier that was rounded or reformatted as a number; format the column as text and save the file again", identifier)
-	} else if escapedID.MatchString(identifier) {
+	} else if !isPlainASCII(identifier) && escapedID.MatchString(identifier) {
 		return newEscapeError(identifier)
 	}
 	return nil
@@ -40,12 +51,14 @@ func checkIdentifier(identifier string) error {
 
 // CheckPrincipal refuses an item of a list that is probably not the principal that its author meant.
 func CheckPrincipal(principal string) error {
-	if joinedPrincipals.MatchString(principal) || adjacentPrincipals.MatchString(compoundKind.ReplaceAllString(principal, "_")) {
+	_, id, _ := strings.Cut(principal, ":")
+	if isPlainPrincipal(principal) {
+		return checkIdentifier(id)
+	} else if joinedPrincipals.MatchString(principal) || adjacentPrincipals.MatchString(compoundKind.ReplaceAllString(principal, "_")) {
 		return newJoinedPrincipalsError(principal)
 	} else if escapedPrincipal.MatchString(principal) {
 		return newEscapeError(principal)
 	}
-	_, id, _ := strings.Cut(principal, ":")
 	if id != strings.TrimSpace(id) {
 		return fmt.Errorf("%.80q has a space at an end of its ID; remove it", principal)
 	}
@@ -54,7 +67,7 @@ func CheckPrincipal(principal string) error {
 
 // checkDeniedPrincipal is CheckPrincipal without the exceptions for compoundKind and capitalizedKind, since a misread denial is a leak.
 func checkDeniedPrincipal(principal string) error {
-	if adjacentPrincipals.MatchString(principal) || capitalizedKind.MatchString(principal) {
+	if !isPlainPrincipal(principal) && (adjacentPrincipals.MatchString(principal) || capitalizedKind.MatchString(principal)) {
 		return newJoinedPrincipalsError(principal)
 	}
 	return CheckPrincipal(principal)
