@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/base/statefile"
 )
@@ -33,6 +34,17 @@ type checkpoint struct {
 	// RefusedBytes is the size of the file of refused lines for the prefix.
 	RefusedBytes int64 `json:"refused_bytes"`
 }
+
+// lineDigest hashes the lines of records.
+type lineDigest struct{ hasher xxh3.Hasher }
+
+func (d *lineDigest) addLine(line []byte) {
+	// A Hasher never fails.
+	_, _ = d.hasher.Write(line)
+	_, _ = d.hasher.WriteString("\n")
+}
+
+func (d *lineDigest) formatChecksum() string { return fmt.Sprintf("%016x", d.hasher.Sum64()) }
 
 // MarshalVT and UnmarshalVT implement statefile.Message.
 func (c *checkpoint) MarshalVT() ([]byte, error)    { return json.Marshal(c) }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -56,7 +55,7 @@ func TestImportOrdersPermissionChangesAroundARefusedEdit(t *testing.T) {
 		lastLine = `{"op":"add_member","group":"done","principal":"user:ann","version":1}`
 	)
 	deletes := formatFillerLines(`{"op":"delete","id":"filler-%d","version":1}`)
-	f := startParallelFixture(t, localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 1})
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
 	for org, test := range map[string]struct {
 		input string
 		// isRevocation means that eve may read the first text at the start.
@@ -96,16 +95,16 @@ func TestImportOrdersPermissionChangesAroundARefusedEdit(t *testing.T) {
 			}
 			proxy.acceptsEdit.CompareAndSwap(false, isDone)
 		}
-		importThroughTransport(f.ctx, f, proxy, org, test.input+lastLine)
+		importThroughTransport(f, proxy, org, test.input+lastLine)
 		require.Equal(t, test.finalBody, readBody(), org)
 	}
 }
 
-func importThroughTransport(ctx context.Context, f *fixture, transport http.RoundTripper, org, input string) {
+func importThroughTransport(f *fixture, transport http.RoundTripper, org, input string) {
 	api := client.New(f.GetRouterURLs(), f.Token, client.WithHTTPClient(&http.Client{Transport: transport}), client.WithoutRetries())
 	defer api.Close()
 	path := filepath.Join(f.t.TempDir(), org)
-	summary, err := transfer.Import(ctx, api, []transfer.Input{{Reader: strings.NewReader(input)}}, transfer.ImportOptions{
+	summary, err := transfer.Import(f.ctx, api, []transfer.Input{{Reader: strings.NewReader(input)}}, transfer.ImportOptions{
 		SourceOptions: transfer.SourceOptions{Org: org}, Concurrency: 8, CheckpointPath: path + ".checkpoint", RefusedPath: path + ".refused",
 	})
 	require.NoError(f.t, err, org)

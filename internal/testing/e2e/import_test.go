@@ -80,15 +80,12 @@ func checkImportedACLs(f *fixture, path string) {
 }
 
 func checkCheckpointBelongsToOneCluster(f *fixture, path string) {
-	// The import of both files ends at the second one while it is empty.
-	const first = `{"id":"first"}`
-	secondPath := path + ".second"
-	require.NoError(f.t, os.WriteFile(secondPath, nil, 0o600))
-	f.importFile(path, first, 1, secondPath)
-	require.NoError(f.t, os.WriteFile(secondPath, []byte(`{"id":"second"}`), 0o600))
+	const first = `{"id":"first"}` + "\n"
+	const complete = first + `{"id":"second"}`
+	f.importFile(path, first+`{"op":"reset_acl"}`, 1)
 	other := startFixture(f.t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
-	other.importFile(path, first, 1, secondPath, "--resume")
-	if summary := f.importFile(path, first, 0, secondPath, "--resume"); summary.ResumedCount != 1 || summary.AppliedCount != 2 {
+	other.importFile(path, complete, 1, "--resume")
+	if summary := f.importFile(path, complete, 0, "--resume"); summary.ResumedCount != 1 || summary.AppliedCount != 2 {
 		f.t.Errorf("summary is %+v, expected 1 resumed and 2 applied records", summary)
 	}
 }
