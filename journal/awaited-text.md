@@ -38,4 +38,24 @@ own `await_text`. Attribute updates got a second bound, since a grant would othe
 
 ## Costs
 
-COSTS
+Three nodes on one busy 32-core machine. Each cell is one bulk request, in three alternating runs.
+
+| Request | a47f7d4 | Now |
+| --- | --- | --- |
+| 40,000 puts | 0.81, 0.73, 0.90 s | 0.64, 0.73, 1.08 s |
+| 100,000 ACLs | 1.51, 1.66, 1.98 s | 1.21, 1.51, 1.72 s |
+| 2,000 times a put and a membership, one partition | 0.12, 0.16, 0.16 s | 0.16, 0.18, 0.21 s |
+| The same in an organization of four partitions | 0.13, 0.18, 0.13 s, unordered | **7.3, 7.5, 7.9 s** |
+
+The last row is the price of order across logs: a round trip for each alternation. Hiding all of those documents first would take three rounds in all, but a lone `set_acl` has no text to
+await, and the model does not cover it. It was not built.
+
+With the cluster on four cores, 600 clients of one organization flooded it for 10 s, while one more sent a 1.1 MB put and then a revoking put in each request. One run each:
+
+| Flood | Revocations refused, a47f7d4 | Now | Router's peak memory, before and now |
+| --- | --- | --- | --- |
+| Bulk puts | 5 of 14 | 0 of 20 | 345, 363 MiB |
+| Bulk puts with ACLs | 3 of 16 | 0 of 12 | 452, 406 MiB |
+| Single puts with ACLs | 6 of 61 | 0 of 66 | 243, 231 MiB |
+
+The class of refused requests is still finite. A flood that fills it gets a plain 429, which `request_failures_total{class="refused edit"}` counts.

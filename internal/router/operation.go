@@ -268,7 +268,3 @@ func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 	line.Epoch = operation.Epoch
 	return line, err
 }
-
-func measureUncompressedBytes(operation *pb.Operation) int {
-	return operation.SizeVT() - len(operation.Content.GetText()) + int(operation.Content.GetTextBytes())
-}

@@ -12,10 +12,6 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
-func isAwaiting(document store.Document) bool {
-	return document.IsLive() && !register.DecodeBounds(document.Bounds).ContainsVersions(document.Version, document.GetVisibleVersion())
-}
-
 // describeRegister copies its arguments, which may point into a block of the store.
 func describeRegister(kind, id, principal string, version int64, repair *pb.RepairState) *pb.RegisterStatus {
 	return &pb.RegisterStatus{
@@ -25,7 +21,7 @@ func describeRegister(kind, id, principal string, version int64, repair *pb.Repa
 
 func describeContent(document store.Document) *pb.RegisterStatus {
 	status := describeRegister(api.RegisterContent, document.ID, "", document.GetVisibleVersion(), document.ContentRepair)
-	status.Bounds, status.IsAwaiting = document.Bounds.CloneVT(), isAwaiting(document)
+	status.Bounds, status.IsAwaiting = document.Bounds.CloneVT(), document.IsAwaiting()
 	return status
 }
 
@@ -66,15 +62,15 @@ func (s *Service) ListRepairs(ctx context.Context, request *pb.ListRepairsReques
 			}
 		}
 		err := s.store.ScanMemberships(keys, func(membership store.Membership) {
-			if membership.Org == request.Org && register.IsClosed(membership.Repair) {
+			if membership.Org == request.Org && membership.IsClosed() {
 				addStatus(describeMembership(membership))
 			}
 		})
 		return response, cmp.Or(err, s.store.ScanDocumentsInPlace(keys, func(document store.Document) error {
-			if document.Org == request.Org && (register.IsClosed(document.ContentRepair) || isAwaiting(document)) {
+			if document.Org == request.Org && (document.IsContentClosed() || document.IsAwaiting()) {
 				addStatus(describeContent(document))
 			}
-			if document.Org == request.Org && register.IsClosed(document.AclRepair) {
+			if document.Org == request.Org && document.IsACLClosed() {
 				addStatus(describeACL(document))
 			}
 			return ctx.Err()
