@@ -970,7 +970,7 @@ type RaftProtocolMessage struct {
 	Context    []byte                 `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
 	// The sender is not yet fit to become a voter or the leader.
 	IsCatchingUp bool `protobuf:"varint,10,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
-	// This and the fields from 21 on say how well the sender could lead; see changelog.fitness.
+	// This and the fields from 21 on say how well the sender could lead; see leadership.Health.
 	SpaceLevel int32 `protobuf:"varint,11,opt,name=space_level,json=spaceLevel,proto3" json:"space_level,omitempty"`
 	// The leader sends no entries to the recipient, whose disk is full.
 	IsReplicationSuspended bool `protobuf:"varint,12,opt,name=is_replication_suspended,json=isReplicationSuspended,proto3" json:"is_replication_suspended,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/leadership"
 )
 
 // largeAppendBytes is the size from which entries would delay other messages, and repeating them is costly.
@@ -12,46 +13,47 @@ const largeAppendBytes = 64 << 10
 
 // appendFlow is a leader's record of its appends to one peer.
 type appendFlow struct {
-	// acknowledgedIndex is from the peer's last response, and appendLaneIndex is the last index sent on appendLane.
-	acknowledgedIndex, appendLaneIndex uint64
+	// acknowledgedIndex is from the peer's last response, and lowPriorityIndex is the last index sent with lowPriority.
+	acknowledgedIndex, lowPriorityIndex uint64
 	// While Raft probes a follower, it reads the entries again at every heartbeat response, and every read
 	// barrier causes one. So after a repeated large append, these are ignored until throttleEndTick.
 	largeAppendIndex uint64
 	throttleEndTick  int64
-	// hasGap means that appendLane has refused an append, so the peer will reject the later ones.
+	// hasGap means that the link of lowPriority has refused an append, so the peer will reject the later ones.
 	hasGap bool
 	// replicationLag follows the end of the peer's log toward the commit index.
-	replicationLag lagMeter
+	replicationLag leadership.LagMeter
 }
 
-// sendAppend puts a small append on controlLane, where it shares frames with barriers and responses,
+// sendAppend puts a small append on the link of highPriority, where it shares frames with barriers and responses,
 // unless it would overtake a large one.
-func (g *Group) sendAppend(recipient memberID, message *pb.RaftMessage) {
+func (m *messageExchange) sendAppend(recipient memberID, message *pb.RaftMessage) {
+	g := m.group
 	body, flow, messenger := message.GetProtocol(), &g.getPeer(recipient).appendFlow, g.host.messenger
 	lastIndex, isLarge := body.Index+uint64(len(body.Entries)), body.SizeVT() >= largeAppendBytes
 	if isLarge {
 		if flow.largeAppendIndex == body.Index {
-			flow.throttleEndTick = g.tick + heartbeatTicks
+			flow.throttleEndTick = g.tick + g.timing.HeartbeatTicks
 		}
 		flow.largeAppendIndex = body.Index
 	}
 	// Entries that the peer may already have queued, or will reject, would saturate a slow link.
-	if isProbing := (isLarge || flow.hasGap) && g.isProbing(recipient); isProbing || flow.hasGap {
+	if isProbing := (isLarge || flow.hasGap) && m.isProbing(recipient); isProbing || flow.hasGap {
 		body.Entries, body.HasWithheldEntries, flow.hasGap = nil, true, !isProbing
 	}
 	isReachable := false
 	switch {
 	case body.IsReplicationSuspended:
 	// The log does not hold a new entry yet.
-	case isLarge, flow.acknowledgedIndex < flow.appendLaneIndex,
+	case isLarge, flow.acknowledgedIndex < flow.lowPriorityIndex,
 		g.log.countBytes(min(flow.acknowledgedIndex, body.Index), lastIndex) >= largeAppendBytes:
 		// If the link is only full, a report would make Raft repeat the appends in its queue. The rejection follows those.
-		flow.appendLaneIndex, isReachable = lastIndex, true
-		if !messenger.queueMessage(recipient.GetNodeID(), appendLane, message) && len(body.Entries) > 0 {
+		flow.lowPriorityIndex, isReachable = lastIndex, true
+		if !messenger.queueMessage(recipient.GetNodeID(), lowPriority, message) && len(body.Entries) > 0 {
 			flow.hasGap = true
 		}
 	default:
-		isReachable = messenger.queueMessage(recipient.GetNodeID(), controlLane, message)
+		isReachable = messenger.queueMessage(recipient.GetNodeID(), highPriority, message)
 	}
 	if !isReachable {
 		g.node.ReportUnreachable(uint64(recipient))
@@ -59,8 +61,8 @@ func (g *Group) sendAppend(recipient memberID, message *pb.RaftMessage) {
 }
 
 // isProbing reports whether this leader has yet to learn where the log of follower ends.
-func (g *Group) isProbing(follower memberID) (isProbing bool) {
-	g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
+func (m *messageExchange) isProbing(follower memberID) (isProbing bool) {
+	m.group.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isProbing = isProbing || memberID(member) == follower && progress.State == tracker.StateProbe
 	})
 	return isProbing

@@ -18,7 +18,7 @@ func TestSmallAppendsShareControlLaneAndReachIdleFollowers(t *testing.T) {
 				messenger := node.process.Load().host.messenger
 				messenger.mutex.Lock()
 				defer messenger.mutex.Unlock()
-				return slices.ContainsFunc(c.nodes, func(peer *testNode) bool { return messenger.links[linkKey{peer.id, appendLane}] != nil })
+				return slices.ContainsFunc(c.nodes, func(peer *testNode) bool { return messenger.links[linkKey{peer.id, lowPriority}] != nil })
 			})
 		}
 		for _, size := range []int{100, largeAppendBytes} {

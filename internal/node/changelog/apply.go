@@ -2,11 +2,27 @@ package changelog
 
 import (
 	"fmt"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/growstack"
 )
+
+// applier passes committed entries and snapshots to the state machine, on a goroutine that exists while it has work.
+type applier struct {
+	group *Group
+	// syncMutex keeps StateMachine.Sync apart from Restore and Destroy.
+	syncMutex sync.Mutex
+	// applyMutex serializes all other calls to the state machine.
+	applyMutex sync.Mutex
+
+	// Group.mutex guards the remaining fields.
+	queue      []applyTask
+	isApplying bool
+	// isPaused is set before a shutdown token is written.
+	isPaused bool
+}
 
 // applyTask is either committed entries, with the responses that report them applied, or a snapshot.
 type applyTask struct {
@@ -17,40 +33,41 @@ type applyTask struct {
 
 // queueApplyTask adds to the work of the apply goroutine. Raft bounds the queue at
 // maxApplyingBytes; further committed entries stay in the log.
-func (g *Group) queueApplyTask(task applyTask) {
-	if count := len(g.applyQueue); count > 0 && task.snapshot == nil && g.applyQueue[count-1].snapshot == nil {
-		last := &g.applyQueue[count-1]
+func (a *applier) queueApplyTask(task applyTask) {
+	if count := len(a.queue); count > 0 && task.snapshot == nil && a.queue[count-1].snapshot == nil {
+		last := &a.queue[count-1]
 		last.entries, last.responses = append(last.entries, task.entries...), append(last.responses, task.responses...)
 		return
 	}
-	g.applyQueue = append(g.applyQueue, task)
+	a.queue = append(a.queue, task)
 }
 
 // startApplying starts the group's apply goroutine if it has work and is not running.
-func (g *Group) startApplying() {
-	if !g.isApplying && g.canApply() {
-		g.isApplying = true
-		g.host.startGoroutine(g.runApplyTasks)
+func (a *applier) startApplying() {
+	if !a.isApplying && a.canApply() {
+		a.isApplying = true
+		a.group.host.startGoroutine(a.runApplyTasks)
 	}
 }
 
 // canApply is false while a shutdown token is unsettled, since that decides whether a split's child is proven.
-func (g *Group) canApply() bool {
-	return len(g.applyQueue) > 0 && !g.isApplyPaused && (g.state.ShutdownToken == nil || g.isRemoved)
+func (a *applier) canApply() bool {
+	return len(a.queue) > 0 && !a.isPaused && (a.group.state.ShutdownToken == nil || a.group.isRemoved)
 }
 
-func (g *Group) runApplyTasks() {
+func (a *applier) runApplyTasks() {
+	g := a.group
 	growstack.GrowStack()
 	for {
-		task, isPresent := g.takeApplyTask()
+		task, isPresent := a.takeApplyTask()
 		if !isPresent {
 			return
 		}
 		var err error
 		if task.snapshot != nil {
-			err = g.restoreSnapshot(task.snapshot)
+			err = g.snapshots.restoreSnapshot(task.snapshot)
 		} else {
-			err = g.applyEntries(task)
+			err = a.applyEntries(task)
 		}
 		if err != nil {
 			g.host.reportFatalError(fmt.Errorf("group %d: %w", g.id, err))
@@ -60,18 +77,19 @@ func (g *Group) runApplyTasks() {
 }
 
 // takeApplyTask acquires mutex.
-func (g *Group) takeApplyTask() (task applyTask, isPresent bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.isApplying = g.canApply(); g.isApplying {
-		task, g.applyQueue[0], g.applyQueue = g.applyQueue[0], applyTask{}, g.applyQueue[1:]
+func (a *applier) takeApplyTask() (task applyTask, isPresent bool) {
+	a.group.mutex.Lock()
+	defer a.group.mutex.Unlock()
+	if a.isApplying = a.canApply(); a.isApplying {
+		task, a.queue[0], a.queue = a.queue[0], applyTask{}, a.queue[1:]
 	}
-	return task, g.isApplying
+	return task, a.isApplying
 }
 
-func (g *Group) applyEntries(task applyTask) error {
-	g.applyMutex.Lock()
-	defer g.applyMutex.Unlock()
+func (a *applier) applyEntries(task applyTask) error {
+	g := a.group
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
 	if g.context.Err() != nil {
 		return nil
 	}
@@ -89,7 +107,7 @@ func (g *Group) applyEntries(task applyTask) error {
 	if len(results) != len(entries) {
 		return fmt.Errorf("the state machine returned %d results for %d entries", len(results), len(entries))
 	}
-	if err := g.createChildren(); err != nil {
+	if err := g.splits.createChildren(); err != nil {
 		return err
 	}
 	g.update(func() {
@@ -97,7 +115,7 @@ func (g *Group) applyEntries(task applyTask) error {
 		g.digests.recordDigests(entries)
 		for i, entry := range task.entries {
 			g.log.evictEntry(entry.GetIndex())
-			g.resolveProposals(entryID{Term: entry.GetTerm(), Index: entry.GetIndex()}, results[i])
+			g.proposals.resolveProposals(entryID{Term: entry.GetTerm(), Index: entry.GetIndex()}, results[i])
 			if entry.GetType() == raftpb.EntryConfChangeV2 {
 				g.adoptMembership(decodeMembershipChange(entry))
 			}
@@ -106,5 +124,19 @@ func (g *Group) applyEntries(task applyTask) error {
 			g.stepRaft(response)
 		}
 	})
+	return nil
+}
+
+// syncStateMachine must be called without mutex.
+func (a *applier) syncStateMachine() error {
+	g := a.group
+	a.syncMutex.Lock()
+	defer a.syncMutex.Unlock()
+	if g.context.Err() != nil {
+		return nil
+	}
+	if err := g.stateMachine.Sync(); err != nil {
+		return fmt.Errorf("sync state machine of group %d: %w", g.id, err)
+	}
 	return nil
 }

@@ -15,9 +15,6 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-// roundTimeoutTicks bounds how long callers wait for one round, and so the number of rounds.
-const roundTimeoutTicks = 6 * electionTicks
-
 // One in broadcastInterval of a leader's rounds asks all followers, to find the fastest again.
 const broadcastInterval = 8
 
@@ -47,6 +44,7 @@ func (r *readRound) finishRound(err error) {
 // readBarrier moves rounds from collecting through requested to confirmed. One round at a time is
 // requested, so the cost in messages does not grow with the rate of queries.
 type readBarrier struct {
+	group                        *Group
 	nonce, roundCount, readCount uint64
 	collecting, requested        *readRound
 	// confirmed holds the rounds that wait for their readIndex to be applied, and for its digest to be confirmed.
@@ -70,7 +68,7 @@ func (g *Group) WaitForReadBarrier(ctx context.Context) error {
 func WaitForReadBarriers(ctx context.Context, groups []*Group) (err error) {
 	rounds := make([]*readRound, len(groups))
 	for i := 0; i < len(groups) && err == nil; i++ {
-		rounds[i], err = groups[i].joinReadRound()
+		rounds[i], err = groups[i].barrier.joinReadRound()
 	}
 	groups[0].host.messenger.flushMessages()
 	for i := 0; i < len(groups) && err == nil; i++ {
@@ -94,7 +92,7 @@ func (g *Group) ConfirmState(ctx context.Context, index uint64) error {
 	if !g.update(func() {
 		round.creationTick, g.barrier.confirmed = g.tick, append(g.barrier.confirmed, round)
 		if g.isDiverged() || g.isDetached() {
-			g.expireRounds()
+			g.barrier.expireRounds()
 		}
 	}) {
 		return g.newNotReadyError("is stopped")
@@ -108,14 +106,15 @@ func (g *Group) ConfirmState(ctx context.Context, index uint64) error {
 }
 
 // joinReadRound returns a round that has not been sent yet. The caller must call flushMessages.
-func (g *Group) joinReadRound() (round *readRound, _ error) {
+func (b *readBarrier) joinReadRound() (round *readRound, _ error) {
+	g := b.group
 	reason := "is stopped"
 	g.updateWithoutFlush(func() {
 		if reason = g.findUnreadableReason(); reason != "" {
 			return
 		}
-		round = g.openReadRound()
-		g.barrier.readCount++
+		round = b.openReadRound()
+		b.readCount++
 	})
 	if round == nil {
 		return nil, g.newNotReadyError(reason)
@@ -123,34 +122,17 @@ func (g *Group) joinReadRound() (round *readRound, _ error) {
 	return round, nil
 }
 
-func (g *Group) openReadRound() *readRound {
-	if g.barrier.collecting == nil {
-		g.barrier.collecting = &readRound{creationTick: g.tick, done: make(chan struct{})}
+func (b *readBarrier) openReadRound() *readRound {
+	if b.collecting == nil {
+		b.collecting = &readRound{creationTick: b.group.tick, done: make(chan struct{})}
 	}
-	return g.barrier.collecting
-}
-
-func (g *Group) findUnreadableReason() string {
-	switch {
-	case g.state.HasConflict:
-		return "has one of two histories, and waits for `genswitch recover`"
-	case g.proof != nil:
-		return "has not proven that its disk is current"
-	case g.state.Diverged:
-		return "has diverged from another replica"
-	case g.isEmpty() || g.isRestoring():
-		return "is loading a snapshot"
-	case !g.isLeader() && g.isSuspended:
-		return "has a full disk"
-	case !g.isLeader() && g.tick-g.leaderContactTick > leaderlessTicks:
-		return "has no leader"
-	}
-	return ""
+	return b.collecting
 }
 
 // canRequestReadIndex guards a case that Raft does not: a sole voter answers with its commit index
 // even before it has committed in its term, and after a restart that index may be too low.
-func (g *Group) canRequestReadIndex() bool {
+func (b *readBarrier) canRequestReadIndex() bool {
+	g := b.group
 	if !g.isLeader() {
 		return g.leader != 0
 	}
@@ -158,9 +140,9 @@ func (g *Group) canRequestReadIndex() bool {
 }
 
 // requestReadIndex starts the next round, or repeats the current one if its request may be lost.
-func (g *Group) requestReadIndex() {
-	b := &g.barrier
-	if b.requested == nil && b.collecting == nil || !g.canRequestReadIndex() {
+func (b *readBarrier) requestReadIndex() {
+	g := b.group
+	if b.requested == nil && b.collecting == nil || !b.canRequestReadIndex() {
 		return
 	}
 	if b.requested == nil {
@@ -174,10 +156,10 @@ func (g *Group) requestReadIndex() {
 	if round.requestLeader != g.leader {
 		round.firstRequestTick = g.tick
 	}
-	if round.requestLeader != g.leader || round.requestTerm != g.state.Term || g.tick-round.requestTick >= retryTicks {
+	if round.requestLeader != g.leader || round.requestTerm != g.state.Term || g.tick-round.requestTick >= g.timing.RetryTicks {
 		if round.requestLeader != 0 {
-			g.wakeAllReplicas()
-		} else if b.roundCount%broadcastInterval != 0 && g.formsMajorityWith(b.fastestFollower) {
+			g.quiescence.wakeAllReplicas()
+		} else if b.roundCount%broadcastInterval != 0 && b.formsMajorityWith(b.fastestFollower) {
 			// If it does not answer, the next periodic heartbeat asks all followers.
 			b.soleRecipient = b.fastestFollower
 		}
@@ -187,7 +169,8 @@ func (g *Group) requestReadIndex() {
 }
 
 // formsMajorityWith reports whether this replica leads, and needs only follower for a majority.
-func (g *Group) formsMajorityWith(follower memberID) bool {
+func (b *readBarrier) formsMajorityWith(follower memberID) bool {
+	g := b.group
 	return g.isLeader() && follower != g.memberID && slices.Contains(g.state.Membership.Voters, uint64(follower)) &&
 		raftgroup.HasMajority(g.state.Membership, func(voter uint64) bool { return memberID(voter) == g.memberID || memberID(voter) == follower })
 }
@@ -196,31 +179,32 @@ func (g *Group) formsMajorityWith(follower memberID) bool {
 // reports whether it did. The request carries the term that the follower had after its round began,
 // so it proves what a heartbeat response would: no later term had a leader by then. This takes two
 // messages in place of six.
-func (g *Group) answerReadIndex(sender memberID, request *pb.RaftProtocolMessage) bool {
-	if !g.formsMajorityWith(sender) || request.LogTerm != g.state.Term || g.log.getTerm(g.state.CommitIndex) != g.state.Term {
+func (b *readBarrier) answerReadIndex(sender memberID, request *pb.RaftProtocolMessage) bool {
+	g := b.group
+	if !b.formsMajorityWith(sender) || request.LogTerm != g.state.Term || g.log.getTerm(g.state.CommitIndex) != g.state.Term {
 		return false
 	}
 	response := convertToRaftMessage(g.memberID, sender, &pb.RaftProtocolMessage{
 		Type: int32(raftpb.MsgReadIndexResp), Term: g.state.Term, Index: g.state.CommitIndex, Entries: request.Entries,
 	})
-	g.deliverMessage(response)
+	g.messages.deliverMessage(response)
 	return true
 }
 
-func (g *Group) confirmRound(readState raft.ReadState) {
-	switch b := &g.barrier; {
+func (b *readBarrier) confirmRound(readState raft.ReadState) {
+	switch {
 	case b.requested == nil || !bytes.Equal(readState.RequestCtx, b.requested.requestContext):
 	case readState.Index < b.requested.minReadIndex:
-		g.conflicts.recordConflict(g.getRecoveryNumber()) // The leader has lost committed entries.
+		b.group.conflicts.recordConflict(b.group.getRecoveryNumber()) // The leader has lost committed entries.
 	default:
 		b.requested.readIndex, b.fastestFollower = readState.Index, b.lastResponder
 		b.confirmed, b.requested = append(b.confirmed, b.requested), nil
 	}
 }
 
-func (g *Group) releaseRounds() {
-	b, count := &g.barrier, 0
-	for ; count < len(b.confirmed) && b.confirmed[count].readIndex <= g.appliedIndex && g.digests.confirmIndex(b.confirmed[count].readIndex); count++ {
+func (b *readBarrier) releaseRounds() {
+	count := 0
+	for ; count < len(b.confirmed) && b.confirmed[count].readIndex <= b.group.appliedIndex && b.group.digests.confirmIndex(b.confirmed[count].readIndex); count++ {
 		b.confirmedIndex.Store(max(b.confirmedIndex.Load(), b.confirmed[count].readIndex))
 		b.confirmed[count].finishRound(nil)
 	}
@@ -237,8 +221,8 @@ func (b *readBarrier) failRounds(err error) {
 }
 
 // expireRounds fails all rounds if the replica has become unreadable or the oldest has timed out.
-func (g *Group) expireRounds() {
-	b := &g.barrier
+func (b *readBarrier) expireRounds() {
+	g := b.group
 	oldest := b.collecting
 	if len(b.confirmed) > 0 {
 		oldest = b.confirmed[0]
@@ -250,7 +234,18 @@ func (g *Group) expireRounds() {
 	}
 	if reason := g.findUnreadableReason(); reason != "" {
 		b.failRounds(g.newNotReadyError(reason))
-	} else if g.tick-oldest.creationTick > roundTimeoutTicks {
+	} else if g.tick-oldest.creationTick > g.timing.RoundTimeoutTicks {
 		b.failRounds(g.newNotReadyError("is too far behind its leader, or no majority confirms its state"))
 	}
+}
+
+func (b *readBarrier) countUnconfirmedTicks() int64 {
+	if b.requested == nil {
+		return 0
+	}
+	return b.group.tick - max(b.requested.firstRequestTick, b.group.roleChangeTick)
+}
+
+func (b *readBarrier) hasRounds() bool {
+	return b.collecting != nil || b.requested != nil || len(b.confirmed) > 0
 }

@@ -21,7 +21,7 @@ func startBenchmarkCluster(b *testing.B, groupCount int) *testCluster {
 	directory := b.TempDir()
 	c := startCluster(b, 1, 3, 3, groupCount, func(config *Config) {
 		config.FS, config.Directory, config.MarkDirectory = vfs.Default, filepath.Join(directory, config.Address), ""
-		config.TickInterval, config.SegmentBytes, config.SegmentCount = 0, 0, 0
+		config.Timing, config.SegmentBytes, config.SegmentCount = nil, 0, 0
 	})
 	b.Cleanup(func() {
 		for _, node := range c.nodes {

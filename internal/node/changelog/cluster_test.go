@@ -20,15 +20,19 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
+	"github.com/genswitch/genswitch/internal/node/changelog/timing"
 )
 
 const (
-	testTickInterval = 5 * time.Millisecond
+	testTickInterval              = 5 * time.Millisecond
+	heartbeatTicks, electionTicks = 2, 16
 	// testTimeout only ends a test that hangs.
 	testTimeout = 60 * time.Second
 	// observationPeriod is how long a test checks that something does not happen: several elections.
 	observationPeriod = 10 * electionTicks * testTickInterval
 )
+
+var testTiming = timing.New(testTickInterval, heartbeatTicks, electionTicks)
 
 // testCluster runs hosts in one process. Nodes keep their index and address across restarts and disks.
 type testCluster struct {
@@ -133,7 +137,7 @@ func (c *testCluster) tryStartNode(nodeIndex int) (err error) {
 		DialLink: func(ctx context.Context, address string) Link {
 			return c.network.dialLink(ctx, link{node.address, address})
 		},
-		TickInterval: testTickInterval, SegmentBytes: 16 << 10, SegmentCount: 4,
+		Timing: testTiming, SegmentBytes: 16 << 10, SegmentCount: 4,
 		OpenStateMachine: func(groupID GroupID) (StateMachine, error) { return openTestMachine(filesystem, groupID) },
 		OnFatalError: func(err error) {
 			if process.failures <- err; !process.isFailureExpected.Load() && (!c.reopensFencedNodes.Load() || !errors.Is(err, ErrFenced)) {
@@ -360,8 +364,8 @@ func (c *testCluster) readValues(nodeIndex int, groupID GroupID) (values []uint6
 		return nil, false
 	}
 	// The list of a replica that is being restored or destroyed is not a prefix of the log.
-	group.applyMutex.Lock()
-	defer group.applyMutex.Unlock()
+	group.applier.applyMutex.Lock()
+	defer group.applier.applyMutex.Unlock()
 	return machine.getValues(), group.context.Err() == nil
 }
 

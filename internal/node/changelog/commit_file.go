@@ -100,7 +100,7 @@ func (h *Host) startCommitFile() error {
 	// A failed write only leaves the file outdated. The write-ahead log reports a failing disk.
 	h.goroutines.Go(func() {
 		defer func() { _ = errors.Join(writeFile(), file.Close()) }()
-		for ctxtime.TrySleep(h.context, h.config.TickInterval/maxCommitFileWritesPerTick) {
+		for ctxtime.TrySleep(h.context, h.timing.TickInterval/maxCommitFileWritesPerTick) {
 			select {
 			case <-h.commits.changed:
 				_ = writeFile()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,6 +29,13 @@ var errLogQueueFull = apierror.New(apierror.Overloaded, "the queue of the write-
 
 var errReplicaStopped = apierror.New(apierror.Unavailable, "a stopped replica still has records in the old segments of the log")
 
+// compactor bounds the length of the write-ahead log.
+type compactor struct {
+	host *Host
+	// mutex serializes compactions.
+	mutex sync.Mutex
+}
+
 // compaction releases the segments before cutoff. Each group truncates the entries in them that it has
 // applied, and copies the rest and its state to the end of the log, so neither an idle nor a stalled
 // group retains a segment.
@@ -38,26 +46,27 @@ type compaction struct {
 }
 
 // compactLog releases the older segments of the write-ahead log once there are too many.
-func (h *Host) compactLog() {
-	h.compactionMutex.Lock()
-	defer h.compactionMutex.Unlock()
+func (c *compactor) compactLog() {
+	h := c.host
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	first, last := h.wal.GetSegmentRange()
 	segmentCount, limit, cutoff := int(last-first)+1, h.config.SegmentCount, last-wal.Sequence(h.config.SegmentCount/2)
-	isSpaceLow := h.getSpaceLevel() != spaceForAll
+	isSpaceLow := h.space.getSpaceLevel() != diskspace.LevelAll
 	if isSpaceLow {
 		limit, cutoff = lowSpaceSegmentCount, last
 	}
 	if segmentCount <= limit {
 		return
 	}
-	plan := h.planCompaction(cutoff, segmentCount <= followerRetentionFactor*limit)
+	plan := c.planCompaction(cutoff, segmentCount <= followerRetentionFactor*limit)
 	// Copying at most a quarter of what is released bounds the write amplification.
 	if plan.copiedBytes > int64(cutoff-first)*h.config.SegmentBytes/4 {
 		return
 	}
-	err := h.runCompaction(plan)
+	err := c.runCompaction(plan)
 	if err == nil && isSpaceLow {
-		err = h.endSegment() // Refused writes would never fill the segment, whose end deletes the released ones.
+		err = c.endSegment() // Refused writes would never fill the segment, whose end deletes the released ones.
 	}
 	// A full disk only postpones the compaction.
 	if err != nil && !diskspace.IsFull(err) && !errors.Is(err, errLogQueueFull) && !errors.Is(err, errReplicaStopped) {
@@ -68,25 +77,26 @@ func (h *Host) compactLog() {
 // PurgeLog returns nil once no segment of the log holds an entry that was applied before the call. It does not
 // wait for incoming snapshots, whose files are deleted when their transfer fails or their restore ends.
 func (h *Host) PurgeLog(ctx context.Context) error {
-	return h.runTask(ctx, h.purgeAppliedEntries)
+	return h.runTask(ctx, h.compactor.purgeAppliedEntries)
 }
 
-func (h *Host) purgeAppliedEntries() error {
-	h.compactionMutex.Lock()
-	defer h.compactionMutex.Unlock()
-	if err := h.endSegment(); err != nil {
+func (c *compactor) purgeAppliedEntries() error {
+	h := c.host
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.endSegment(); err != nil {
 		return err
 	}
 	_, cutoff := h.wal.GetSegmentRange()
 	// A follower that is slightly behind would need a snapshot.
-	for tick := 0; tick < leaderlessTicks && h.planCompaction(cutoff, true).copiedBytes > 0; tick += retryTicks {
-		h.waitForTicks(retryTicks)
+	for tick := int64(0); tick < h.timing.LeaderlessTicks && c.planCompaction(cutoff, true).copiedBytes > 0; tick += h.timing.RetryTicks {
+		h.waitForTicks(h.timing.RetryTicks)
 	}
-	err := h.runCompaction(h.planCompaction(cutoff, false))
+	err := c.runCompaction(c.planCompaction(cutoff, false))
 	if err == nil {
-		err = h.endSegment()
+		err = c.endSegment()
 	}
-	for tick := 0; err == nil && tick < inactiveTicks && h.waitForTicks(1); tick++ {
+	for tick := int64(0); err == nil && tick < h.timing.InactiveTicks && h.waitForTicks(1); tick++ {
 		var hasFiles bool
 		if hasFiles, err = h.wal.HasFilesBefore(cutoff); !hasFiles {
 			return err
@@ -95,15 +105,15 @@ func (h *Host) purgeAppliedEntries() error {
 	return errors.Join(fmt.Errorf("the segments before %d are not deleted", cutoff), err)
 }
 
-func (h *Host) endSegment() error {
+func (c *compactor) endSegment() error {
 	durable := make(chan struct{})
-	h.wal.EndSegment(func([]wal.Location) { close(durable) })
-	return h.waitUntilDurable(durable)
+	c.host.wal.EndSegment(func([]wal.Location) { close(durable) })
+	return c.host.waitUntilDurable(durable)
 }
 
-func (h *Host) planCompaction(cutoff wal.Sequence, retainsForFollowers bool) compaction {
+func (c *compactor) planCompaction(cutoff wal.Sequence, retainsForFollowers bool) compaction {
 	plan := compaction{cutoff: cutoff, truncationIndexes: map[*Group]uint64{}}
-	for _, group := range h.GetGroups() {
+	for _, group := range c.host.GetGroups() {
 		group.update(func() {
 			index, size := group.planTruncation(cutoff, retainsForFollowers)
 			plan.truncationIndexes[group] = index
@@ -113,20 +123,21 @@ func (h *Host) planCompaction(cutoff wal.Sequence, retainsForFollowers bool) com
 	return plan
 }
 
-// runCompaction requires compactionMutex.
-func (h *Host) runCompaction(plan compaction) error {
+// runCompaction requires compactor.mutex.
+func (c *compactor) runCompaction(plan compaction) error {
+	h := c.host
 	// State machines share the cost of concurrent Sync calls.
 	var syncs errgroup.Group
 	for group, index := range plan.truncationIndexes {
 		if index > 0 {
-			syncs.Go(group.syncStateMachine)
+			syncs.Go(group.applier.syncStateMachine)
 		}
 	}
 	if err := syncs.Wait(); err != nil {
 		return err
 	}
 	for group, index := range plan.truncationIndexes {
-		if !h.wal.WaitForCapacity(h.convertToDuration(electionTicks)) {
+		if !h.wal.WaitForCapacity(h.timing.ConvertToDuration(h.timing.ElectionTicks)) {
 			return errLogQueueFull
 		}
 		group.update(func() { group.vacateSegments(plan.cutoff, index) })
@@ -161,7 +172,7 @@ func (g *Group) planTruncation(cutoff wal.Sequence, retainsForFollowers bool) (t
 		g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
 			peer := g.getPeer(memberID(member))
 			neededAfter := max(progress.Match, progress.PendingSnapshot, peer.snapshotIndex)
-			if neededAfter >= g.state.TruncatedIndex && g.tick-peer.contactTick < inactiveTicks {
+			if neededAfter >= g.state.TruncatedIndex && g.tick-peer.contactTick < g.timing.InactiveTicks {
 				limit = min(limit, neededAfter)
 			}
 		})
@@ -174,19 +185,6 @@ func (g *Group) planTruncation(cutoff wal.Sequence, retainsForFollowers bool) (t
 		}
 	}
 	return truncationIndex, copiedBytes
-}
-
-// syncStateMachine must be called without mutex.
-func (g *Group) syncStateMachine() error {
-	g.syncMutex.Lock()
-	defer g.syncMutex.Unlock()
-	if g.context.Err() != nil {
-		return nil
-	}
-	if err := g.stateMachine.Sync(); err != nil {
-		return fmt.Errorf("sync state machine of group %d: %w", g.id, err)
-	}
-	return nil
 }
 
 func (g *Group) vacateSegments(cutoff wal.Sequence, truncationIndex uint64) {

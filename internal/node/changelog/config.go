@@ -4,27 +4,13 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
-)
-
-// Timeouts, in ticks. Counting ticks instead of reading a clock makes the timeouts of a process
-// that is short of CPU longer, so it starts no needless elections.
-const (
-	heartbeatTicks = 2
-	// electionTicks is the shortest election timeout. Raft draws one of up to twice this length.
-	electionTicks = 16
-	// leaderlessTicks without a leader make read barriers fail at once.
-	leaderlessTicks = 3 * electionTicks
-	// inactiveTicks without a message mean that a peer is down, not just slow.
-	inactiveTicks = 12 * electionTicks
-	// retryTicks separates repetitions of a request that may have been lost.
-	retryTicks = 4
+	"github.com/genswitch/genswitch/internal/node/changelog/timing"
 )
 
 // Flow control, for each group.
@@ -77,8 +63,8 @@ type Config struct {
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 
-	// TickInterval scales all timeouts. The default, 50 ms, gives election timeouts of 0.8 to 1.6 s.
-	TickInterval time.Duration
+	// Timing defaults to timing.NewDefault().
+	Timing *timing.Timing
 	// SegmentBytes is the size of a write-ahead log segment. The default is 32 MiB.
 	SegmentBytes int64
 	// SegmentCount is the number of segments above which the older half is released. The default
@@ -100,7 +86,7 @@ func (c Config) fillDefaults() Config {
 	}
 	c.SnapshotFS = cmp.Or(c.SnapshotFS, c.FS)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.TickInterval = cmp.Or(c.TickInterval, 50*time.Millisecond)
+	c.Timing = cmp.Or(c.Timing, timing.NewDefault())
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 32<<20)
 	c.SegmentCount = cmp.Or(c.SegmentCount, 16)
 	c.GroupBacklogBytes = cmp.Or(c.GroupBacklogBytes, 8<<20)

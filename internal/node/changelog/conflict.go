@@ -94,19 +94,19 @@ func (c *conflictDetector) storeConflict(hasConflict bool) {
 	g.state.HasConflict, c.hasSeenOtherHistory = hasConflict, false
 	g.digests.notifyStateMachine()
 	g.writeState(nil)
-	g.wakeReplica()
+	g.quiescence.wakeReplica()
 }
 
 func (c *conflictDetector) reportConflict(maxRecoveryNumber uint64, recipients []uint64) {
 	conflict := &pb.RaftConflict{MaxRecoveryNumber: maxRecoveryNumber, Membership: c.group.state.Membership}
 	for _, recipient := range raftgroup.SubtractMembers(recipients, uint64(c.group.memberID)) {
-		c.group.sendMessage(memberID(recipient), &pb.RaftMessage{Body: &pb.RaftMessage_Conflict{Conflict: conflict}})
+		c.group.messages.sendMessage(memberID(recipient), &pb.RaftMessage{Body: &pb.RaftMessage_Conflict{Conflict: conflict}})
 	}
 }
 
 // advanceTick stops the members that the other history does not know, and so never contacts.
 func (c *conflictDetector) advanceTick() {
-	if g := c.group; g.state.HasConflict && g.tick%retryTicks == 0 {
+	if g := c.group; g.state.HasConflict && g.tick%g.timing.RetryTicks == 0 {
 		c.reportConflict(g.getRecoveryNumber(), raftgroup.ListMembers(g.state.Membership))
 	}
 }
@@ -114,11 +114,11 @@ func (c *conflictDetector) advanceTick() {
 // DetectConflicts makes every replica contact its members for an election timeout, and reports whether any has a
 // history that conflicts with theirs, and whose loss no operator had accepted.
 func (h *Host) DetectConflicts(ctx context.Context) bool {
-	for tick := 0; tick < electionTicks && ctx.Err() == nil; tick += retryTicks {
+	for tick := int64(0); tick < h.timing.ElectionTicks && ctx.Err() == nil; tick += h.timing.RetryTicks {
 		for _, g := range h.GetGroups() {
-			g.update(func() { g.sendStateQuery(&pb.RaftStateQuery{}) })
+			g.update(func() { g.freshness.sendStateQuery(&pb.RaftStateQuery{}) })
 		}
-		h.waitForTicks(retryTicks)
+		h.waitForTicks(h.timing.RetryTicks)
 	}
 	return slices.ContainsFunc(h.GetGroups(), func(g *Group) bool {
 		g.mutex.Lock()

@@ -29,7 +29,7 @@ func (l DiscardedLog) RedactEntries(redact func(data []byte) []byte) error {
 
 // RemoveSnapshots deletes all snapshot files. Like a start, it first passes each accepted one to restore.
 func (l DiscardedLog) RemoveSnapshots(restore func(id GroupID, index uint64, stream io.Reader) error) error {
-	log, files := newReplayedLog(), &Host{config: Config{FS: l.FS, Directory: l.Directory}}
+	log, files := newReplayedLog(), &snapshotFiles{config: &Config{FS: l.FS, Directory: l.Directory}}
 	if _, err := wal.Salvage(l.FS, l.Directory, log.replayRecord, func() {}, func() {}); err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (d *digestExchange) describeDigest(recipient memberID, expectsReply bool) *
 }
 
 func (d *digestExchange) sendDigest(recipient memberID, expectsReply bool) {
-	d.group.sendMessage(recipient, &pb.RaftMessage{Digest: d.describeDigest(recipient, expectsReply)})
+	d.group.messages.sendMessage(recipient, &pb.RaftMessage{Digest: d.describeDigest(recipient, expectsReply)})
 }
 
 // requestDigests asks the other voters to reply once they have caught up, unless a recent request covers index.
@@ -103,11 +103,11 @@ func (d *digestExchange) updateVerdict() {
 	}
 	g.logger.Error("the replica has diverged", "applied_index", g.appliedIndex)
 	g.failRequests(g.findUnreadableReason())
-	g.wakeAllReplicas()
+	g.quiescence.wakeAllReplicas()
 	d.requestDigests(math.MaxUint64)
 	// A crash must not discard the difference before the operator has seen it.
 	g.host.startGoroutine(func() {
-		if err := g.syncStateMachine(); err != nil {
+		if err := g.applier.syncStateMachine(); err != nil {
 			g.host.reportFatalError(err)
 		}
 	})
@@ -142,7 +142,7 @@ func (d *digestExchange) confirmIndex(index uint64) (isConfirmed bool) {
 // waitUntilSnapshotIsAllowed must be called without mutex.
 func (d *digestExchange) waitUntilSnapshotIsAllowed(index uint64, recipient memberID) error {
 	g := d.group
-	for range roundTimeoutTicks {
+	for range g.timing.RoundTimeoutTicks {
 		isDiverged, isAllowed := true, false
 		g.update(func() {
 			if isDiverged, isAllowed = g.isDiverged(), d.checker.AllowsSnapshot(d.getStatus(), index, recipient); !isAllowed {

@@ -24,22 +24,6 @@ var (
 	ErrDuplicate = errors.New("a later copy of this node's data directory is running")
 )
 
-// incarnation tells the copies of one data directory apart: a counter in the high 32 bits, and random
-// low bits. A start that the high-water mark does not vouch for takes a new one and proves every
-// replica. A voter stores it before it answers the proof, and from then on refuses earlier ones.
-type incarnation uint64
-
-func (i incarnation) getCounter() uint64 { return uint64(i) >> 32 }
-
-func (i incarnation) drawSuccessor() incarnation {
-	return incarnation((i.getCounter()+1)<<32 | drawNonzeroBits(32))
-}
-
-// isFencedBy is true in both directions for two copies that drew successors of the same incarnation.
-func (i incarnation) isFencedBy(other incarnation) bool {
-	return i != other && i.getCounter() <= other.getCounter()
-}
-
 // incarnationTable holds the latest known incarnation of each node. It is safe for concurrent use.
 type incarnationTable struct {
 	wal *wal.Log
@@ -59,7 +43,7 @@ func (t *incarnationTable) getLatest(nodeID NodeID) *pb.RaftIncarnation {
 
 func (t *incarnationTable) isFenced(candidate *pb.RaftIncarnation) bool {
 	latest := incarnation(t.getLatest(NodeID(candidate.GetNodeId())).GetValue())
-	return incarnation(candidate.GetValue()).isFencedBy(latest) && !fault.IsPlanted(fault.SkipFencing)
+	return incarnation(candidate.GetValue()).IsFencedBy(latest) && !fault.IsPlanted(fault.SkipFencing)
 }
 
 // storeIfLater takes effect at once, and is durable before any record that is appended after it returns.
@@ -67,7 +51,7 @@ func (t *incarnationTable) storeIfLater(candidate *pb.RaftIncarnation) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	nodeID := NodeID(candidate.GetNodeId())
-	if incarnation(candidate.GetValue()).getCounter() > incarnation(t.getLatest(nodeID).GetValue()).getCounter() {
+	if incarnation(candidate.GetValue()).GetCounter() > incarnation(t.getLatest(nodeID).GetValue()).GetCounter() {
 		known := maps.Clone(*t.known.Load())
 		known[nodeID] = candidate
 		t.known.Store(&known)
@@ -114,7 +98,7 @@ func (h *Host) learnIncarnations(incarnations ...*pb.RaftIncarnation) {
 	for _, learned := range incarnations {
 		if NodeID(learned.GetNodeId()) != h.config.NodeID {
 			h.incarnations.storeIfLater(learned)
-		} else if h.incarnations.own.isFencedBy(incarnation(learned.Value)) {
+		} else if h.incarnations.own.IsFencedBy(incarnation(learned.Value)) {
 			h.stopAsFenced(learned)
 		}
 	}
@@ -150,7 +134,7 @@ func (h *Host) CheckForDuplicate(ctx context.Context, address string) error {
 		if !other.IsUnproven {
 			return fmt.Errorf("%w at %s", ErrDuplicate, address)
 		}
-		ctxtime.TrySleep(ctx, h.convertToDuration(retryTicks))
+		ctxtime.TrySleep(ctx, h.timing.ConvertToDuration(h.timing.RetryTicks))
 	}
 }
 
@@ -160,7 +144,7 @@ func (h *Host) probeNode(ctx context.Context, nodeID NodeID, address string) (*p
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, h.convertToDuration(electionTicks))
+	ctx, cancel := context.WithTimeout(ctx, h.timing.ConvertToDuration(h.timing.ElectionTicks))
 	defer cancel()
 	return pb.NewRaftClient(connection).Probe(ctx, h.newEnvelope(nodeID))
 }

@@ -15,10 +15,12 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
+	"github.com/genswitch/genswitch/internal/node/changelog/freshness"
+	"github.com/genswitch/genswitch/internal/node/changelog/leadership"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
+	"github.com/genswitch/genswitch/internal/node/changelog/timing"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -30,33 +32,31 @@ var errHostStopped = apierror.New(apierror.Unavailable, "the change log is stopp
 
 // Host runs the replicas of one node.
 //
-// Lock order: compactionMutex, Group.syncMutex, Group.applyMutex, lifecycleMutex, Group.mutex, Host.mutex.
+// Lock order: compactor.mutex, applier.syncMutex, applier.applyMutex, lifecycleMutex, Group.mutex, Host.mutex.
 type Host struct {
-	config    Config
-	mark      highWaterMark
-	wal       *wal.Log
-	messenger *messenger
-	backlog   backlog.Node
-	schedule  tickSchedule
-	removals  removal.Retrier
+	config        Config
+	timing        *timing.Timing
+	mark          highWaterMark
+	wal           *wal.Log
+	messenger     *messenger
+	backlog       backlog.Node
+	ticks         tickLoop
+	compactor     compactor
+	snapshotFiles snapshotFiles
+	space         spaceMonitor
 	// writeCount counts the log appends of all groups and the chunks of incoming snapshots.
 	writeCount atomic.Uint64
 	// isStopping is set by HandOverLeadership.
 	isStopping   atomic.Bool
 	isRecovering atomic.Bool
-	delay        delayMeter
-	spaceLevel   atomic.Int32
+	delay        leadership.DelayMeter
 	reachability reachability
-	// erasureBytes is the argument of ReserveSpaceForErasures.
-	erasureBytes atomic.Uint64
-	// spaceMutex keeps an earlier measurement from replacing a later one. It precedes Group.mutex.
-	spaceMutex sync.Mutex
 	// commits also covers the groups that the disk lacks.
 	commits commitTable
 	// isDiskStale means that Open found evidence that the disk is old.
 	isDiskStale  bool
 	incarnations incarnationTable
-	heldTokens   heldTokens
+	heldTokens   *freshness.HeldTokens
 	// isFenced means that the host knows of a later copy of its data. It sends no more messages.
 	isFenced atomic.Bool
 	// Semaphores that bound concurrent snapshot transfers.
@@ -74,7 +74,6 @@ type Host struct {
 	// fatalError is set under stopOnce, if an error has stopped the host.
 	fatalError error
 
-	compactionMutex sync.Mutex
 	// lifecycleMutex serializes the creation of replicas.
 	lifecycleMutex sync.Mutex
 
@@ -97,11 +96,14 @@ func Open(config Config) (*Host, error) {
 		outgoingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
 		incomingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
 		tombstones:        map[GroupID]*pb.RaftReplicaState{},
-		heldTokens:        heldTokens{byNode: map[NodeID]heldToken{}},
+		heldTokens:        freshness.NewHeldTokens(),
 		commits:           commitTable{changed: make(chan struct{}, 1)},
 		groupAdded:        make(chan struct{}, 1),
-		schedule:          tickSchedule{suspectedNodes: map[NodeID]bool{}, hasWork: make(chan struct{}, 1)},
 	}
+	h.timing, h.delay.Timing = h.config.Timing, h.config.Timing
+	h.ticks = tickLoop{host: h, suspectedNodes: map[NodeID]bool{}, hasWork: make(chan struct{}, 1)}
+	h.snapshotFiles = snapshotFiles{config: &h.config, writeCount: &h.writeCount}
+	h.compactor.host, h.space.host, h.reachability.host = h, h, h
 	h.context, h.cancel = context.WithCancel(context.Background())
 	h.backlog.GroupLimit, h.backlog.NodeLimit = h.config.GroupBacklogBytes, h.config.NodeBacklogBytes
 	h.messenger = newMessenger(h)
@@ -112,10 +114,10 @@ func Open(config Config) (*Host, error) {
 		closeErr := h.Close()
 		return nil, errors.Join(h.fatalError, err, closeErr)
 	}
-	h.startGoroutine(h.runTicks)
-	h.measureDiskSpace()
-	h.startPeriodicTask(h.compactLog)
-	h.startPeriodicTask(h.measureDiskSpace)
+	h.startGoroutine(h.ticks.runTicks)
+	h.space.measureDiskSpace()
+	h.startPeriodicTask(h.compactor.compactLog)
+	h.startPeriodicTask(h.space.measureDiskSpace)
 	return h, nil
 }
 
@@ -135,7 +137,7 @@ func (h *Host) recoverReplicas() (err error) {
 		return err
 	}
 	replicas := replayed.replicas
-	if err := h.removeUnusedSnapshotFiles(replicas); err != nil {
+	if err := h.snapshotFiles.removeUnusedSnapshotFiles(replicas); err != nil {
 		return err
 	}
 	if err := h.preloadStateMachines(replicas); err != nil {
@@ -155,7 +157,7 @@ func (h *Host) recoverReplicas() (err error) {
 		}
 	}
 	for _, group := range groups {
-		if err := group.createChildren(); err != nil {
+		if err := group.splits.createChildren(); err != nil {
 			return err
 		}
 	}
@@ -208,7 +210,7 @@ func (h *Host) Close() (err error) {
 	h.stopGroups()
 	h.lifecycleMutex.Unlock()
 	h.goroutines.Wait()
-	h.removals.StopRetries()
+	h.snapshotFiles.removals.StopRetries()
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
 	if h.wal != nil {
@@ -267,28 +269,24 @@ func (h *Host) runTask(ctx context.Context, task func() error) error {
 	}
 }
 
-// startPeriodicTask repeats task every retryTicks, or less often while nothing is written.
+// startPeriodicTask repeats task every RetryTicks, or less often while nothing is written.
 func (h *Host) startPeriodicTask(task func()) {
 	h.startGoroutine(func() {
-		for tickCount, lastWriteCount := retryTicks, uint64(0); h.waitForTicks(tickCount); {
+		for tickCount, lastWriteCount := h.timing.RetryTicks, uint64(0); h.waitForTicks(tickCount); {
 			task()
 			writeCount := h.writeCount.Load()
-			if tickCount = retryTicks; writeCount == lastWriteCount {
-				tickCount = electionTicks
+			if tickCount = h.timing.RetryTicks; writeCount == lastWriteCount {
+				tickCount = h.timing.ElectionTicks
 			}
 			lastWriteCount = writeCount
 		}
 	})
 }
 
-func (h *Host) convertToDuration(tickCount int) time.Duration {
-	return time.Duration(tickCount) * h.config.TickInterval
-}
-
 // waitForTicks returns false if the host stops first.
-func (h *Host) waitForTicks(tickCount int) bool {
+func (h *Host) waitForTicks(tickCount int64) bool {
 	select {
-	case <-time.After(h.convertToDuration(tickCount)):
+	case <-time.After(h.timing.ConvertToDuration(tickCount)):
 		return true
 	case <-h.context.Done():
 		return false

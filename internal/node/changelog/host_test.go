@@ -20,7 +20,7 @@ import (
 
 func TestFollowerNamesLeaderAndAppliesLargestEntry(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.SegmentBytes, config.TickInterval = 0, 0 })
+	c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.SegmentBytes, config.Timing = 0, nil })
 	const value = 1 << 40
 	c.waitUntil("the entry is acknowledged", func() bool {
 		group, _ := c.findReplica(c.waitForLeader(1), 1)
@@ -81,21 +81,21 @@ func TestLeaderAndOneFollowerServeOnlyAsMajority(t *testing.T) {
 	group, _ := c.findReplica(leader, 1)
 	follower, _ := c.findReplica((leader+1)%5, 1)
 	group.update(func() {
-		group.wakeReplica()
+		group.quiescence.wakeReplica()
 		request, all := &pb.RaftProtocolMessage{LogTerm: group.state.Term}, group.state.Membership
 		defer func() { group.state.Membership = all }()
-		if group.answerReadIndex(follower.memberID, request) {
+		if group.barrier.answerReadIndex(follower.memberID, request) {
 			t.Error("two of five voters confirmed a read")
 		}
 		group.state.Membership = &pb.RaftMembership{Voters: []uint64{uint64(group.memberID), 1, 2}}
-		if group.answerReadIndex(follower.memberID, request) {
+		if group.barrier.answerReadIndex(follower.memberID, request) {
 			t.Error("a member that is no voter confirmed a read")
 		}
 		group.state.Membership.Voters[1] = uint64(follower.memberID)
-		if group.answerReadIndex(follower.memberID, &pb.RaftProtocolMessage{LogTerm: group.state.Term + 1}) {
+		if group.barrier.answerReadIndex(follower.memberID, &pb.RaftProtocolMessage{LogTerm: group.state.Term + 1}) {
 			t.Error("a follower in a later term confirmed a read")
 		}
-		if group.isLeader() && !group.answerReadIndex(follower.memberID, request) {
+		if group.isLeader() && !group.barrier.answerReadIndex(follower.memberID, request) {
 			t.Error("two of three voters did not confirm a read")
 		}
 	})
@@ -233,10 +233,10 @@ func TestProposalDoesNotOvertakeAWaiterOfItsClass(t *testing.T) {
 	c := startCluster(t, 1, 1, 1, 1, func(*Config) {})
 	c.appendValues(1, 1, 0)
 	group, _ := c.findReplica(nodeA, 1)
-	group.admissionLocks[ClassEdit] <- struct{}{}
+	group.proposals.admissionLocks[ClassEdit] <- struct{}{}
 	_, behindErr := group.Propose(t.Context(), encodeValue(0, 0), ClassEdit)
 	_, urgentErr := group.Propose(t.Context(), encodeValue(0, 0), ClassUrgent)
-	<-group.admissionLocks[ClassEdit]
+	<-group.proposals.admissionLocks[ClassEdit]
 	_, laterErr := group.Propose(t.Context(), encodeValue(0, 0), ClassEdit)
 	if !apierror.HasCode(behindErr, apierror.Overloaded) || urgentErr != nil || laterErr != nil {
 		t.Errorf("errors are %v, %v and %v, expected only the first, Overloaded", behindErr, urgentErr, laterErr)

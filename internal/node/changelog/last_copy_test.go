@@ -29,7 +29,7 @@ func TestRemovalWaitsWhileReplicaMayHoldLastCopyOfSplit(t *testing.T) {
 			}
 			c.startNode(nodeC)
 			host := c.getHost(nodeC)
-			c.waitUntil("C has repeated its attempts", func() bool { return checkCount.Load() > inactiveTicks/electionTicks })
+			c.waitUntil("C has repeated its attempts", func() bool { return checkCount.Load() > testTiming.InactiveTicks/electionTicks })
 			require.NotNil(t, host.GetGroup(parentID))
 			if isRecovered {
 				c.requireNoError(host.RecoverGroups(t.Context(), &pb.RecoverNodeRequest{RecoveryNumber: 1, DetachedGroupIds: []uint32{uint32(parentID)}}))

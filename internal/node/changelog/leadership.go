@@ -1,183 +1,190 @@
 package changelog
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/leadership"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-const (
-	// A candidate gets the leadership after it has been healthy for minTransferDelayTicks. The delay
-	// doubles with each return to the preferred leader, and is reset after twice the maximum without one.
-	minTransferDelayTicks = electionTicks
-	maxTransferDelayTicks = 64 * minTransferDelayTicks
-	// A leader whose indexing lags by more than lateIndexingLag is about to refuse edits.
-	lateIndexingLag = 3 * time.Second
-)
-
-// fitness says how well a replica could lead. Every Raft message carries its sender's.
-type fitness struct {
-	// delay is the mean of the node's delayMeter, or maxDelaySample if the replica is late.
-	delay time.Duration
-	space spaceLevel
-	// unreachableCount is the number of voters whose nodes fail this node's probes.
-	unreachableCount uint32
-	// hearsCandidate means that the replica has a leader, but is asked for votes by a voter that has none.
-	hearsCandidate bool
-	// hasOnlyPenalty means that the replica would not be late if it had not resigned.
-	hasOnlyPenalty bool
-	// indexingLag is in no message. Only getFitness sets it.
-	indexingLag time.Duration
+// leadershipDriver describes a replica to its leadership.Policy, and passes the resulting actions to Raft.
+type leadershipDriver struct {
+	group  *Group
+	policy *leadership.Policy
+	// indexingLags is the last argument of SetIndexingLags.
+	indexingLags map[NodeID]time.Duration
+	// followers is the buffer of getStatus.
+	followers []leadership.Follower
 }
 
 // SetIndexingLags records how far the indexes of this replica and of the others are behind their logs. It retains lags.
 func (g *Group) SetIndexingLags(lags map[NodeID]time.Duration) {
 	g.mutex.Lock()
-	g.transfers.indexingLags = lags
-	needsWake := g.isLeader() && lags[g.host.config.NodeID] > lateIndexingLag
+	g.leadership.indexingLags = lags
+	needsWake := g.isLeader() && lags[g.host.config.NodeID] > g.timing.LateIndexingLag
 	if g.mutex.Unlock(); needsWake {
 		g.WakeReplicas()
 	}
 }
 
-// getFitness completes the fitness of a member, which may be this one.
-func (g *Group) getFitness(member memberID) (result fitness) {
-	if member == g.memberID {
-		result = g.measureFitness()
-	} else {
-		result = g.getPeer(member).fitness
-	}
-	result.indexingLag = g.transfers.indexingLags[member.GetNodeID()]
-	return result
+func (l *leadershipDriver) measureHealth() leadership.Health {
+	g := l.group
+	return l.policy.CompleteHealth(leadership.Health{
+		Delay: g.host.delay.GetMean(), Space: g.host.space.getSpaceLevel(),
+		UnreachableCount: g.host.reachability.countUnreachable(g.state.Membership.GetVoters()),
+	}, g.tick, g.leader != 0)
 }
 
-func isIndexingMuchLater(lag, otherLag time.Duration) bool {
-	return lag > lateIndexingLag && lag > slownessRatio*otherLag
-}
-
-// isLate also holds for a node that is starved.
-func (f fitness) isLate() bool { return f.delay >= maxDelaySample/2 }
-
-func (f fitness) encodeInto(body *pb.RaftProtocolMessage) {
-	body.DelayMilliseconds, body.SpaceLevel = uint32(f.delay.Milliseconds()), int32(f.space)
-	body.UnreachableVoterCount, body.HearsCandidate, body.HasOnlyPenalty = f.unreachableCount, f.hearsCandidate, f.hasOnlyPenalty
-}
-
-func decodeFitness(body *pb.RaftProtocolMessage) fitness {
-	return fitness{
-		delay: time.Duration(body.DelayMilliseconds) * time.Millisecond, space: spaceLevel(body.SpaceLevel),
-		unreachableCount: body.UnreachableVoterCount, hearsCandidate: body.HearsCandidate, hasOnlyPenalty: body.HasOnlyPenalty,
+func (l *leadershipDriver) getProgress() leadership.Progress {
+	g := l.group
+	return leadership.Progress{
+		Tick: g.tick, IsLeader: g.isLeader(), AppliedIndex: g.appliedIndex, CommitIndex: g.state.CommitIndex, LastIndex: g.state.LastIndex,
+		WriteTicks: g.countPendingWriteTicks(), BarrierTicks: g.barrier.countUnconfirmedTicks(),
 	}
 }
 
-// isBetterThan reports whether leader should yield, whichever is preferred. The first criterion that
-// differs decides. A voter that has not probed a dead node counts it as reachable, so only a request
-// from that node is evidence.
-func (f fitness) isBetterThan(leader fitness, isDelayPersistent bool) bool {
-	switch {
-	case f.space.allowsClass(ClassEdit) != leader.space.allowsClass(ClassEdit), (f.space == spaceForErasures) != (leader.space == spaceForErasures):
-		return f.space < leader.space
-	case isMuchSlower(leader.delay, f.delay) || isMuchSlower(2*f.delay, leader.delay):
-		return isDelayPersistent && f.delay < leader.delay
-	case isIndexingMuchLater(leader.indexingLag, f.indexingLag):
-		return f.unreachableCount <= leader.unreachableCount
-	}
-	return f.hearsCandidate && f.unreachableCount < leader.unreachableCount
-}
-
-// isAsGoodAs reports whether a preferred leader may have its group back. The factor of 2 keeps a node
-// near the limit from losing and regaining its groups in turn.
-func (f fitness) isAsGoodAs(leader fitness) bool {
-	return f.space <= max(leader.space, spaceForEdits) && !isMuchSlower(2*f.delay, leader.delay) &&
-		f.unreachableCount <= leader.unreachableCount && !isIndexingMuchLater(2*f.indexingLag, leader.indexingLag)
-}
-
-// voteRequestSeries is a run of requests for votes, each within maxVoteRequestGapTicks of the last.
-type voteRequestSeries struct{ firstTick, lastTick int64 }
-
-const maxVoteRequestGapTicks = 3 * electionTicks
-
-func (s *voteRequestSeries) recordRequest(tick int64) {
-	if s.lastTick == 0 || tick-s.lastTick > maxVoteRequestGapTicks {
-		s.firstTick = tick
-	}
-	s.lastTick = tick
-}
-
-// isPersistent is false for a voter that has just returned, and asks until its first heartbeat.
-func (s *voteRequestSeries) isPersistent(tick int64) bool {
-	return s.lastTick-s.firstTick >= electionTicks/2 && tick-s.lastTick <= maxVoteRequestGapTicks
-}
-
-// transferPacer spaces the leadership transfers of one replica.
-type transferPacer struct {
-	lastTick int64
-	// lastReturnTime, unlike a tick, also ages while the group is quiescent.
-	lastReturnTime   time.Time
-	returnDelayTicks int64
-	// indexingLags is the last argument of SetIndexingLags.
-	indexingLags map[NodeID]time.Duration
-}
-
-func (g *Group) measureFitness() fitness {
-	measured := fitness{
-		delay: g.host.delay.getMean(), space: g.host.getSpaceLevel(),
-		unreachableCount: g.host.reachability.countUnreachable(g.state.Membership.GetVoters()),
-		hearsCandidate:   g.leader != 0 && g.voteRequests.isPersistent(g.tick),
-	}
-	if g.progress.isLate() {
-		measured.delay = maxDelaySample
-	} else if g.progress.hasPenalty() {
-		measured.hasOnlyPenalty = !measured.isLate()
-		measured.delay = maxDelaySample
-	}
-	return measured
-}
-
-// yieldToFitterVoter reports whether this leader has a voter to yield to.
-func (g *Group) yieldToFitterVoter() bool {
-	own := g.getFitness(g.memberID)
+// getStatus returns a status that is valid until the next call.
+func (l *leadershipDriver) getStatus() leadership.Status {
+	g := l.group
+	l.followers = l.followers[:0]
 	for _, voter := range g.state.Membership.Voters {
-		peer := g.getPeer(memberID(voter))
-		// A leader whose disk is stalled cannot apply, so it answers no proposal.
-		isBetter := g.isDiskStalled() || !slices.Contains(g.state.Membership.RemovedVoters, voter) && g.placement.mayContainNode(memberID(voter).GetNodeID()) &&
-			(g.isApplyOverdue() && !peer.isLate() || g.getFitness(memberID(voter)).isBetterThan(own, g.host.delay.isPersistent()))
-		if isBetter && g.tryTransfer(memberID(voter), retryTicks) {
-			return true
+		if member := memberID(voter); member != g.memberID {
+			peer := g.getPeer(member)
+			peer.health.IndexingLag = l.indexingLags[member.GetNodeID()]
+			l.followers = append(l.followers, leadership.Follower{
+				ID: member, Health: peer.health, HealthyTicks: g.countHealthyTicks(member), SilentTicks: g.tick - peer.contactTick,
+				MatchIndex: peer.matchIndex, IsCatchingUp: peer.isCatchingUp,
+				IsLeaving: slices.Contains(g.state.Membership.RemovedVoters, voter) || !g.placement.mayContainNode(member.GetNodeID()),
+			})
 		}
 	}
-	return false
-}
-
-// yieldToPlacedVoter returns the group to its preferred leader, placedVoters[0]. A leader that is not
-// placed itself yields to any of them.
-func (g *Group) yieldToPlacedVoter(placedVoters []uint64) {
-	if g.isMemberPlaced(uint64(g.memberID)) {
-		if placedVoters = placedVoters[:1]; !g.getFitness(memberID(placedVoters[0])).isAsGoodAs(g.getFitness(g.memberID)) {
-			return
-		}
-	}
-	p := &g.transfers
-	if time.Since(p.lastReturnTime) > g.host.convertToDuration(2*maxTransferDelayTicks) {
-		p.returnDelayTicks = minTransferDelayTicks
-	}
-	for _, voter := range placedVoters {
-		if g.tryTransfer(memberID(voter), p.returnDelayTicks) {
-			p.lastReturnTime, p.returnDelayTicks = time.Now(), min(2*p.returnDelayTicks, maxTransferDelayTicks)
-			return
-		}
+	health := l.measureHealth()
+	health.IndexingLag = l.indexingLags[g.host.config.NodeID]
+	return leadership.Status{
+		Progress: l.getProgress(), Membership: g.state.Membership, Health: health, IsDelayPersistent: g.host.delay.IsPersistent(), Followers: l.followers,
 	}
 }
 
-// tryTransfer starts a transfer if voter has been healthy for minHealthyTicks. Raft refuses proposals
-// during a transfer, and abandons it after an election timeout.
-func (g *Group) tryTransfer(voter memberID, minHealthyTicks int64) bool {
-	isTooSoon := g.transfers.lastTick != 0 && g.tick-g.transfers.lastTick < max(minHealthyTicks, 2*electionTicks)
-	if voter == g.memberID || isTooSoon || g.countHealthyTicks(voter) < minHealthyTicks {
-		return false
+// recordProgress runs at every tick.
+func (l *leadershipDriver) recordProgress() {
+	if l.policy.RecordProgress(l.getProgress()) && l.group.findUnreadableReason() == "" {
+		l.group.barrier.openReadRound()
 	}
-	g.transfers.lastTick = g.tick
-	g.node.TransferLeader(uint64(voter))
-	return true
+}
+
+// runAction reports whether this leader is giving up its group.
+func (l *leadershipDriver) runAction(action leadership.Action) bool {
+	g := l.group
+	switch successor := action.Successor; {
+	case action.IsResignation:
+		g.logger.Warn("resigning the leadership, since a majority does not answer in time", "successor", successor.GetNodeID())
+		g.messages.deliverMessage(convertToRaftMessage(g.memberID, successor, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgTimeoutNow), Term: g.state.Term}))
+		// Raft has no call to step down, but does so at any response of a later term.
+		g.stepRaft(convertToRaftMessage(successor, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: g.state.Term + 1}))
+	case successor != 0:
+		g.node.TransferLeader(uint64(successor))
+	}
+	return action.Successor != 0
+}
+
+// yieldIfUnhealthy runs on a leader at every tick. It reports whether the leader is giving up its group, or is about to.
+func (l *leadershipDriver) yieldIfUnhealthy() bool {
+	if l.group.host.isStopping.Load() {
+		l.transferToSuccessor()
+		return true
+	}
+	return l.runAction(l.policy.PlanYield(l.getStatus()))
+}
+
+func (l *leadershipDriver) yieldToPlacedVoter(placedVoters []uint64) {
+	l.runAction(l.policy.PlanReturn(l.getStatus(), placedVoters, l.group.placement.isMemberPlaced(uint64(l.group.memberID))))
+}
+
+// yieldToAnyVoter does nothing on a follower.
+func (l *leadershipDriver) yieldToAnyVoter(candidates []uint64) {
+	if l.group.isLeader() {
+		l.runAction(l.policy.PlanTransfer(l.getStatus(), candidates))
+	}
+}
+
+// HandOverLeadership prepares the host for Close: from now on its replicas pass their leadership to
+// healthy voters, and are not chosen as leaders. It returns once no replica that has a successor
+// leads, after two election timeouts, or when ctx ends.
+func (h *Host) HandOverLeadership(ctx context.Context) {
+	h.isStopping.Store(true)
+	h.wakeGroups(func(g *Group) bool { return g.isLeader() })
+	for range 2 * h.timing.ElectionTicks {
+		isPending := false
+		for _, group := range h.GetGroups() {
+			isPending = group.leadership.continueHandover() || isPending
+		}
+		if !isPending || !h.waitForTicks(1) || ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// continueHandover acquires mutex, and reports whether the handover is still in progress.
+func (l *leadershipDriver) continueHandover() (isPending bool) {
+	g := l.group
+	g.update(func() {
+		// The successor's election may need this replica's vote.
+		isPending = l.transferToSuccessor() || g.leader == 0 && g.tick-g.roleChangeTick < g.timing.RetryTicks
+	})
+	return isPending
+}
+
+// transferToSuccessor reports whether this replica leads and has a successor. Placed voters come first.
+func (l *leadershipDriver) transferToSuccessor() bool {
+	g := l.group
+	return g.isLeader() && l.runAction(leadership.PlanHandover(l.getStatus(), append(g.placement.planPlacementStep().PlacedVoters, g.state.Membership.Voters...)))
+}
+
+// campaignEarly shortens the first election after a start, and that after a leader has stopped.
+func (l *leadershipDriver) campaignEarly() {
+	g := l.group
+	isFirstVoter := slices.Index(g.state.Membership.GetVoters(), uint64(g.memberID)) == 0
+	if g.leader == 0 && g.role != raft.StateCandidate && g.freshness.isProven() && l.policy.IsCampaignDue(g.tick, isFirstVoter) {
+		_ = g.node.Campaign() // Raft ignores a campaign that it cannot start.
+	}
+}
+
+func (l *leadershipDriver) forgetLeader() {
+	g := l.group
+	successors := raftgroup.SubtractMembers(g.state.Membership.GetVoters(), uint64(g.leader))
+	if rank := slices.Index(successors, uint64(g.memberID)); rank >= 0 {
+		l.policy.ScheduleFailover(g.tick, rank)
+	}
+	g.host.reachability.startProbing(g.leader.GetNodeID())
+	_ = g.node.ForgetLeader() // A follower accepts it.
+}
+
+// reportUnreachableLeader runs at every tick. A follower that hears its leader but cannot answer it never campaigns. It only sends
+// the request for pre-votes, which shows the other voters that it can reach them, so that the leader yields to one.
+func (l *leadershipDriver) reportUnreachableLeader() {
+	g := l.group
+	voters := g.state.Membership.GetVoters()
+	if g.tick%g.timing.ElectionTicks != 0 || !slices.Contains(voters, uint64(g.memberID)) || !g.host.reachability.hasFailedProbe(g.leader.GetNodeID()) {
+		return
+	}
+	for _, voter := range raftgroup.SubtractMembers(voters, uint64(g.memberID), uint64(g.leader)) {
+		g.messages.deliverMessage(convertToRaftMessage(g.memberID, memberID(voter), &pb.RaftProtocolMessage{Type: int32(raftpb.MsgPreVote), Term: g.state.Term + 1}))
+	}
+}
+
+// markVotersActive makes a new leader pass its first quorum check, since a majority has just voted for it. Raft counts
+// only responses to the leader's own messages, so with a round trip of ElectionTicks every new leader would step down.
+// A heartbeat response without a context confirms no barrier and no entry. It only repeats the first append.
+func (l *leadershipDriver) markVotersActive() {
+	g := l.group
+	response := &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: g.node.BasicStatus().GetTerm()}
+	for _, voter := range raftgroup.SubtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
+		g.stepRaft(convertToRaftMessage(memberID(voter), g.memberID, response))
+	}
 }

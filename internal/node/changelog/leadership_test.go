@@ -21,9 +21,10 @@ func TestLeadershipStaysWithVoterThatReachesAll(t *testing.T) {
 		c.requireValues(1, c.appendValues(1, 1, 0), nodeB)
 		c.waitUntil("C leads", func() bool { return c.getStatus(nodeC, 1).IsLeader })
 		leader, _ := c.findReplica(nodeC, 1)
+		term := leader.GetStatus().Term
 		c.waitUntil("the preferred leader has been healthy for long", func() (isHealthy bool) {
 			leader.update(func() {
-				if isHealthy = leader.countHealthyTicks(raftgroup.NewMemberID(c.nodes[nodeA].id, 0)) > 4*electionTicks; leader.transfers.lastTick != 0 {
+				if isHealthy = leader.countHealthyTicks(raftgroup.NewMemberID(c.nodes[nodeA].id, 0)) > 4*electionTicks; leader.state.Term != term || leader.node.BasicStatus().LeadTransferee != 0 {
 					t.Error("C returned the leadership to a node that cannot reach B")
 				}
 			})
@@ -73,7 +74,7 @@ func TestExhaustedDiskGetsEntriesOnlyWhenMajorityNeedsIt(t *testing.T) {
 	c.waitUntil("the full node follows, and gets no entries", func() (isSuspended bool) {
 		acknowledged = append(acknowledged, c.appendValues(1, 1, 0)...)
 		commitIndex := c.getStatus(nodeB, 1).CommitIndex
-		full.update(func() { isSuspended = full.isSuspended && full.state.LastIndex+20 < commitIndex })
+		full.update(func() { isSuspended = full.space.isSuspended && full.state.LastIndex+20 < commitIndex })
 		return isSuspended
 	})
 	c.requireValues(1, acknowledged, nodeB)
@@ -86,14 +87,21 @@ func TestExhaustedDiskGetsEntriesOnlyWhenMajorityNeedsIt(t *testing.T) {
 	c.requireValues(1, acknowledged, nodeA)
 }
 
-func TestOnlyRepeatedVoteRequestsShowCutOffVoter(t *testing.T) {
-	var series voteRequestSeries
-	for _, step := range []struct {
-		tick     int64
-		expected bool
-	}{{20, false}, {21, false}, {200, false}, {200 + electionTicks, true}, {400, false}} {
-		if series.recordRequest(step.tick); series.isPersistent(step.tick) != step.expected {
-			t.Errorf("series is %+v, expected isPersistent to be %t", series, step.expected)
+func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	acknowledged := c.appendValues(1, 1, 0)
+	c.setPlacement(nodeA, nodeB, nodeC)
+	c.waitUntilPlaced(nodeA, nodeB, nodeC)
+	c.waitUntil("the slow node has passed its leadership on", func() bool {
+		for range 32 {
+			c.getHost(nodeA).delay.RecordSample(testTiming.MaxDelaySample)
 		}
-	}
+		if group, _ := c.findReplica(nodeA, 1); group != nil {
+			group.update(group.quiescence.wakeReplica)
+		}
+		return c.getStatus(nodeB, 1).IsLeader || c.getStatus(nodeC, 1).IsLeader
+	})
+	c.waitUntil("the preferred leader leads again", func() bool { return c.getStatus(nodeA, 1).IsLeader })
+	c.requireValues(1, acknowledged, nodeA, nodeB, nodeC)
 }

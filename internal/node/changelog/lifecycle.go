@@ -95,7 +95,7 @@ func (h *Host) createGroup(groupID GroupID, state *pb.RaftReplicaState) error {
 	group.update(func() {
 		h.registerGroup(group)
 		group.writeState(nil)
-		group.campaignEarly()
+		group.leadership.campaignEarly()
 	})
 	return nil
 }
@@ -111,7 +111,7 @@ func (h *Host) preloadStateMachines(replicas replayedReplicas) error {
 		if replica.state.GetLifecycle() == pb.RaftReplicaState_LIFECYCLE_DESTROYED {
 			continue
 		}
-		isRestoreUnfinished, err := h.hasSnapshotFile(replica.state.GetSnapshotId())
+		isRestoreUnfinished, err := h.snapshotFiles.hasSnapshotFile(replica.state.GetSnapshotId())
 		if err != nil || isRestoreUnfinished || replica.state == nil || replica.state.Lifecycle == pb.RaftReplicaState_LIFECYCLE_REMOVED {
 			return err
 		}
@@ -148,9 +148,9 @@ func (h *Host) reopenReplica(groupID GroupID, replica *replayedReplica) (*Group,
 	}
 	// No entry is truncated before the restore of its snapshot has finished.
 	appliedIndex := state.TruncatedIndex
-	isRestoreUnfinished, err := h.hasSnapshotFile(state.SnapshotId)
+	isRestoreUnfinished, err := h.snapshotFiles.hasSnapshotFile(state.SnapshotId)
 	if err == nil && isRestoreUnfinished {
-		err = h.restoreSnapshotFile(state.SnapshotId, appliedIndex, stateMachine.Restore)
+		err = h.snapshotFiles.restoreSnapshotFile(state.SnapshotId, appliedIndex, stateMachine.Restore)
 	} else if state.TruncatedIndex > 0 {
 		appliedIndex = stateMachine.GetAppliedIndex()
 		// Only a bootstrapped group starts from the empty state. A split's child without its state has lost it.
@@ -225,19 +225,19 @@ func (h *Host) destroyStateMachine(groupID GroupID, state *pb.RaftReplicaState, 
 func (g *Group) removeReplica() {
 	g.logger.Info("removing replica")
 	g.stopReplica()
-	if g.incomingSnapshot != nil {
-		g.releaseRestoreSpace(g.incomingSnapshot)
+	if g.snapshots.incoming != nil {
+		g.space.releaseRestoreSpace(g.snapshots.incoming)
 	}
 	durable := g.host.writeTombstone(g.id, g.state, pb.RaftReplicaState_LIFECYCLE_REMOVED)
 	g.host.startGoroutine(func() {
 		if g.host.waitUntilDurable(durable) != nil {
 			return
 		}
-		g.syncMutex.Lock()
-		defer g.syncMutex.Unlock()
-		g.applyMutex.Lock()
-		defer g.applyMutex.Unlock()
-		g.host.discardSnapshotFile(g.state.SnapshotId)
+		g.applier.syncMutex.Lock()
+		defer g.applier.syncMutex.Unlock()
+		g.applier.applyMutex.Lock()
+		defer g.applier.applyMutex.Unlock()
+		g.host.snapshotFiles.discardSnapshotFile(g.state.SnapshotId)
 		if err := g.host.destroyStateMachine(g.id, g.state, g.stateMachine); err != nil {
 			g.host.reportFatalError(err)
 		}

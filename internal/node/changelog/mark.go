@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/node/changelog/freshness"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -118,52 +119,33 @@ func (m *highWaterMark) closeFile() error {
 	return errors.Join(m.file.Close(), m.lock.Close())
 }
 
-// diskAge is what a node knows about its disk at a start.
-type diskAge int
-
-const (
-	diskCurrent diskAge = iota
-	// diskUnverified follows a reboot or a move to another machine.
-	diskUnverified
-	// diskStale means that a later state of this disk has existed.
-	diskStale
-)
-
-// classifyDisk also returns the latest incarnation of nodeID of which there is evidence.
-func (m *highWaterMark) classifyDisk(nodeID NodeID, log *replayedLog, containsPosition func(wal.Position) bool) (diskAge, incarnation) {
+func (m *highWaterMark) classifyLog(nodeID NodeID, log *replayedLog, containsPosition func(wal.Position) bool) (freshness.LogFreshness, incarnation) {
 	marked, position, hasMark := m.readPosition()
-	own, reported := log.ownIncarnation, incarnation(log.knownIncarnations[nodeID].GetValue())
-	latest := max(own, marked, reported)
-	switch {
-	case own.isFencedBy(marked) || own.isFencedBy(reported):
-		return diskStale, latest
-	case !hasMark || marked != own:
-		return diskUnverified, latest
-	case !containsPosition(position):
-		return diskStale, latest
-	}
-	return diskCurrent, latest
+	return freshness.Evidence{
+		Own: log.ownIncarnation, Marked: marked, Reported: incarnation(log.knownIncarnations[nodeID].GetValue()),
+		HasMark: hasMark, HasMarkedPosition: hasMark && containsPosition(position),
+	}.ClassifyLog()
 }
 
 // establishIncarnation continues the log's incarnation if the mark vouches for it. Otherwise one
 // atomic append starts a new incarnation and makes every replica unproven. A current log of version
 // 0.1.0 gets its first incarnation, and stays proven.
 func (h *Host) establishIncarnation(log *replayedLog) error {
-	age, latest := h.mark.classifyDisk(h.config.NodeID, log, h.wal.ContainsPosition)
+	logFreshness, latest := h.mark.classifyLog(h.config.NodeID, log, h.wal.ContainsPosition)
 	commits, err := h.mark.readCommits()
 	if err != nil {
 		return fmt.Errorf("read the high-water mark: %w", err)
 	}
-	h.isDiskStale, h.commits.byGroup = age == diskStale, commits
+	h.isDiskStale, h.commits.byGroup = logFreshness == freshness.LogStale, commits
 	if err := h.startCommitFile(); err != nil {
 		h.config.Logger.Warn("cannot use the commit file: damage to the end of the log may go unnoticed after a reboot", "error", err)
 	}
 	h.incarnations.wal, h.incarnations.own = h.wal, log.ownIncarnation
 	h.incarnations.known.Store(&log.knownIncarnations)
-	if age != diskCurrent || log.ownIncarnation == 0 {
-		h.incarnations.own = latest.drawSuccessor()
+	if logFreshness != freshness.LogCurrent || log.ownIncarnation == 0 {
+		h.incarnations.own = latest.GetSuccessor(uint32(drawNonzeroBits(32)))
 		records := []wal.Record{encodeIncarnationRecord(h.incarnations.own)}
-		if age != diskCurrent && len(log.replicas) > 0 && !fault.IsPlanted(fault.VoteFromOldDisk) {
+		if logFreshness != freshness.LogCurrent && len(log.replicas) > 0 && !fault.IsPlanted(fault.VoteFromOldDisk) {
 			h.config.Logger.Warn("the disk may be old: replicas wait for their peers", "is_known_old", h.isDiskStale)
 			states, err := log.replicas.markUnproven(h.isDiskStale, commits)
 			if err != nil {

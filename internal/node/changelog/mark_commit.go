@@ -86,23 +86,11 @@ func (m *highWaterMark) writeCommit(groupID GroupID, commit *pb.RaftCommittedEnt
 }
 
 // markCommit follows each rise of the commit index, before the entries are applied.
-func (g *Group) markCommit() {
+func (f *freshnessCheck) markCommit() {
+	g := f.group
 	commit := &pb.RaftCommittedEntry{RecoveryNumber: g.state.Membership.GetRecovery().GetNumber(), Term: g.log.getTerm(g.state.CommitIndex), Index: g.state.CommitIndex}
 	g.host.commits.setCommit(g.id, commit)
 	if err := g.host.mark.writeCommit(g.id, commit); err != nil {
 		g.host.reportFatalError(fmt.Errorf("write the commit index of group %d to the high-water mark: %w", g.id, err))
 	}
-}
-
-// hasLostCommit reports whether all voters have replied, and none has an entry that one of them saw committed.
-// That can start to hold in the second phase of the proof, if the entry's last holder loses it.
-func (g *Group) hasLostCommit() bool {
-	membership := g.state.Membership
-	isLost := func(commit *pb.RaftCommittedEntry) bool {
-		committed := entryID{Term: commit.GetTerm(), Index: commit.GetIndex()}
-		return commit.GetRecoveryNumber() >= membership.Recovery.GetNumber() &&
-			g.log.getLastID().IsBefore(committed) && g.proof.findGreatestLog(slices.Concat(g.listPossibleVoters(), g.proof.voters)).IsBefore(committed)
-	}
-	return len(g.findAwaitedVoters()) == 0 && (isLost(g.state.MarkedCommit) ||
-		slices.ContainsFunc(membership.Voters, func(voter uint64) bool { return isLost(g.proof.replies[memberID(voter)].GetMarkedCommit()) }))
 }

@@ -23,17 +23,6 @@ func listVoterNodes(voters []uint64, local memberID) (nodes []NodeID) {
 	return nodes
 }
 
-// proposeMembership proposes next, which must differ from the current membership in one learner, or enter or
-// leave a joint one. The entry holds all of next, so that a replica can adopt it without having applied the earlier ones.
-func (g *Group) proposeMembership(next *pb.RaftMembership) {
-	next.PlacementVersion = max(next.PlacementVersion, g.placement.version)
-	change := raftgroup.BuildConfChange(g.state.Membership, next)
-	change.Context = encodeMessage(g.host.attachIncarnations(next))
-	if g.node.ProposeConfChange(change) == nil {
-		g.logger.Info("proposed membership", "voters", raftgroup.CollectNodeIDs(next.Voters), "learners", raftgroup.CollectNodeIDs(next.Learners), "is_joint", raftgroup.IsJoint(next))
-	}
-}
-
 // decodeMembershipChange panics with a logFailure if entry is malformed.
 func decodeMembershipChange(entry *raftpb.Entry) *pb.RaftMembership {
 	change, membership := &raftpb.ConfChangeV2{}, &pb.RaftMembership{}
@@ -86,7 +75,7 @@ func (g *Group) adoptMembership(membership *pb.RaftMembership) {
 		g.configureRaft(merged)
 		g.writeState(nil)
 	case !g.state.HasConflict:
-		g.removeAfterPendingSplits(merged)
+		g.splits.removeAfterPendingSplits(merged)
 	}
 }
 
@@ -97,4 +86,11 @@ func (g *Group) configureRaft(next *pb.RaftMembership) {
 	g.state.Membership = next
 	g.digests.checker.RetainMembers(next)
 	maps.DeleteFunc(g.peers, func(member memberID, _ *peerState) bool { return !raftgroup.ContainsMember(next, member) })
+}
+
+// mayRemoveLastCopy reports whether reply removes this learner, but is not from a member that has its committed
+// entries. A tombstone does not show that any member still exists, and a recovery can continue from a learner.
+func (g *Group) mayRemoveLastCopy(sender memberID, reply *pb.RaftStateReply) bool {
+	return g.isLearner() && !raftgroup.ContainsMember(raftgroup.MergeMemberships(g.state.Membership, reply.Membership), g.memberID) &&
+		(!raftgroup.ContainsMember(reply.Membership, sender) || raftgroup.GetLastID(reply).IsBefore(g.log.getCommitID()))
 }

@@ -6,63 +6,30 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/leadership"
 )
 
-// peerState is what a replica knows about another member, beyond Raft's own progress tracking.
-type peerState struct {
-	fitness
-	appendFlow
-	contactTick int64
-	// healthySinceTick starts the period in which the peer has been responsive and caught up.
-	healthySinceTick int64
-	isCatchingUp     bool
-	isQuiescent      bool
-	lastHeartbeat    sentHeartbeat
-	// absentCount is the number of consecutive reports that the peer's node does not have it.
-	absentCount int
-	// blockedQueryCount is the number of consecutive queries that countBlockedQuery has counted.
-	blockedQueryCount int
-	isSendingSnapshot bool
-	snapshotProgress  snapshotProgress
-	// snapshotIndex is the index of the last snapshot for the peer, which is later than Raft assumes.
-	snapshotIndex uint64
-	// matchIndex is the end of the peer's log. progressTick is when it last grew or was current, or a snapshot advanced.
-	matchIndex   uint64
-	progressTick int64
-	// The last acknowledgement that was sent to the peer.
-	acknowledged        entryID
-	acknowledgementTick int64
-}
-
-func (p *peerState) resetHealth(tick int64) {
-	p.healthySinceTick, p.progressTick, p.absentCount, p.blockedQueryCount = tick, tick, 0, 0
-}
-
-func (g *Group) getPeer(member memberID) *peerState {
-	peer := g.peers[member]
-	if peer == nil {
-		peer = &peerState{contactTick: g.tick, healthySinceTick: g.tick, progressTick: g.tick}
-		g.peers[member] = peer
-	}
-	return peer
-}
+// messageExchange filters and completes the messages between the Raft node of a replica and its peers.
+type messageExchange struct{ group *Group }
 
 // addressMessage sets the fields that all messages of this replica have, and returns message.
-func (g *Group) addressMessage(recipient memberID, message *pb.RaftMessage) *pb.RaftMessage {
+func (m *messageExchange) addressMessage(recipient memberID, message *pb.RaftMessage) *pb.RaftMessage {
+	g := m.group
 	message.GroupId, message.FromMemberId, message.ToMemberId = uint32(g.id), uint64(g.memberID), uint64(recipient)
 	message.CommitTerm, message.CommitIndex, message.RecoveryNumber = g.log.getTerm(g.state.CommitIndex), g.state.CommitIndex, g.getRecoveryNumber()
 	return message
 }
 
 // sendMessage does nothing for a detached replica, whose commits are not those of the group.
-func (g *Group) sendMessage(recipient memberID, message *pb.RaftMessage) {
-	if !g.isDetached() {
-		g.host.messenger.queueMessage(recipient.GetNodeID(), controlLane, g.addressMessage(recipient, message))
+func (m *messageExchange) sendMessage(recipient memberID, message *pb.RaftMessage) {
+	if !m.group.isDetached() {
+		m.group.host.messenger.queueMessage(recipient.GetNodeID(), highPriority, m.addressMessage(recipient, message))
 	}
 }
 
 // deliverMessage passes one of Raft's messages to its recipient.
-func (g *Group) deliverMessage(message *raftpb.Message) {
+func (m *messageExchange) deliverMessage(message *raftpb.Message) {
+	g := m.group
 	recipient, messageType := memberID(message.GetTo()), message.GetType()
 	switch {
 	case recipient == g.memberID:
@@ -73,44 +40,44 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	case g.digests.isOutvoted || g.state.HasConflict:
 		return
 	case messageType == raftpb.MsgSnap:
-		g.startSnapshotTransfer(recipient)
+		g.snapshots.startSnapshotTransfer(recipient)
 		return
-	case (g.proof != nil || g.isEmpty()) && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote):
+	case (!g.freshness.isProven() || g.isEmpty()) && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote):
 		return // This replica may lack entries that it acknowledged, or the group's initial state.
-	case messageType == raftpb.MsgPreVote && g.tick < g.progress.nextCampaignTick:
+	case messageType == raftpb.MsgPreVote && !g.leadership.policy.AllowsCampaign(g.tick):
 		return
-	case messageType == raftpb.MsgHeartbeat && len(message.GetContext()) == 0 && !g.recordHeartbeat(g.getPeer(recipient)):
+	case messageType == raftpb.MsgHeartbeat && len(message.GetContext()) == 0 && !g.quiescence.recordHeartbeat(g.getPeer(recipient)):
 		return
 	case messageType == raftpb.MsgHeartbeat && g.barrier.soleRecipient != 0 && recipient != g.barrier.soleRecipient:
 		return
 	case messageType == raftpb.MsgAppResp && !message.GetReject():
 		// An append that only advances the commit index gets the previous response again. A lost
-		// response is still repeated, after retryTicks.
+		// response is still repeated, after g.timing.RetryTicks.
 		peer, acknowledged := g.getPeer(recipient), entryID{Term: message.GetTerm(), Index: message.GetIndex()}
-		if peer.acknowledged == acknowledged && g.tick-peer.acknowledgementTick < retryTicks {
+		if peer.acknowledged == acknowledged && g.tick-peer.acknowledgementTick < g.timing.RetryTicks {
 			return
 		}
 		peer.acknowledged, peer.acknowledgementTick = acknowledged, g.tick
 	}
 	body := convertFromRaftMessage(message)
-	body.IsCatchingUp, body.IsQuiescent = g.isCatchingUp(), g.isQuiescent
-	body.IsReplicationSuspended = g.isReplicationSuspended(g.getPeer(recipient))
+	body.IsCatchingUp, body.IsQuiescent = g.isCatchingUp(), g.quiescence.isQuiescent
+	body.IsReplicationSuspended = g.space.isReplicationSuspended(g.getPeer(recipient))
 	body.NeedsSnapshot = g.redaction.needsSnapshot(g.state.LastIndex)
-	g.measureFitness().encodeInto(body)
-	if messageType == raftpb.MsgReadIndex && memberID(message.GetFrom()) == g.memberID && g.proof == nil && !g.needsHeartbeat() {
+	g.leadership.measureHealth().EncodeInto(body)
+	if messageType == raftpb.MsgReadIndex && memberID(message.GetFrom()) == g.memberID && g.freshness.isProven() && !g.quiescence.needsHeartbeat() {
 		// See answerReadIndex. Raft does not use this field of the request.
 		body.LogTerm = g.node.BasicStatus().GetTerm()
 	}
-	outgoing := g.addressMessage(recipient, &pb.RaftMessage{Body: &pb.RaftMessage_Protocol{Protocol: body}})
+	outgoing := m.addressMessage(recipient, &pb.RaftMessage{Body: &pb.RaftMessage_Protocol{Protocol: body}})
 	// A forwarded MsgReadIndex names its origin, not this member.
 	if outgoing.FromMemberId = message.GetFrom(); memberID(message.GetFrom()) == g.memberID {
 		outgoing.Digest = g.digests.describeDigest(recipient, false)
 	}
 	if messageType != raftpb.MsgApp {
-		g.host.messenger.queueMessage(recipient.GetNodeID(), controlLane, outgoing)
+		g.host.messenger.queueMessage(recipient.GetNodeID(), highPriority, outgoing)
 		return
 	}
-	g.sendAppend(recipient, outgoing)
+	m.sendAppend(recipient, outgoing)
 }
 
 // receiveMessage routes a message from another node.
@@ -132,18 +99,18 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 				if sender == group.leader {
 					group.redaction.leaderCommitIndex = message.CommitIndex
 				}
-				group.receiveProtocolMessage(sender, body.Protocol)
+				group.messages.receiveProtocolMessage(sender, body.Protocol)
 			case *pb.RaftMessage_Reply:
-				group.receiveStateReply(sender, body.Reply)
+				group.freshness.receiveStateReply(sender, body.Reply)
 			case *pb.RaftMessage_MemberAbsent:
 				peer := group.getPeer(sender)
 				peer.absentCount, peer.lastHeartbeat.isUnanswered = peer.absentCount+1, false
 			case *pb.RaftMessage_Wake:
-				group.wakeReplica()
+				group.quiescence.wakeReplica()
 			}
 		})
 	case raftpb.MessageType(message.GetProtocol().GetType()) == raftpb.MsgHeartbeat:
-		h.messenger.queueMessage(sender.GetNodeID(), controlLane, &pb.RaftMessage{
+		h.messenger.queueMessage(sender.GetNodeID(), highPriority, &pb.RaftMessage{
 			GroupId: message.GroupId, FromMemberId: message.ToMemberId, ToMemberId: message.FromMemberId,
 			Body: &pb.RaftMessage_MemberAbsent{MemberAbsent: &pb.RaftEmpty{}},
 		})
@@ -151,34 +118,36 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 }
 
 // acceptsMessagesFrom reports whether Raft may see any message of sender.
-func (g *Group) acceptsMessagesFrom(sender memberID) bool {
-	return !g.isAwaitingPeers() && !g.digests.isOutvoted && !g.state.HasConflict && !slices.Contains(g.state.Membership.GetExcluded(), uint64(sender))
+func (m *messageExchange) acceptsMessagesFrom(sender memberID) bool {
+	g := m.group
+	return !g.freshness.isAwaitingPeers() && !g.digests.isOutvoted && !g.state.HasConflict && !slices.Contains(g.state.Membership.GetExcluded(), uint64(sender))
 }
 
-func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMessage) {
-	if !g.acceptsMessagesFrom(sender) {
+func (m *messageExchange) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMessage) {
+	g := m.group
+	if !m.acceptsMessagesFrom(sender) {
 		return
 	}
 	peer := g.getPeer(sender)
 	peer.contactTick, peer.absentCount, peer.blockedQueryCount = g.tick, 0, 0
-	peer.isCatchingUp, peer.fitness = body.IsCatchingUp, decodeFitness(body)
+	peer.isCatchingUp, peer.health = body.IsCatchingUp, leadership.DecodeHealth(body)
 	if sender == g.leader {
-		g.isSuspended = body.IsReplicationSuspended
+		g.space.isSuspended = body.IsReplicationSuspended
 	}
 	if body.NeedsSnapshot && g.isLeader() {
-		g.startSnapshotTransfer(sender)
+		g.snapshots.startSnapshotTransfer(sender)
 	}
-	g.followQuiescence(peer, body)
+	g.quiescence.followQuiescence(peer, body)
 	isCurrentTerm := body.Term >= g.state.Term
 	switch raftpb.MessageType(body.Type) {
 	case raftpb.MsgHeartbeat:
 		if isCurrentTerm && body.Commit > g.state.LastIndex {
 			g.logger.Error("the log lacks acknowledged entries", "last_index", g.state.LastIndex, "commit_index", body.Commit)
 			g.state.Stale = true
-			g.startProof()
+			g.freshness.startProof(0)
 			// The machine was rolled back with its memory, so its other replicas are old too.
 			later := g.host.describeIncarnation()
-			later.Value = uint64(g.host.incarnations.own.drawSuccessor())
+			later.Value = uint64(g.host.incarnations.own.GetSuccessor(uint32(drawNonzeroBits(32))))
 			g.host.stopAsFenced(later)
 			return
 		}
@@ -206,16 +175,16 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 		}
 		g.barrier.lastResponder = sender
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		g.voteRequests.recordRequest(g.tick)
-		if g.proof != nil && (entryID{Term: body.LogTerm, Index: body.Index}).IsBefore(g.proof.requiredLog) {
+		g.leadership.policy.RecordVoteRequest(g.tick)
+		if !g.freshness.isProven() && !g.freshness.verifier.IsLogSufficient(entryID{Term: body.LogTerm, Index: body.Index}) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if g.proof != nil {
+		if !g.freshness.isProven() {
 			return
 		}
 	case raftpb.MsgReadIndex:
-		if !g.canRequestReadIndex() || g.answerReadIndex(sender, body) {
+		if !g.barrier.canRequestReadIndex() || g.barrier.answerReadIndex(sender, body) {
 			return
 		}
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgReadIndexResp:

@@ -31,18 +31,18 @@ type Link interface {
 	GetContext() context.Context
 }
 
-// lane selects one of the two links to a node, so that heartbeats, votes, acknowledgements and read
+// linkPriority selects one of the two links to a node, so that heartbeats, votes, acknowledgements and read
 // barriers never queue behind large entries.
-type lane int
+type linkPriority int
 
 const (
-	controlLane lane = iota
-	appendLane
+	highPriority linkPriority = iota
+	lowPriority
 )
 
 type linkKey struct {
-	nodeID NodeID
-	lane   lane
+	nodeID   NodeID
+	priority linkPriority
 }
 
 // outgoingLink exists from its first message until one tick after its failure.
@@ -83,8 +83,8 @@ func newMessenger(host *Host) *messenger {
 }
 
 // queueMessage keeps message for the next flushMessages. It returns false if the link is down or full.
-func (m *messenger) queueMessage(nodeID NodeID, lane lane, message *pb.RaftMessage) bool {
-	key := linkKey{nodeID, lane}
+func (m *messenger) queueMessage(nodeID NodeID, priority linkPriority, message *pb.RaftMessage) bool {
+	key := linkKey{nodeID, priority}
 	// A membership can tell this copy both that it is fenced and of a new voter that does not know it yet.
 	if m.host.isFenced.Load() {
 		return false
@@ -149,7 +149,7 @@ func (m *messenger) openLinkLocked(key linkKey) *outgoingLink {
 		if !errors.Is(err, errAddressChanged) {
 			m.reportFailure(key.nodeID)
 		}
-		m.host.suspectNode(key.nodeID)
+		m.host.ticks.suspectNode(key.nodeID)
 		if isClosedByPeer(err) {
 			m.host.forgetLeadersOn(key.nodeID)
 		}
@@ -214,8 +214,8 @@ func (m *messenger) recordAddress(nodeID NodeID, address string) {
 
 func (m *messenger) recordAddressLocked(nodeID NodeID, address string) {
 	m.addresses[nodeID] = nodeAddress{reported: address}
-	for _, lane := range []lane{controlLane, appendLane} {
-		if outgoing := m.links[linkKey{nodeID, lane}]; outgoing != nil && outgoing.address != address {
+	for _, priority := range []linkPriority{highPriority, lowPriority} {
+		if outgoing := m.links[linkKey{nodeID, priority}]; outgoing != nil && outgoing.address != address {
 			outgoing.cancel(errAddressChanged)
 		}
 	}

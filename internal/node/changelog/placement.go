@@ -3,28 +3,15 @@ package changelog
 import (
 	"context"
 	"slices"
-	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/placement"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-const (
-	// absentReportLimit is how often a node must report a member absent before it is replaced. The
-	// delay lets Bootstrap reach all nodes.
-	absentReportLimit = leaderlessTicks / heartbeatTicks
-	// blockedQueryLimit is the number of queries after which a leader gives up on a member's proof.
-	blockedQueryLimit = inactiveTicks / retryTicks
-	// stalledTicks without new data mean that a learner makes no progress. It is shorter than snapshotStallTicks.
-	stalledTicks = 3 * inactiveTicks
-)
-
-// placementTarget is the membership that the cluster map asks for, and the leader's progress toward it.
-type placementTarget struct {
+// placementDriver holds the membership that the cluster map asks for, and takes a leader's steps toward it.
+type placementDriver struct {
+	group   *Group
 	version uint64
 	nodes   []NodeID
 	// learners are the nodes whose replicas are never promoted.
@@ -46,53 +33,60 @@ func (g *Group) SetPlacement(version uint64, nodes []NodeID, learners ...NodeID)
 		isKnown := version == p.version && slices.Equal(nodes, p.nodes) && slices.Equal(learners, p.learners)
 		if version >= p.version && len(nodes) > 0 && !isKnown {
 			p.version, p.nodes, p.learners = version, slices.Clone(nodes), slices.Clone(learners)
-			p.changeTick, g.transfers.lastReturnTime = g.tick, time.Time{}
-			g.wakeAllReplicas()
+			p.changeTick = g.tick
+			g.leadership.policy.ResetReturnDelay()
+			g.quiescence.wakeAllReplicas()
 		}
 	})
 }
 
 // mayContainNode is true for every node until the placement is known.
-func (p *placementTarget) mayContainNode(nodeID NodeID) bool {
+func (p *placementDriver) mayContainNode(nodeID NodeID) bool {
 	return len(p.nodes) == 0 || slices.Contains(p.nodes, nodeID) || slices.Contains(p.learners, nodeID)
 }
 
-func (g *Group) isPlacementCurrent() bool {
-	return len(g.placement.nodes) > 0 && g.placement.version >= g.state.Membership.PlacementVersion
+func (p *placementDriver) isPlacementCurrent() bool {
+	return len(p.nodes) > 0 && p.version >= p.group.state.Membership.PlacementVersion
 }
 
 // isPlacementReached reports whether a leader has nothing left to do for the placement that it knows.
-func (g *Group) isPlacementReached() bool {
-	return !raftgroup.IsJoint(g.state.Membership) && (!g.isPlacementCurrent() || g.placement.nodes[0] == g.host.config.NodeID && g.planPlacementStep().IsReached)
+func (p *placementDriver) isPlacementReached() bool {
+	return !raftgroup.IsJoint(p.group.state.Membership) && (!p.isPlacementCurrent() || p.nodes[0] == p.group.host.config.NodeID && p.planPlacementStep().IsReached)
 }
 
 // hasAppliedMemberships reports whether a leader has applied every membership change in its log, and all
 // entries of earlier terms.
-func (g *Group) hasAppliedMemberships() bool {
+func (p *placementDriver) hasAppliedMemberships() bool {
+	g := p.group
 	return g.log.getTerm(g.appliedIndex) == g.state.Term && len(g.log.readMemberships(g.appliedIndex, g.state.LastIndex)) == 0
 }
 
 // canChangeMembership is false while a split is unapplied, so every membership lists the splits before it.
-func (g *Group) canChangeMembership() bool {
-	return g.isMembershipStable() && g.appliedIndex >= g.proposals.lastSplitIndex
+func (p *placementDriver) canChangeMembership() bool {
+	return p.isMembershipStable() && p.group.appliedIndex >= p.group.splits.lastProposedIndex
 }
 
 // isMembershipStable reports whether this replica leads, knows the placement, and has no change in progress.
-func (g *Group) isMembershipStable() bool {
-	return g.isLeader() && g.isPlacementCurrent() && !raftgroup.IsJoint(g.state.Membership) && g.hasAppliedMemberships()
+func (p *placementDriver) isMembershipStable() bool {
+	return p.group.isLeader() && p.isPlacementCurrent() && !raftgroup.IsJoint(p.group.state.Membership) && p.hasAppliedMemberships()
 }
 
 // isMemberPlaced reports whether member exists and is on a node that is to vote.
-func (g *Group) isMemberPlaced(member uint64) bool {
-	return slices.Contains(g.placement.nodes, memberID(member).GetNodeID()) && !g.getPeer(memberID(member)).isAbsent()
+func (p *placementDriver) isMemberPlaced(member uint64) bool {
+	return slices.Contains(p.nodes, memberID(member).GetNodeID()) && !p.isMemberAbsent(memberID(member))
 }
 
-func (p *peerState) isAbsent() bool { return p.absentCount >= absentReportLimit }
+// isMemberAbsent is true once its node has denied having member at every heartbeat for LeaderlessTicks. The delay lets Bootstrap reach all nodes.
+func (p *placementDriver) isMemberAbsent(member memberID) bool {
+	g := p.group
+	return g.getPeer(member).absentCount*g.timing.HeartbeatTicks >= g.timing.LeaderlessTicks
+}
 
 // countBlockedQuery counts the queries of a proof that may wait for a node which never returns, while the group
 // has a leader: that of a learner, or of a voter whose token's holder has left. The member cannot delete itself,
 // since it may hold the last copy of an acknowledged entry, so its leader removes it and creates another.
-func (g *Group) countBlockedQuery(sender memberID, query *pb.RaftStateQuery) {
+func (p *placementDriver) countBlockedQuery(sender memberID, query *pb.RaftStateQuery) {
+	g := p.group
 	membership := g.state.Membership
 	if !g.isLeader() || query.Nonce == 0 || !raftgroup.ContainsMember(membership, sender) {
 		return
@@ -105,24 +99,16 @@ func (g *Group) countBlockedQuery(sender memberID, query *pb.RaftStateQuery) {
 
 // isMemberLost waits for a replaced identity to be silent under this leader and this placement. A voter that failed
 // with it then no longer counts as healthy, and a disk that returned with the majority has time to register.
-func (g *Group) isMemberLost(member memberID) bool {
+func (p *placementDriver) isMemberLost(member memberID) bool {
+	g := p.group
 	isReplaced, nodeID, peer := g.host.config.IsNodeReplaced, member.GetNodeID(), g.getPeer(member)
-	isSilent := g.tick-max(peer.contactTick, g.proposals.roleChangeTick, g.placement.changeTick) >= leaderlessTicks
-	return peer.blockedQueryCount >= blockedQueryLimit ||
-		isSilent && !g.placement.mayContainNode(nodeID) && isReplaced(nodeID)
+	isSilent := g.tick-max(peer.contactTick, g.roleChangeTick, p.changeTick) >= g.timing.LeaderlessTicks
+	return peer.blockedQueryCount*g.timing.RetryTicks >= g.timing.InactiveTicks ||
+		isSilent && !p.mayContainNode(nodeID) && isReplaced(nodeID)
 }
 
-func (g *Group) listProgressingLearners() []NodeID {
-	if !g.isLeader() {
-		return nil
-	}
-	return raftgroup.CollectNodeIDs(slices.DeleteFunc(slices.Clone(g.state.Membership.Learners), func(learner uint64) bool {
-		peer := g.getPeer(memberID(learner))
-		return g.tick-peer.contactTick > leaderlessTicks || g.tick-peer.progressTick > stalledTicks
-	}))
-}
-
-func (g *Group) planPlacementStep() placement.Step[NodeID] {
+func (p *placementDriver) planPlacementStep() placement.Step[NodeID] {
+	g := p.group
 	ids := raftgroup.ListMembers(g.state.Membership)
 	members := make([]placement.Member[NodeID], len(ids))
 	for i, id := range ids {
@@ -130,109 +116,78 @@ func (g *Group) planPlacementStep() placement.Step[NodeID] {
 		healthyTicks := g.countHealthyTicks(member)
 		members[i] = placement.Member[NodeID]{
 			ID: id, Node: member.GetNodeID(), IsVoter: i < len(g.state.Membership.Voters), IsLeader: member == g.memberID,
-			IsAbsent: g.getPeer(member).isAbsent(), IsLost: g.isMemberLost(member), IsHealthy: healthyTicks > 0, IsStable: healthyTicks >= retryTicks,
+			IsAbsent: p.isMemberAbsent(member), IsLost: p.isMemberLost(member), IsHealthy: healthyTicks > 0, IsStable: healthyTicks >= g.timing.RetryTicks,
 		}
 	}
-	return placement.PlanStep(members, g.placement.nodes, g.placement.learners)
-}
-
-func (g *Group) countHealthyTicks(member memberID) int64 {
-	return g.tick - g.getPeer(member).healthySinceTick
-}
-
-func (g *Group) updatePeerHealth() {
-	g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
-		peer := g.getPeer(memberID(member))
-		if peer.snapshotProgress.hasAdvanced() || progress.Match > peer.matchIndex || progress.Match >= g.state.CommitIndex {
-			peer.progressTick = g.tick
-		}
-		peer.matchIndex = progress.Match
-		peer.replicationLag.recordIndexes(g.tick, progress.Match, g.state.CommitIndex)
-		isHealthy := progress.State == tracker.StateReplicate && !peer.isCatchingUp && g.tick-peer.contactTick < electionTicks/2 &&
-			!g.isFarFromCommit(progress.Match)
-		if !isHealthy && memberID(member) != g.memberID {
-			peer.healthySinceTick = g.tick
-			if g.tick-max(peer.contactTick, g.proposals.roleChangeTick) >= suspicionTicks {
-				g.host.startProbing(memberID(member).GetNodeID())
-			}
-		}
-	})
+	return placement.PlanStep(members, p.nodes, p.learners)
 }
 
 // convergePlacement takes the next step toward the placement. It runs on the leader at every tick.
-func (g *Group) convergePlacement() {
-	g.updatePeerHealth()
-	if g.host.isStopping.Load() {
-		g.transferToSuccessor()
-		return
-	}
-	if g.resignIfOverdue() || g.yieldToFitterVoter() {
-		return
-	}
+func (p *placementDriver) convergePlacement() {
+	g := p.group
 	if raftgroup.IsJoint(g.state.Membership) {
-		g.finishVoterChange()
+		p.finishVoterChange()
 	}
-	if !g.canChangeMembership() {
+	if !p.canChangeMembership() {
 		return
 	}
-	step := g.planPlacementStep()
+	step := p.planPlacementStep()
 	for _, nodeID := range step.MissingNodes {
-		g.startReplicaCreation(nodeID)
+		p.startReplicaCreation(nodeID)
 	}
 	switch {
 	case step.RemovedLearner != 0:
 		next := g.state.Membership.CloneVT()
 		next.Learners = raftgroup.SubtractMembers(next.Learners, step.RemovedLearner)
-		g.proposeMembership(next)
+		p.proposeMembership(next)
 	case step.AddedVoters != nil || step.RemovedVoters != nil:
-		g.proposeMembership(raftgroup.EnterJoint(g.state.Membership, step.AddedVoters, step.RemovedVoters))
+		p.proposeMembership(raftgroup.EnterJoint(g.state.Membership, step.AddedVoters, step.RemovedVoters))
 	case step.PlacedVoters != nil:
-		g.yieldToPlacedVoter(step.PlacedVoters)
+		g.leadership.yieldToPlacedVoter(step.PlacedVoters)
 	}
 }
 
 // finishVoterChange leaves the joint membership, whatever the placement has become. An outgoing leader yields instead.
-func (g *Group) finishVoterChange() {
+func (p *placementDriver) finishVoterChange() {
+	g := p.group
 	membership := g.state.Membership
 	if slices.Contains(membership.RemovedVoters, uint64(g.memberID)) {
-		for _, voter := range raftgroup.SubtractMembers(append(g.planPlacementStep().PlacedVoters, membership.Voters...), membership.RemovedVoters...) {
-			if g.tryTransfer(memberID(voter), retryTicks) {
-				return
-			}
-		}
-	} else if g.hasAppliedMemberships() {
-		g.proposeMembership(raftgroup.LeaveJoint(membership))
+		g.leadership.yieldToAnyVoter(raftgroup.SubtractMembers(append(p.planPlacementStep().PlacedVoters, membership.Voters...), membership.RemovedVoters...))
+	} else if p.hasAppliedMemberships() {
+		p.proposeMembership(raftgroup.LeaveJoint(membership))
 	}
 }
 
 // startReplicaCreation asks a node for an empty replica, and proposes it as a learner.
-func (g *Group) startReplicaCreation(nodeID NodeID) {
-	if slices.Contains(g.placement.creatingNodes, nodeID) {
+func (p *placementDriver) startReplicaCreation(nodeID NodeID) {
+	g := p.group
+	if slices.Contains(p.creatingNodes, nodeID) {
 		return
 	}
-	g.placement.creatingNodes = append(g.placement.creatingNodes, nodeID)
+	p.creatingNodes = append(p.creatingNodes, nodeID)
 	membership := g.state.Membership
 	g.host.startGoroutine(func() {
-		member, err := g.requestReplica(nodeID, membership)
+		member, err := p.requestReplica(nodeID, membership)
 		if err != nil {
 			g.logger.Debug("cannot create replica", "node", nodeID, "error", err)
-			g.host.waitForTicks(retryTicks)
+			g.host.waitForTicks(g.timing.RetryTicks)
 		}
 		g.update(func() {
-			g.placement.creatingNodes = slices.DeleteFunc(g.placement.creatingNodes, func(other NodeID) bool { return other == nodeID })
+			p.creatingNodes = slices.DeleteFunc(p.creatingNodes, func(other NodeID) bool { return other == nodeID })
 			isNew := !raftgroup.ContainsMember(membership, member) && !slices.Contains(membership.Excluded, uint64(member))
-			if err == nil && isNew && g.state.Membership == membership && g.canChangeMembership() {
+			if err == nil && isNew && g.state.Membership == membership && p.canChangeMembership() {
 				next := membership.CloneVT()
 				next.Learners = append(next.Learners, uint64(member))
-				g.proposeMembership(next)
+				p.proposeMembership(next)
 			}
 		})
 	})
 }
 
 // requestReplica must be called without mutex.
-func (g *Group) requestReplica(nodeID NodeID, membership *pb.RaftMembership) (memberID, error) {
-	ctx, cancel := context.WithTimeout(g.context, g.host.convertToDuration(inactiveTicks))
+func (p *placementDriver) requestReplica(nodeID NodeID, membership *pb.RaftMembership) (memberID, error) {
+	g := p.group
+	ctx, cancel := context.WithTimeout(g.context, g.timing.ConvertToDuration(g.timing.InactiveTicks))
 	defer cancel()
 	client, envelope, err := g.host.messenger.connectToNode(nodeID)
 	if err != nil {
@@ -243,4 +198,23 @@ func (g *Group) requestReplica(nodeID NodeID, membership *pb.RaftMembership) (me
 		g.host.messenger.reportFailure(nodeID)
 	}
 	return memberID(response.GetMemberId()), err
+}
+
+// hasSettledVoters reports whether a leader's voters are exactly the placement, with no change in progress.
+func (p *placementDriver) hasSettledVoters() bool {
+	voters := p.group.state.Membership.Voters
+	return p.isMembershipStable() && len(voters) == len(p.nodes) &&
+		!slices.ContainsFunc(voters, func(voter uint64) bool { return !p.isMemberPlaced(voter) })
+}
+
+// proposeMembership proposes next, which must differ from the current membership in one learner, or enter or
+// leave a joint one. The entry holds all of next, so that a replica can adopt it without having applied the earlier ones.
+func (p *placementDriver) proposeMembership(next *pb.RaftMembership) {
+	g := p.group
+	next.PlacementVersion = max(next.PlacementVersion, p.version)
+	change := raftgroup.BuildConfChange(g.state.Membership, next)
+	change.Context = encodeMessage(g.host.attachIncarnations(next))
+	if g.node.ProposeConfChange(change) == nil {
+		g.logger.Info("proposed membership", "voters", raftgroup.CollectNodeIDs(next.Voters), "learners", raftgroup.CollectNodeIDs(next.Learners), "is_joint", raftgroup.IsJoint(next))
+	}
 }

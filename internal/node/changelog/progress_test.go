@@ -30,7 +30,7 @@ func (c *testCluster) blockBarriers(nodeIndex int) {
 }
 
 // countTermsDuring proposes on every node for tickCount ticks, and returns the number of new terms.
-func (c *testCluster) countTermsDuring(tickCount int) int {
+func (c *testCluster) countTermsDuring(tickCount int64) int {
 	firstTerm := c.getStatus(nodeA, 1).Term
 	for deadline := time.Now().Add(time.Duration(tickCount) * testTickInterval); time.Now().Before(deadline); time.Sleep(testTickInterval) {
 		for nodeIndex := range c.nodes {
@@ -60,7 +60,7 @@ func TestLeaderWithOverdueBarriersResignsUntilTheyPass(t *testing.T) {
 			return c.getStatus(nodeB, 1).IsLeader || c.getStatus(nodeC, 1).IsLeader
 		})
 		term := c.getStatus(nodeB, 1).Term
-		time.Sleep(4 * minPenaltyTicks * testTickInterval)
+		time.Sleep(testTiming.ConvertToDuration(4 * testTiming.MinPenaltyTicks))
 		require.Equal(t, term, c.getStatus(nodeB, 1).Term)
 	})
 }
@@ -85,7 +85,7 @@ func TestPartitionLeaderResignsBeforeBarrierTakesTwoElectionTimeouts(t *testing.
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 		c.blockBarriers(nodeA)
 		leader, _ := c.findReplica(nodeA, 1)
-		leader.update(func() { leader.openReadRound() })
+		leader.update(func() { leader.barrier.openReadRound() })
 		time.Sleep(3 * electionTicks / 2 * testTickInterval)
 		require.False(t, leader.GetStatus().IsLeader)
 	})
@@ -124,20 +124,20 @@ func TestEquallySlowDisksCauseNoElection(t *testing.T) {
 			process := node.process.Load()
 			process.onDiskOperation.Store(new(errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind == errorfs.OpFileSyncData {
-					time.Sleep(2 * overdueTicks * testTickInterval)
+					time.Sleep(testTiming.ConvertToDuration(2 * testTiming.OverdueTicks))
 				}
 				return nil
 			})))
 			defer process.onDiskOperation.Store(nil)
 		}
-		require.Zero(t, c.countTermsDuring(4*minPenaltyTicks))
+		require.Zero(t, c.countTermsDuring(4*testTiming.MinPenaltyTicks))
 	})
 }
 
 func TestEquallyStalledLinksCauseOneElectionPerPenalty(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 		c.dropMessages(func(_ link, body *pb.RaftProtocolMessage) bool { return body.GetType() == int32(raftpb.MsgApp) })
-		require.Equal(t, 1, c.countTermsDuring(minPenaltyTicks))
+		require.Equal(t, 1, c.countTermsDuring(testTiming.MinPenaltyTicks))
 	})
 }
 

@@ -60,10 +60,10 @@ func TestOldDiskSupportsNoCandidateThatIsBehind(t *testing.T) {
 	c.startNode(nodeA)
 	groupA, _ := c.findReplica(nodeA, 1)
 	var reply *pb.RaftStateReply
-	groupA.update(func() { reply = groupA.buildStateReply() })
+	groupA.update(func() { reply = groupA.freshness.buildStateReply() })
 	groupB.update(func() {
-		reply.Nonce = groupB.proof.nonce
-		groupB.receiveStateReply(groupA.memberID, reply)
+		reply.Nonce = groupB.freshness.verifier.Nonce
+		groupB.freshness.receiveStateReply(groupA.memberID, reply)
 	})
 	c.waitUntil("B has all replies", func() bool { return len(c.getStatus(nodeB, 1).AwaitedNodes) == 0 })
 	c.requireNoService(1, nodeB, nodeC)
@@ -197,7 +197,7 @@ func (c *testCluster) addLearner(nodeIndex int) {
 		leader.update(func() {
 			if next := leader.state.Membership.CloneVT(); err == nil && !raftgroup.ContainsMember(next, member) {
 				next.Learners = append(next.Learners, uint64(member))
-				leader.proposeMembership(next)
+				leader.placement.proposeMembership(next)
 			}
 		})
 		return len(c.getStatus(nodeIndex, 1).Learners) > 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
 )
 
 // proposal is an entry that this replica appended as the leader.
@@ -19,21 +20,22 @@ type proposal struct {
 	err    error
 }
 
+// proposalQueue admits the proposals of a replica, and holds them until their outcomes are known.
 type proposalQueue struct {
+	group *Group
+	// admissionLocks holds a channel of capacity 1 for each Class. It is immutable.
+	admissionLocks [ClassUrgent + 1]chan struct{}
+	backlog        backlog.Share
 	// pending is ordered by entry ID.
 	pending     []*proposal
 	urgentBytes int64
-	// roleChangeTick is when this replica last became, or ceased to be, the leader.
-	roleChangeTick int64
-	// lastSplitIndex is the index of the last entry that ProposeSplit has appended since then, or 0.
-	lastSplitIndex uint64
 }
 
 // Propose appends data to the log and returns the result of applying it, once ConfirmState has passed. After
 // apierror.NotLeader or apierror.Overloaded, data is certainly never applied. After
 // apierror.Unavailable, it may be.
 func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, error) {
-	return g.runProposal(ctx, class, func() (*proposal, error) { return g.appendProposal(data, class) })
+	return g.proposals.runProposal(ctx, class, func() (*proposal, error) { return g.proposals.appendProposal(data, class) })
 }
 
 // RunAfterProposals calls action once the proposals that are now pending have been applied or abandoned.
@@ -52,30 +54,31 @@ func (g *Group) RunAfterProposals(action func()) {
 }
 
 // runProposal calls appendEntry on a leader, with mutex held, and waits for the entry's result.
-func (g *Group) runProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (any, error) {
-	appended, err := g.admitProposal(ctx, class, appendEntry)
+func (q *proposalQueue) runProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (any, error) {
+	appended, err := q.admitProposal(ctx, class, appendEntry)
 	if err != nil {
 		return nil, err
 	}
 	select {
 	case <-appended.done:
 	case <-ctx.Done():
-		return nil, apierror.New(apierror.Unavailable, "entry %d of group %d is not applied yet: %v", appended.id.Index, g.id, ctx.Err())
+		return nil, apierror.New(apierror.Unavailable, "entry %d of group %d is not applied yet: %v", appended.id.Index, q.group.id, ctx.Err())
 	}
 	if appended.err != nil {
 		return nil, appended.err
 	}
-	if err := g.ConfirmState(ctx, appended.id.Index); err != nil {
+	if err := q.group.ConfirmState(ctx, appended.id.Index); err != nil {
 		return nil, apierror.New(apierror.Unavailable, "the result of the committed entry %d is unknown: %v", appended.id.Index, err)
 	}
 	return appended.result, nil
 }
 
-// admitProposal waits at most admissionTicks for the backlog to leave room for class. Proposals
+// admitProposal waits at most AdmissionTicks for the backlog to leave room for class. Proposals
 // that have to wait are admitted in order: only the holder of the class's lock looks for room.
-func (g *Group) admitProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (*proposal, error) {
+func (q *proposalQueue) admitProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (*proposal, error) {
+	g := q.group
 	var timeout <-chan time.Time
-	lock, hasLock := g.admissionLocks[class], false
+	lock, hasLock := q.admissionLocks[class], false
 	defer func() {
 		if hasLock {
 			<-lock
@@ -86,16 +89,16 @@ func (g *Group) admitProposal(ctx context.Context, class Class, appendEntry func
 		var backlogReduced <-chan struct{}
 		var err error
 		isRunning := g.update(func() {
-			g.wakeAllReplicas()
+			g.quiescence.wakeAllReplicas()
 			if !g.isLeader() {
-				err = g.newNotLeaderError(g.leader)
-			} else if g.isDiverged() || g.hasOwnRemovalInLog() {
-				err = g.newNotLeaderError(0)
-			} else if err = g.checkDiskSpace(class); err != nil {
+				err = q.newNotLeaderError(g.leader)
+			} else if g.isDiverged() || q.hasOwnRemovalInLog() {
+				err = q.newNotLeaderError(0)
+			} else if err = g.space.checkDiskSpace(class); err != nil {
 				return
 			} else if !hasLock && len(lock) > 0 {
 				return
-			} else if backlogReduced = g.backlog.CheckCapacity(class); backlogReduced == nil {
+			} else if backlogReduced = q.backlog.CheckCapacity(class); backlogReduced == nil {
 				appended, err = appendEntry()
 			}
 		})
@@ -103,9 +106,9 @@ func (g *Group) admitProposal(ctx context.Context, class Class, appendEntry func
 		case appended != nil || err != nil:
 			return appended, err
 		case !isRunning:
-			return nil, g.newNotLeaderError(0)
+			return nil, q.newNotLeaderError(0)
 		case timeout == nil:
-			timeout = time.After(g.host.convertToDuration(admissionTicks))
+			timeout = time.After(g.timing.ConvertToDuration(g.timing.AdmissionTicks))
 		}
 		var awaitedLock chan struct{}
 		if !hasLock {
@@ -126,26 +129,28 @@ func (g *Group) admitProposal(ctx context.Context, class Class, appendEntry func
 
 // hasOwnRemovalInLog means that the proofs of other voters may already ignore this replica's log. An entry that
 // it committed as the leader could then be lost with one old disk.
-func (g *Group) hasOwnRemovalInLog() bool {
+func (q *proposalQueue) hasOwnRemovalInLog() bool {
+	g := q.group
 	return !slices.Contains(g.findMembershipAt(g.state.LastIndex).Voters, uint64(g.memberID))
 }
 
-func (g *Group) appendProposal(data []byte, class Class) (*proposal, error) {
+func (q *proposalQueue) appendProposal(data []byte, class Class) (*proposal, error) {
+	g := q.group
 	if err := g.node.Propose(data); err != nil {
-		return nil, g.newNotLeaderError(memberID(g.node.BasicStatus().LeadTransferee))
+		return nil, q.newNotLeaderError(memberID(g.node.BasicStatus().LeadTransferee))
 	}
 	// Every update leaves the log equal to Raft's, so the new entry directly follows it.
 	appended := &proposal{id: entryID{Term: g.state.Term, Index: g.state.LastIndex + 1}, done: make(chan struct{})}
 	if class == ClassUrgent {
 		appended.urgentBytes = int64(len(data) + entryOverheadBytes)
-		g.proposals.urgentBytes += appended.urgentBytes
+		q.urgentBytes += appended.urgentBytes
 	}
-	g.proposals.pending = append(g.proposals.pending, appended)
+	q.pending = append(q.pending, appended)
 	return appended, nil
 }
 
-func (g *Group) newNotLeaderError(leader memberID) error {
-	err := apierror.New(apierror.NotLeader, "node %d is not the leader of group %d", g.host.config.NodeID, g.id)
+func (q *proposalQueue) newNotLeaderError(leader memberID) error {
+	err := apierror.New(apierror.NotLeader, "node %d is not the leader of group %d", q.group.host.config.NodeID, q.group.id)
 	err.LeaderNodeID = uint64(leader.GetNodeID())
 	return err
 }
@@ -160,25 +165,37 @@ func (q *proposalQueue) finishFirst(result any, err error) {
 
 // resolveProposals ends the proposals whose outcome follows from an applied entry. Terms never fall
 // along a log, so a pending proposal with a lower ID than applied can no longer be committed.
-func (g *Group) resolveProposals(applied entryID, result any) {
-	for queue := &g.proposals; len(queue.pending) > 0 && !applied.IsBefore(queue.pending[0].id); {
+func (q *proposalQueue) resolveProposals(applied entryID, result any) {
+	for queue := &q.group.proposals; len(queue.pending) > 0 && !applied.IsBefore(queue.pending[0].id); {
 		if queue.pending[0].id == applied {
 			queue.finishFirst(result, nil)
 		} else {
-			queue.finishFirst(nil, g.newNotLeaderError(g.leader))
+			queue.finishFirst(nil, q.newNotLeaderError(q.group.leader))
 		}
 	}
 }
 
 // expireProposals gives a former leader a short time to learn the outcomes from its successor.
-func (g *Group) expireProposals() {
-	if !g.isLeader() && g.tick-g.proposals.roleChangeTick > electionTicks/2 {
-		g.abandonProposals("the leader changed")
+func (q *proposalQueue) expireProposals() {
+	g := q.group
+	if !g.isLeader() && g.tick-g.roleChangeTick > g.timing.ElectionTicks/2 {
+		q.abandonProposals("the leader changed")
 	}
 }
 
-func (g *Group) abandonProposals(reason string) {
-	for len(g.proposals.pending) > 0 {
-		g.proposals.finishFirst(nil, apierror.New(apierror.Unavailable, "the outcome in group %d is unknown: %s", g.id, reason))
+func (q *proposalQueue) abandonProposals(reason string) {
+	for len(q.pending) > 0 {
+		q.finishFirst(nil, apierror.New(apierror.Unavailable, "the outcome in group %d is unknown: %s", q.group.id, reason))
 	}
+}
+
+func (q *proposalQueue) measureBacklog() backlog.Sizes {
+	g := q.group
+	sizes := backlog.Sizes{Unapplied: g.log.countBytes(g.appliedIndex, g.state.LastIndex), Urgent: q.urgentBytes}
+	if g.isLeader() {
+		sizes.Proposed = sizes.Unapplied
+	} else if !g.isRestoring() {
+		sizes.Followed = g.countCommittedBacklog()
+	}
+	return sizes
 }

@@ -16,7 +16,7 @@ func (c *testCluster) sumTicks() (tickCount int64, isAwake bool) {
 	for nodeIndex := range c.nodes {
 		for _, groupID := range c.groupIDs {
 			if group, _ := c.findReplica(nodeIndex, groupID); group != nil {
-				group.update(func() { tickCount, isAwake = tickCount+group.tick, isAwake || group.needsTick() })
+				group.update(func() { tickCount, isAwake = tickCount+group.tick, isAwake || group.quiescence.needsTick() })
 			}
 		}
 	}
@@ -136,13 +136,14 @@ func TestHeartbeatsAreDelayedUnlessPeerNeedsThem(t *testing.T) {
 	}{
 		"awake":             {expectedTick: heartbeatTicks},
 		"quiescing":         {isQuiescent: true, wasQuiescent: true, expectedTick: heartbeatTicks},
-		"unanswered":        {isUnanswered: true, expectedTick: maxHeartbeatTicks},
-		"just woken":        {wasQuiescent: true, expectedTick: maxHeartbeatTicks},
-		"already quiescent": {isQuiescent: true, isPeerQuiescent: true, expectedTick: maxHeartbeatTicks},
+		"unanswered":        {isUnanswered: true, expectedTick: testTiming.MaxHeartbeatTicks},
+		"just woken":        {wasQuiescent: true, expectedTick: testTiming.MaxHeartbeatTicks},
+		"already quiescent": {isQuiescent: true, isPeerQuiescent: true, expectedTick: testTiming.MaxHeartbeatTicks},
 	} {
-		g := &Group{tick: heartbeatTicks, isQuiescent: test.isQuiescent}
+		g := &Group{tick: heartbeatTicks, timing: testTiming}
+		g.quiescence = quiescenceTracker{group: g, isQuiescent: test.isQuiescent}
 		peer := &peerState{isQuiescent: test.isPeerQuiescent, lastHeartbeat: sentHeartbeat{wasQuiescent: test.wasQuiescent, isUnanswered: test.isUnanswered}}
-		for g.tick < electionTicks && !g.recordHeartbeat(peer) {
+		for g.tick < electionTicks && !g.quiescence.recordHeartbeat(peer) {
 			g.tick += heartbeatTicks
 		}
 		if g.tick != test.expectedTick || !peer.lastHeartbeat.isUnanswered {
@@ -153,10 +154,11 @@ func TestHeartbeatsAreDelayedUnlessPeerNeedsThem(t *testing.T) {
 
 func TestOvertakenCommitIndexLeavesFollowerQuiescent(t *testing.T) {
 	for expected, body := range map[bool]*pb.RaftProtocolMessage{true: {}, false: {Entries: []*pb.RaftEntry{{}}}} {
-		g := &Group{isQuiescent: true, state: &pb.RaftReplicaState{Term: 2, LastIndex: 5}}
+		g := &Group{state: &pb.RaftReplicaState{Term: 2, LastIndex: 5}}
+		g.quiescence = quiescenceTracker{group: g, isQuiescent: true}
 		body.Type, body.Term, body.Index = int32(raftpb.MsgApp), 2, 5
-		if g.followQuiescence(&peerState{}, body); g.isQuiescent != expected {
-			t.Errorf("after an append of %d entries, isQuiescent is %t", len(body.Entries), g.isQuiescent)
+		if g.quiescence.followQuiescence(&peerState{}, body); g.quiescence.isQuiescent != expected {
+			t.Errorf("after an append of %d entries, isQuiescent is %t", len(body.Entries), g.quiescence.isQuiescent)
 		}
 	}
 }

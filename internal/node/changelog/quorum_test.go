@@ -13,6 +13,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/leadership"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
@@ -169,11 +170,12 @@ func TestLeaderWhoseLogHoldsItsRemovalRefusesProposals(t *testing.T) {
 		leaderIndex = c.waitForLeader(1)
 		leader := c.getHost(leaderIndex).GetGroup(1)
 		leader.update(func() {
-			if isAppended = leader.isLeader() && leader.hasAppliedMemberships() && leader.node.BasicStatus().LeadTransferee == 0; isAppended {
+			if isAppended = leader.isLeader() && leader.placement.hasAppliedMemberships() && leader.node.BasicStatus().LeadTransferee == 0; isAppended {
 				c.setIsolated(leaderIndex, true)
-				leader.transfers.lastTick = leader.tick
+				// A planned transfer, which is not carried out, keeps the policy from starting another.
+				leader.leadership.policy.PlanTransfer(leadership.Status{Progress: leadership.Progress{Tick: leader.tick}, Followers: []leadership.Follower{{ID: 1, HealthyTicks: electionTicks}}}, []uint64{1})
 				leader.configureRaft(raftgroup.EnterJoint(leader.state.Membership, nil, []uint64{uint64(leader.memberID)}))
-				leader.proposeMembership(raftgroup.LeaveJoint(leader.state.Membership))
+				leader.placement.proposeMembership(raftgroup.LeaveJoint(leader.state.Membership))
 			}
 		})
 		return isAppended

@@ -5,15 +5,13 @@ import (
 	"slices"
 	"sync"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // reachability holds the nodes that are being probed because a group found them silent. Followers
 // exchange no messages, so without probes none would know whether it could lead the others.
 type reachability struct {
+	host *Host
 	// results maps a NodeID to the probeResult of its last probe.
 	results sync.Map
 	// salvagedLogs maps a NodeID to the *pb.RaftSalvagedLog with which its successor answered a probe.
@@ -54,59 +52,48 @@ func (g *Group) ListUnreachableVoters() []NodeID {
 }
 
 // startProbing probes a node until both directions work, or it shares no group with this one.
-func (h *Host) startProbing(nodeID NodeID) {
-	if _, isProbing := h.reachability.results.LoadOrStore(nodeID, probePending); isProbing {
+func (r *reachability) startProbing(nodeID NodeID) {
+	h := r.host
+	if _, isProbing := r.results.LoadOrStore(nodeID, probePending); isProbing {
 		return
 	}
 	h.startGoroutine(func() {
-		defer h.reachability.results.Delete(nodeID)
+		defer r.results.Delete(nodeID)
 		for {
-			response, result := h.probeMember(h.context, nodeID), probeOneWay
-			if response != nil && !response.IsSenderUnreachable || !slices.Contains(h.listOtherVoterNodes(), nodeID) {
+			response, result := r.probeMember(h.context, nodeID), probeOneWay
+			if response != nil && !response.IsSenderUnreachable || !slices.Contains(r.listOtherVoterNodes(), nodeID) {
 				return
 			}
 			if response == nil {
 				result = probeFailed
 				h.messenger.reportFailure(nodeID) // The node may have another address.
 			}
-			if h.reachability.results.Store(nodeID, result); !h.waitForTicks(electionTicks) {
+			if r.results.Store(nodeID, result); !h.waitForTicks(h.timing.ElectionTicks) {
 				return
 			}
 		}
 	})
 }
 
-// reportUnreachableLeader runs at every tick. A follower that hears its leader but cannot answer it never campaigns. It only sends
-// the request for pre-votes, which shows the other voters that it can reach them, so that the leader yields to one.
-func (g *Group) reportUnreachableLeader() {
-	voters := g.state.Membership.GetVoters()
-	if g.tick%electionTicks != 0 || !slices.Contains(voters, uint64(g.memberID)) || !g.host.reachability.hasFailedProbe(g.leader.GetNodeID()) {
-		return
-	}
-	for _, voter := range raftgroup.SubtractMembers(voters, uint64(g.memberID), uint64(g.leader)) {
-		g.deliverMessage(convertToRaftMessage(g.memberID, memberID(voter), &pb.RaftProtocolMessage{Type: int32(raftpb.MsgPreVote), Term: g.state.Term + 1}))
-	}
-}
-
 // probeMember returns nil unless the node is running and answers within an election timeout.
-func (h *Host) probeMember(ctx context.Context, nodeID NodeID) *pb.RaftProbeResponse {
-	address, err := h.messenger.findAddress(nodeID)
+func (r *reachability) probeMember(ctx context.Context, nodeID NodeID) *pb.RaftProbeResponse {
+	address, err := r.host.messenger.findAddress(nodeID)
 	if err != nil {
 		return nil
 	}
-	response, _ := h.probeNode(ctx, nodeID, address)
+	response, _ := r.host.probeNode(ctx, nodeID, address)
 	if salvaged := response.GetSalvagedLog(); salvaged != nil {
-		h.reachability.salvagedLogs.Store(nodeID, salvaged)
+		r.salvagedLogs.Store(nodeID, salvaged)
 		return nil
 	}
 	return response
 }
 
 // listOtherVoterNodes must be called without any Group.mutex.
-func (h *Host) listOtherVoterNodes() (nodes []NodeID) {
-	for _, group := range h.GetGroups() {
+func (r *reachability) listOtherVoterNodes() (nodes []NodeID) {
+	for _, group := range r.host.GetGroups() {
 		for _, nodeID := range group.GetStatus().Voters {
-			if nodeID != h.config.NodeID && !slices.Contains(nodes, nodeID) {
+			if nodeID != r.host.config.NodeID && !slices.Contains(nodes, nodeID) {
 				nodes = append(nodes, nodeID)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -21,12 +20,12 @@ type pendingWrite struct {
 // processReady dispatches all that Raft has to send, write and apply.
 func (g *Group) processReady() {
 	for !g.isStopped {
-		g.requestReadIndex()
+		g.barrier.requestReadIndex()
 		if !g.node.HasReady() {
-			g.finishProof()
-			g.releaseRounds()
-			g.startApplying()
-			g.backlog.SetSizes(g.measureBacklog())
+			g.freshness.finishProof()
+			g.barrier.releaseRounds()
+			g.applier.startApplying()
+			g.proposals.backlog.SetSizes(g.proposals.measureBacklog())
 			return
 		}
 		ready := g.node.Ready()
@@ -39,11 +38,11 @@ func (g *Group) processReady() {
 			case raftpb.MsgStorageAppend:
 				g.writeAppend(message)
 			case raftpb.MsgStorageApply:
-				g.queueApplyTask(applyTask{entries: message.GetEntries(), responses: message.GetResponses()})
+				g.applier.queueApplyTask(applyTask{entries: message.GetEntries(), responses: message.GetResponses()})
 			case raftpb.MsgVote:
 				voteRequests = append(voteRequests, message)
 			default:
-				g.deliverMessage(message)
+				g.messages.deliverMessage(message)
 			}
 		}
 		g.barrier.soleRecipient = 0
@@ -51,7 +50,7 @@ func (g *Group) processReady() {
 		// candidate to remember every term in which it may have voted.
 		g.deliverWhenDurable(voteRequests)
 		for _, readState := range ready.ReadStates {
-			g.confirmRound(readState)
+			g.barrier.confirmRound(readState)
 		}
 	}
 }
@@ -61,26 +60,17 @@ func (g *Group) setLeader(role raft.StateType, leader memberID) {
 		g.logger.Debug("leader changed", "leader", leader.GetNodeID())
 	}
 	if g.isLeader() != (role == raft.StateLeader) {
-		g.proposals.roleChangeTick, g.proposals.lastSplitIndex = g.tick, 0
+		g.roleChangeTick, g.splits.lastProposedIndex = g.tick, 0
 		for _, peer := range g.peers {
 			peer.resetHealth(g.tick)
 		}
 		if role == raft.StateLeader {
-			g.markVotersActive()
+			g.leadership.markVotersActive()
 		}
 	}
-	g.role, g.leader, g.voteRequests = role, leader, voteRequestSeries{}
-	g.wakeReplica()
-}
-
-// markVotersActive makes a new leader pass its first quorum check, since a majority has just voted for it. Raft counts
-// only responses to the leader's own messages, so with a round trip of electionTicks every new leader would step down.
-// A heartbeat response without a context confirms no barrier and no entry. It only repeats the first append.
-func (g *Group) markVotersActive() {
-	response := &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: g.node.BasicStatus().GetTerm()}
-	for _, voter := range raftgroup.SubtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
-		g.stepRaft(convertToRaftMessage(memberID(voter), g.memberID, response))
-	}
+	g.role, g.leader = role, leader
+	g.leadership.policy.ResetVoteRequests()
+	g.quiescence.wakeReplica()
 }
 
 // writeAppend handles a MsgStorageAppend. A change of the commit index alone costs no write.
@@ -90,21 +80,21 @@ func (g *Group) writeAppend(message *raftpb.Message) {
 	if message.Term != nil {
 		mustWrite = mustWrite || message.GetTerm() != g.state.Term || message.GetVote() != g.state.Vote
 		g.state.Term, g.state.Vote, g.state.CommitIndex = message.GetTerm(), message.GetVote(), message.GetCommit()
-		g.cancelObsoleteSnapshot()
+		g.snapshots.cancelObsoleteSnapshot()
 	}
 	var snapshot *incomingSnapshot
 	if hasSnapshot {
-		snapshot = g.acceptSnapshot()
+		snapshot = g.snapshots.acceptSnapshot()
 	}
 	for _, entry := range entries {
 		g.log.putSlot(entry.GetIndex(), newLogSlot(entry))
 	}
 	if g.state.CommitIndex > previousCommitIndex && !g.isDetached() {
 		g.log.recordTermJumps(previousCommitIndex)
-		g.markCommit()
+		g.freshness.markCommit()
 	}
 	if mustWrite {
-		g.wakeReplica()
+		g.quiescence.wakeReplica()
 		g.writeState(entries).snapshot = snapshot
 	}
 	g.deliverWhenDurable(message.GetResponses())
@@ -134,10 +124,10 @@ func (g *Group) finishWrite(entries []*raftpb.Entry, locations []wal.Location) {
 		g.log.setLocation(entry, locations[i], shouldEvict)
 	}
 	if write.snapshot != nil {
-		g.queueApplyTask(applyTask{snapshot: write.snapshot})
+		g.applier.queueApplyTask(applyTask{snapshot: write.snapshot})
 	}
 	for _, response := range write.responses {
-		g.deliverMessage(response)
+		g.messages.deliverMessage(response)
 	}
 }
 
@@ -147,6 +137,22 @@ func (g *Group) deliverWhenDurable(messages []*raftpb.Message) {
 		return
 	}
 	for _, message := range messages {
-		g.deliverMessage(message)
+		g.messages.deliverMessage(message)
+	}
+}
+
+// appendWithoutLeader appends entries, which directly follow the log. The log has them after the present update.
+func (g *Group) appendWithoutLeader(entries []*pb.RaftEntry) {
+	last := g.log.getLastID()
+	g.stepRaft(convertToRaftMessage(0, g.memberID, &pb.RaftProtocolMessage{
+		Type: int32(raftpb.MsgApp), Term: max(g.state.Term, entries[len(entries)-1].Term), LogTerm: last.Term, Index: last.Index, Entries: entries,
+	}))
+}
+
+// commitThrough tells Raft that the entry of this log at index is committed. Raft takes a commit index only
+// from a leader's message, so this is a heartbeat in the name of the current leader, or of none.
+func (g *Group) commitThrough(index uint64) {
+	if index > g.state.CommitIndex && !g.isLeader() {
+		g.stepRaft(convertToRaftMessage(g.leader, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeat), Term: g.state.Term, Commit: index}))
 	}
 }

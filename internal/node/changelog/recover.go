@@ -13,17 +13,24 @@ import (
 // collects InspectReplicas from every surviving node, plans each group with a recovery.Planner, and passes the resulting
 // memberships to RecoverGroups. It repeats that until every group is ready.
 
+// replicaRecovery carries out the requests of a recovery on one replica.
+type replicaRecovery struct {
+	group *Group
+	// lastNumber identifies the last recovery that started a proof since the replica was opened.
+	lastNumber uint64
+}
+
 // InspectReplicas describes the initialized replicas. It wakes them, so that they notice a lost leader.
 func (h *Host) InspectReplicas() (reports []*pb.RaftReplicaReport) {
 	for _, g := range h.GetGroups() {
 		g.update(func() {
-			if g.wakeAllReplicas(); !g.isInitialized() {
+			if g.quiescence.wakeAllReplicas(); !g.isInitialized() {
 				return
 			}
 			last := g.log.getLastID()
 			report := &pb.RaftReplicaReport{
 				GroupId: uint32(g.id), MemberId: uint64(g.memberID), Membership: h.attachIncarnations(g.findCommittedMembership()),
-				LastTerm: last.Term, LastIndex: last.Index, CommitIndex: g.state.CommitIndex, IsProven: g.proof == nil, IsDiverged: g.isDiverged(),
+				LastTerm: last.Term, LastIndex: last.Index, CommitIndex: g.state.CommitIndex, IsProven: g.freshness.isProven(), IsDiverged: g.isDiverged(),
 				HasLeader: g.hasRecentLeader(), IsEstablishedLeader: g.isLeader() && g.log.getTerm(g.appliedIndex) == g.state.Term,
 				IsDetached: g.isDetached(), AppliedIndex: g.appliedIndex, CommitTerm: g.log.getCommitID().Term, HasConflict: g.state.HasConflict,
 			}
@@ -53,10 +60,6 @@ func (h *Host) ListInactiveGroups() (ids []uint32) {
 	return ids
 }
 
-func (g *Group) hasRecentLeader() bool {
-	return g.isLeader() || g.leader != 0 && g.tick-g.leaderContactTick < electionTicks
-}
-
 // RecoverGroups makes this node's replicas durably adopt the memberships of a recovery.Planner, or stops, detaches or
 // deletes them. The excluded members must never run again: a majority of them would form a second group.
 func (h *Host) RecoverGroups(ctx context.Context, request *pb.RecoverNodeRequest) error {
@@ -64,13 +67,13 @@ func (h *Host) RecoverGroups(ctx context.Context, request *pb.RecoverNodeRequest
 		g.update(func() {
 			switch id := uint32(g.id); {
 			case slices.Contains(request.DetachedGroupIds, id):
-				g.detachReplica(request.RecoveryNumber)
+				g.recovery.detachReplica(request.RecoveryNumber)
 			case slices.Contains(request.ConflictingGroupIds, id):
 				g.conflicts.recordConflict(g.getRecoveryNumber())
 			case slices.Contains(request.DeletedGroupIds, id):
-				g.removeDetachedReplica()
+				g.recovery.removeDetachedReplica()
 			case request.Memberships[id] != nil:
-				g.recoverReplica(request.RecoveryNumber, request.Memberships[id])
+				g.recovery.recoverReplica(request.RecoveryNumber, request.Memberships[id])
 			}
 		})
 	}
@@ -120,12 +123,13 @@ func (g *Group) RemoveObsoleteReplica() {
 	})
 }
 
-func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
+func (r *replicaRecovery) recoverReplica(number uint64, membership *pb.RaftMembership) {
+	g := r.group
 	if !g.isInitialized() || g.isDetached() {
 		return
 	}
 	merged := raftgroup.MergeMemberships(g.state.Membership, membership)
-	isNew := g.recoveryNumber != number || len(merged.Excluded) != len(g.state.Membership.Excluded)
+	isNew := r.lastNumber != number || len(merged.Excluded) != len(g.state.Membership.Excluded)
 	if g.state.HasConflict && (membership.Recovery.GetNumber() == number || membership.Recovery.GetNumber() > g.getRecoveryNumber()) {
 		isNew = true
 		g.conflicts.storeConflict(false)
@@ -133,8 +137,8 @@ func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
 	if isNew && membership.Recovery.GetNumber() == number && raftgroup.ContainsMember(merged, g.memberID) && !g.hasRecentLeader() {
 		g.logger.Warn("operator recovery", "voters", raftgroup.CollectNodeIDs(merged.Voters), "last_index", g.state.LastIndex)
 		// A new proof drops the replies of lost members, and makes the survivors elect one with the greatest log.
-		g.startProof()
-		g.recoveryNumber, g.proof.acceptsLoss = number, true
+		g.freshness.startProof(number)
+		r.lastNumber = number
 		if !slices.Contains(raftgroup.CollectNodeIDs(merged.Voters), NodeID(g.state.ShutdownToken.GetHolderNodeId())) {
 			g.state.ShutdownToken = nil
 		}
@@ -142,10 +146,4 @@ func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
 	if g.adoptMembership(membership); isNew && membership.Recovery.GetNumber() == number {
 		g.digests.resetVerdict()
 	}
-}
-
-// precedesRecovery reports whether reply is from a voter that the recovery of this replica has not reached.
-// The proof ignores it, so that no member can be elected without knowing of the recovery.
-func (g *Group) precedesRecovery(reply *pb.RaftStateReply) bool {
-	return g.proof.acceptsLoss && reply.Membership.GetRecovery().GetNumber() < g.recoveryNumber
 }

@@ -8,8 +8,6 @@ import (
 // destroy. A recovery therefore detaches it. To its group, it is then removed. Alone, it applies the rest of its log, and
 // the entries that create the lost children again. Then the recovery deletes it. So it does with the replicas of a discarded history.
 
-func (g *Group) isDetached() bool { return g.state.DetachingRecoveryNumber != 0 }
-
 // IsDetached reports whether the replica takes AppendDetachedEntry instead of proposals.
 func (g *Group) IsDetached() bool {
 	g.mutex.Lock()
@@ -18,7 +16,8 @@ func (g *Group) IsDetached() bool {
 }
 
 // detachReplica does nothing if the state has been replaced already.
-func (g *Group) detachReplica(recoveryNumber uint64) {
+func (r *replicaRecovery) detachReplica(recoveryNumber uint64) {
+	g := r.group
 	if g.isEmpty() && g.state.HasConflict {
 		g.removeReplica()
 	}
@@ -28,11 +27,12 @@ func (g *Group) detachReplica(recoveryNumber uint64) {
 	g.logger.Warn("detaching the replica from its group, by the operator's command", "last_index", g.state.LastIndex)
 	g.state.DetachingRecoveryNumber, g.isRemoved = recoveryNumber, true
 	clear(g.peers)
-	g.startProof() // It sends no query, so the replica never votes or answers again.
+	g.freshness.startProof(0) // It sends no query, so the replica never votes or answers again.
 }
 
 // commitDetachedLog waits until the detachment and the entries are durable.
-func (g *Group) commitDetachedLog() {
+func (r *replicaRecovery) commitDetachedLog() {
+	g := r.group
 	if len(g.pendingWrites) == 0 {
 		g.commitThrough(g.state.LastIndex)
 	}
@@ -47,7 +47,8 @@ func (g *Group) AppendDetachedEntry(data []byte) {
 	})
 }
 
-func (g *Group) removeDetachedReplica() {
+func (r *replicaRecovery) removeDetachedReplica() {
+	g := r.group
 	if g.isDetached() && g.appliedIndex == g.state.LastIndex {
 		g.removeReplica()
 	}

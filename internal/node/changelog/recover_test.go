@@ -106,7 +106,7 @@ func TestRecoveryDropsReplyOfLostVoter(t *testing.T) {
 	rebooted, _ := c.findReplica(nodeB, 1)
 	rebooted.update(func() {
 		term := rebooted.state.Term + 100
-		rebooted.receiveStateReply(raftgroup.NewMemberID(c.nodes[nodeA].id, 0), &pb.RaftStateReply{Nonce: rebooted.proof.nonce, Term: term, LastTerm: term, LastIndex: 100})
+		rebooted.freshness.receiveStateReply(raftgroup.NewMemberID(c.nodes[nodeA].id, 0), &pb.RaftStateReply{Nonce: rebooted.freshness.verifier.Nonce, Term: term, LastTerm: term, LastIndex: 100})
 	})
 	c.requireNoService(1, nodeB, nodeC)
 	c.recoverGroup(1, nodeB, nodeC)

@@ -54,10 +54,10 @@ func (r *redaction) redactEntry(entry *raftpb.Entry) *raftpb.Entry {
 // RedactState calls redact, serialized with Apply and Restore, if the log lacks a committed entry: the replica then cannot
 // become the leader, and a snapshot will replace its log. Otherwise, and while the replica applies entries, it does nothing.
 func (g *Group) RedactState(redact func(lastIndex uint64) error) error {
-	if !g.applyMutex.TryLock() {
+	if !g.applier.applyMutex.TryLock() {
 		return nil
 	}
-	defer g.applyMutex.Unlock()
+	defer g.applier.applyMutex.Unlock()
 	var lastIndex uint64
 	g.update(func() {
 		if g.state.LastIndex < g.redaction.leaderCommitIndex && !g.isLeader() && !g.isRestoring() && !g.isDetached() {

@@ -131,7 +131,7 @@ func TestDiscardedLogRestoresItsAcceptedSnapshotAndKeepsNoSecret(t *testing.T) {
 		io.Closer
 	}{WriterTo: bytes.NewReader(secretSuffix)}))
 	for _, id := range []uint64{acceptedID, partialID} {
-		require.NoError(t, statefile.ReplaceFile(discarded.FS, host.getSnapshotPath(id), encoded.Bytes()))
+		require.NoError(t, statefile.ReplaceFile(discarded.FS, host.snapshotFiles.getSnapshotPath(id), encoded.Bytes()))
 	}
 
 	var restored []byte

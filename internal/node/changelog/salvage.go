@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/freshness"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
@@ -106,10 +107,10 @@ func SalvageLog(filesystem vfs.FS, directory, markDirectory string, nodeID NodeI
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, mark.closeFile()) }()
-	age, _ := mark.classifyDisk(nodeID, log, func(marked wal.Position) bool {
+	logFreshness, _ := mark.classifyLog(nodeID, log, func(marked wal.Position) bool {
 		return marked.Segment == end.Segment && uint32(marked.Salt) == uint32(end.Salt) && marked.Length <= end.Length
 	})
-	if age == diskStale {
+	if logFreshness == freshness.LogStale {
 		return nil, fmt.Errorf("the log in %s is known to be old", directory)
 	}
 	commits, err := mark.readCommits()
@@ -130,39 +131,30 @@ func SalvageLog(filesystem vfs.FS, directory, markDirectory string, nodeID NodeI
 }
 
 // acceptSalvagedReplies answers for the awaited voters whose salvaged logs hold nothing that the others lack.
-func (g *Group) acceptSalvagedReplies() {
-	for _, voter := range g.findAwaitedVoters() {
+func (f *freshnessCheck) acceptSalvagedReplies() {
+	g := f.group
+	for _, voter := range f.verifier.ListAwaitedVoters(f.getStatus()) {
 		nodeID := memberID(voter).GetNodeID()
 		stored, _ := g.host.reachability.salvagedLogs.Load(nodeID)
 		salvaged, isPresent := stored.(*pb.RaftSalvagedLog)
 		if !isPresent || g.host.incarnations.isFenced(salvaged.Owner) {
-			g.host.startProbing(nodeID)
+			g.host.reachability.startProbing(nodeID)
 			continue
 		}
 		for _, replica := range salvaged.Replicas {
 			if GroupID(replica.GroupId) != g.id || replica.MemberId != voter {
 				continue
 			}
-			g.appendSalvagedTail(replica.Tail)
-			last := raftgroup.GetLastID(replica.Reply)
-			if !g.log.getLastID().IsBefore(last) || !g.proof.findGreatestLog(g.state.Membership.Voters).IsBefore(last) {
-				g.proof.replies[memberID(voter)] = replica.Reply
-			}
+			f.appendSalvagedTail(replica.Tail)
+			f.verifier.RecordSalvagedReply(f.getStatus(), voter, replica.Reply)
 		}
 	}
 }
 
 // appendSalvagedTail makes the log a longer prefix of some leader's log, and acknowledges nothing, so Raft stays safe.
-func (g *Group) appendSalvagedTail(tail []*pb.RaftEntry) {
+func (f *freshnessCheck) appendSalvagedTail(tail []*pb.RaftEntry) {
+	g := f.group
 	if entries := findExtension(tail, g.log.getLastID()); entries != nil && g.state.ShutdownToken == nil {
 		g.appendWithoutLeader(entries)
 	}
-}
-
-// appendWithoutLeader appends entries, which directly follow the log. The log has them after the present update.
-func (g *Group) appendWithoutLeader(entries []*pb.RaftEntry) {
-	last := g.log.getLastID()
-	g.stepRaft(convertToRaftMessage(0, g.memberID, &pb.RaftProtocolMessage{
-		Type: int32(raftpb.MsgApp), Term: max(g.state.Term, entries[len(entries)-1].Term), LogTerm: last.Term, Index: last.Index, Entries: entries,
-	}))
 }

@@ -54,7 +54,7 @@ func (h *Host) receiveMessages(origin *pb.RaftIncarnation, encoded [][]byte) err
 		}
 	}
 	// Without a timeout, a full disk would retain a receiver for every link that its peers gave up.
-	if slices.ContainsFunc(messages, isAppendWithEntries) && !h.wal.WaitForCapacity(h.convertToDuration(electionTicks)) {
+	if slices.ContainsFunc(messages, isAppendWithEntries) && !h.wal.WaitForCapacity(h.timing.ConvertToDuration(h.timing.ElectionTicks)) {
 		messages = slices.DeleteFunc(messages, isAppendWithEntries)
 	}
 	for _, message := range messages {
@@ -95,7 +95,7 @@ func (s raftService) InstallSnapshot(stream pb.Raft_InstallSnapshotServer) error
 	if group == nil || group.memberID != memberID(header.ToMemberId) {
 		return apierror.New(apierror.ReplicaNotReady, "the node has no member %x of group %d", header.ToMemberId, header.GroupId)
 	}
-	err = group.receiveSnapshot(header, func() ([]byte, error) {
+	err = group.snapshots.receiveSnapshot(header, func() ([]byte, error) {
 		chunk, err := stream.Recv()
 		return chunk.GetData(), err
 	})
@@ -135,6 +135,6 @@ func (s raftService) DepositToken(_ context.Context, request *pb.RaftDepositToke
 	if err := s.host.acceptEnvelope(request.Envelope); err != nil {
 		return nil, err
 	}
-	s.host.heldTokens.storeToken(NodeID(request.Envelope.Sender.GetNodeId()), request.Token)
+	s.host.heldTokens.StoreToken(NodeID(request.Envelope.Sender.GetNodeId()), request.Token)
 	return &pb.RaftEmpty{}, nil
 }

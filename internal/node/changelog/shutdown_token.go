@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/freshness"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
@@ -18,79 +19,39 @@ import (
 // shutdownAttemptCount limits the probes and deposits for one node. A pause of this process, however long, fails only one.
 const shutdownAttemptCount = 3
 
-// heldTokens holds the last token of each other node. Losing them costs those nodes a full proof.
-type heldTokens struct {
-	mutex  sync.Mutex
-	byNode map[NodeID]heldToken
-}
-
-type heldToken struct {
-	token *pb.RaftShutdownToken
-	// redeemer is 0 until the token is redeemed.
-	redeemer incarnation
-}
-
-func (t *heldTokens) storeToken(nodeID NodeID, token *pb.RaftShutdownToken) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	// A delayed request must not renew a token that is redeemed.
-	held := t.byNode[nodeID].token
-	if token.GetIncarnation() > held.GetIncarnation() ||
-		token.GetIncarnation() == held.GetIncarnation() && token.GetSegment() > held.GetSegment() {
-		t.byNode[nodeID] = heldToken{token: token}
-	}
-}
-
-// redeemToken reports whether no incarnation but origin has run since token was written.
-func (t *heldTokens) redeemToken(origin *pb.RaftIncarnation, token *pb.RaftShutdownToken) bool {
-	nodeID, redeemer := NodeID(origin.NodeId), incarnation(origin.Value)
-	if origin.Value == token.Incarnation {
-		t.storeToken(nodeID, token) // Its own mark vouches for the disk.
-	} else if redeemer.getCounter() != incarnation(token.Incarnation).getCounter()+1 {
-		return false
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if held := t.byNode[nodeID]; !held.token.EqualVT(token) || held.redeemer != 0 && held.redeemer != redeemer {
-		return false
-	}
-	t.byNode[nodeID] = heldToken{token, redeemer}
-	return true
-}
-
 // DepositShutdownTokens stops the replicas that have an unreachable voter, and lets them return without
 // that voter after a reboot. Call it last before Close. Only ctx limits its wait for the write of a token.
 func (h *Host) DepositShutdownTokens(ctx context.Context) {
 	responses, tokens := h.probeOtherVoters(ctx), map[NodeID]*pb.RaftShutdownToken{}
 	_, segment := h.wal.GetSegmentRange()
 	// An entry that is being applied can create a child, which needs a token too.
-	for tick, isPending := 0, true; isPending && tick < leaderlessTicks && ctx.Err() == nil; tick++ {
+	for tick, isPending := int64(0), true; isPending && tick < h.timing.LeaderlessTicks && ctx.Err() == nil; tick++ {
 		groups := h.GetGroups()
 		isPending = false
 		for _, g := range groups {
 			g.update(func() {
-				holder := g.chooseTokenHolder(responses)
-				if g.isApplyPaused = holder != 0; holder == 0 {
+				holder := g.freshness.chooseTokenHolder(responses)
+				if g.applier.isPaused = holder != 0; holder == 0 {
 					return
 				}
-				if g.incomingSnapshot != nil {
-					g.incomingSnapshot.cancelTransfer()
+				if g.snapshots.incoming != nil {
+					g.snapshots.incoming.cancelTransfer()
 				}
 				// The children that a snapshot lists exist before its restore.
-				if (g.isApplying || g.incomingSnapshot != nil) && !g.isRestoring() {
+				if (g.applier.isApplying || g.snapshots.incoming != nil) && !g.isRestoring() {
 					isPending = true
 					return
 				}
 				token := &pb.RaftShutdownToken{HolderNodeId: uint64(holder.GetNodeID()), Incarnation: uint64(h.incarnations.own), Segment: uint64(segment)}
 				tokens[holder.GetNodeID()] = token
-				g.stopWithToken(token, holder)
+				g.freshness.stopWithToken(token, holder)
 			})
 		}
 		isPending = (isPending || !slices.Equal(groups, h.GetGroups())) && h.waitForTicks(1)
 	}
 	var timeout <-chan time.Time
 	if len(tokens) == 0 {
-		timeout = time.After(h.convertToDuration(2 * electionTicks))
+		timeout = time.After(h.timing.ConvertToDuration(2 * h.timing.ElectionTicks))
 	}
 	select {
 	case <-h.appendRecords():
@@ -121,7 +82,7 @@ func (h *Host) depositToken(ctx context.Context, holder NodeID, token *pb.RaftSh
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, h.convertToDuration(2*electionTicks))
+	ctx, cancel := context.WithTimeout(ctx, h.timing.ConvertToDuration(2*h.timing.ElectionTicks))
 	defer cancel()
 	_, err = client.DepositToken(ctx, &pb.RaftDepositTokenRequest{Envelope: envelope, Token: token})
 	return err
@@ -129,16 +90,17 @@ func (h *Host) depositToken(ctx context.Context, holder NodeID, token *pb.RaftSh
 
 // chooseTokenHolder returns a running voter that no change in the log removes, preferably a placed one. It returns 0
 // if there is none or this replica needs no token. A learner needs one too, since its promotion can commit without it.
-func (g *Group) chooseTokenHolder(responses map[NodeID]*pb.RaftProbeResponse) memberID {
+func (f *freshnessCheck) chooseTokenHolder(responses map[NodeID]*pb.RaftProbeResponse) memberID {
+	g := f.group
 	voters := g.state.Membership.GetVoters()
 	isUnreachable := func(voter uint64) bool {
 		return memberID(voter) != g.memberID && responses[memberID(voter).GetNodeID()] == nil
 	}
-	if g.proof != nil || g.isRemoved || !slices.ContainsFunc(voters, isUnreachable) {
+	if !f.isProven() || g.isRemoved || !slices.ContainsFunc(voters, isUnreachable) {
 		return 0
 	}
 	candidates := raftgroup.ListIncomingVoters(g.findMembershipAt(g.state.LastIndex))
-	placed := slices.DeleteFunc(slices.Clone(candidates), func(voter uint64) bool { return !g.isMemberPlaced(voter) })
+	placed := slices.DeleteFunc(slices.Clone(candidates), func(voter uint64) bool { return !g.placement.isMemberPlaced(voter) })
 	for _, voter := range append(placed, candidates...) {
 		if response := responses[memberID(voter).GetNodeID()]; response != nil && !response.IsStopping {
 			return memberID(voter)
@@ -149,19 +111,15 @@ func (g *Group) chooseTokenHolder(responses map[NodeID]*pb.RaftProbeResponse) me
 
 // stopWithToken lets a later start skip a removed holder only if both halves of the membership need either voter.
 // The holder's log may get one more change than this one, and isHolderStillMember must hold after it too.
-func (g *Group) stopWithToken(token *pb.RaftShutdownToken, holder memberID) {
+func (f *freshnessCheck) stopWithToken(token *pb.RaftShutdownToken, holder memberID) {
+	g := f.group
 	last := g.findMembershipAt(g.state.LastIndex)
 	g.state.ShutdownToken, g.state.TokenHolderMemberId = token, 0
-	if needsEitherVoter(raftgroup.ListOutgoingVoters(last), g.memberID, holder) && needsEitherVoter(raftgroup.ListIncomingVoters(last), g.memberID, holder) {
+	if freshness.NeedsEitherVoter(raftgroup.ListOutgoingVoters(last), g.memberID, holder) && freshness.NeedsEitherVoter(raftgroup.ListIncomingVoters(last), g.memberID, holder) {
 		g.state.TokenHolderMemberId = uint64(holder)
 	}
 	g.writeState(nil)
 	g.stopReplica()
-}
-
-// needsEitherVoter reports whether both members are among voters, and every majority includes one of them.
-func needsEitherVoter(voters []uint64, first, second memberID) bool {
-	return len(voters) <= 3 && slices.Contains(voters, uint64(first)) && slices.Contains(voters, uint64(second))
 }
 
 // isHolderStillMember reports whether this replica, which the token of owner names as TokenHolderMemberId, cannot have
@@ -170,8 +128,9 @@ func needsEitherVoter(voters []uint64, first, second memberID) bool {
 // A majority of a membership's outgoing voters must acknowledge that membership, any other in its stead, and the next
 // one. So while owner is stopped, the holder's log gets every change up to the first for which the result is false.
 // If that log is not past ownerLast, it has got none, although it may lack the membership that the token relies on.
-func (g *Group) isHolderStillMember(owner memberID, ownerLast entryID) bool {
-	return g.proof == nil && (!ownerLast.IsBefore(g.log.getLastID()) || needsEitherVoter(raftgroup.ListOutgoingVoters(g.findMembershipAt(g.state.LastIndex)), owner, g.memberID))
+func (f *freshnessCheck) isHolderStillMember(owner memberID, ownerLast entryID) bool {
+	g := f.group
+	return f.isProven() && (!ownerLast.IsBefore(g.log.getLastID()) || freshness.NeedsEitherVoter(raftgroup.ListOutgoingVoters(g.findMembershipAt(g.state.LastIndex)), owner, g.memberID))
 }
 
 // probeOtherVoters returns the responses that arrive within an election timeout. It includes proposed voters.
@@ -192,7 +151,7 @@ func (h *Host) probeOtherVoters(ctx context.Context) map[NodeID]*pb.RaftProbeRes
 		}
 		for _, nodeID := range slices.DeleteFunc(raftgroup.CollectNodeIDs(voters), func(nodeID NodeID) bool { return nodeID == h.config.NodeID || hasResponded(nodeID) }) {
 			probes.Go(func() {
-				response := h.probeMember(ctx, nodeID)
+				response := h.reachability.probeMember(ctx, nodeID)
 				mutex.Lock()
 				defer mutex.Unlock()
 				responses[nodeID] = response
@@ -203,30 +162,19 @@ func (h *Host) probeOtherVoters(ctx context.Context) map[NodeID]*pb.RaftProbeRes
 	return responses
 }
 
-// isAwaitingTokenHolder is true until the holder answers. A proof that ended without it would leave the
-// token valid for a copy of this disk.
-func (g *Group) isAwaitingTokenHolder() bool {
-	token := g.state.ShutdownToken
-	return token != nil && !slices.Contains(raftgroup.CollectNodeIDs(g.state.Membership.Excluded), NodeID(token.HolderNodeId))
-}
-
 // settleToken handles a reply to this replica's proof.
-func (g *Group) settleToken(sender memberID, reply *pb.RaftStateReply) {
-	token, holder := g.state.ShutdownToken, g.state.TokenHolderMemberId
-	switch {
-	case token == nil:
-		return
-	case sender.GetNodeID() == NodeID(token.HolderNodeId):
-		g.state.Unproven = !reply.IsTokenRedeemed
-	case holder != 0 && !raftgroup.ContainsMember(g.findMembershipAt(g.state.LastIndex), memberID(holder)):
-		// The removed holder redeems the token for no later incarnation, so the mark alone decides.
-	default:
+func (f *freshnessCheck) settleToken(sender memberID, reply *pb.RaftStateReply) {
+	g := f.group
+	if g.state.ShutdownToken == nil {
 		return
 	}
-	g.state.ShutdownToken, g.state.Unproven = nil, g.state.Unproven || g.state.Stale || g.proof.acceptsLoss
-	if !g.state.Unproven {
+	isSettled, isProven := f.verifier.SettleToken(f.getStatus(), g.findMembershipAt(g.state.LastIndex), sender, reply)
+	if !isSettled {
+		return
+	}
+	if g.state.ShutdownToken, g.state.Unproven = nil, !isProven; isProven {
 		g.logger.Info("replica is proven by its shutdown token")
-		g.proof, g.state.MarkedCommit, g.leaderContactTick = nil, nil, g.tick
+		f.verifier, g.state.MarkedCommit, g.leaderContactTick = nil, nil, g.tick
 	}
 	g.writeState(nil)
 }

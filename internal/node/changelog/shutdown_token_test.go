@@ -7,11 +7,7 @@ func (c *testCluster) stopWithToken() {
 	c.waitUntil("C holds a token of B", func() bool {
 		c.getHost(nodeB).DepositShutdownTokens(c.t.Context())
 		c.stopNode(nodeB)
-		tokens := &c.getHost(nodeC).heldTokens
-		tokens.mutex.Lock()
-		held := tokens.byNode[c.nodes[nodeB].id]
-		tokens.mutex.Unlock()
-		if held.token != nil && held.redeemer == 0 {
+		if c.getHost(nodeC).heldTokens.HasUnredeemedToken(c.nodes[nodeB].id) {
 			return true
 		}
 		c.startNode(nodeB) // The deposit has timed out on a busy machine.

@@ -25,7 +25,7 @@ func (c *testCluster) stopBesideDeadVoter(nodeIndex, deadIndex int) (holderIndex
 		// The deposit can time out on a busy machine.
 		if token := group.state.ShutdownToken; token != nil {
 			holderIndex := slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.id == NodeID(token.HolderNodeId) })
-			c.getHost(holderIndex).heldTokens.storeToken(c.nodes[nodeIndex].id, token)
+			c.getHost(holderIndex).heldTokens.StoreToken(c.nodes[nodeIndex].id, token)
 			holderIndexes = append(holderIndexes, holderIndex)
 		}
 	}

@@ -20,12 +20,15 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-const (
-	// maxConcurrentSnapshots applies to each direction of a node.
-	maxConcurrentSnapshots = 4
-	// snapshotStallTicks without progress end a transfer, on either side. The default is a minute.
-	snapshotStallTicks = 1200
-)
+// maxConcurrentSnapshots applies to each direction of a node.
+const maxConcurrentSnapshots = 4
+
+// snapshotTransfers sends and receives the snapshots of a replica.
+type snapshotTransfers struct {
+	group *Group
+	// incoming is set from the first byte of a snapshot until the end of its restore.
+	incoming *incomingSnapshot
+}
 
 // incomingSnapshot is a snapshot on its way from a leader into the state machine.
 type incomingSnapshot struct {
@@ -47,26 +50,27 @@ type snapshotProgress struct{ isQueued, hasSentChunk atomic.Bool }
 func (p *snapshotProgress) hasAdvanced() bool { return p.hasSentChunk.Swap(false) || p.isQueued.Load() }
 
 // startSnapshotTransfer answers Raft's request to send a snapshot to recipient.
-func (g *Group) startSnapshotTransfer(recipient memberID) {
+func (s *snapshotTransfers) startSnapshotTransfer(recipient memberID) {
+	g := s.group
 	peer := g.getPeer(recipient)
 	if peer.isSendingSnapshot {
 		return // The report of the running transfer makes Raft decide again.
 	}
 	peer.isSendingSnapshot = true
-	isSuspended := g.isReplicationSuspended(peer)
+	isSuspended := g.space.isReplicationSuspended(peer)
 	g.host.startGoroutine(func() {
 		status := raft.SnapshotFinish
 		if isSuspended {
 			status = raft.SnapshotFailure
-		} else if err := g.sendSnapshot(recipient, &peer.snapshotProgress); err != nil {
+		} else if err := s.sendSnapshot(recipient, &peer.snapshotProgress); err != nil {
 			g.logger.Debug("cannot send snapshot", "node", recipient.GetNodeID(), "error", err)
 			status = raft.SnapshotFailure
 			if isDamaged := g.host.config.IsStateDamaged; isDamaged != nil && isDamaged(err) {
-				g.update(g.yieldToAnyVoter)
+				g.update(func() { g.leadership.yieldToAnyVoter(raftgroup.ListIncomingVoters(g.state.Membership)) })
 			}
 		}
 		// The delay paces retries, and lets the recipient's acknowledgement arrive first.
-		g.host.waitForTicks(retryTicks)
+		g.host.waitForTicks(g.timing.RetryTicks)
 		g.update(func() {
 			peer.isSendingSnapshot = false
 			g.node.ReportSnapshot(uint64(recipient), status)
@@ -74,18 +78,11 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 	})
 }
 
-func (g *Group) yieldToAnyVoter() {
-	for _, voter := range raftgroup.ListIncomingVoters(g.state.Membership) {
-		if !g.isLeader() || g.tryTransfer(memberID(voter), retryTicks) {
-			return
-		}
-	}
-}
-
 // captureSnapshot completes header and returns the matching state. It must be called without mutex.
-func (g *Group) captureSnapshot(header *pb.RaftSnapshotHeader) (Snapshot, error) {
-	g.applyMutex.Lock()
-	defer g.applyMutex.Unlock()
+func (s *snapshotTransfers) captureSnapshot(header *pb.RaftSnapshotHeader) (Snapshot, error) {
+	g := s.group
+	g.applier.applyMutex.Lock()
+	defer g.applier.applyMutex.Unlock()
 	g.update(func() {
 		// The membership can be ahead of the state. It is committed, but the leader may need the recipient to apply it.
 		membership := g.state.Membership
@@ -104,7 +101,8 @@ func (g *Group) captureSnapshot(header *pb.RaftSnapshotHeader) (Snapshot, error)
 }
 
 // sendSnapshot must be called without mutex.
-func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (err error) {
+func (s *snapshotTransfers) sendSnapshot(recipient memberID, progress *snapshotProgress) (err error) {
+	g := s.group
 	progress.isQueued.Store(true)
 	select {
 	case g.host.outgoingSnapshots <- struct{}{}:
@@ -118,7 +116,7 @@ func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (er
 		return err
 	}
 	header := &pb.RaftSnapshotHeader{Envelope: envelope, GroupId: uint32(g.id), FromMemberId: uint64(g.memberID), ToMemberId: uint64(recipient)}
-	snapshot, err := g.captureSnapshot(header)
+	snapshot, err := s.captureSnapshot(header)
 	if err != nil {
 		return err
 	}
@@ -129,7 +127,7 @@ func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (er
 
 	ctx, cancel := context.WithCancel(g.context)
 	defer cancel()
-	stallTimeout := g.host.convertToDuration(snapshotStallTicks)
+	stallTimeout := g.timing.ConvertToDuration(g.timing.SnapshotStallTicks)
 	stallTimer := time.AfterFunc(stallTimeout, cancel)
 	defer stallTimer.Stop()
 	stream, err := client.InstallSnapshot(ctx)
@@ -177,7 +175,8 @@ func (w chunkWriter) Write(data []byte) (int, error) {
 }
 
 // receiveSnapshot stores a snapshot in a file and offers it to Raft. It must be called without mutex.
-func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() ([]byte, error)) error {
+func (s *snapshotTransfers) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() ([]byte, error)) error {
+	g := s.group
 	select {
 	case g.host.incomingSnapshots <- struct{}{}:
 		defer func() { <-g.host.incomingSnapshots }()
@@ -187,27 +186,27 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 	ctx, cancel := context.WithCancel(g.context)
 	defer cancel()
 	sender, snapshot := memberID(header.FromMemberId), &incomingSnapshot{id: drawNonzeroBits(64), header: header, cancelTransfer: cancel}
-	snapshot.measureFreedBytes = sync.OnceValues(g.measureStoredBytes)
+	snapshot.measureFreedBytes = sync.OnceValues(g.space.measureStoredBytes)
 	history := divergence.NewHistory(raftgroup.GetLastID(header), header.Membership)
 	isAdmitted := func() bool {
-		return g.conflicts.admitHistory(sender.GetNodeID(), history, header.FromMemberId) && g.acceptsMessagesFrom(sender)
+		return g.conflicts.admitHistory(sender.GetNodeID(), history, header.FromMemberId) && g.messages.acceptsMessagesFrom(sender)
 	}
 	isStarted := false
 	g.update(func() {
-		if isStarted = isAdmitted() && g.incomingSnapshot == nil && header.LeaderTerm >= g.state.Term; isStarted {
-			g.incomingSnapshot = snapshot
+		if isStarted = isAdmitted() && s.incoming == nil && header.LeaderTerm >= g.state.Term; isStarted {
+			s.incoming = snapshot
 		}
 	})
 	if !isStarted {
 		return g.newNotReadyError("accepts no snapshot now")
 	}
-	err := g.host.writeSnapshotFile(snapshot.id, func() ([]byte, error) {
-		chunkContext, cancel := context.WithTimeout(ctx, g.host.convertToDuration(snapshotStallTicks))
+	err := g.host.snapshotFiles.writeSnapshotFile(snapshot.id, func() ([]byte, error) {
+		chunkContext, cancel := context.WithTimeout(ctx, g.timing.ConvertToDuration(g.timing.SnapshotStallTicks))
 		defer cancel()
 		return receiveUnlessCanceled(chunkContext, readChunk)
-	}, func(fileBytes int64) error { return g.claimRestoreSpace(snapshot, fileBytes) }, g.reserveSnapshot)
+	}, func(fileBytes int64) error { return g.space.claimRestoreSpace(snapshot, fileBytes) }, g.splits.reserveSnapshot)
 	if err == nil {
-		err = g.prepareToDiscardState(ctx, header.Membership.GetSplits(), header.LastIndex)
+		err = g.splits.prepareToDiscardState(ctx, header.Membership.GetSplits(), header.LastIndex)
 	}
 	g.update(func() {
 		if err == nil && isAdmitted() && !g.host.incarnations.isFenced(header.Envelope.GetSender()) {
@@ -218,57 +217,59 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 			g.processReady()
 		}
 		if !snapshot.isAccepted {
-			g.incomingSnapshot = nil
+			s.incoming = nil
 		}
 	})
 	if !snapshot.isAccepted {
-		g.host.discardSnapshotFile(snapshot.id)
-		g.releaseRestoreSpace(snapshot)
+		g.host.snapshotFiles.discardSnapshotFile(snapshot.id)
+		g.space.releaseRestoreSpace(snapshot)
 	}
 	return err
 }
 
 // cancelObsoleteSnapshot ends a transfer from an earlier term, which Raft would ignore. If its sender is
 // paused, the stream stays open for minutes, and no snapshot of the new leader is accepted meanwhile.
-func (g *Group) cancelObsoleteSnapshot() {
-	if snapshot := g.incomingSnapshot; snapshot != nil && snapshot.header.LeaderTerm < g.state.Term {
+func (s *snapshotTransfers) cancelObsoleteSnapshot() {
+	if snapshot := s.incoming; snapshot != nil && snapshot.header.LeaderTerm < s.group.state.Term {
 		snapshot.cancelTransfer()
 	}
 }
 
 // acceptSnapshot records that Raft has replaced its log by the incoming snapshot. The replica may
 // acknowledge it before the restore has finished, because the file is durable.
-func (g *Group) acceptSnapshot() *incomingSnapshot {
-	snapshot, previousMembership := g.incomingSnapshot, g.state.Membership
+func (s *snapshotTransfers) acceptSnapshot() *incomingSnapshot {
+	g := s.group
+	snapshot, previousMembership := s.incoming, g.state.Membership
 	snapshot.isAccepted = true
 	g.log.resetToSnapshot(raftgroup.GetLastID(snapshot.header))
 	g.state.SnapshotId, g.state.Membership = snapshot.id, snapshot.header.Membership
 	g.configureRaft(raftgroup.MergeMemberships(g.state.Membership, previousMembership))
-	g.abandonProposals("a snapshot replaced the log")
+	g.proposals.abandonProposals("a snapshot replaced the log")
 	return snapshot
 }
 
 // restoreSnapshot runs on the apply goroutine.
-func (g *Group) restoreSnapshot(snapshot *incomingSnapshot) error {
-	defer g.releaseRestoreSpace(snapshot)
-	g.syncMutex.Lock()
-	defer g.syncMutex.Unlock()
-	g.applyMutex.Lock()
-	defer g.applyMutex.Unlock()
+func (s *snapshotTransfers) restoreSnapshot(snapshot *incomingSnapshot) error {
+	g := s.group
+	defer g.space.releaseRestoreSpace(snapshot)
+	g.applier.syncMutex.Lock()
+	defer g.applier.syncMutex.Unlock()
+	g.applier.applyMutex.Lock()
+	defer g.applier.applyMutex.Unlock()
 	if g.context.Err() != nil {
 		return nil
 	}
 	index := snapshot.header.LastIndex
-	if err := g.host.restoreSnapshotFile(snapshot.id, index, g.stateMachine.Restore); err != nil {
+	if err := g.host.snapshotFiles.restoreSnapshotFile(snapshot.id, index, g.stateMachine.Restore); err != nil {
 		return err
 	}
-	if err := g.createChildren(); err != nil {
+	if err := g.splits.createChildren(); err != nil {
 		return err
 	}
 	g.logger.Info("restored snapshot", "index", index)
 	resetDigests := g.digests.loadDigest(index)
 	g.update(func() {
-		g.incomingSnapshot = nil
+		s.incoming = nil
 		g.appliedIndex = index
 		resetDigests()
 	})

@@ -10,9 +10,11 @@ import (
 	"io"
 	"io/fs"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
@@ -57,21 +59,29 @@ func encodeSnapshot(output io.Writer, snapshot Snapshot) error {
 	return buffered.Flush()
 }
 
-func (h *Host) getSnapshotPath(snapshotID uint64) string {
-	return h.config.FS.PathJoin(h.config.Directory, fmt.Sprintf("%016x%s", snapshotID, snapshotSuffix))
+// snapshotFiles stores the received snapshots of a node until they are restored.
+type snapshotFiles struct {
+	config *Config
+	// writeCount is that of the Host.
+	writeCount *atomic.Uint64
+	removals   removal.Retrier
+}
+
+func (s *snapshotFiles) getSnapshotPath(snapshotID uint64) string {
+	return s.config.FS.PathJoin(s.config.Directory, fmt.Sprintf("%016x%s", snapshotID, snapshotSuffix))
 }
 
 // writeSnapshotFile durably stores the chunks that readChunk returns before io.EOF, verifies them, and
 // passes the stream to check. It passes the file's size to checkSpace after every snapshotSyncBytes.
-func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, error), checkSpace func(int64) error, check func(io.Reader) error) error {
-	file, err := h.config.SnapshotFS.Create(h.getSnapshotPath(snapshotID), vfs.WriteCategoryUnspecified)
+func (s *snapshotFiles) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, error), checkSpace func(int64) error, check func(io.Reader) error) error {
+	file, err := s.config.SnapshotFS.Create(s.getSnapshotPath(snapshotID), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	for fileBytes, unsyncedBytes := int64(0), 0; err == nil; {
 		var chunk []byte
 		if chunk, err = readChunk(); err == nil {
-			h.writeCount.Add(1)
+			s.writeCount.Add(1)
 			_, err = file.Write(chunk)
 		}
 		if unsyncedBytes += len(chunk); err == nil && unsyncedBytes >= snapshotSyncBytes {
@@ -82,18 +92,18 @@ func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, er
 		}
 	}
 	if errors.Is(err, io.EOF) {
-		err = errors.Join(file.Sync(), statefile.SyncDirectory(h.config.FS, h.config.Directory))
+		err = errors.Join(file.Sync(), statefile.SyncDirectory(s.config.FS, s.config.Directory))
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	return h.readSnapshotFile(snapshotID, check)
+	return s.readSnapshotFile(snapshotID, check)
 }
 
 // readSnapshotFile verifies a whole snapshot file, and only then passes its stream to consume.
-func (h *Host) readSnapshotFile(snapshotID uint64, consume func(io.Reader) error) (err error) {
-	path := h.getSnapshotPath(snapshotID)
-	file, err := h.config.FS.Open(path)
+func (s *snapshotFiles) readSnapshotFile(snapshotID uint64, consume func(io.Reader) error) (err error) {
+	path := s.getSnapshotPath(snapshotID)
+	file, err := s.config.FS.Open(path)
 	if err != nil {
 		return err
 	}
@@ -124,19 +134,19 @@ func (h *Host) readSnapshotFile(snapshotID uint64, consume func(io.Reader) error
 
 // restoreSnapshotFile loads a snapshot and durably removes its file, which ends the repetition of the
 // restore after a crash.
-func (h *Host) restoreSnapshotFile(snapshotID, index uint64, restore func(index uint64, stream io.Reader) error) error {
-	err := h.readSnapshotFile(snapshotID, func(stream io.Reader) error { return restore(index, stream) })
+func (s *snapshotFiles) restoreSnapshotFile(snapshotID, index uint64, restore func(index uint64, stream io.Reader) error) error {
+	err := s.readSnapshotFile(snapshotID, func(stream io.Reader) error { return restore(index, stream) })
 	if err != nil {
 		return fmt.Errorf("restore snapshot at index %d: %w", index, err)
 	}
-	if err := h.config.FS.Remove(h.getSnapshotPath(snapshotID)); err != nil {
+	if err := s.config.FS.Remove(s.getSnapshotPath(snapshotID)); err != nil {
 		return err
 	}
-	return statefile.SyncDirectory(h.config.FS, h.config.Directory)
+	return statefile.SyncDirectory(s.config.FS, s.config.Directory)
 }
 
-func (h *Host) hasSnapshotFile(snapshotID uint64) (bool, error) {
-	_, err := h.config.FS.Stat(h.getSnapshotPath(snapshotID))
+func (s *snapshotFiles) hasSnapshotFile(snapshotID uint64) (bool, error) {
+	_, err := s.config.FS.Stat(s.getSnapshotPath(snapshotID))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -144,19 +154,19 @@ func (h *Host) hasSnapshotFile(snapshotID uint64) (bool, error) {
 }
 
 // discardSnapshotFile removes a file that no state refers to. Open repeats a failed removal.
-func (h *Host) discardSnapshotFile(snapshotID uint64) {
-	_ = h.removals.RemoveFile(h.config.FS, h.getSnapshotPath(snapshotID))
+func (s *snapshotFiles) discardSnapshotFile(snapshotID uint64) {
+	_ = s.removals.RemoveFile(s.config.FS, s.getSnapshotPath(snapshotID))
 }
 
-func (h *Host) removeUnusedSnapshotFiles(replicas replayedReplicas) error {
+func (s *snapshotFiles) removeUnusedSnapshotFiles(replicas replayedReplicas) error {
 	usedPaths := map[string]bool{}
 	for _, replica := range replicas {
-		usedPaths[h.getSnapshotPath(replica.state.GetSnapshotId())] = true
+		usedPaths[s.getSnapshotPath(replica.state.GetSnapshotId())] = true
 	}
-	names, err := h.config.FS.List(h.config.Directory)
+	names, err := s.config.FS.List(s.config.Directory)
 	for _, name := range names {
-		if path := h.config.FS.PathJoin(h.config.Directory, name); strings.HasSuffix(name, snapshotSuffix) && !usedPaths[path] {
-			err = errors.Join(err, h.config.FS.Remove(path))
+		if path := s.config.FS.PathJoin(s.config.Directory, name); strings.HasSuffix(name, snapshotSuffix) && !usedPaths[path] {
+			err = errors.Join(err, s.config.FS.Remove(path))
 		}
 	}
 	return err

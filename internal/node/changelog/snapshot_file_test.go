@@ -3,6 +3,7 @@ package changelog
 import (
 	"bytes"
 	"io"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,11 +14,11 @@ func TestOnlyTheChecksumJudgesASnapshotFile(t *testing.T) {
 	var encoded bytes.Buffer
 	require.NoError(t, encodeSnapshot(&encoded, testSnapshot{1, 2}))
 	filesystem := vfs.NewMem()
-	host := &Host{config: Config{FS: filesystem, SnapshotFS: filesystem, Directory: "/"}}
+	files := &snapshotFiles{config: &Config{FS: filesystem, SnapshotFS: filesystem, Directory: "/"}, writeCount: new(atomic.Uint64)}
 	for offset := range encoded.Len() {
 		damaged := bytes.NewBuffer(bytes.Clone(encoded.Bytes()))
 		damaged.Bytes()[offset] ^= 0x70
-		err := host.writeSnapshotFile(1, func() ([]byte, error) {
+		err := files.writeSnapshotFile(1, func() ([]byte, error) {
 			if damaged.Len() == 0 {
 				return nil, io.EOF
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/timing"
 )
 
 // A paused process neither sends nor closes its stream, and its kernel keeps the connection alive.
@@ -44,7 +45,7 @@ func TestSnapshotOfPausedLeaderDoesNotBlockItsSuccessor(t *testing.T) {
 	c.requireNoError(err)
 	c.requireNoError(stream.Send(&pb.RaftSnapshotChunk{Header: header}))
 	c.waitUntil("the transfer has started", func() (isStarted bool) {
-		recipient.update(func() { isStarted = recipient.incomingSnapshot != nil })
+		recipient.update(func() { isStarted = recipient.snapshots.incoming != nil })
 		return isStarted
 	})
 
@@ -54,10 +55,10 @@ func TestSnapshotOfPausedLeaderDoesNotBlockItsSuccessor(t *testing.T) {
 
 func TestRecipientEndsStalledSnapshot(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, 1, 1, 1, func(config *Config) { config.TickInterval = time.Millisecond })
+	c := startCluster(t, 1, 1, 1, 1, func(config *Config) { config.Timing = timing.New(time.Millisecond, heartbeatTicks, electionTicks) })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	err := c.getHost(nodeA).GetGroup(1).receiveSnapshot(&pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64}, func() ([]byte, error) {
+	err := c.getHost(nodeA).GetGroup(1).snapshots.receiveSnapshot(&pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64}, func() ([]byte, error) {
 		<-ctx.Done()
 		return nil, errLinkDown
 	})
@@ -79,7 +80,7 @@ func TestLeaderRetainsEntriesAfterDelayedSnapshot(t *testing.T) {
 	c.appendValues(1, 3, 0)
 	c.truncateAppliedEntries(leader)
 	header := &pb.RaftSnapshotHeader{ToMemberId: uint64(learner)}
-	_, err := leader.captureSnapshot(header)
+	_, err := leader.snapshots.captureSnapshot(header)
 	c.requireNoError(err)
 	c.appendValues(1, 3, 0)
 	leader.update(func() {

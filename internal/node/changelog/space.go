@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -9,66 +10,63 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-// spaceLevel says for which entries a disk has space.
-type spaceLevel int32
+// spaceMonitor follows the free space of a node's disk.
+type spaceMonitor struct {
+	host  *Host
+	level atomic.Int32
+	// erasureBytes is the argument of ReserveSpaceForErasures.
+	erasureBytes atomic.Uint64
+	// mutex keeps an earlier measurement from replacing a later one. It precedes Group.mutex.
+	mutex sync.Mutex
+}
 
-const (
-	spaceForAll    = spaceLevel(ClassBulk)
-	spaceForEdits  = spaceLevel(ClassEdit)
-	spaceForUrgent = spaceLevel(ClassUrgent)
-	// spaceExhausted means that half of the reserve is used. The rest is kept for a majority that needs this node.
-	spaceExhausted = spaceForUrgent + 1
-	// spaceForErasures is spaceExhausted with no free space but that of ReserveSpaceForErasures.
-	spaceForErasures = spaceExhausted + 1
-)
+// spaceLimiter refuses and withholds the entries of a group for which its members have no disk space.
+type spaceLimiter struct {
+	group *Group
+	// isSuspended means that the leader sends this replica no entries.
+	isSuspended bool
+	// refusedSnapshotIndex is the index of the last snapshot for which the disk had no space.
+	refusedSnapshotIndex uint64
+}
 
-func (l spaceLevel) allowsClass(class Class) bool { return min(l, spaceForUrgent) <= spaceLevel(class) }
-
-func (h *Host) getSpaceLevel() spaceLevel { return spaceLevel(h.spaceLevel.Load()) }
+func (m *spaceMonitor) getSpaceLevel() diskspace.Level { return diskspace.Level(m.level.Load()) }
 
 // ReserveSpaceForErasures makes CheckPermissionSpace count the last byteCount of free space as used.
 func (h *Host) ReserveSpaceForErasures(byteCount uint64) {
-	if h.erasureBytes.Swap(byteCount) != byteCount {
-		h.measureDiskSpace()
+	if h.space.erasureBytes.Swap(byteCount) != byteCount {
+		h.space.measureDiskSpace()
 	}
 }
 
 // measureDiskSpace admits all classes on a filesystem that does not report its usage.
-func (h *Host) measureDiskSpace() {
-	h.spaceMutex.Lock()
-	defer h.spaceMutex.Unlock()
-	level := spaceForAll
-	switch usage, err := diskspace.Measure(h.config.FS, h.config.Directory); {
-	case err != nil:
-	case h.erasureBytes.Load() >= max(usage.AvailableBytes, 1):
-		level = spaceForErasures
-	case !usage.AllowsReplication():
-		level = spaceExhausted
-	case !usage.AllowsEdits():
-		level = spaceForUrgent
-	case usage.GetBuildBytes() == 0:
-		level = spaceForEdits
+func (m *spaceMonitor) measureDiskSpace() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	level := diskspace.LevelAll
+	if usage, err := diskspace.Measure(m.host.config.FS, m.host.config.Directory); err == nil {
+		level = usage.GetLevel(m.erasureBytes.Load())
 	}
-	if spaceLevel(h.spaceLevel.Swap(int32(level))) != level {
+	if diskspace.Level(m.level.Swap(int32(level))) != level {
 		// Leaders learn the level from heartbeat responses.
-		h.wakeGroups(func(*Group) bool { return true })
+		m.host.wakeGroups(func(*Group) bool { return true })
 	}
 }
 
 // findSpaceLevel returns false for a member that has been silent for an election timeout.
-func (g *Group) findSpaceLevel(member memberID) (level spaceLevel, isActive bool) {
+func (s *spaceLimiter) findSpaceLevel(member memberID) (level diskspace.Level, isActive bool) {
+	g := s.group
 	if member == g.memberID {
-		return g.host.getSpaceLevel(), true
+		return g.host.space.getSpaceLevel(), true
 	}
 	peer := g.getPeer(member)
-	return peer.space, g.tick-peer.contactTick < electionTicks
+	return peer.health.Space, g.tick-peer.contactTick < g.timing.ElectionTicks
 }
 
-func (g *Group) hasMajorityWithSpace() bool { return g.hasMajorityWithin(spaceForEdits) }
+func (s *spaceLimiter) hasMajorityWithSpace() bool { return s.hasMajorityWithin(diskspace.LevelEdits) }
 
-func (g *Group) hasMajorityWithin(maxLevel spaceLevel) bool {
-	return raftgroup.HasMajority(g.state.Membership, func(voter uint64) bool {
-		level, isActive := g.findSpaceLevel(memberID(voter))
+func (s *spaceLimiter) hasMajorityWithin(maxLevel diskspace.Level) bool {
+	return raftgroup.HasMajority(s.group.state.Membership, func(voter uint64) bool {
+		level, isActive := s.findSpaceLevel(memberID(voter))
 		return isActive && level <= maxLevel
 	})
 }
@@ -76,52 +74,57 @@ func (g *Group) hasMajorityWithin(maxLevel spaceLevel) bool {
 // checkDiskSpace refuses ClassBulk if any active member's disk is too full for it, and ClassEdit only
 // if the others are no majority. The control group is exempt: its entries are small, and dropping a
 // generation frees space.
-func (g *Group) checkDiskSpace(class Class) error {
-	if g.id == ControlGroupID || class == ClassUrgent || class == ClassEdit && g.hasMajorityWithSpace() {
+func (s *spaceLimiter) checkDiskSpace(class Class) error {
+	if s.group.id == ControlGroupID || class == ClassUrgent || class == ClassEdit && s.hasMajorityWithSpace() {
 		return nil
 	}
-	return g.checkSpaceLevels(spaceLevel(class))
+	if class == ClassEdit {
+		return s.checkSpaceLevels(diskspace.LevelEdits)
+	}
+	return s.checkSpaceLevels(diskspace.LevelAll)
 }
 
 // CheckPermissionSpace must precede the proposal of a client's writes in ClassUrgent, except erasures.
 func (g *Group) CheckPermissionSpace() error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isLeader() || g.hasMajorityWithin(spaceExhausted) && g.host.getSpaceLevel() != spaceForErasures {
+	if !g.isLeader() || g.space.hasMajorityWithin(diskspace.LevelExhausted) && g.host.space.getSpaceLevel() != diskspace.LevelErasures {
 		return nil
 	}
-	return g.checkSpaceLevels(spaceExhausted)
+	return g.space.checkSpaceLevels(diskspace.LevelExhausted)
 }
 
 // checkSpaceLevels returns an error if an active member is above maxLevel.
-func (g *Group) checkSpaceLevels(maxLevel spaceLevel) error {
-	for _, member := range raftgroup.ListMembers(g.state.Membership) {
-		if level, isActive := g.findSpaceLevel(memberID(member)); isActive && level > maxLevel {
-			return apierror.New(apierror.Overloaded, "the disk of node %d, which holds group %d, is full", memberID(member).GetNodeID(), g.id)
+func (s *spaceLimiter) checkSpaceLevels(maxLevel diskspace.Level) error {
+	for _, member := range raftgroup.ListMembers(s.group.state.Membership) {
+		if level, isActive := s.findSpaceLevel(memberID(member)); isActive && level > maxLevel {
+			return apierror.New(apierror.Overloaded, "the disk of node %d, which holds group %d, is full", memberID(member).GetNodeID(), s.group.id)
 		}
 	}
 	return nil
 }
 
 // isReplicationSuspended reports whether this leader sends neither entries nor snapshots to peer.
-func (g *Group) isReplicationSuspended(peer *peerState) bool {
-	return peer.space >= spaceExhausted && g.isLeader() && g.id != ControlGroupID &&
-		(g.hasMajorityWithSpace() || peer.space == spaceForErasures && g.hasMajorityWithin(spaceExhausted))
+func (s *spaceLimiter) isReplicationSuspended(peer *peerState) bool {
+	return peer.health.Space >= diskspace.LevelExhausted && s.group.isLeader() && s.group.id != ControlGroupID &&
+		(s.hasMajorityWithSpace() || peer.health.Space == diskspace.LevelErasures && s.hasMajorityWithin(diskspace.LevelExhausted))
 }
 
-func (g *Group) needsRefusedSnapshot() bool { return g.state.CommitIndex < g.refusedSnapshotIndex }
+func (s *spaceLimiter) needsRefusedSnapshot() bool {
+	return s.group.state.CommitIndex < s.refusedSnapshotIndex
+}
 
 // LacksSpace reports whether the disk is too full for replication, or for the snapshot that this replica needs.
 func (g *Group) LacksSpace() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.host.getSpaceLevel() >= spaceExhausted || g.needsRefusedSnapshot()
+	return g.host.space.getSpaceLevel() >= diskspace.LevelExhausted || g.space.needsRefusedSnapshot()
 }
 
 // IsSuspended reports whether this replica receives no entries for lack of disk space: its leader withholds them, or
 // they follow a snapshot that does not fit.
 func (g *Group) IsSuspended() (isSuspended bool) {
-	g.update(func() { isSuspended = (g.isSuspended || g.needsRefusedSnapshot()) && !g.isLeader() })
+	g.update(func() { isSuspended = (g.space.isSuspended || g.space.needsRefusedSnapshot()) && !g.isLeader() })
 	return isSuspended
 }
 
@@ -133,13 +136,14 @@ type SizedStateMachine interface {
 
 // claimRestoreSpace is called as the file of snapshot grows. The restore needs fileBytes again, less what it frees.
 // It must be called without mutex, and releaseRestoreSpace must follow.
-func (g *Group) claimRestoreSpace(snapshot *incomingSnapshot, fileBytes int64) (err error) {
+func (s *spaceLimiter) claimRestoreSpace(snapshot *incomingSnapshot, fileBytes int64) (err error) {
+	g := s.group
 	defer func() {
 		if apierror.HasCode(err, apierror.Overloaded) {
-			g.update(func() { g.refusedSnapshotIndex = snapshot.header.LastIndex })
+			g.update(func() { s.refusedSnapshotIndex = snapshot.header.LastIndex })
 		}
 	}()
-	if !g.host.getSpaceLevel().allowsClass(ClassEdit) {
+	if !g.host.space.getSpaceLevel().AllowsEdits() {
 		return apierror.New(apierror.Overloaded, "the snapshot would use the disk space that is reserved for ClassUrgent")
 	}
 	freedBytes, err := snapshot.measureFreedBytes()
@@ -152,12 +156,13 @@ func (g *Group) claimRestoreSpace(snapshot *incomingSnapshot, fileBytes int64) (
 	return err
 }
 
-func (g *Group) releaseRestoreSpace(snapshot *incomingSnapshot) {
-	g.host.restoreSpace.ReleaseSpace(snapshot.claimedBytes.Swap(0))
+func (s *spaceLimiter) releaseRestoreSpace(snapshot *incomingSnapshot) {
+	s.group.host.restoreSpace.ReleaseSpace(snapshot.claimedBytes.Swap(0))
 }
 
 // measureStoredBytes runs on a goroutine that Close waits for, since the state machine is closed afterwards.
-func (g *Group) measureStoredBytes() (byteCount int64, err error) {
+func (s *spaceLimiter) measureStoredBytes() (byteCount int64, err error) {
+	g := s.group
 	sized, isSized := g.stateMachine.(SizedStateMachine)
 	if !isSized {
 		return 0, nil

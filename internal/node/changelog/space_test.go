@@ -55,7 +55,7 @@ func TestSnapshotIsRefusedUnlessItsRestoreFits(t *testing.T) {
 		// Other snapshots leave 12 MiB above half of the reserve.
 		require.NoError(t, host.restoreSpace.ClaimSpace(160<<20, diskspace.Usage.AllowsReplication))
 		sentBytes := 0
-		err := host.GetGroup(1).receiveSnapshot(&pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64}, func() ([]byte, error) {
+		err := host.GetGroup(1).snapshots.receiveSnapshot(&pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64}, func() ([]byte, error) {
 			if sentBytes += snapshotChunkBytes; sentBytes > snapshotBytes {
 				return nil, errLinkDown
 			}
@@ -84,10 +84,10 @@ func TestReplicaWithoutSpaceForItsSnapshotIsSuspended(t *testing.T) {
 	host := c.getHost(nodeC)
 	full := host.GetGroup(1)
 	availableBytes[nodeC].Store(200 << 20)
-	c.waitUntil("the node is under its reserve", func() bool { return host.getSpaceLevel() == spaceForUrgent })
+	c.waitUntil("the node is under its reserve", func() bool { return host.space.getSpaceLevel() == diskspace.LevelUrgent })
 	refuseSnapshot := func(lastIndex uint64) {
 		header := &pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64, LastIndex: lastIndex}
-		err := full.receiveSnapshot(header, func() ([]byte, error) { return make([]byte, snapshotChunkBytes), nil })
+		err := full.snapshots.receiveSnapshot(header, func() ([]byte, error) { return make([]byte, snapshotChunkBytes), nil })
 		require.True(t, apierror.HasCode(err, apierror.Overloaded), err)
 	}
 	refuseSnapshot(full.GetStatus().CommitIndex + 1)
@@ -130,8 +130,8 @@ func TestPermissionChangesLeaveTheSpaceThatIsReservedForErasures(t *testing.T) {
 	full := c.getHost(nodeC).GetGroup(1).memberID
 	waitForLeaderState("permission changes pass without the full replica", func(leader *Group) (isSuspended bool) {
 		leader.update(func() {
-			leader.wakeAllReplicas()
-			isSuspended = leader.memberID != full && leader.isReplicationSuspended(leader.getPeer(full))
+			leader.quiescence.wakeAllReplicas()
+			isSuspended = leader.memberID != full && leader.space.isReplicationSuspended(leader.getPeer(full))
 		})
 		return isSuspended && leader.CheckPermissionSpace() == nil
 	})
@@ -144,15 +144,17 @@ func TestLeaderWithSpaceOnlyForErasuresRefusesPermissionChangesAndYields(t *test
 		availableBytes[i].Store(reservedBytes)
 	}
 	c.waitUntil("all disks are low", func() bool {
-		return !slices.ContainsFunc([]int{nodeA, nodeB, nodeC}, func(nodeIndex int) bool { return c.getHost(nodeIndex).getSpaceLevel() != spaceExhausted })
+		return !slices.ContainsFunc([]int{nodeA, nodeB, nodeC}, func(nodeIndex int) bool {
+			return c.getHost(nodeIndex).space.getSpaceLevel() != diskspace.LevelExhausted
+		})
 	})
 	fullIndex := c.waitForLeader(1)
 	full := c.getHost(fullIndex).GetGroup(1)
 	full.host.ReserveSpaceForErasures(reservedBytes)
 	c.waitUntil("another voter leads", func() bool {
 		full.WakeReplicas()
-		before, level := full.GetStatus(), full.host.getSpaceLevel()
-		if err, after := full.CheckPermissionSpace(), full.GetStatus(); level == spaceForErasures && before.IsLeader && after.IsLeader && before.Term == after.Term {
+		before, level := full.GetStatus(), full.host.space.getSpaceLevel()
+		if err, after := full.CheckPermissionSpace(), full.GetStatus(); level == diskspace.LevelErasures && before.IsLeader && after.IsLeader && before.Term == after.Term {
 			require.Error(t, err)
 		}
 		return c.waitForLeader(1) != fullIndex

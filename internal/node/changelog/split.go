@@ -50,18 +50,26 @@ type InitialMembers struct {
 	IgnoresPlacement bool
 }
 
+// splitter creates the local replicas of a group's children.
+type splitter struct {
+	group *Group
+	// lastProposedIndex is that of the last entry that ProposeSplit has appended since Group.roleChangeTick, or 0.
+	lastProposedIndex uint64
+}
+
 // GetInitialMembers returns the members of the child of a split that this replica would propose now.
 func (g *Group) GetInitialMembers() InitialMembers {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	initial := InitialMembers{Term: g.state.Term, Voters: g.listInitialVoters()}
+	initial := InitialMembers{Term: g.state.Term, Voters: g.splits.listInitialVoters()}
 	if !g.isDetached() {
 		initial.Learners = g.state.Membership.GetLearners()
 	}
 	return initial
 }
 
-func (g *Group) listInitialVoters() []uint64 {
+func (s *splitter) listInitialVoters() []uint64 {
+	g := s.group
 	if g.isDetached() {
 		return []uint64{uint64(g.memberID)}
 	}
@@ -77,36 +85,26 @@ func (g *Group) listInitialVoters() []uint64 {
 //
 // Splits and membership changes exclude each other, so the majority that commits the entry consists of initial voters.
 func (g *Group) ProposeSplit(ctx context.Context, data []byte, initial InitialMembers) (any, error) {
-	return g.runProposal(ctx, ClassUrgent, func() (*proposal, error) {
-		isCurrent := initial.Term == g.state.Term && (len(initial.Voters) == 0 || slices.Equal(initial.Voters, g.listInitialVoters()))
-		if !isCurrent || !g.isMembershipStable() || !initial.IgnoresPlacement && !g.hasSettledVoters() {
+	return g.proposals.runProposal(ctx, ClassUrgent, func() (*proposal, error) {
+		isCurrent := initial.Term == g.state.Term && (len(initial.Voters) == 0 || slices.Equal(initial.Voters, g.splits.listInitialVoters()))
+		if !isCurrent || !g.placement.isMembershipStable() || !initial.IgnoresPlacement && !g.placement.hasSettledVoters() {
 			return nil, g.newNotReadyError("is changing its voters")
 		}
 		// Applying the entry waits for a sync of the state machine, and reads wait for that.
-		if err := g.checkDiskSpace(ClassEdit); err != nil {
+		if err := g.space.checkDiskSpace(ClassEdit); err != nil {
 			return nil, err
 		}
-		appended, err := g.appendProposal(data, ClassUrgent)
+		appended, err := g.proposals.appendProposal(data, ClassUrgent)
 		if err == nil {
-			g.proposals.lastSplitIndex = appended.id.Index
+			g.splits.lastProposedIndex = appended.id.Index
 		}
 		return appended, err
 	})
 }
 
-// hasSettledVoters reports whether a leader's voters are exactly the placement, with no change in progress.
-func (g *Group) hasSettledVoters() bool {
-	voters := g.state.Membership.Voters
-	return g.isMembershipStable() && len(voters) == len(g.placement.nodes) &&
-		!slices.ContainsFunc(voters, func(voter uint64) bool { return !g.isMemberPlaced(voter) })
-}
-
-// isEmpty is true until the first snapshot of a replica that started without the group's state.
-func (g *Group) isEmpty() bool { return g.state.LastIndex == 0 }
-
 // reserveSnapshot must be called without mutex.
-func (g *Group) reserveSnapshot(stream io.Reader) error {
-	if splitting, canSplit := g.stateMachine.(SplittingStateMachine); canSplit {
+func (s *splitter) reserveSnapshot(stream io.Reader) error {
+	if splitting, canSplit := s.group.stateMachine.(SplittingStateMachine); canSplit {
 		return splitting.ReserveSnapshot(stream)
 	}
 	return nil
@@ -137,8 +135,9 @@ func newSplitParent(id GroupID, state *pb.RaftReplicaState, provenIndex uint64) 
 	return parent
 }
 
-func (g *Group) describeSplitParent() splitParent {
-	if g.proof != nil {
+func (s *splitter) describeSplitParent() splitParent {
+	g := s.group
+	if !g.freshness.isProven() {
 		return newSplitParent(g.id, g.state, math.MaxUint64)
 	}
 	return newSplitParent(g.id, g.state, g.state.ProvenIndex)
@@ -153,7 +152,8 @@ func takeSplits(stateMachine StateMachine) ([]Split, error) {
 
 // createChildren creates the children of the state machine's new splits, and lists them in the membership. It must be called
 // without mutex, and serialized with Apply.
-func (g *Group) createChildren() error {
+func (s *splitter) createChildren() error {
+	g := s.group
 	splits, err := takeSplits(g.stateMachine)
 	if err != nil || len(splits) == 0 {
 		return err
@@ -168,7 +168,7 @@ func (g *Group) createChildren() error {
 		membership.Splits = raftgroup.MergeSplits(membership.Splits, applied)
 		g.state.Membership = membership
 	}
-	parent := g.describeSplitParent()
+	parent := s.describeSplitParent()
 	g.mutex.Unlock()
 	return g.host.createChildren(splits, parent)
 }

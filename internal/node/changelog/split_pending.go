@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -21,22 +19,23 @@ import (
 var errLastCopy = apierror.New(apierror.ReplicaNotReady, "the replica may hold the last copy of a group that was split from it")
 
 // listPendingSplits returns those of splits that list this member as an initial voter, and that it has not applied.
-func (g *Group) listPendingSplits(splits []*pb.RaftSplit) []*pb.RaftSplit {
+func (s *splitter) listPendingSplits(splits []*pb.RaftSplit) []*pb.RaftSplit {
 	return slices.DeleteFunc(slices.Clone(splits), func(split *pb.RaftSplit) bool {
-		return split.Index <= g.appliedIndex || !slices.Contains(split.Voters, uint64(g.memberID))
+		return split.Index <= s.group.appliedIndex || !slices.Contains(split.Voters, uint64(s.group.memberID))
 	})
 }
 
 // applyPendingSplits returns nil once this node has durably created its initial voter of the child of each of splits, which are committed.
 // It must be called without mutex.
-func (g *Group) applyPendingSplits(ctx context.Context, splits []*pb.RaftSplit) error {
+func (s *splitter) applyPendingSplits(ctx context.Context, splits []*pb.RaftSplit) error {
+	g := s.group
 	for {
 		var missedSplits []Split
 		var parent splitParent
 		hasUnappliedEntry := false
 		isRunning := g.update(func() {
-			parent = g.describeSplitParent()
-			for _, split := range g.listPendingSplits(splits) {
+			parent = s.describeSplitParent()
+			for _, split := range s.listPendingSplits(splits) {
 				if g.log.containsIndex(split.Index) && (split.Index <= g.state.CommitIndex || g.log.getTerm(split.Index) == split.Term) {
 					hasUnappliedEntry = true
 					g.commitThrough(split.Index)
@@ -48,64 +47,58 @@ func (g *Group) applyPendingSplits(ctx context.Context, splits []*pb.RaftSplit) 
 		if isRunning && !hasUnappliedEntry {
 			return g.host.createChildren(missedSplits, parent)
 		}
-		if !isRunning || !ctxtime.TrySleep(ctx, g.host.config.TickInterval) {
+		if !isRunning || !ctxtime.TrySleep(ctx, g.timing.TickInterval) {
 			return g.newNotReadyError("has not applied its splits")
 		}
 	}
 }
 
 // hasMissedSplit reports whether the state still includes that of one of splits with an index up to lastIndex.
-func (g *Group) hasMissedSplit(splits []*pb.RaftSplit, lastIndex uint64) bool {
-	return !g.isEmpty() && slices.ContainsFunc(splits, func(split *pb.RaftSplit) bool { return g.appliedIndex < split.Index && split.Index <= lastIndex })
+func (s *splitter) hasMissedSplit(splits []*pb.RaftSplit, lastIndex uint64) bool {
+	return !s.group.isEmpty() && slices.ContainsFunc(splits, func(split *pb.RaftSplit) bool { return s.group.appliedIndex < split.Index && split.Index <= lastIndex })
 }
 
 // prepareToDiscardState applies the pending ones of splits, and returns errLastCopy if a recovery may need the state of one up to lastIndex.
 // It must be called without mutex.
-func (g *Group) prepareToDiscardState(ctx context.Context, splits []*pb.RaftSplit, lastIndex uint64) error {
-	if err := g.applyPendingSplits(ctx, splits); err != nil || g.host.config.MayHoldLastCopy == nil {
+func (s *splitter) prepareToDiscardState(ctx context.Context, splits []*pb.RaftSplit, lastIndex uint64) error {
+	g := s.group
+	if err := s.applyPendingSplits(ctx, splits); err != nil || g.host.config.MayHoldLastCopy == nil {
 		return err
 	}
 	// The attempts also pace a leader that repeats its snapshot.
-	for attempt := range inactiveTicks / electionTicks {
+	for attempt := range g.timing.InactiveTicks / g.timing.ElectionTicks {
 		hasMissedSplit := false
-		if g.update(func() { hasMissedSplit = g.hasMissedSplit(splits, lastIndex) }); !hasMissedSplit || !g.host.config.MayHoldLastCopy(ctx, g.id) {
+		if g.update(func() { hasMissedSplit = s.hasMissedSplit(splits, lastIndex) }); !hasMissedSplit || !g.host.config.MayHoldLastCopy(ctx, g.id) {
 			return nil
 		}
 		if attempt == 1 {
 			g.logger.Warn("keeping an outdated replica", "cause", errLastCopy)
 		}
-		if err := ctxtime.Sleep(ctx, g.host.convertToDuration(electionTicks)); err != nil {
+		if err := ctxtime.Sleep(ctx, g.timing.ConvertToDuration(g.timing.ElectionTicks)); err != nil {
 			return err
 		}
 	}
 	return errLastCopy
 }
 
-// commitThrough tells Raft that the entry of this log at index is committed. Raft takes a commit index only
-// from a leader's message, so this is a heartbeat in the name of the current leader, or of none.
-func (g *Group) commitThrough(index uint64) {
-	if index > g.state.CommitIndex && !g.isLeader() {
-		g.stepRaft(convertToRaftMessage(g.leader, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeat), Term: g.state.Term, Commit: index}))
-	}
-}
-
 // removeAfterPendingSplits deletes this replica, which the committed membership lacks. Until its state may be
 // discarded, it keeps its previous membership, as if it had not heard of the removal.
-func (g *Group) removeAfterPendingSplits(membership *pb.RaftMembership) {
+func (s *splitter) removeAfterPendingSplits(membership *pb.RaftMembership) {
+	g := s.group
 	remove := func() {
 		if !g.isDetached() {
 			g.state.Membership = raftgroup.MergeMemberships(g.state.Membership, membership)
 			g.removeReplica()
 		}
 	}
-	if g.isRemoved = true; len(g.listPendingSplits(membership.Splits)) == 0 && !g.hasMissedSplit(membership.Splits, math.MaxUint64) {
+	if g.isRemoved = true; len(s.listPendingSplits(membership.Splits)) == 0 && !s.hasMissedSplit(membership.Splits, math.MaxUint64) {
 		remove()
 		return
 	}
 	g.host.startGoroutine(func() {
 		var err error = errLastCopy
 		for errors.Is(err, errLastCopy) {
-			err = g.prepareToDiscardState(g.context, membership.Splits, math.MaxUint64)
+			err = s.prepareToDiscardState(g.context, membership.Splits, math.MaxUint64)
 		}
 		if err == nil {
 			g.update(remove)

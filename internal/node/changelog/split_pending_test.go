@@ -56,7 +56,7 @@ func (c *testCluster) stopReplica(nodeIndex int, groupID GroupID) {
 // truncateAppliedEntries discards all entries that a replica has applied, so that a follower needs a snapshot.
 func (c *testCluster) truncateAppliedEntries(group *Group) {
 	index := group.GetStatus().AppliedIndex
-	c.requireNoError(group.syncStateMachine())
+	c.requireNoError(group.applier.syncStateMachine())
 	group.update(func() { group.vacateSegments(0, index) })
 }
 
@@ -70,7 +70,7 @@ func (c *testCluster) moveParent(version uint64, nodeIndexes ...int) {
 			}
 		}
 		if first, _ := c.findReplica(nodeIndexes[0], parentID); first != nil {
-			first.update(func() { hasMoved = first.isLeader() && first.hasSettledVoters() })
+			first.update(func() { hasMoved = first.isLeader() && first.placement.hasSettledVoters() })
 		}
 		return hasMoved
 	})
@@ -120,7 +120,7 @@ func TestRemoveObsoleteReplicaKeepsReplicaWithState(t *testing.T) {
 	host := c.getHost(nodeA)
 	parent := host.GetGroup(parentID)
 	voters := parent.GetInitialMembers().Voters
-	c.requireNoError(parent.applyPendingSplits(t.Context(), []*pb.RaftSplit{{GroupId: uint32(childID), Index: 1 << 20, Voters: voters}}))
+	c.requireNoError(parent.splits.applyPendingSplits(t.Context(), []*pb.RaftSplit{{GroupId: uint32(childID), Index: 1 << 20, Voters: voters}}))
 	grandchild := &pb.RaftMembership{Voters: voters, Ancestors: []uint32{uint32(childID), uint32(parentID)}}
 	if _, err := host.createReplica(0, childID+1, grandchild); !apierror.HasCode(err, apierror.ReplicaNotReady) {
 		t.Fatalf("createReplica returned %v beside an empty ancestor, expected ReplicaNotReady", err)
@@ -167,7 +167,7 @@ func TestInitialVoterIgnoresSplitEntryOfAnotherTerm(t *testing.T) {
 	})
 	parent.update(func() { splitIndex = parent.state.LastIndex })
 	committed := &pb.RaftSplit{GroupId: uint32(childID), Index: splitIndex, Term: initial.Term + 1, Voters: initial.Voters}
-	c.requireNoError(parent.applyPendingSplits(t.Context(), []*pb.RaftSplit{committed}))
+	c.requireNoError(parent.splits.applyPendingSplits(t.Context(), []*pb.RaftSplit{committed}))
 	if status, split := parent.GetStatus(), c.getStatus(leaderIndex, childID); status.CommitIndex >= splitIndex || split.ID != childID || split.AppliedIndex != 0 {
 		t.Fatalf("the parent is %+v and the split %+v, expected entry %d to be uncommitted and an empty split", status, split, splitIndex)
 	}
@@ -184,23 +184,23 @@ func TestSplitAndMembershipChangeExcludeEachOther(t *testing.T) {
 		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
 			return raftpb.MessageType(message.GetProtocol().GetType()) != raftpb.MsgAppResp
 		})
-		leader.update(func() { isStable = leader.canChangeMembership() })
+		leader.update(func() { isStable = leader.placement.canChangeMembership() })
 		return isStable
 	}
 	c.waitUntil("a split is pending", func() bool {
 		return stallCommits() && apierror.HasCode(proposeSplitEntry(leader, leader.GetInitialMembers()), apierror.Unavailable)
 	})
 	leader.update(func() {
-		if leader.canChangeMembership() {
+		if leader.placement.canChangeMembership() {
 			t.Error("the leader would change the membership before it has applied the split")
 		}
 	})
 	c.waitUntil("a membership is pending", func() (isPending bool) {
 		return stallCommits() && leader.update(func() {
-			if isPending = leader.canChangeMembership() && leader.node.BasicStatus().LeadTransferee == 0; isPending {
+			if isPending = leader.placement.canChangeMembership() && leader.node.BasicStatus().LeadTransferee == 0; isPending {
 				next := leader.state.Membership.CloneVT()
 				next.Learners = []uint64{uint64(raftgroup.NewMemberID(1, 1))}
-				leader.proposeMembership(next)
+				leader.placement.proposeMembership(next)
 			}
 		}) && isPending
 	})

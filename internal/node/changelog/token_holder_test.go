@@ -14,7 +14,7 @@ func TestReplicaKeepsItsLogWhileItsTokenHolderIsAway(t *testing.T) {
 	c, acknowledged := startWithUnconfirmedRemoval(t)
 	group, _ := c.findReplica(nodeD, 1)
 	token := &pb.RaftShutdownToken{HolderNodeId: uint64(c.nodes[nodeB].id), Incarnation: uint64(group.host.incarnations.own), Segment: 1}
-	group.update(func() { group.stopWithToken(token, raftgroup.NewMemberID(c.nodes[nodeB].id, 0)) })
+	group.update(func() { group.freshness.stopWithToken(token, raftgroup.NewMemberID(c.nodes[nodeB].id, 0)) })
 	c.requireNoError(group.host.waitUntilDurable(group.host.appendRecords()))
 	c.stopNode(nodeB, nodeD)
 	c.network.filterMessage.Store(nil)
@@ -156,7 +156,7 @@ func TestPlannedStopDuringSplitNeedsNoDeadVoter(t *testing.T) {
 			c.withholdCommitIndex(nodeB)
 			c.waitUntil("the split is committed", c.proposeSplit)
 			parent, _ := c.findReplica(nodeB, parentID)
-			parent.update(func() { parent.isApplyPaused = true })
+			parent.update(func() { parent.applier.isPaused = true })
 			c.network.filterMessage.Store(nil)
 			splitIndex := c.getStatus(nodeC, parentID).AppliedIndex
 			c.waitUntil("B knows of the commit", func() bool { return parent.GetStatus().CommitIndex >= splitIndex })

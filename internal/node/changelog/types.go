@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
+	"github.com/genswitch/genswitch/internal/node/changelog/freshness"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
@@ -15,8 +16,9 @@ import (
 type NodeID = raftgroup.NodeID
 
 type (
-	memberID = raftgroup.MemberID
-	entryID  = raftgroup.EntryID
+	incarnation = freshness.Incarnation
+	memberID    = raftgroup.MemberID
+	entryID     = raftgroup.EntryID
 )
 
 // GroupID identifies a Raft group.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
+	"github.com/genswitch/genswitch/internal/node/changelog/timing"
 )
 
 // Status describes the local replica.
@@ -31,10 +32,7 @@ type Verdict struct {
 // Checker compares the digests of one replica with those that its peers attach to their messages.
 // ResetDigests must precede all other calls. journal/divergence.md has the alternatives.
 type Checker struct {
-	// RetryTicks separates repetitions of a request for digests.
-	RetryTicks int64
-	// SnapshotTimeoutTicks bounds the wait of AllowsSnapshot for one voter.
-	SnapshotTimeoutTicks int64
+	Timing *timing.Timing
 
 	own         digestHistory
 	comparisons map[raftgroup.MemberID]*digestComparison
@@ -112,7 +110,7 @@ func (c *Checker) DescribeDigest(recipient raftgroup.MemberID, expectsReply bool
 
 // PlanRequests returns the voters to ask for their digests, or nil if a recent request covers index.
 func (c *Checker) PlanRequests(status Status, index uint64) (voters []uint64) {
-	if index <= c.requestIndex && status.Tick-c.requestTick < c.RetryTicks {
+	if index <= c.requestIndex && status.Tick-c.requestTick < c.Timing.RetryTicks {
 		return nil
 	}
 	c.requestIndex, c.requestTick = c.own.lastIndex, status.Tick
@@ -157,7 +155,7 @@ func (c *Checker) ConfirmIndex(status Status, index uint64) bool {
 }
 
 // AllowsSnapshot keeps a snapshot at index from making recipient the equal of a leader that has diverged unnoticed. It
-// waits for a third voter, but only for SnapshotTimeoutTicks: if that voter is down, the group needs the snapshot for a quorum.
+// waits for a third voter, but only for an election timeout: if that voter is down, the group needs the snapshot for a quorum.
 func (c *Checker) AllowsSnapshot(status Status, index uint64, recipient raftgroup.MemberID) bool {
 	isAwaited := false
 	for _, voter := range raftgroup.SubtractMembers(status.Membership.GetVoters(), uint64(status.MemberID), uint64(recipient)) {
@@ -165,7 +163,7 @@ func (c *Checker) AllowsSnapshot(status Status, index uint64, recipient raftgrou
 		if comparison.isEqualThrough(index) {
 			return true
 		}
-		isAwaited = comparison.awaitIndex(index, status.Tick, c.SnapshotTimeoutTicks) || isAwaited
+		isAwaited = comparison.awaitIndex(index, status.Tick, c.Timing.ElectionTicks) || isAwaited
 	}
 	return !isAwaited
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
+	"github.com/genswitch/genswitch/internal/node/changelog/timing"
 )
 
 // No clock chooses the indexes, so one that was ahead cannot stop the comparisons.
@@ -28,7 +29,7 @@ const appliedIndex, equalDigest, otherDigest = 10, 7, 8
 type peerDigests = map[raftgroup.MemberID]*pb.RaftDigest
 
 func newChecker(peers peerDigests) *Checker {
-	checker := &Checker{RetryTicks: 4, SnapshotTimeoutTicks: 16}
+	checker := &Checker{Timing: timing.NewDefault()}
 	checker.ResetDigests(appliedIndex-1, equalDigest)
 	checker.AddDigests(1, func(int) uint64 { return equalDigest })
 	for peer, digest := range peers {
@@ -81,6 +82,6 @@ func TestSnapshotWaitsForThirdVoterOnlyUntilTimeout(t *testing.T) {
 	status := Status{MemberID: 1, Membership: &pb.RaftMembership{Voters: []uint64{1, 2, 3}}}
 	require.True(t, checker.AllowsSnapshot(status, appliedIndex, 3))
 	require.False(t, checker.AllowsSnapshot(status, appliedIndex, 2))
-	status.Tick = checker.SnapshotTimeoutTicks
+	status.Tick = checker.Timing.ElectionTicks
 	require.True(t, checker.AllowsSnapshot(status, appliedIndex, 2))
 }

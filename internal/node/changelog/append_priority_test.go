@@ -17,11 +17,11 @@ func TestNewLargeEntryAvoidsControlLane(t *testing.T) {
 		var err error
 		var hasAppendLane bool
 		group.update(func() {
-			_, err = group.appendProposal(encodeValue(0, largeAppendBytes), ClassEdit)
+			_, err = group.proposals.appendProposal(encodeValue(0, largeAppendBytes), ClassEdit)
 			group.processReady()
 			messenger.mutex.Lock()
 			defer messenger.mutex.Unlock()
-			hasAppendLane = messenger.links[linkKey{follower, appendLane}] != nil
+			hasAppendLane = messenger.links[linkKey{follower, lowPriority}] != nil
 		})
 		require.NoError(t, err)
 		require.True(t, hasAppendLane)
