@@ -43,7 +43,7 @@ func compareWithStore(t *testing.T, writer *storetest.Writer, home, documents *c
 	for index := range 4 {
 		user := fmt.Sprint("u", index)
 		subject, expectsStale := view.NewSubject(home.GetView(org).GetPrincipals(user)), false
-		if home == documents {
+		if home == documents && index%2 == 0 {
 			subject = view.ResolveUser(user)
 		}
 		isHeld, mayBeHeld := resolvePrincipals(memberships, user, false), resolvePrincipals(memberships, user, true)
