@@ -17,7 +17,7 @@ import (
 const (
 	maxPageLineCount = 4096
 	// A page ends with the register that brings its size, with compressed texts, past maxPageBytes.
-	maxPageBytes = 2 << 20
+	maxPageBytes = 1 << 20
 	// It also ends with the line that brings its JSON past maxPageJSONBytes, since a text can expand a thousandfold.
 	maxPageJSONBytes = 8 << 20
 )

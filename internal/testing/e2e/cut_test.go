@@ -44,7 +44,10 @@ func (f *fixture) runLoops(writerCount int, write func(writerIndex int, number i
 // Each writer sends one request at a time, and write number N has version N and goes to a register that depends on N.
 func TestBackupIsPrefixOfEachClientsWritesUnderLeaderChangesAndSplits(t *testing.T) {
 	const seed, writerCount, registerCount = 1, 4, 16
-	f := startParallelFixture(t, localcluster.Config{PartitionCount: 3, SplitOrgs: map[string]int{"acme": 3}})
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, PartitionCount: 3, SplitOrgs: map[string]int{"acme": 3}})
+	// The export's records reach one node later than the others, so writes fit between them.
+	f.setFaults(f.Routers[1:], fault.Plan{Links: map[string]fault.Link{f.Nodes[0].Address: {Send: fault.Direction{Delay: 30 * time.Millisecond}}}})
+	writers := connectFixture(t, f.GetRouterURLs()[:1], f.Token)
 	getWrite := func(writerIndex int, number int64) client.Operation {
 		register := rand.NewPCG(seed, uint64(number)).Uint64() % registerCount
 		name := fmt.Sprintf("%d-%d", writerIndex, register)
@@ -56,7 +59,7 @@ func TestBackupIsPrefixOfEachClientsWritesUnderLeaderChangesAndSplits(t *testing
 	var acknowledgedCounts [writerCount]atomic.Int64
 	defer f.runLoops(writerCount, func(writerIndex int, number int64) error {
 		defer acknowledgedCounts[writerIndex].Store(number)
-		return f.newOrganization("acme").sendOperations(getWrite(writerIndex, number))
+		return writers.newOrganization("acme").sendOperations(getWrite(writerIndex, number))
 	})()
 
 	var exportCount atomic.Int64
@@ -68,7 +71,7 @@ func TestBackupIsPrefixOfEachClientsWritesUnderLeaderChangesAndSplits(t *testing
 			writeCounts[index] = acknowledgedCounts[index].Load()
 		}
 		var output bytes.Buffer
-		summary, err := transfer.Export(f.ctx, f.api, &output, options)
+		summary, err := transfer.Export(f.ctx, f.routerClients[1], &output, options)
 		assert.NoError(t, err)
 		options.After = summary.Position
 		for line := range bytes.Lines(output.Bytes()) {
@@ -93,7 +96,7 @@ func TestBackupIsPrefixOfEachClientsWritesUnderLeaderChangesAndSplits(t *testing
 
 	random := rand.New(rand.NewPCG(seed, 0))
 	for round := range 4 {
-		node, targetCount := f.Nodes[random.IntN(len(f.Nodes))], exportCount.Load()+5
+		node, targetCount := f.Nodes[random.IntN(len(f.Nodes))], exportCount.Load()+3
 		require.NoError(t, []func() error{node.Kill, node.Terminate}[round%2]())
 		f.restartProcesses(node)
 		f.waitUntilHealthy()
