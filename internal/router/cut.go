@@ -3,6 +3,8 @@ package router
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"net"
 	"net/http"
 
 	"github.com/genswitch/genswitch/api"
@@ -44,5 +46,20 @@ func handleReadCutPage(s *server, ctx context.Context, x *exchange) (response, e
 		return response{}, err
 	}
 	page, err := cut.NewCoordinator(s.getFeedCluster()).ReadPage(ctx, org, x.query.Get("cursor"), x.ticket.ReserveBytes)
-	return response{body: page, isStreamed: true}, err
+	if err != nil {
+		return response{}, err
+	}
+	return response{body: encodeCutPage(page), isStreamed: true}, nil
+}
+
+// encodeCutPage avoids an encoder, which would parse each line again. A cursor needs no escapes.
+func encodeCutPage(page *api.CutPage) *net.Buffers {
+	encoded := net.Buffers{[]byte(`{"lines":[`)}
+	for index, line := range page.Lines {
+		if index > 0 {
+			encoded = append(encoded, []byte(","))
+		}
+		encoded = append(encoded, line)
+	}
+	return new(append(encoded, fmt.Appendf(nil, `],"next":"%s","done":%t,"expired":%t}`, page.Next, page.Done, page.Expired)))
 }

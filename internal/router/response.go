@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -26,7 +28,7 @@ const (
 type response struct {
 	// status defaults to 200.
 	status int
-	// body is encoded as JSON, unless it is nil.
+	// body is encoded as JSON, unless it is nil, or streamed and a *net.Buffers of JSON.
 	body any
 	// isStreamed is for a body whose JSON can be much larger than its value.
 	isStreamed bool
@@ -102,10 +104,7 @@ func (x *exchange) writeResponse(result response) error {
 		x.writeHeader(result)
 		return x.sendBody(func() error {
 			buffered := bufio.NewWriterSize(x, streamBufferBytes)
-			if err := json.MarshalWrite(buffered, result.body, encodeOptions); err != nil {
-				return err
-			}
-			return cmp.Or(buffered.WriteByte('\n'), buffered.Flush())
+			return cmp.Or(writeStreamedBody(buffered, result.body), buffered.WriteByte('\n'), buffered.Flush())
 		})
 	}
 	buffer := responseBuffers.Get().(*bytes.Buffer)
@@ -129,6 +128,14 @@ func (x *exchange) writeResponse(result response) error {
 		_, err := x.Write(buffer.Bytes())
 		return err
 	})
+}
+
+func writeStreamedBody(output io.Writer, body any) error {
+	if encoded, isEncoded := body.(*net.Buffers); isEncoded {
+		_, err := encoded.WriteTo(output)
+		return err
+	}
+	return json.MarshalWrite(output, body, encodeOptions)
 }
 
 func (x *exchange) writeHeader(result response) {

@@ -45,8 +45,10 @@ func (f *fixture) runLoops(writerCount int, write func(writerIndex int, number i
 func TestBackupIsPrefixOfEachClientsWritesUnderLeaderChangesAndSplits(t *testing.T) {
 	const seed, writerCount, registerCount = 1, 4, 16
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, PartitionCount: 3, SplitOrgs: map[string]int{"acme": 3}})
-	// The export's records reach one node later than the others, so writes fit between them.
-	f.setFaults(f.Routers[1:], fault.Plan{Links: map[string]fault.Link{f.Nodes[0].Address: {Send: fault.Direction{Delay: 30 * time.Millisecond}}}})
+	// The export's records reach the nodes at different times, so writes fit between them.
+	f.setFaults(f.Routers[1:], fault.Plan{Links: map[string]fault.Link{
+		f.Nodes[0].Address: {Send: fault.Direction{Delay: 40 * time.Millisecond}}, f.Nodes[1].Address: {Send: fault.Direction{Delay: 80 * time.Millisecond}},
+	}})
 	writers := connectFixture(t, f.GetRouterURLs()[:1], f.Token)
 	getWrite := func(writerIndex int, number int64) client.Operation {
 		register := rand.NewPCG(seed, uint64(number)).Uint64() % registerCount
