@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -24,7 +25,8 @@ func (p Planner) SelectHistory(reports []*pb.RaftReplicaReport) (kept, discarded
 		if !slices.ContainsFunc(reports, func(other *pb.RaftReplicaReport) bool { return getHistory(report).IsRestoredFrom(getHistory(other)) }) {
 			originality = 1
 		}
-		return []uint64{preference, report.Membership.Recovery.GetNumber(), originality, report.CommitIndex}
+		// In a tie, a membership that is ahead of the log is from a history whose entries the replica lacks.
+		return []uint64{preference, report.Membership.Recovery.GetNumber(), originality, report.CommitIndex, math.MaxUint64 - report.Membership.Index}
 	}
 	compareRanks := func(a, b *pb.RaftReplicaReport) int { return slices.Compare(computeRank(b), computeRank(a)) }
 	for _, report := range slices.SortedStableFunc(slices.Values(reports), compareRanks) {

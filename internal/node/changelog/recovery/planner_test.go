@@ -78,6 +78,7 @@ func TestSelectHistoryDiscardsOnlyReplicasThatConflictWithChosenOne(t *testing.T
 		"that of a later recovery":          {reports: []*report{recovered, original}, discarded: []*report{original}},
 		"the longer one, if both rebooted":  {reports: []*report{restored, newReport(4, rebootedTerm, 95, jumpTo(rebootedTerm))}, discarded: []*report{restored}},
 		"an uncommitted entry of the other": {reports: []*report{restored, withRestoredTail, original}, discarded: []*report{restored, withRestoredTail}},
+		"equal commit indexes":              {reports: []*report{withOriginalMembership, newReport(1, 4, 10)}, discarded: []*report{withOriginalMembership}},
 		"a membership without its entries":  {reports: []*report{restored, withOriginalMembership}, discarded: []*report{withOriginalMembership}},
 	} {
 		kept, discarded := Planner{PreferredNode: test.preferredNode}.SelectHistory(test.reports)
