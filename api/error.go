@@ -23,6 +23,7 @@ const (
 	CodeNoRollbackTarget     = "no_rollback_target"
 	CodeEpochConflict        = "epoch_conflict"
 	CodePreconditionRequired = "precondition_required"
+	CodeUpgradeBlocked       = "upgrade_blocked"
 	CodeInsufficientDisk     = "insufficient_disk"
 	CodeUnknownDescendants   = "unknown_descendants"
 	CodeRestoreConflict      = "restore_conflict"

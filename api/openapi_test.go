@@ -32,6 +32,7 @@ var bodyTypes = map[string]any{
 	"RestoreList": RestoreList{}, "CreateRestore": CreateRestoreRequest{}, "CommitUpload": CommitUploadRequest{},
 	"BeginCut": BeginCutRequest{}, "Cut": Cut{}, "AdvanceCut": AdvanceCutRequest{}, "CutPage": CutPage{},
 	"BeginRepair": BeginRepairRequest{}, "CompleteRepair": CompleteRepairRequest{}, "RepairList": RepairList{},
+	"UpgradeStatus": UpgradeStatus{}, "FinalizeUpgrade": FinalizeUpgradeRequest{},
 	"Drain": Drain{}, "Cluster": Cluster{}, "Split": SplitRequest{}, "OrgPartitions": OrgPartitions{},
 	"Document": struct {
 		ID string `json:"id"`

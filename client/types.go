@@ -105,6 +105,7 @@ const (
 	CodeNoRollbackTarget     = api.CodeNoRollbackTarget
 	CodeEpochConflict        = api.CodeEpochConflict
 	CodePreconditionRequired = api.CodePreconditionRequired
+	CodeUpgradeBlocked       = api.CodeUpgradeBlocked
 	CodeInsufficientDisk     = api.CodeInsufficientDisk
 	CodeUnknownDescendants   = api.CodeUnknownDescendants
 	CodeRestoreConflict      = api.CodeRestoreConflict

@@ -60,6 +60,7 @@ func newRootCommand() *cobra.Command {
 		newOrgCommand(),
 		newRepairCommand(),
 		newClusterCommand(),
+		newUpgradeCommand(),
 		newTokenCommand(),
 		newImportCommand(),
 		newExportCommand(),

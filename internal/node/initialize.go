@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/control"
 )
 
@@ -110,6 +111,9 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 		if created, err = control.BuildFirstMap(nodes, layout); err != nil {
 			return err
 		}
+		if created.Configuration.ClusterVersion, err = chooseClusterVersion(ctx, pool, addresses); err != nil {
+			return err
+		}
 		return cmp.Or(distributeFirstMap(ctx, pool, created), errors.New("the nodes are starting their groups"))
 	})
 	if err := cmp.Or(err, refusal); err != nil {
@@ -159,6 +163,18 @@ func identifyNodes(ctx context.Context, pool *transport.Pool, addresses []string
 		}
 	}
 	return nodes, nil
+}
+
+// chooseClusterVersion returns the highest version that this binary and all nodes at addresses support.
+func chooseClusterVersion(ctx context.Context, pool *transport.Pool, addresses []string) (uint32, error) {
+	answers, err := callEachAddress(addresses, func(address string) (*pb.DescribeVersionsResponse, error) {
+		return clustermap.DescribeVersions(ctx, pool, transport.Target{Address: address})
+	})
+	highest := uint32(version.Current.GetRange().Max)
+	for _, answer := range answers {
+		highest = min(highest, answer.GetSupported().GetMax())
+	}
+	return highest, err
 }
 
 // distributeFirstMap offers the map to the node with the least ID before any other. That node

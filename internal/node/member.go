@@ -74,7 +74,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	replicas, err := replica.Open(replica.Config{
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(replicasName),
-		Pool: p.pool, ResolveAddress: p.resolveAddress, GetMap: p.watcher.GetMap,
+		Versions: p.Versions, Pool: p.pool, ResolveAddress: p.resolveAddress, GetMap: p.watcher.GetMap,
 		NodeID: changelog.NodeID(m.id), DialNode: p.dialNode, GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger,
 		ResultCacheBytes: p.ResultCacheBytes, PurgeLog: m.purgeLog, Pressure: m.pressure,
 	})

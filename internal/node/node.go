@@ -20,6 +20,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
@@ -60,6 +61,8 @@ type Config struct {
 	Join        []string
 	Credentials *transport.Credentials
 	Logger      *slog.Logger
+	// Versions defaults to version.Current.
+	Versions *version.Support
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -83,6 +86,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
+	config.Versions = cmp.Or(config.Versions, version.Current)
 	directory, err := openDataDirectory(fault.WrapFilesystem(cmp.Or(config.FS, vfs.Default)), config.DataDirectory, config.Logger)
 	if err != nil {
 		return err
@@ -93,6 +97,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		queryMetrics: query.NewMetrics(config.Metrics)}
 	defer p.pool.Close()
 	p.pool.MarkAsNode()
+	p.pool.SetSupportedVersions(config.Versions.GetRange())
 	p.watcher = clustermap.NewWatcher(p.pool, config.Join, config.Logger)
 	p.dispatcher = dispatch.New(p.pool, p.watcher.GetMap)
 	defer p.dispatcher.Close()

@@ -53,6 +53,11 @@ func (m *member) DescribeNode(ctx context.Context, request *pb.DescribeNodeReque
 	return response, nil
 }
 
+// DescribeVersions implements pb.NodeServer.
+func (m *member) DescribeVersions(context.Context, *pb.DescribeVersionsRequest) (*pb.DescribeVersionsResponse, error) {
+	return &pb.DescribeVersionsResponse{Supported: m.Versions.GetRange().Encode(), Clients: m.pool.ListClients()}, nil
+}
+
 // Bootstrap implements pb.NodeServer. followMap creates the groups.
 func (m *member) Bootstrap(_ context.Context, request *pb.BootstrapRequest) (*pb.BootstrapResponse, error) {
 	if request.IsFromRouter && clustermap.IsRefusedFromRouter(request.Map, m.getEncodedMap(), m.id) {

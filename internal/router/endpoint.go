@@ -88,6 +88,8 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: documentPattern + "/explain", access: accessOrgAdmin, class: classExport, handle: (*server).handleExplain, maxBodyBytes: maxSearchBodyBytes},
 	{method: "GET", pattern: "/v1/route", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetRoute},
 	{method: "GET", pattern: "/v1/cluster", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetCluster},
+	{method: "GET", pattern: "/v1/upgrade", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetUpgradeStatus},
+	{method: "POST", pattern: "/v1/upgrade/finalize", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleFinalizeUpgrade, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
 	{method: "POST", pattern: drainPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDrain},
 	{method: "DELETE", pattern: drainPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDrain},
 	{method: "POST", pattern: "/v1/orgs/{org}/split", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleSplit, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},

@@ -58,6 +58,7 @@ var statusByCode = map[apierror.Code]int{
 	apierror.NoRollbackTarget:     http.StatusConflict,
 	apierror.EpochConflict:        http.StatusConflict,
 	apierror.PreconditionRequired: http.StatusPreconditionRequired,
+	apierror.UpgradeBlocked:       http.StatusConflict,
 	apierror.InsufficientDisk:     http.StatusConflict,
 	apierror.UnknownDescendants:   http.StatusConflict,
 	apierror.RestoreConflict:      http.StatusConflict,

@@ -33,6 +33,7 @@ const (
 	NoRollbackTarget     Code = "no_rollback_target"
 	EpochConflict        Code = "epoch_conflict"
 	PreconditionRequired Code = "precondition_required"
+	UpgradeBlocked       Code = "upgrade_blocked"
 	InsufficientDisk     Code = "insufficient_disk"
 	UnknownDescendants   Code = "unknown_descendants"
 	RestoreConflict      Code = "restore_conflict"

@@ -91,11 +91,12 @@ func (x *UnitID) GetPieceCount() uint32 {
 }
 
 type ClaimUnitRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId  uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	GenerationId uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
-	Unit         *UnitID                `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
-	NodeId       uint64                 `protobuf:"fixed64,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId    uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	GenerationId   uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	GenerationUuid []byte                 `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
+	Unit           *UnitID                `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
+	NodeId         uint64                 `protobuf:"fixed64,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// A builder from which the caller could not copy the unit, or 0.
 	FailedNodeId  uint64 `protobuf:"fixed64,5,opt,name=failed_node_id,json=failedNodeId,proto3" json:"failed_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -144,6 +145,13 @@ func (x *ClaimUnitRequest) GetGenerationId() uint64 {
 		return x.GenerationId
 	}
 	return 0
+}
+
+func (x *ClaimUnitRequest) GetGenerationUuid() []byte {
+	if x != nil {
+		return x.GenerationUuid
+	}
+	return nil
 }
 
 func (x *ClaimUnitRequest) GetUnit() *UnitID {
@@ -213,9 +221,10 @@ func (x *ClaimUnitResponse) GetBuilderNodeId() uint64 {
 
 // The request of a download. The response is one segment file, or for orgs several, each in HTTP's chunked coding.
 type CopySegmentsRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId  uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	GenerationId uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId    uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	GenerationId   uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	GenerationUuid []byte                 `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
 	// If set, the unit's file, as soon as it is built. Otherwise all segments of orgs.
 	Unit *UnitID  `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
 	Orgs []string `protobuf:"bytes,4,rep,name=orgs,proto3" json:"orgs,omitempty"`
@@ -269,6 +278,13 @@ func (x *CopySegmentsRequest) GetGenerationId() uint64 {
 		return x.GenerationId
 	}
 	return 0
+}
+
+func (x *CopySegmentsRequest) GetGenerationUuid() []byte {
+	if x != nil {
+		return x.GenerationUuid
+	}
+	return nil
 }
 
 func (x *CopySegmentsRequest) GetUnit() *UnitID {
@@ -733,18 +749,20 @@ const file_build_proto_rawDesc = "" +
 	"\torg_count\x18\x02 \x01(\rR\borgCount\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\rR\x05piece\x12\x1f\n" +
 	"\vpiece_count\x18\x04 \x01(\rR\n" +
-	"pieceCount\"\xc3\x01\n" +
+	"pieceCount\"\xec\x01\n" +
 	"\x10ClaimUnitRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
-	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12(\n" +
+	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
+	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\x12(\n" +
 	"\x04unit\x18\x03 \x01(\v2\x14.genswitch.v1.UnitIDR\x04unit\x12\x17\n" +
 	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\x12$\n" +
 	"\x0efailed_node_id\x18\x05 \x01(\x06R\ffailedNodeId\";\n" +
 	"\x11ClaimUnitResponse\x12&\n" +
-	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\xe7\x01\n" +
+	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\x90\x02\n" +
 	"\x13CopySegmentsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
-	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12(\n" +
+	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
+	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\x12(\n" +
 	"\x04unit\x18\x03 \x01(\v2\x14.genswitch.v1.UnitIDR\x04unit\x12\x12\n" +
 	"\x04orgs\x18\x04 \x03(\tR\x04orgs\x121\n" +
 	"\x05round\x18\n" +

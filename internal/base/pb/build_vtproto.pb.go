@@ -50,6 +50,11 @@ func (m *ClaimUnitRequest) CloneVT() *ClaimUnitRequest {
 	r.Unit = m.Unit.CloneVT()
 	r.NodeId = m.NodeId
 	r.FailedNodeId = m.FailedNodeId
+	if rhs := m.GenerationUuid; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.GenerationUuid = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -88,6 +93,11 @@ func (m *CopySegmentsRequest) CloneVT() *CopySegmentsRequest {
 	r.Unit = m.Unit.CloneVT()
 	r.Round = m.Round.CloneVT()
 	r.NodeId = m.NodeId
+	if rhs := m.GenerationUuid; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.GenerationUuid = tmpBytes
+	}
 	if rhs := m.Orgs; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -315,6 +325,9 @@ func (this *ClaimUnitRequest) EqualVT(that *ClaimUnitRequest) bool {
 	if this.FailedNodeId != that.FailedNodeId {
 		return false
 	}
+	if string(this.GenerationUuid) != string(that.GenerationUuid) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -372,6 +385,9 @@ func (this *CopySegmentsRequest) EqualVT(that *CopySegmentsRequest) bool {
 		return false
 	}
 	if this.NodeId != that.NodeId {
+		return false
+	}
+	if string(this.GenerationUuid) != string(that.GenerationUuid) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -690,6 +706,15 @@ func (m *ClaimUnitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GenerationUuid) > 0 {
+		i -= len(m.GenerationUuid)
+		copy(dAtA[i:], m.GenerationUuid)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GenerationUuid)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.FailedNodeId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FailedNodeId))
@@ -793,6 +818,15 @@ func (m *CopySegmentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.GenerationUuid) > 0 {
+		i -= len(m.GenerationUuid)
+		copy(dAtA[i:], m.GenerationUuid)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GenerationUuid)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.NodeId != 0 {
 		i -= 8
@@ -1280,6 +1314,10 @@ func (m *ClaimUnitRequest) SizeVT() (n int) {
 	if m.FailedNodeId != 0 {
 		n += 9
 	}
+	l = len(m.GenerationUuid)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1325,6 +1363,10 @@ func (m *CopySegmentsRequest) SizeVT() (n int) {
 	}
 	if m.NodeId != 0 {
 		n += 9
+	}
+	l = len(m.GenerationUuid)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1728,6 +1770,40 @@ func (m *ClaimUnitRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailedNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationUuid", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GenerationUuid = append(m.GenerationUuid[:0], dAtA[iNdEx:postIndex]...)
+			if m.GenerationUuid == nil {
+				m.GenerationUuid = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1992,6 +2068,40 @@ func (m *CopySegmentsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationUuid", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GenerationUuid = append(m.GenerationUuid[:0], dAtA[iNdEx:postIndex]...)
+			if m.GenerationUuid == nil {
+				m.GenerationUuid = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3863,7 +3863,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\fgenswitch.v1\x1a\x0fchangelog.proto\x1a\rcommand.proto\x1a\n" +
-	"data.proto\x1a\frecord.proto\x1a\rrestore.proto\x1a\x13restore_calls.proto\x1a\vtoken.proto\"\xbd\x01\n" +
+	"data.proto\x1a\frecord.proto\x1a\rrestore.proto\x1a\x13restore_calls.proto\x1a\vtoken.proto\x1a\rversion.proto\"\xbd\x01\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4186,17 +4186,18 @@ const file_control_proto_rawDesc = "" +
 	"\fneeds_new_id\x18\x03 \x01(\bR\n" +
 	"needsNewId\"@\n" +
 	"\x15FinishRecoveryRequest\x12'\n" +
-	"\x0frecovery_number\x18\x01 \x01(\x04R\x0erecoveryNumber2\xec\x03\n" +
+	"\x0frecovery_number\x18\x01 \x01(\x04R\x0erecoveryNumber2\xcf\x04\n" +
 	"\x04Node\x12I\n" +
 	"\bWatchMap\x12\x1d.genswitch.v1.WatchMapRequest\x1a\x1e.genswitch.v1.WatchMapResponse\x12U\n" +
 	"\fDescribeNode\x12!.genswitch.v1.DescribeNodeRequest\x1a\".genswitch.v1.DescribeNodeResponse\x12L\n" +
 	"\tCheckNode\x12\x1e.genswitch.v1.CheckNodeRequest\x1a\x1f.genswitch.v1.CheckNodeResponse\x12L\n" +
 	"\tBootstrap\x12\x1e.genswitch.v1.BootstrapRequest\x1a\x1f.genswitch.v1.BootstrapResponse\x12R\n" +
 	"\vInspectNode\x12 .genswitch.v1.InspectNodeRequest\x1a!.genswitch.v1.InspectNodeResponse\x12R\n" +
-	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\xaf\x01\n" +
+	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse\x12a\n" +
+	"\x10DescribeVersions\x12%.genswitch.v1.DescribeVersionsRequest\x1a&.genswitch.v1.DescribeVersionsResponse2\xaf\x01\n" +
 	"\x05Batch\x12R\n" +
 	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
-	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xa1\r\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xcf\x0e\n" +
 	"\aControl\x12R\n" +
 	"\vGetSequence\x12 .genswitch.v1.GetSequenceRequest\x1a!.genswitch.v1.GetSequenceResponse\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
@@ -4215,7 +4216,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0eFinishRecovery\x12#.genswitch.v1.FinishRecoveryRequest\x1a\x18.genswitch.v1.ClusterMap\x12B\n" +
 	"\fSupersedeMap\x12\x18.genswitch.v1.ClusterMap\x1a\x18.genswitch.v1.ClusterMap\x12J\n" +
 	"\rChangeRestore\x12\".genswitch.v1.ChangeRestoreRequest\x1a\x15.genswitch.v1.Restore\x12U\n" +
-	"\fListRestores\x12!.genswitch.v1.ListRestoresRequest\x1a\".genswitch.v1.ListRestoresResponse\x12C\n" +
+	"\fListRestores\x12!.genswitch.v1.ListRestoresRequest\x1a\".genswitch.v1.ListRestoresResponse\x12V\n" +
+	"\x10GetUpgradeStatus\x12%.genswitch.v1.GetUpgradeStatusRequest\x1a\x1b.genswitch.v1.UpgradeStatus\x12T\n" +
+	"\x0fFinalizeUpgrade\x12$.genswitch.v1.FinalizeUpgradeRequest\x1a\x1b.genswitch.v1.UpgradeStatus\x12C\n" +
 	"\vCreateToken\x12\x19.genswitch.v1.TokenRecord\x1a\x19.genswitch.v1.TokenRecord\x12O\n" +
 	"\n" +
 	"ListTokens\x12\x1f.genswitch.v1.ListTokensRequest\x1a .genswitch.v1.ListTokensResponse\x12R\n" +
@@ -4312,15 +4315,20 @@ var file_control_proto_goTypes = []any{
 	(*VerifyResponse)(nil),             // 74: genswitch.v1.VerifyResponse
 	(*RaftMembership)(nil),             // 75: genswitch.v1.RaftMembership
 	(*AppendResponse)(nil),             // 76: genswitch.v1.AppendResponse
-	(*GetSequenceRequest)(nil),         // 77: genswitch.v1.GetSequenceRequest
-	(*ChangeRestoreRequest)(nil),       // 78: genswitch.v1.ChangeRestoreRequest
-	(*ListRestoresRequest)(nil),        // 79: genswitch.v1.ListRestoresRequest
-	(*ListTokensRequest)(nil),          // 80: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),         // 81: genswitch.v1.RevokeTokenRequest
-	(*GetSequenceResponse)(nil),        // 82: genswitch.v1.GetSequenceResponse
-	(*ListRestoresResponse)(nil),       // 83: genswitch.v1.ListRestoresResponse
-	(*ListTokensResponse)(nil),         // 84: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),        // 85: genswitch.v1.RevokeTokenResponse
+	(*DescribeVersionsRequest)(nil),    // 77: genswitch.v1.DescribeVersionsRequest
+	(*GetSequenceRequest)(nil),         // 78: genswitch.v1.GetSequenceRequest
+	(*ChangeRestoreRequest)(nil),       // 79: genswitch.v1.ChangeRestoreRequest
+	(*ListRestoresRequest)(nil),        // 80: genswitch.v1.ListRestoresRequest
+	(*GetUpgradeStatusRequest)(nil),    // 81: genswitch.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),     // 82: genswitch.v1.FinalizeUpgradeRequest
+	(*ListTokensRequest)(nil),          // 83: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),         // 84: genswitch.v1.RevokeTokenRequest
+	(*DescribeVersionsResponse)(nil),   // 85: genswitch.v1.DescribeVersionsResponse
+	(*GetSequenceResponse)(nil),        // 86: genswitch.v1.GetSequenceResponse
+	(*ListRestoresResponse)(nil),       // 87: genswitch.v1.ListRestoresResponse
+	(*UpgradeStatus)(nil),              // 88: genswitch.v1.UpgradeStatus
+	(*ListTokensResponse)(nil),         // 89: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),        // 90: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -4395,60 +4403,66 @@ var file_control_proto_depIdxs = []int32{
 	19, // 69: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
 	21, // 70: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
 	24, // 71: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	45, // 72: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47, // 73: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	77, // 74: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	28, // 75: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	30, // 76: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	32, // 77: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	33, // 78: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	34, // 79: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	36, // 80: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37, // 81: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40, // 82: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41, // 83: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42, // 84: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52, // 85: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50, // 86: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53, // 87: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 88: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,  // 89: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	78, // 90: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
-	79, // 91: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
-	63, // 92: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	80, // 93: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	81, // 94: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 95: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 96: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 97: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20, // 98: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22, // 99: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	25, // 100: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	46, // 101: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49, // 102: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	82, // 103: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	29, // 104: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	31, // 105: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	27, // 106: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	27, // 107: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	35, // 108: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	70, // 109: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39, // 110: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44, // 111: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44, // 112: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43, // 113: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 114: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51, // 115: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 116: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 117: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,  // 118: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	62, // 119: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
-	83, // 120: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
-	63, // 121: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	84, // 122: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	85, // 123: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	95, // [95:124] is the sub-list for method output_type
-	66, // [66:95] is the sub-list for method input_type
+	77, // 72: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
+	45, // 73: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47, // 74: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	78, // 75: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	28, // 76: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	30, // 77: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	32, // 78: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	33, // 79: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	34, // 80: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	36, // 81: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37, // 82: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40, // 83: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41, // 84: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42, // 85: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52, // 86: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50, // 87: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53, // 88: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 89: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,  // 90: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	79, // 91: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
+	80, // 92: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
+	81, // 93: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
+	82, // 94: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
+	63, // 95: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	83, // 96: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	84, // 97: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 98: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 99: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 100: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20, // 101: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22, // 102: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	25, // 103: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	85, // 104: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
+	46, // 105: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49, // 106: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	86, // 107: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	29, // 108: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	31, // 109: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	27, // 110: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	27, // 111: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	35, // 112: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	70, // 113: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39, // 114: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44, // 115: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44, // 116: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43, // 117: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 118: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51, // 119: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 120: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 121: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,  // 122: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	62, // 123: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
+	87, // 124: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
+	88, // 125: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
+	88, // 126: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
+	63, // 127: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	89, // 128: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	90, // 129: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	98, // [98:130] is the sub-list for method output_type
+	66, // [66:98] is the sub-list for method input_type
 	66, // [66:66] is the sub-list for extension type_name
 	66, // [66:66] is the sub-list for extension extendee
 	0,  // [0:66] is the sub-list for field type_name
@@ -4466,6 +4480,7 @@ func file_control_proto_init() {
 	file_restore_proto_init()
 	file_restore_calls_proto_init()
 	file_token_proto_init()
+	file_version_proto_init()
 	file_control_proto_msgTypes[5].OneofWrappers = []any{}
 	file_control_proto_msgTypes[26].OneofWrappers = []any{}
 	file_control_proto_msgTypes[32].OneofWrappers = []any{}

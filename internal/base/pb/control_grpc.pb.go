@@ -19,12 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Node_WatchMap_FullMethodName     = "/genswitch.v1.Node/WatchMap"
-	Node_DescribeNode_FullMethodName = "/genswitch.v1.Node/DescribeNode"
-	Node_CheckNode_FullMethodName    = "/genswitch.v1.Node/CheckNode"
-	Node_Bootstrap_FullMethodName    = "/genswitch.v1.Node/Bootstrap"
-	Node_InspectNode_FullMethodName  = "/genswitch.v1.Node/InspectNode"
-	Node_RecoverNode_FullMethodName  = "/genswitch.v1.Node/RecoverNode"
+	Node_WatchMap_FullMethodName         = "/genswitch.v1.Node/WatchMap"
+	Node_DescribeNode_FullMethodName     = "/genswitch.v1.Node/DescribeNode"
+	Node_CheckNode_FullMethodName        = "/genswitch.v1.Node/CheckNode"
+	Node_Bootstrap_FullMethodName        = "/genswitch.v1.Node/Bootstrap"
+	Node_InspectNode_FullMethodName      = "/genswitch.v1.Node/InspectNode"
+	Node_RecoverNode_FullMethodName      = "/genswitch.v1.Node/RecoverNode"
+	Node_DescribeVersions_FullMethodName = "/genswitch.v1.Node/DescribeVersions"
 )
 
 // NodeClient is the client API for Node service.
@@ -45,6 +46,8 @@ type NodeClient interface {
 	InspectNode(ctx context.Context, in *InspectNodeRequest, opts ...grpc.CallOption) (*InspectNodeResponse, error)
 	// Makes the node's replicas continue without the lost nodes.
 	RecoverNode(ctx context.Context, in *RecoverNodeRequest, opts ...grpc.CallOption) (*RecoverNodeResponse, error)
+	// Returns the cluster versions of the node's binary, and those of its connected clients.
+	DescribeVersions(ctx context.Context, in *DescribeVersionsRequest, opts ...grpc.CallOption) (*DescribeVersionsResponse, error)
 }
 
 type nodeClient struct {
@@ -115,6 +118,16 @@ func (c *nodeClient) RecoverNode(ctx context.Context, in *RecoverNodeRequest, op
 	return out, nil
 }
 
+func (c *nodeClient) DescribeVersions(ctx context.Context, in *DescribeVersionsRequest, opts ...grpc.CallOption) (*DescribeVersionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DescribeVersionsResponse)
+	err := c.cc.Invoke(ctx, Node_DescribeVersions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // NodeServer is the server API for Node service.
 // All implementations must embed UnimplementedNodeServer
 // for forward compatibility.
@@ -133,6 +146,8 @@ type NodeServer interface {
 	InspectNode(context.Context, *InspectNodeRequest) (*InspectNodeResponse, error)
 	// Makes the node's replicas continue without the lost nodes.
 	RecoverNode(context.Context, *RecoverNodeRequest) (*RecoverNodeResponse, error)
+	// Returns the cluster versions of the node's binary, and those of its connected clients.
+	DescribeVersions(context.Context, *DescribeVersionsRequest) (*DescribeVersionsResponse, error)
 	mustEmbedUnimplementedNodeServer()
 }
 
@@ -160,6 +175,9 @@ func (UnimplementedNodeServer) InspectNode(context.Context, *InspectNodeRequest)
 }
 func (UnimplementedNodeServer) RecoverNode(context.Context, *RecoverNodeRequest) (*RecoverNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverNode not implemented")
+}
+func (UnimplementedNodeServer) DescribeVersions(context.Context, *DescribeVersionsRequest) (*DescribeVersionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeVersions not implemented")
 }
 func (UnimplementedNodeServer) mustEmbedUnimplementedNodeServer() {}
 func (UnimplementedNodeServer) testEmbeddedByValue()              {}
@@ -290,6 +308,24 @@ func _Node_RecoverNode_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Node_DescribeVersions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DescribeVersionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).DescribeVersions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_DescribeVersions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).DescribeVersions(ctx, req.(*DescribeVersionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Node_ServiceDesc is the grpc.ServiceDesc for Node service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -320,6 +356,10 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecoverNode",
 			Handler:    _Node_RecoverNode_Handler,
+		},
+		{
+			MethodName: "DescribeVersions",
+			Handler:    _Node_DescribeVersions_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
@@ -489,6 +529,8 @@ const (
 	Control_SupersedeMap_FullMethodName        = "/genswitch.v1.Control/SupersedeMap"
 	Control_ChangeRestore_FullMethodName       = "/genswitch.v1.Control/ChangeRestore"
 	Control_ListRestores_FullMethodName        = "/genswitch.v1.Control/ListRestores"
+	Control_GetUpgradeStatus_FullMethodName    = "/genswitch.v1.Control/GetUpgradeStatus"
+	Control_FinalizeUpgrade_FullMethodName     = "/genswitch.v1.Control/FinalizeUpgrade"
 	Control_CreateToken_FullMethodName         = "/genswitch.v1.Control/CreateToken"
 	Control_ListTokens_FullMethodName          = "/genswitch.v1.Control/ListTokens"
 	Control_RevokeToken_FullMethodName         = "/genswitch.v1.Control/RevokeToken"
@@ -529,6 +571,9 @@ type ControlClient interface {
 	// Commits a change of a restore, and returns before the partitions have done its work.
 	ChangeRestore(ctx context.Context, in *ChangeRestoreRequest, opts ...grpc.CallOption) (*Restore, error)
 	ListRestores(ctx context.Context, in *ListRestoresRequest, opts ...grpc.CallOption) (*ListRestoresResponse, error)
+	GetUpgradeStatus(ctx context.Context, in *GetUpgradeStatusRequest, opts ...grpc.CallOption) (*UpgradeStatus, error)
+	// Raises the cluster version, and waits for the partitions as Rollback does.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error)
 	// Registers a token under the ID that the caller drew.
 	CreateToken(ctx context.Context, in *TokenRecord, opts ...grpc.CallOption) (*TokenRecord, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
@@ -724,6 +769,26 @@ func (c *controlClient) ListRestores(ctx context.Context, in *ListRestoresReques
 	return out, nil
 }
 
+func (c *controlClient) GetUpgradeStatus(ctx context.Context, in *GetUpgradeStatusRequest, opts ...grpc.CallOption) (*UpgradeStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpgradeStatus)
+	err := c.cc.Invoke(ctx, Control_GetUpgradeStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpgradeStatus)
+	err := c.cc.Invoke(ctx, Control_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) CreateToken(ctx context.Context, in *TokenRecord, opts ...grpc.CallOption) (*TokenRecord, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TokenRecord)
@@ -789,6 +854,9 @@ type ControlServer interface {
 	// Commits a change of a restore, and returns before the partitions have done its work.
 	ChangeRestore(context.Context, *ChangeRestoreRequest) (*Restore, error)
 	ListRestores(context.Context, *ListRestoresRequest) (*ListRestoresResponse, error)
+	GetUpgradeStatus(context.Context, *GetUpgradeStatusRequest) (*UpgradeStatus, error)
+	// Raises the cluster version, and waits for the partitions as Rollback does.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*UpgradeStatus, error)
 	// Registers a token under the ID that the caller drew.
 	CreateToken(context.Context, *TokenRecord) (*TokenRecord, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
@@ -857,6 +925,12 @@ func (UnimplementedControlServer) ChangeRestore(context.Context, *ChangeRestoreR
 }
 func (UnimplementedControlServer) ListRestores(context.Context, *ListRestoresRequest) (*ListRestoresResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRestores not implemented")
+}
+func (UnimplementedControlServer) GetUpgradeStatus(context.Context, *GetUpgradeStatusRequest) (*UpgradeStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUpgradeStatus not implemented")
+}
+func (UnimplementedControlServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*UpgradeStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedControlServer) CreateToken(context.Context, *TokenRecord) (*TokenRecord, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
@@ -1212,6 +1286,42 @@ func _Control_ListRestores_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_GetUpgradeStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUpgradeStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).GetUpgradeStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_GetUpgradeStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).GetUpgradeStatus(ctx, req.(*GetUpgradeStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_CreateToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TokenRecord)
 	if err := dec(in); err != nil {
@@ -1344,6 +1454,14 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRestores",
 			Handler:    _Control_ListRestores_Handler,
+		},
+		{
+			MethodName: "GetUpgradeStatus",
+			Handler:    _Control_GetUpgradeStatus_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Control_FinalizeUpgrade_Handler,
 		},
 		{
 			MethodName: "CreateToken",

@@ -546,6 +546,7 @@ type AppendResponse struct {
 	// The partition clock after the record.
 	Timestamp             uint64     `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	ConfigurationRevision uint64     `protobuf:"varint,3,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	ClusterVersion        uint32     `protobuf:"varint,46,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Cut                   *CutResult `protobuf:"bytes,35,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -598,6 +599,13 @@ func (x *AppendResponse) GetTimestamp() uint64 {
 func (x *AppendResponse) GetConfigurationRevision() uint64 {
 	if x != nil {
 		return x.ConfigurationRevision
+	}
+	return 0
+}
+
+func (x *AppendResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1648,6 +1656,7 @@ type VerifyRequest struct {
 	// The timestamp of the record, from AppendResponse.
 	Timestamp             uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	CandidateGenerationId uint64 `protobuf:"varint,4,opt,name=candidate_generation_id,json=candidateGenerationId,proto3" json:"candidate_generation_id,omitempty"`
+	CandidateUuid         []byte `protobuf:"bytes,46,opt,name=candidate_uuid,json=candidateUuid,proto3" json:"candidate_uuid,omitempty"`
 	ActiveGenerationId    uint64 `protobuf:"varint,5,opt,name=active_generation_id,json=activeGenerationId,proto3" json:"active_generation_id,omitempty"`
 	// How long to wait for the replica to apply the record and for the watermarks to pass it.
 	WaitMilliseconds uint32 `protobuf:"varint,6,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
@@ -1711,6 +1720,13 @@ func (x *VerifyRequest) GetCandidateGenerationId() uint64 {
 		return x.CandidateGenerationId
 	}
 	return 0
+}
+
+func (x *VerifyRequest) GetCandidateUuid() []byte {
+	if x != nil {
+		return x.CandidateUuid
+	}
+	return nil
 }
 
 func (x *VerifyRequest) GetActiveGenerationId() uint64 {
@@ -2298,11 +2314,12 @@ const file_data_proto_rawDesc = "" +
 	"\x0fverification_id\x18\x04 \x01(\x06R\x0everificationId\x12;\n" +
 	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12>\n" +
 	"\x1bmembership_hold_nanoseconds\x18\x06 \x01(\x03R\x19membershipHoldNanoseconds\x12)\n" +
-	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutRecordR\x03cut\"\xbe\x01\n" +
+	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutRecordR\x03cut\"\xe7\x01\n" +
 	"\x0eAppendResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x125\n" +
-	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\x12)\n" +
+	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\x12'\n" +
+	"\x0fcluster_version\x18. \x01(\rR\x0eclusterVersion\x12)\n" +
 	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutResultR\x03cut\"}\n" +
 	"\n" +
 	"Principals\x12\x14\n" +
@@ -2391,12 +2408,13 @@ const file_data_proto_rawDesc = "" +
 	"\x11ListSplitsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"8\n" +
 	"\tSplitList\x12+\n" +
-	"\x06splits\x18\x01 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\"\x90\x02\n" +
+	"\x06splits\x18\x01 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\"\xb7\x02\n" +
 	"\rVerifyRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fverification_id\x18\x02 \x01(\x06R\x0everificationId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x126\n" +
-	"\x17candidate_generation_id\x18\x04 \x01(\x04R\x15candidateGenerationId\x120\n" +
+	"\x17candidate_generation_id\x18\x04 \x01(\x04R\x15candidateGenerationId\x12%\n" +
+	"\x0ecandidate_uuid\x18. \x01(\fR\rcandidateUuid\x120\n" +
 	"\x14active_generation_id\x18\x05 \x01(\x04R\x12activeGenerationId\x12+\n" +
 	"\x11wait_milliseconds\x18\x06 \x01(\rR\x10waitMilliseconds\"\xb8\x02\n" +
 	"\x0eVerifyResponse\x12,\n" +

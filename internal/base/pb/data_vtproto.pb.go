@@ -140,6 +140,7 @@ func (m *AppendResponse) CloneVT() *AppendResponse {
 	r.Range = m.Range.CloneVT()
 	r.Timestamp = m.Timestamp
 	r.ConfigurationRevision = m.ConfigurationRevision
+	r.ClusterVersion = m.ClusterVersion
 	r.Cut = m.Cut.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -503,6 +504,11 @@ func (m *VerifyRequest) CloneVT() *VerifyRequest {
 	r.CandidateGenerationId = m.CandidateGenerationId
 	r.ActiveGenerationId = m.ActiveGenerationId
 	r.WaitMilliseconds = m.WaitMilliseconds
+	if rhs := m.CandidateUuid; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CandidateUuid = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -872,6 +878,9 @@ func (this *AppendResponse) EqualVT(that *AppendResponse) bool {
 		return false
 	}
 	if !this.Cut.EqualVT(that.Cut) {
+		return false
+	}
+	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1399,6 +1408,9 @@ func (this *VerifyRequest) EqualVT(that *VerifyRequest) bool {
 		return false
 	}
 	if this.WaitMilliseconds != that.WaitMilliseconds {
+		return false
+	}
+	if string(this.CandidateUuid) != string(that.CandidateUuid) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2050,6 +2062,13 @@ func (m *AppendResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Cut != nil {
 		size, err := m.Cut.MarshalToSizedBufferVT(dAtA[:i])
@@ -3070,6 +3089,15 @@ func (m *VerifyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CandidateUuid) > 0 {
+		i -= len(m.CandidateUuid)
+		copy(dAtA[i:], m.CandidateUuid)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CandidateUuid)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.WaitMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitMilliseconds))
 		i--
@@ -3726,6 +3754,9 @@ func (m *AppendResponse) SizeVT() (n int) {
 		l = m.Cut.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4122,6 +4153,10 @@ func (m *VerifyRequest) SizeVT() (n int) {
 	}
 	if m.WaitMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitMilliseconds))
+	}
+	l = len(m.CandidateUuid)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5320,6 +5355,25 @@ func (m *AppendResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7660,6 +7714,40 @@ func (m *VerifyRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateUuid", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CandidateUuid = append(m.CandidateUuid[:0], dAtA[iNdEx:postIndex]...)
+			if m.CandidateUuid == nil {
+				m.CandidateUuid = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

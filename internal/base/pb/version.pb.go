@@ -74,6 +74,368 @@ func (x *VersionRange) GetMax() uint32 {
 	return 0
 }
 
+type DescribeVersionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeVersionsRequest) Reset() {
+	*x = DescribeVersionsRequest{}
+	mi := &file_version_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeVersionsRequest) ProtoMessage() {}
+
+func (x *DescribeVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_version_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeVersionsRequest.ProtoReflect.Descriptor instead.
+func (*DescribeVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_version_proto_rawDescGZIP(), []int{1}
+}
+
+// The routers and commands on one host that support the cluster versions up to max_version.
+type ClientVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	MaxVersion    uint32                 `protobuf:"varint,2,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientVersion) Reset() {
+	*x = ClientVersion{}
+	mi := &file_version_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientVersion) ProtoMessage() {}
+
+func (x *ClientVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_version_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientVersion.ProtoReflect.Descriptor instead.
+func (*ClientVersion) Descriptor() ([]byte, []int) {
+	return file_version_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClientVersion) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *ClientVersion) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+type DescribeVersionsResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Supported *VersionRange          `protobuf:"bytes,1,opt,name=supported,proto3" json:"supported,omitempty"`
+	// One for each open connection.
+	Clients       []*ClientVersion `protobuf:"bytes,2,rep,name=clients,proto3" json:"clients,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeVersionsResponse) Reset() {
+	*x = DescribeVersionsResponse{}
+	mi := &file_version_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeVersionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeVersionsResponse) ProtoMessage() {}
+
+func (x *DescribeVersionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_version_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeVersionsResponse.ProtoReflect.Descriptor instead.
+func (*DescribeVersionsResponse) Descriptor() ([]byte, []int) {
+	return file_version_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DescribeVersionsResponse) GetSupported() *VersionRange {
+	if x != nil {
+		return x.Supported
+	}
+	return nil
+}
+
+func (x *DescribeVersionsResponse) GetClients() []*ClientVersion {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+type GetUpgradeStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUpgradeStatusRequest) Reset() {
+	*x = GetUpgradeStatusRequest{}
+	mi := &file_version_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUpgradeStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUpgradeStatusRequest) ProtoMessage() {}
+
+func (x *GetUpgradeStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_version_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUpgradeStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetUpgradeStatusRequest) Descriptor() ([]byte, []int) {
+	return file_version_proto_rawDescGZIP(), []int{4}
+}
+
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_version_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_version_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_version_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FinalizeUpgradeRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type NodeVersions struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Unset if the node did not answer.
+	Supported     *VersionRange `protobuf:"bytes,2,opt,name=supported,proto3" json:"supported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeVersions) Reset() {
+	*x = NodeVersions{}
+	mi := &file_version_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeVersions) ProtoMessage() {}
+
+func (x *NodeVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_version_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeVersions.ProtoReflect.Descriptor instead.
+func (*NodeVersions) Descriptor() ([]byte, []int) {
+	return file_version_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NodeVersions) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeVersions) GetSupported() *VersionRange {
+	if x != nil {
+		return x.Supported
+	}
+	return nil
+}
+
+type UpgradeStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The highest version that any node supports.
+	LatestVersion uint32 `protobuf:"varint,2,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
+	// Why latest_version cannot be finalized.
+	Blockers []string `protobuf:"bytes,3,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	// The partitions that are not known to have committed version.
+	PendingPartitions []uint32         `protobuf:"varint,4,rep,packed,name=pending_partitions,json=pendingPartitions,proto3" json:"pending_partitions,omitempty"`
+	Nodes             []*NodeVersions  `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Clients           []*ClientVersion `protobuf:"bytes,6,rep,name=clients,proto3" json:"clients,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *UpgradeStatus) Reset() {
+	*x = UpgradeStatus{}
+	mi := &file_version_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeStatus) ProtoMessage() {}
+
+func (x *UpgradeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_version_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeStatus.ProtoReflect.Descriptor instead.
+func (*UpgradeStatus) Descriptor() ([]byte, []int) {
+	return file_version_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UpgradeStatus) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetLatestVersion() uint32 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetBlockers() []string {
+	if x != nil {
+		return x.Blockers
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetPendingPartitions() []uint32 {
+	if x != nil {
+		return x.PendingPartitions
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetNodes() []*NodeVersions {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetClients() []*ClientVersion {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
 var File_version_proto protoreflect.FileDescriptor
 
 const file_version_proto_rawDesc = "" +
@@ -81,7 +443,28 @@ const file_version_proto_rawDesc = "" +
 	"\rversion.proto\x12\fgenswitch.v1\"2\n" +
 	"\fVersionRange\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\rR\x03min\x12\x10\n" +
-	"\x03max\x18\x02 \x01(\rR\x03maxB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\x03max\x18\x02 \x01(\rR\x03max\"\x19\n" +
+	"\x17DescribeVersionsRequest\"D\n" +
+	"\rClientVersion\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1f\n" +
+	"\vmax_version\x18\x02 \x01(\rR\n" +
+	"maxVersion\"\x8b\x01\n" +
+	"\x18DescribeVersionsResponse\x128\n" +
+	"\tsupported\x18\x01 \x01(\v2\x1a.genswitch.v1.VersionRangeR\tsupported\x125\n" +
+	"\aclients\x18\x02 \x03(\v2\x1b.genswitch.v1.ClientVersionR\aclients\"\x19\n" +
+	"\x17GetUpgradeStatusRequest\"2\n" +
+	"\x16FinalizeUpgradeRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"b\n" +
+	"\fNodeVersions\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x128\n" +
+	"\tsupported\x18\x02 \x01(\v2\x1a.genswitch.v1.VersionRangeR\tsupported\"\x84\x02\n" +
+	"\rUpgradeStatus\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
+	"\x0elatest_version\x18\x02 \x01(\rR\rlatestVersion\x12\x1a\n" +
+	"\bblockers\x18\x03 \x03(\tR\bblockers\x12-\n" +
+	"\x12pending_partitions\x18\x04 \x03(\rR\x11pendingPartitions\x120\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x1a.genswitch.v1.NodeVersionsR\x05nodes\x125\n" +
+	"\aclients\x18\x06 \x03(\v2\x1b.genswitch.v1.ClientVersionR\aclientsB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_version_proto_rawDescOnce sync.Once
@@ -95,16 +478,28 @@ func file_version_proto_rawDescGZIP() []byte {
 	return file_version_proto_rawDescData
 }
 
-var file_version_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_version_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_version_proto_goTypes = []any{
-	(*VersionRange)(nil), // 0: genswitch.v1.VersionRange
+	(*VersionRange)(nil),             // 0: genswitch.v1.VersionRange
+	(*DescribeVersionsRequest)(nil),  // 1: genswitch.v1.DescribeVersionsRequest
+	(*ClientVersion)(nil),            // 2: genswitch.v1.ClientVersion
+	(*DescribeVersionsResponse)(nil), // 3: genswitch.v1.DescribeVersionsResponse
+	(*GetUpgradeStatusRequest)(nil),  // 4: genswitch.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),   // 5: genswitch.v1.FinalizeUpgradeRequest
+	(*NodeVersions)(nil),             // 6: genswitch.v1.NodeVersions
+	(*UpgradeStatus)(nil),            // 7: genswitch.v1.UpgradeStatus
 }
 var file_version_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: genswitch.v1.DescribeVersionsResponse.supported:type_name -> genswitch.v1.VersionRange
+	2, // 1: genswitch.v1.DescribeVersionsResponse.clients:type_name -> genswitch.v1.ClientVersion
+	0, // 2: genswitch.v1.NodeVersions.supported:type_name -> genswitch.v1.VersionRange
+	6, // 3: genswitch.v1.UpgradeStatus.nodes:type_name -> genswitch.v1.NodeVersions
+	2, // 4: genswitch.v1.UpgradeStatus.clients:type_name -> genswitch.v1.ClientVersion
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_version_proto_init() }
@@ -118,7 +513,7 @@ func file_version_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_version_proto_rawDesc), len(file_version_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

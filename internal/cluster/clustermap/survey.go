@@ -66,6 +66,21 @@ func askAllNodes[Answer any](m *Map, ask func(Node) (answer Answer, isValid bool
 	return answers
 }
 
+// SurveyVersions returns the DescribeVersions of each member that answers.
+func (m *Map) SurveyVersions(ctx context.Context, pool *transport.Pool) map[NodeID]*pb.DescribeVersionsResponse {
+	return askAllNodes(m, func(node Node) (*pb.DescribeVersionsResponse, bool) {
+		response, err := DescribeVersions(ctx, pool, node.GetTarget())
+		return response, err == nil
+	})
+}
+
+// DescribeVersions asks one node for its cluster versions.
+func DescribeVersions(ctx context.Context, pool *transport.Pool, target transport.Target) (*pb.DescribeVersionsResponse, error) {
+	return transport.Call(ctx, pool, target, describeTimeout, pb.NewNodeClient, func(ctx context.Context, client pb.NodeClient) (*pb.DescribeVersionsResponse, error) {
+		return client.DescribeVersions(ctx, &pb.DescribeVersionsRequest{})
+	})
+}
+
 // GetReplica returns nil if the node did not report the partition.
 func (s *Survey) GetReplica(nodeID NodeID, partitionID keyspace.PartitionID) *pb.ReplicaStatus {
 	return s.replicas[replicaKey{nodeID, partitionID}]

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
@@ -83,21 +84,15 @@ func (p *Pool) RaiseClusterVersion(committed version.Version) error {
 	return nil
 }
 
-// Client describes the routers or commands on one host that run one release.
-type Client struct {
-	Host       string
-	MaxVersion version.Version
-}
-
 // ListClients returns one element for each open connection of a router or command to a server that shares the pool.
-func (p *Pool) ListClients() (clients []Client) {
+func (p *Pool) ListClients() (clients []*pb.ClientVersion) {
 	b := p.binding
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for ciphertext, peer := range b.peers {
 		if !peer.IsNode {
 			host, _, _ := net.SplitHostPort(ciphertext.RemoteAddr().String()) // A TCP address always has a port.
-			clients = append(clients, Client{host, peer.Versions.Max})
+			clients = append(clients, &pb.ClientVersion{Host: host, MaxVersion: uint32(peer.Versions.Max)})
 		}
 	}
 	return clients

@@ -105,7 +105,7 @@ func TestPeersNeedACommonClusterVersion(t *testing.T) {
 	older, newer := newPool(1, 1), newPool(1, 2)
 	olderTarget, newerTarget := Target{Address: startIdentifiedServer(t, older, Identity{})}, Target{Address: startIdentifiedServer(t, newer, Identity{})}
 	waitUntilAccepted(t, older, newerTarget)
-	require.Contains(t, newer.ListClients(), Client{Host: "127.0.0.1", MaxVersion: 1})
+	require.Contains(t, newer.ListClients(), &pb.ClientVersion{Host: "127.0.0.1", MaxVersion: 1})
 	waitUntilAccepted(t, newer, olderTarget)
 	requireRefused(t, newPool(2, 3), olderTarget, "this one can use 2 to 3, and its peer 1")
 

@@ -118,6 +118,7 @@ func (c *controller) updateMap(ctx context.Context, modify func(next *pb.Cluster
 		if next.EqualVT(unmodified) {
 			return current, nil
 		}
+		next.Configuration.ClusterVersion = max(next.Configuration.ClusterVersion, current.Configuration.ClusterVersion)
 		if !next.Configuration.EqualVT(current.Configuration) {
 			next.Configuration.Revision++
 			access.RecordRevocations(next, current.Configuration)

@@ -66,6 +66,9 @@ func (c *controller) deliverConfiguration(ctx context.Context, m *clustermap.Map
 		if ctx.Err() != nil {
 			return
 		}
+		if err == nil {
+			err = c.adoptClusterVersion(ctx, m, response)
+		}
 		if err != nil {
 			c.Logger.Warn("a partition lacks the configuration", "partition", partition.ID, "revision", m.Configuration.Revision, "error", err)
 			time.AfterFunc(retryDelay, func() {

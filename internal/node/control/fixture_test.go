@@ -18,6 +18,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
@@ -111,10 +112,13 @@ func (n *fakeNode) Append(ctx context.Context, request *pb.AppendRequest) (respo
 			partition.keys = request.InitialRange
 		}
 		if request.Configuration.GetRevision() > partition.configuration.GetRevision() {
-			partition.configuration = request.Configuration
+			clusterVersion := max(request.Configuration.ClusterVersion, partition.configuration.GetClusterVersion())
+			partition.configuration = request.Configuration.CloneVT()
+			partition.configuration.ClusterVersion = clusterVersion
 		}
 		partition.clock = max(partition.clock+1, request.CloseTimestamp)
 		response = &pb.AppendResponse{Range: partition.keys, Timestamp: partition.clock, ConfigurationRevision: partition.configuration.Revision}
+		response.ClusterVersion = partition.configuration.ClusterVersion
 	})
 	if response == nil && err == nil {
 		err = &apierror.Error{Code: apierror.NotLeader, LeaderNodeID: 1}
@@ -187,6 +191,7 @@ func startFixtureWithPartitions(t *testing.T, partitionCount int) *fixture {
 		})})
 	}
 	config := Config{GetLog: func() Log { return f.log }, Pool: network.NewPool(), Logger: slog.New(slog.DiscardHandler)}
+	config.Pool.SetSupportedVersions(version.Range{Min: 1, Max: 2})
 	config.Watcher = clustermap.NewWatcher(config.Pool, nil, config.Logger)
 	config.Dispatcher = dispatch.New(config.Pool, config.Watcher.GetMap)
 	t.Cleanup(config.Dispatcher.Close)

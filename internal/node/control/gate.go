@@ -216,7 +216,7 @@ func (g *gate) runRound(ctx context.Context, clusterMap *clustermap.Map, verific
 		}
 		verification := &pb.VerifyRequest{
 			PartitionId: uint32(partition.ID), VerificationId: verificationID, Timestamp: record.Timestamp,
-			CandidateGenerationId: g.candidate.Id, ActiveGenerationId: g.route.ActiveGenerationId,
+			CandidateGenerationId: g.candidate.Id, CandidateUuid: g.candidate.Uuid, ActiveGenerationId: g.route.ActiveGenerationId,
 			WaitMilliseconds: uint32(wait.Milliseconds()),
 		}
 		g.resultMutex.Lock()

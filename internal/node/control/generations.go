@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"math"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ const (
 
 const (
 	maxNameBytes = 256
+	uuidBytes    = 16
 	// indexBytesPerTextByte estimates the disk space of one generation.
 	indexBytesPerTextByte = 0.5
 	// changeDeliveryTimeout is short because the caller's dispatcher repeats the call until
@@ -182,13 +184,14 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, s
 		}
 	}
 	configuration.LastGenerationId = chooseGenerationID(configuration.LastGenerationId)
-	generation.Id = configuration.LastGenerationId
+	generation.Id, generation.Uuid = configuration.LastGenerationId, make([]byte, uuidBytes)
+	_, _ = rand.Read(generation.Uuid) // It never fails.
 	configuration.Generations = append(configuration.Generations, generation)
 	return generation.Id, nil
 }
 
 // chooseGenerationID returns an ID above lastID that depends on the time. Restored disks would repeat a counter,
-// and replicas would keep the index of the lost generation with that ID.
+// and a client's if_id would then match another generation. Replicas also compare the UUID.
 func chooseGenerationID(lastID uint64) uint64 {
 	milliseconds := uint64(fault.GetWallTime().UnixMilli())
 	if milliseconds > lastID {

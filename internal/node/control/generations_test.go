@@ -8,7 +8,9 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestCreateIsIdempotentAndClosesTheSnapshot(t *testing.T) {
@@ -98,5 +100,18 @@ func TestDropIsNotAcknowledgedBeforeEveryPartitionHasIt(t *testing.T) {
 		for range 2 {
 			f.expectCode(apierror.Unavailable)(f.dropGeneration("g2", false))
 		}
+	})
+}
+
+func TestRestoredConfigurationRepeatsTheIDButNotTheUUID(t *testing.T) {
+	// The fake clock gives both creations the same time.
+	fakeclock.RunTest(t, func(t *testing.T) {
+		lost, repeated := &pb.Generation{Name: "g2"}, &pb.Generation{Name: "g2"}
+		for _, generation := range []*pb.Generation{lost, repeated} {
+			_, err := addGeneration(&pb.Configuration{}, generation, &survey{Survey: clustermap.NewSurvey(nil)})
+			require.NoError(t, err)
+		}
+		require.Equal(t, lost.Id, repeated.Id)
+		require.NotEqual(t, lost.Uuid, repeated.Uuid)
 	})
 }

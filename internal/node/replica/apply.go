@@ -17,8 +17,6 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
-const recordFormatVersion = store.RecordFormatVersion
-
 // applyResult is the outcome of one record. It is a function of the log alone.
 type applyResult struct {
 	// refusal is set if the record changed nothing because the partition cannot take it.
@@ -52,11 +50,11 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	}
 	// The record points into entry.Data, which whatever outlives this call would retain.
 	record.Configuration = record.Configuration.CloneVT()
-	if record.FormatVersion > recordFormatVersion {
-		return nil, fmt.Errorf("record format version is %d, expected at most %d", record.FormatVersion, recordFormatVersion)
-	}
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
+	if err := r.admitRecord(record); err != nil {
+		return nil, err
+	}
 	batch := r.registry.store.NewBatch(r.id)
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	r.stored.AppliedIndex, batch.Ancestors = entry.Index, r.stored.Ancestors

@@ -78,7 +78,7 @@ func (s *Service) auditPartition(ctx context.Context, r *replica, status changel
 		return nil
 	}
 	_, err = serveRequest(s, request.PartitionId, func(_ *replica, group *changelog.Group) (*applyResult, error) {
-		return proposeRecord(ctx, group, &pb.Record{OutvotedNodeIds: outvoted}, changelog.ClassUrgent)
+		return r.proposeRecord(ctx, group, &pb.Record{OutvotedNodeIds: outvoted}, changelog.ClassUrgent)
 	})
 	return err
 }

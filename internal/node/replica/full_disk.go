@@ -120,7 +120,7 @@ func (r *replica) dropGenerationsEarly(latest *pb.Configuration) {
 	next.generations = maps.Clone(previous.generations)
 	var dropped []*generation.Generation
 	for id, g := range previous.generations {
-		if isDropped(latest, id) {
+		if isDropped(latest, g.GetKey()) {
 			delete(next.generations, id)
 			dropped = append(dropped, g)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
 )
 
 // The configuration of restored disks has a LastGenerationId below the lost generation's ID.
@@ -59,5 +60,48 @@ func TestUnknownGenerationIsGoneOnlyBehindTheBarrierOfTheHomePartition(t *testin
 			Partitions: []*pb.PartitionRead{read}, Search: &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket", GenerationId: 2},
 		})
 		require.True(t, apierror.HasCode(err, expectedCode), "read %v: %v", read, err)
+	}
+}
+
+func TestRepeatedGenerationIDDoesNotReuseTheLostIndex(t *testing.T) {
+	for _, delivery := range []string{"record", "snapshot"} {
+		t.Run(delivery, func(t *testing.T) {
+			directory := t.TempDir()
+			n := openSplitNode(t, directory)
+			r := n.loadParent(100)
+			server := query.NewServer(query.Config{Source: n, Store: n.store, CacheBytes: 1 << 20, Limiter: n.readLimiter, Metrics: query.NewMetrics(nil), IsPaging: isNeverPaging})
+			buildRecord := func(revision uint64, uuid byte, scheme string) *pb.Record {
+				configuration := r.state.Load().configuration.CloneVT()
+				configuration.Revision, configuration.LastGenerationId = revision, 2
+				configuration.Generations = append(configuration.Generations[:1], &pb.Generation{Id: 2, Uuid: []byte{uuid}, Scheme: []byte(scheme), Ready: true})
+				return &pb.Record{Configuration: configuration}
+			}
+			countMatches := func(query string) uint64 {
+				require.Eventually(t, func() bool { return r.state.Load().generations[2].GetStatus().Built }, time.Minute, time.Millisecond)
+				response, err := server.Search(t.Context(), &pb.SearchRequest{
+					PartitionId: uint32(splitParentID), Org: splitOrg, User: "u", Query: query, GenerationId: 2, Limit: 1, CountTotal: true,
+				})
+				require.NoError(t, err)
+				return response.Total
+			}
+			// Only the lost generation stems.
+			n.applyRecord(r, buildRecord(2, 0xaa, analysis.BenchmarkSchemeJSON))
+			require.Equal(t, []uint64{100, 100}, []uint64{countMatches("tickets"), countMatches("tickets")})
+
+			if repeated := buildRecord(3, 0xbb, analysis.InitialSchemeJSON); delivery == "record" {
+				n.applyRecord(r, repeated)
+			} else {
+				source := openSplitNode(t, t.TempDir())
+				leader := source.loadParent(100)
+				source.applyRecord(leader, repeated)
+				require.NoError(t, r.Restore(leader.stored.AppliedIndex, bytes.NewReader(source.encodeSnapshot(leader))))
+			}
+			require.Equal(t, []uint64{0, 100}, []uint64{countMatches("tickets"), countMatches("ticket")})
+			r.drops.Wait()
+			paths, err := filepath.Glob(filepath.Join(directory, "segments", "1", "2*"))
+			require.NoError(t, err)
+			require.Equal(t, []string{filepath.Join(directory, "segments", "1", "2-bb")}, paths)
+			require.Nil(t, r.state.Load().getVerifiedGenerations(&pb.VerifyRequest{ActiveGenerationId: 1, CandidateGenerationId: 2, CandidateUuid: []byte{0xaa}}))
+		})
 	}
 }

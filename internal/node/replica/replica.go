@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -99,10 +100,18 @@ func (s *state) checkKey(key keyspace.Key) error {
 	return nil
 }
 
+// findGeneration returns nil unless the generation with key is open.
+func (s *state) findGeneration(key generation.Key) *generation.Generation {
+	if g := s.generations[key.ID]; g != nil && g.GetKey() == key {
+		return g
+	}
+	return nil
+}
+
 // loadState builds the catalog and the generations from the store.
 func (r *replica) loadState() error {
 	stored, configuration, err := r.registry.store.GetPartition(r.id)
-	if err != nil {
+	if err := cmp.Or(err, r.registry.config.admitClusterVersion(configuration)); err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}
 	r.stored, r.reportedSplitCount = stored, 0
@@ -157,7 +166,7 @@ func (r *replica) configureGenerations(next *state, configuration *pb.Configurat
 		id := generation.ID(description.Id)
 		settings := generation.Settings{Generation: description, IsActive: description.Id == configuration.Route.GetActiveGenerationId()}
 		g := previous[id]
-		if g != nil {
+		if g != nil && g.GetKey() == generation.GetKey(description) {
 			g.SetSettings(settings)
 		} else if g, err = r.registry.indexer.Open(r.id, r, next.catalog, next.clock, settings); err != nil {
 			return fmt.Errorf("partition %d: %w", r.id, err)
@@ -166,7 +175,7 @@ func (r *replica) configureGenerations(next *state, configuration *pb.Configurat
 	}
 	var dropped []*generation.Generation
 	for id, g := range previous {
-		if next.generations[id] == nil {
+		if next.generations[id] != g {
 			dropped = append(dropped, g)
 		}
 	}
@@ -181,9 +190,9 @@ func (r *replica) deleteGenerations(dropped []*generation.Generation, configurat
 	for _, g := range dropped {
 		g.Close()
 	}
-	isDeleted := func(id generation.ID) bool {
+	isDeleted := func(key generation.Key) bool {
 		// The ID of a generation from a lost history can exceed LastGenerationId.
-		return isDropped(configuration, id) || slices.ContainsFunc(dropped, func(g *generation.Generation) bool { return g.GetSettings().Id == uint64(id) })
+		return isDropped(configuration, key) || slices.ContainsFunc(dropped, func(g *generation.Generation) bool { return g.GetKey() == key })
 	}
 	if err := r.deleteFiles(dropped, isDeleted); err != nil {
 		r.registry.config.Logger.Error("cannot delete a dropped generation", "partition", r.id, "error", err)
@@ -192,7 +201,7 @@ func (r *replica) deleteGenerations(dropped []*generation.Generation, configurat
 }
 
 // retryDeletion repeats a DeleteFiles that has returned err. It keeps a generation that is open again, as after a restore.
-func (r *replica) retryDeletion(err error, isDeleted func(generation.ID) bool) {
+func (r *replica) retryDeletion(err error, isDeleted func(generation.Key) bool) {
 	r.registry.removals.RetryOnError(err, func() error {
 		r.applyMutex.RLock()
 		defer r.applyMutex.RUnlock()
@@ -203,12 +212,12 @@ func (r *replica) retryDeletion(err error, isDeleted func(generation.ID) bool) {
 		if err != nil {
 			return err
 		}
-		return r.registry.indexer.DeleteFiles(r.id, func(id generation.ID) bool { return isDeleted(id) && current.generations[id] == nil })
+		return r.registry.indexer.DeleteFiles(r.id, func(key generation.Key) bool { return isDeleted(key) && current.findGeneration(key) == nil })
 	})
 }
 
 // deleteFiles deletes the generations that isDeleted selects, and unmaps closed, which frees their disk blocks.
-func (r *replica) deleteFiles(closed []*generation.Generation, isDeleted func(generation.ID) bool) error {
+func (r *replica) deleteFiles(closed []*generation.Generation, isDeleted func(generation.Key) bool) error {
 	err := r.registry.indexer.DeleteFiles(r.id, isDeleted)
 	for _, g := range closed {
 		g.ReleaseFiles()
@@ -216,9 +225,9 @@ func (r *replica) deleteFiles(closed []*generation.Generation, isDeleted func(ge
 	return err
 }
 
-func isDropped(configuration *pb.Configuration, id generation.ID) bool {
-	return uint64(id) <= configuration.LastGenerationId &&
-		!slices.ContainsFunc(configuration.Generations, func(g *pb.Generation) bool { return g.Id == uint64(id) })
+func isDropped(configuration *pb.Configuration, key generation.Key) bool {
+	return uint64(key.ID) <= configuration.LastGenerationId &&
+		!slices.ContainsFunc(configuration.Generations, func(g *pb.Generation) bool { return generation.GetKey(g) == key })
 }
 
 // GetAppliedIndex implements changelog.StateMachine.
@@ -253,8 +262,8 @@ func (r *replica) Restore(index uint64, input io.Reader) error {
 // from a lost history. It requires applyMutex, since the next record can create such an ID.
 func (r *replica) deleteLostGenerations() {
 	current := r.state.Load()
-	isLost := func(id generation.ID) bool {
-		return current != nil && current.generations[id] == nil && uint64(id) > current.configuration.LastGenerationId
+	isLost := func(key generation.Key) bool {
+		return current != nil && current.findGeneration(key) == nil && uint64(key.ID) > current.configuration.LastGenerationId
 	}
 	if err := r.registry.indexer.DeleteFiles(r.id, isLost); err != nil {
 		r.registry.config.Logger.Error("cannot delete a generation of a lost history", "partition", r.id, "error", err)
@@ -273,7 +282,7 @@ func (r *replica) Destroy() error {
 		generations = slices.Collect(maps.Values(current.generations))
 	}
 	r.unloadState()
-	if err := r.deleteFiles(generations, func(generation.ID) bool { return true }); err != nil {
+	if err := r.deleteFiles(generations, func(generation.Key) bool { return true }); err != nil {
 		return err
 	}
 	return r.registry.store.DeletePartition(r.id)

@@ -90,7 +90,7 @@ func (s *Service) proposeRestoreRecord(ctx context.Context, r *replica, group *c
 	current := r.state.Load()
 	if len(lines) == 0 {
 		// A cancellation must succeed on a full disk.
-		return proposeRecord(ctx, group, record, changelog.ClassUrgent)
+		return r.proposeRecord(ctx, group, record, changelog.ClassUrgent)
 	}
 	writes := describeAsWrites(lines)
 	cost := estimateCost(writes)
@@ -107,7 +107,7 @@ func (s *Service) proposeRestoreRecord(ctx context.Context, r *replica, group *c
 			return nil, apierror.New(apierror.Overloaded, "the node's indexing queue is too long for lines of %d bytes", cost)
 		}
 	}
-	result, err := proposeRecord(ctx, group, record, changelog.ClassBulk)
+	result, err := r.proposeRecord(ctx, group, record, changelog.ClassBulk)
 	if err == nil {
 		result.paceWriter(ctx, &r.lags, writes, cost)
 	}

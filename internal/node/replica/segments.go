@@ -46,7 +46,7 @@ func (r *replica) Download(ctx context.Context, node generation.NodeID, request 
 }
 
 // serveGeneration runs handle on a generation of a local replica, without a read barrier.
-func serveGeneration[Response any](s *Service, partition uint32, id uint64, handle func(*generation.Generation) (*Response, error)) (*Response, error) {
+func serveGeneration[Response any](s *Service, partition uint32, id uint64, uuid []byte, handle func(*generation.Generation) (*Response, error)) (*Response, error) {
 	return serveRequest(s, partition, func(r *replica, _ *changelog.Group) (*Response, error) {
 		// The lock waits for a record that is creating the generation.
 		r.applyMutex.RLock()
@@ -55,7 +55,7 @@ func serveGeneration[Response any](s *Service, partition uint32, id uint64, hand
 		if err != nil {
 			return nil, err
 		}
-		if g := current.generations[generation.ID(id)]; g != nil {
+		if g := current.findGeneration(generation.Key{ID: generation.ID(id), UUID: string(uuid)}); g != nil {
 			return handle(g)
 		}
 		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d has no generation %d on this node", partition, id)
@@ -64,7 +64,7 @@ func serveGeneration[Response any](s *Service, partition uint32, id uint64, hand
 
 // ClaimUnit implements pb.SegmentsServer.
 func (s *Service) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest) (*pb.ClaimUnitResponse, error) {
-	return serveGeneration(s, request.PartitionId, request.GenerationId, func(g *generation.Generation) (*pb.ClaimUnitResponse, error) {
+	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Generation) (*pb.ClaimUnitResponse, error) {
 		return g.ClaimUnit(request), nil
 	})
 }
@@ -75,7 +75,7 @@ func (s *Service) SendSegments(ctx context.Context, encoded []byte, response io.
 	if err := request.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	_, err := serveGeneration(s, request.PartitionId, request.GenerationId, func(g *generation.Generation) (*struct{}, error) {
+	_, err := serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Generation) (*struct{}, error) {
 		return nil, g.SendSegments(ctx, request, response)
 	})
 	return err

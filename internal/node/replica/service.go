@@ -20,6 +20,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
@@ -43,6 +44,8 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	NodeID    changelog.NodeID
+	// Versions defaults to version.Current.
+	Versions *version.Support
 	// Pressure is run by the Service.
 	Pressure *pressure.Controller
 	// DialNode returns a connection to another node without blocking.
@@ -88,6 +91,7 @@ func (s *Service) VerifyTables(ctx context.Context) error { return s.store.Verif
 
 // Open opens the store and starts the indexer.
 func Open(config Config) (*Service, error) {
+	config.Versions = cmp.Or(config.Versions, version.Current)
 	// Neither the store nor the log opens without writing.
 	config.logBallastError(config.newBallast().FreeForStart())
 	documents, err := config.openStore()

@@ -118,7 +118,7 @@ func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Spl
 // and the parent may change before that.
 func (r *replica) forkState(parent *state, tasks *errgroup.Group) (*state, error) {
 	// Links can remain from an attempt that a crash interrupted.
-	if err := r.registry.indexer.DeleteFiles(r.id, func(generation.ID) bool { return true }); err != nil {
+	if err := r.registry.indexer.DeleteFiles(r.id, func(generation.Key) bool { return true }); err != nil {
 		return nil, err
 	}
 	keys := keyspace.DecodeRange(r.stored.Range)

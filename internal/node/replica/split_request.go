@@ -41,7 +41,7 @@ func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartition
 			initial.Voters, initial.Learners = nil, nil
 		}
 		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Term: initial.Term, Voters: initial.Voters, Learners: initial.Learners}
-		result, err := submitRecord(&pb.Record{Split: split}, func(data []byte) (any, error) {
+		result, err := r.submitRecord(&pb.Record{Split: split}, func(data []byte) (any, error) {
 			if isDetached {
 				group.AppendDetachedEntry(data)
 				return &applyResult{state: current}, nil

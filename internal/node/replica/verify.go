@@ -81,7 +81,8 @@ func (s *Service) finishAudit(r *replica, audit *audit, compareErr error) error 
 
 // getVerifiedGenerations returns the candidate and then the active generation, or nil if one is unknown.
 func (s *state) getVerifiedGenerations(request *pb.VerifyRequest) []*generation.Generation {
-	candidate, active := s.generations[generation.ID(request.CandidateGenerationId)], s.generations[generation.ID(request.ActiveGenerationId)]
+	candidate := s.findGeneration(generation.Key{ID: generation.ID(request.CandidateGenerationId), UUID: string(request.CandidateUuid)})
+	active := s.generations[generation.ID(request.ActiveGenerationId)]
 	switch {
 	case candidate == nil || active == nil:
 		return nil

@@ -119,7 +119,7 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 				return nil, err
 			}
 		}
-		result, err := s.proposeWrite(ctx, group, request, class, cost)
+		result, err := s.proposeWrite(ctx, r, group, request, class, cost)
 		if err != nil {
 			return nil, err
 		}
@@ -134,12 +134,12 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 }
 
 // proposeWrite reports the latency of a small record to the pressure controller.
-func (s *Service) proposeWrite(ctx context.Context, group *changelog.Group, request *pb.WriteRequest, class changelog.Class, cost int64) (*applyResult, error) {
+func (s *Service) proposeWrite(ctx context.Context, r *replica, group *changelog.Group, request *pb.WriteRequest, class changelog.Class, cost int64) (*applyResult, error) {
 	defer s.store.PendingACLs.AddRecord(request.Operations)()
 	if cost <= largeRecordBytes {
 		defer s.config.Pressure.StartWait().End()
 	}
-	return proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, EndsHolds: request.EndsHolds}, class)
+	return r.proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, EndsHolds: request.EndsHolds}, class)
 }
 
 // Append implements pb.DataServer.
@@ -148,7 +148,7 @@ func (s *Service) Append(ctx context.Context, request *pb.AppendRequest) (*pb.Ap
 		if request.MembershipHoldNanoseconds > 0 && group.GetStatus().IsLeader {
 			r.membershipHold.startHold(time.Duration(request.MembershipHoldNanoseconds))
 		}
-		result, err := proposeRecord(ctx, group, &pb.Record{
+		result, err := r.proposeRecord(ctx, group, &pb.Record{
 			Timestamp: request.CloseTimestamp, Configuration: request.Configuration,
 			VerificationId: request.VerificationId, InitialRange: request.InitialRange, Cut: request.Cut,
 		}, changelog.ClassUrgent)
@@ -157,17 +157,18 @@ func (s *Service) Append(ctx context.Context, request *pb.AppendRequest) (*pb.Ap
 		}
 		return &pb.AppendResponse{
 			Range: result.state.keys.Encode(), Timestamp: uint64(result.state.clock), ConfigurationRevision: result.state.configuration.Revision,
-			Cut: result.cut,
+			ClusterVersion: result.state.configuration.ClusterVersion,
+			Cut:            result.cut,
 		}, nil
 	})
 }
 
-func proposeRecord(ctx context.Context, group *changelog.Group, record *pb.Record, class changelog.Class) (*applyResult, error) {
-	return submitRecord(record, func(data []byte) (any, error) { return group.Propose(ctx, data, class) })
+func (r *replica) proposeRecord(ctx context.Context, group *changelog.Group, record *pb.Record, class changelog.Class) (*applyResult, error) {
+	return r.submitRecord(record, func(data []byte) (any, error) { return group.Propose(ctx, data, class) })
 }
 
 // submitRecord completes and encodes record, and returns the result of applying it through propose.
-func submitRecord(record *pb.Record, propose func(data []byte) (any, error)) (*applyResult, error) {
+func (r *replica) submitRecord(record *pb.Record, propose func(data []byte) (any, error)) (*applyResult, error) {
 	// A record that cannot be applied would stop every replica, also after a restart.
 	for _, operation := range record.Operations {
 		if !store.CanApplyKind(operation.Kind) {
@@ -175,7 +176,9 @@ func submitRecord(record *pb.Record, propose func(data []byte) (any, error)) (*a
 		}
 	}
 	record.Timestamp = max(record.Timestamp, uint64(max(fault.GetWallTime().UnixNano(), 1)))
-	record.FormatVersion = recordFormatVersion
+	if err := r.setRecordFormat(record); err != nil {
+		return nil, err
+	}
 	data, err := record.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode log record: %w", err)

@@ -176,7 +176,7 @@ func addDiskUsage(diskBytes map[string]int64, directory string) error {
 }
 
 var (
-	generationPathPattern = regexp.MustCompile(`/segments/\d+/(\d+)/`)
+	generationPathPattern = regexp.MustCompile(`/segments/\d+/(\d+)[-/]`)
 	componentPathPattern  = regexp.MustCompile(`/(texts|log|wal)/`)
 )
 

@@ -117,7 +117,7 @@ func TestCoresAreScaledDownAndNeverShared(t *testing.T) {
 
 func TestDiskUsageIsGroupedByGeneration(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "store", "node") // Only the part below it may count.
-	for path, size := range map[string]int{"state/segments/3/1/a": 1, "state/segments/4/1/a": 2, "state/segments/3/2/a": 4, "state/store/a": 8, "LOCK": 16} {
+	for path, size := range map[string]int{"state/segments/3/1/a": 1, "state/segments/4/1/a": 2, "state/segments/3/2-ab/a": 4, "state/store/a": 8, "LOCK": 16} {
 		path = filepath.Join(directory, path)
 		if os.MkdirAll(filepath.Dir(path), 0o700) != nil || os.WriteFile(path, make([]byte, size), 0o600) != nil {
 			t.Fatalf("cannot create %s", path)

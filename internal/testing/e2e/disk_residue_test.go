@@ -72,8 +72,11 @@ func TestFullNodeFreesDroppedGenerationAndErasedOrg(t *testing.T) {
 	kept.loadDocuments(50)
 	erased.writeOperations(erased.newMarkedPut())
 	f.buildNewGeneration()
-	segmentDirectory := fmt.Sprint("replicas/segments/1/", f.getNewGeneration().ID)
-	hasNewGeneration := func() bool { return len(listStateFiles(full, segmentDirectory, ".seg")) > 0 }
+	pattern := fmt.Sprintf("state/replicas/segments/1/%d-*/*.seg", f.getNewGeneration().ID)
+	hasNewGeneration := func() bool {
+		paths, _ := filepath.Glob(filepath.Join(full.DataDirectory, pattern)) // The pattern is valid.
+		return len(paths) > 0
+	}
 	require.Eventually(t, hasNewGeneration, time.Minute, 10*time.Millisecond)
 	// A node measures its disk before its first message, so it then receives no entry.
 	f.killProcesses(full)

@@ -57,7 +57,7 @@ func TestDamagedHitIDIsNeverReturned(t *testing.T) {
 	org.writeOperations(org.newRevocation(formatID(3)))
 	// A build writes its segments to a file at once.
 	f.buildNewGeneration()
-	pattern := fmt.Sprintf("state/replicas/segments/*/%d/*.seg", f.getNewGeneration().ID)
+	pattern := fmt.Sprintf("state/replicas/segments/*/%d-*/*.seg", f.getNewGeneration().ID)
 	var paths []string
 	waitUntil(t, "a segment file exists", func() (err error) {
 		if paths, err = filepath.Glob(filepath.Join(node.DataDirectory, pattern)); len(paths) == 0 {

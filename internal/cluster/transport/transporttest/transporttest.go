@@ -2,12 +2,14 @@
 package transporttest
 
 import (
+	"math"
 	"net"
 	"testing"
 
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // CreateCredentials returns the credentials of a new cluster.
@@ -35,6 +37,11 @@ func StartServer(t testing.TB, credentials *transport.Credentials, register func
 
 func serveListener(t testing.TB, credentials *transport.Credentials, listener net.Listener, register func(grpc.ServiceRegistrar)) {
 	server := transport.NewServer(credentials)
+	// The server accepts clients of every cluster version.
+	pool := transport.NewPool(credentials)
+	t.Cleanup(pool.Close)
+	pool.SetSupportedVersions(version.Range{Min: 1, Max: math.MaxUint32})
+	server.SetIdentity(pool, transport.Identity{})
 	register(server)
 	// Serve fails only if the test has stopped the server already.
 	go func() { _ = server.Serve(listener) }()

@@ -17,20 +17,20 @@ func (x *Indexer) getPartitionDirectory(partition keyspace.PartitionID) string {
 	return x.FS.PathJoin(x.Directory, strconv.FormatUint(uint64(partition), 10))
 }
 
-func (x *Indexer) getGenerationDirectory(partition keyspace.PartitionID, id ID) string {
-	return x.FS.PathJoin(x.getPartitionDirectory(partition), strconv.FormatUint(uint64(id), 10))
+func (x *Indexer) getGenerationDirectory(partition keyspace.PartitionID, key Key) string {
+	return x.FS.PathJoin(x.getPartitionDirectory(partition), key.formatDirectoryName())
 }
 
 // DeleteFiles deletes the files of those generations of a partition that isDropped selects. They
 // must be closed.
-func (x *Indexer) DeleteFiles(partition keyspace.PartitionID, isDropped func(ID) bool) error {
+func (x *Indexer) DeleteFiles(partition keyspace.PartitionID, isDropped func(Key) bool) error {
 	names, err := x.FS.List(x.getPartitionDirectory(partition))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, name := range names {
-		if id, parseErr := strconv.ParseUint(name, 10, 64); parseErr == nil && isDropped(ID(id)) {
-			err = errors.Join(err, x.FS.RemoveAll(x.getGenerationDirectory(partition, ID(id))))
+		if key, parseErr := parseDirectoryName(name); parseErr == nil && isDropped(key) {
+			err = errors.Join(err, x.FS.RemoveAll(x.getGenerationDirectory(partition, key)))
 		}
 	}
 	return err

@@ -30,6 +30,7 @@ type Settings struct {
 
 // Generation is one generation on one partition replica.
 type Generation struct {
+	key    Key
 	Scheme *analysis.Scheme
 
 	indexer   *Indexer
@@ -105,7 +106,7 @@ func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, doc
 	}
 	g := &Generation{
 		Scheme: scheme, indexer: x, partition: partition, peers: peers, catalog: documents, schemeKey: string(settings.Scheme),
-		files: newFileSet(x, x.getGenerationDirectory(partition, ID(settings.Id))), openTime: time.Now(),
+		files: newFileSet(x, x.getGenerationDirectory(partition, GetKey(settings.Generation))), key: GetKey(settings.Generation), openTime: time.Now(),
 		orgIndexes: map[*catalog.Org]*orgIndex{}, busy: map[*orgIndex]struct{}{},
 	}
 	g.context, g.cancel = context.WithCancel(context.Background())

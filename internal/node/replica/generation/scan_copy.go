@@ -49,7 +49,7 @@ func (s *bulkScan) claimUnit(claimed *unit, failedNode NodeID) NodeID {
 		return self
 	}
 	request := &pb.ClaimUnitRequest{
-		PartitionId: uint32(g.partition), GenerationId: g.GetSettings().Id, Unit: claimed.id.encode(),
+		PartitionId: uint32(g.partition), GenerationId: g.GetSettings().Id, GenerationUuid: g.GetSettings().Uuid, Unit: claimed.id.encode(),
 		NodeId: uint64(self), FailedNodeId: uint64(failedNode),
 	}
 	if leader != self {
@@ -119,6 +119,7 @@ func (g *Generation) downloadSegments(ctx context.Context, source NodeID, reques
 ) error {
 	self, _, _ := g.peers.GetNodes()
 	request.PartitionId, request.GenerationId, request.NodeId = uint32(g.partition), g.GetSettings().Id, uint64(self)
+	request.GenerationUuid = g.GetSettings().Uuid
 	return g.peers.Download(ctx, source, request, copyTimeout, consume)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
 )
 
 const (
@@ -28,9 +29,10 @@ const (
 // cacheKey holds everything that a fresh answer depends on. The revision is read after the barrier,
 // so no write and no switch has to invalidate anything.
 type cacheKey struct {
-	catalogNumber, generationID uint64
-	revision                    keyspace.Timestamp
-	limits                      rankLimits
+	catalogNumber uint64
+	generationKey generation.Key
+	revision      keyspace.Timestamp
+	limits        rankLimits
 	// request includes the user or the principals. It is empty if the cache is not to be used.
 	request string
 }
@@ -66,7 +68,7 @@ func (c *call) encodeForCache(kind callKind, request transport.Message) string {
 }
 
 func (v *view) buildCacheKey(request string, limits rankLimits) cacheKey {
-	return cacheKey{v.CatalogNumber, v.generation.GetSettings().Id, v.Catalog.Revision, limits, request}
+	return cacheKey{v.CatalogNumber, v.generation.GetKey(), v.Catalog.Revision, limits, request}
 }
 
 // fillCached sets the empty answer from the cache, or else by calling fill.
