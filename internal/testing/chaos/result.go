@@ -34,6 +34,7 @@ var repairMessages = map[string]string{
 // defectMarkers start the Go runtime's reports, and the messages that no injected fault explains.
 var defectMarkers = []string{
 	"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "the catalog differs from the store", "the replica has diverged",
+	"the digests of the replicas' registers differ",
 }
 
 // damagePattern matches a node's report of corrupt data. The node repairs that by itself, so only its log shows
