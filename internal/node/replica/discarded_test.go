@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+// readFiles returns the content of each file in directory that has extension, by path.
+func readFiles(t *testing.T, directory, extension string) map[string][]byte {
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	contents := map[string][]byte{}
+	for _, entry := range entries {
+		if path := filepath.Join(directory, entry.Name()); filepath.Ext(path) == extension {
+			contents[path], err = os.ReadFile(path)
+			require.NoError(t, err)
+		}
+	}
+	return contents
+}
+
+func TestDiscardedStoreLosesOnlyErasedTextsAndNoneIfItsTablesAreCorrupt(t *testing.T) {
+	for _, isCorrupt := range []bool{false, true} {
+		n := openSplitNode(t, t.TempDir())
+		r := n.loadParent(1)
+		n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{
+			storetest.NewPut("erased", "erased-marker", 1, "text", nil), storetest.NewPut("kept", "kept-marker", 1, "text", nil),
+		}})
+		require.NoError(t, r.Sync())
+		require.NoError(t, n.Close())
+		storePath := filepath.Join(n.config.Directory, storeName)
+		for path, content := range readFiles(t, storePath, ".sst") {
+			if isCorrupt {
+				content[0] ^= 1
+				require.NoError(t, os.WriteFile(path, content, 0o600))
+			}
+		}
+
+		redactor := n.NewRedactor()
+		redactor.erasedOrgs = []string{"erased"}
+		err := redactor.RedactIdentity(t.Context(), n.config.Directory, changelog.DiscardedLog{FS: vfs.Default, Directory: t.TempDir()})
+		require.Equal(t, [2]bool{isCorrupt, isCorrupt}, [2]bool{err != nil, IsCorruption(err)}, "err=%v", err)
+		var texts []byte
+		for _, content := range readFiles(t, filepath.Join(storePath, "texts"), ".text") {
+			texts = append(texts, content...)
+		}
+		require.Contains(t, string(texts), "kept-marker")
+		require.Equal(t, isCorrupt, bytes.Contains(texts, []byte("erased-marker")))
+	}
+}
