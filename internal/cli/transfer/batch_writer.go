@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,12 @@ type requestLine struct {
 type batchWriter struct {
 	*batch
 	maxRequestBytes int
-	// hasFailed means that a request has failed for a line or as a whole, and isRefused that a response said so.
-	hasFailed, isRefused bool
+	// hasFailed means that a request has failed transiently, for a line or as a whole.
+	hasFailed bool
+	// lastRefusal is the last such failure that a response has reported.
+	lastRefusal error
+	// outcomeCount counts the lines that have their outcome.
+	outcomeCount int
 }
 
 // writePermissions sends the batch until every record has its outcome, or only edits remain and the cluster has refused one.
@@ -45,7 +50,7 @@ func (w *batchWriter) writePermissions(ctx context.Context, limiter *concurrency
 			return lines
 		}
 		if earlierEdits = nil; w.hasFailed {
-			if lines := w.listPermissionChanges(); len(lines) > 0 || w.isRefused {
+			if lines := w.listPermissionChanges(); len(lines) > 0 || w.lastRefusal != nil {
 				return lines
 			}
 		}
@@ -101,12 +106,19 @@ func (w *batchWriter) listPermissionChanges() (lines []requestLine) {
 func (w *batchWriter) writeLines(ctx context.Context, limiter *concurrencyLimiter, listLines func() []requestLine) (err error) {
 	for lines := listLines(); err == nil && len(lines) > 0; {
 		err = limiter.retryRequest(ctx, func(ctx context.Context) (isLarge bool, err error) {
+			previousCount := w.outcomeCount
 			isLarge, err = w.sendRequest(ctx, limiter.api, lines)
 			if client.IsTransient(err) {
-				_, isResponse := errors.AsType[*client.Error](err)
-				w.hasFailed, w.isRefused = true, w.isRefused || isResponse
+				w.hasFailed = true
+				if _, isResponse := errors.AsType[*client.Error](err); isResponse {
+					w.lastRefusal = err
+				} else if ctx.Err() != nil {
+					// The refusals, and not the interruption of the last attempt, are the cause of the timeout.
+					err = cmp.Or(w.lastRefusal, err)
+				}
 			}
-			if lines = listLines(); len(lines) == 0 && client.IsTransient(err) {
+			// The timeout starts again after any progress.
+			if lines = listLines(); (len(lines) == 0 || w.outcomeCount > previousCount) && client.IsTransient(err) {
 				return false, nil
 			}
 			return isLarge, err
@@ -152,7 +164,11 @@ func (w *batchWriter) setOutcomes(lines []requestLine, items []client.BulkItem) 
 	for i, item := range items {
 		itemErr, sent := item.GetError(), lines[i].record
 		w.summary.MayHaveWritten = w.summary.MayHaveWritten || itemErr == nil || item.ACLResult != "" || client.IsOutcomeUnknown(itemErr)
-		switch isTransient := client.IsTransient(itemErr); {
+		isTransient := client.IsTransient(itemErr)
+		if !isTransient {
+			w.outcomeCount++
+		}
+		switch {
 		case sent == nil && isTransient:
 			err, hasRefusedPermission = itemErr, true
 		case sent == nil:

@@ -135,6 +135,29 @@ func TestGrantAfterTooManyInvalidEditsEndsTheImport(t *testing.T) {
 	require.Empty(t, mock.lines)
 }
 
+func TestTimeoutDuringARetryNamesTheRefusal(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		api := bulkTransport(func([]byte) (string, time.Duration) { return overloadedItem, 25 * time.Second }).newClient()
+		_, err := importReader(t.Context(), api, strings.NewReader(formatDocuments(0, 1)), newImportOptions(t, FormatNDJSON))
+		require.ErrorContains(t, err, "line 1: overloaded")
+	})
+}
+
+func TestImportContinuesWhileEachRequestWritesALine(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		var nextWriteTime time.Time
+		api := lineTransport(func([]byte) string {
+			if time.Now().Before(nextWriteTime) {
+				return `{"status":503}`
+			}
+			nextWriteTime = time.Now().Add(retryTimeout / 2)
+			return appliedItem
+		}).newClient()
+		_, err := importReader(t.Context(), api, strings.NewReader(formatDocuments(0, 10)), newImportOptions(t, FormatNDJSON))
+		require.NoError(t, err)
+	})
+}
+
 const overloadedItem = `{"status":429,"code":"overloaded"}`
 
 // lineTransport returns the bulk item of each line.
