@@ -24,3 +24,5 @@ and opposite correct results, so every rule fails one of them.
 The first row's inputs are those of every ordinary start, so it joins. The second is rare either way, so it waits and names the address, which loses nothing. Separate credentials tell the clusters apart.
 
 **Options not taken** Requiring a majority of answers would keep routers from starting during the loss of the control group, when the partitions still serve.
+
+**Replaced** by [the cluster ID in the credentials](../cluster-id.md), which closes both rows.

@@ -14,6 +14,6 @@
 
 **Options not taken** `CLOCK_BOOTTIME` also counts a suspension, but exists only on Linux and takes a system call for each request.
 
-**Still open** (`frozen_router_accepts_revoked_token`). The script stops a router, revokes the token, and subtracts the pause from that process's clocks. Its next search returns 200, unless it reads the new map first.
+**Frozen clocks** were [closed later](../token-checks.md). A script showed them: it stops a router, revokes the token, and subtracts the pause from that process's clocks. Its next search returns 200, unless it reads the new map first.
 No lease can prevent that: the router's state and clocks equal those of a router that never stopped, and the revocation cannot wait for it, since it may be dead.
-Only a confirmation during each request would do. That takes a further read behind a barrier for every request, or the revision in every reply of a node, which changes the protocol. Neither was attempted.
+Only a confirmation during each request would do. That takes a further read behind a barrier for every request, or the revision in every reply of a node, which changes the protocol.
