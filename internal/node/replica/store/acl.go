@@ -165,14 +165,15 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 	}
 	// An operation may be superseded, so these are upper bounds: every change of kind counts, with the largest ACL so far.
 	type documentEstimate struct {
-		isLive     bool
-		listsBytes int64
+		isLive, hasExactText bool
+		listsBytes           int64
 	}
 	estimates := map[[2]string]documentEstimate{}
 	for ; operationCount < len(operations) && byteCount < maxBytes && err == nil; operationCount++ {
 		operation := operations[operationCount]
 		isPut, incomingBytes := operation.Kind == pb.OperationKind_OPERATION_KIND_PUT, int64(operation.Acl.SizeVT())
-		setsLiveness, mayHide := isPut || operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE, operation.Kind == pb.OperationKind_OPERATION_KIND_AWAIT_TEXT
+		setsLiveness := isPut || operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE
+		mayHide := operation.Kind == pb.OperationKind_OPERATION_KIND_AWAIT_TEXT || operation.AwaitedVersion != 0 || operation.AwaitedAttributesVersion != 0
 		if !setsLiveness && !mayHide && incomingBytes <= maxEmbeddedACLBytes {
 			continue
 		}
@@ -181,12 +182,13 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 		if !isKnown {
 			document := Document{keyspace.GetOperationKey(operation), operation.Org, operation.Id, &pb.StoredDocument{}}
 			err = seekMessage(iterator, document.encodeKey(), inPlaceDocument{document.StoredDocument})
-			estimate = documentEstimate{document.IsLive() && !document.IsHidden(), int64(document.Acl.GetListsBytes())}
+			estimate = documentEstimate{document.IsLive() && !document.IsHidden(), document.Bounds.GetExactTextVersion() != 0, int64(document.Acl.GetListsBytes())}
 			for _, sizes := range pendingRecords {
 				estimate.listsBytes = max(estimate.listsBytes, sizes[key])
 			}
 		}
-		if (setsLiveness || mayHide) && estimate.isLive != isPut {
+		estimate.hasExactText = estimate.hasExactText || operation.ExactText
+		if mayHide || isPut && operation.Acl == nil && estimate.hasExactText || setsLiveness && estimate.isLive != isPut {
 			estimate.isLive = isPut
 			byteCount += min(estimate.listsBytes*maxNameWorkFactor, max(estimate.listsBytes, maxNameWorkBytes))
 		}

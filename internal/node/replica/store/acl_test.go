@@ -188,3 +188,18 @@ func TestACLWorkIncludesACLsOfEarlierOperations(t *testing.T) {
 		require.Equal(t, int64(test.changeCount)*changeBytes, byteCount, name)
 	}
 }
+
+func TestACLWorkIncludesEachOperationThatCanHideADocument(t *testing.T) {
+	s, put := openACLStore(t), newPutWithACL(1, &pb.ACL{Version: 2, Allow: []string{aclPadding}})
+	put.ExactText = true
+	s.applyOperation(RecordFormatVersion, put)
+	for _, operation := range []*pb.Operation{
+		put, newPutWithACL(2, nil),
+		{Kind: pb.OperationKind_OPERATION_KIND_AWAIT_TEXT, Org: "o", Id: "d", Version: 2},
+		{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: "o", Id: "d", Acl: &pb.ACL{Version: 1}, AwaitedAttributesVersion: 2},
+	} {
+		_, byteCount, err := s.MeasureACLWork([]*pb.Operation{operation}, math.MaxInt64)
+		require.NoError(t, err)
+		require.Equal(t, operation != put, byteCount > 0, operation.Kind)
+	}
+}

@@ -32,7 +32,7 @@ func describeStates(t *testing.T, writer *storetest.Writer) (rows []string) {
 			put, err = writer.BuildPut(d)
 			referenceCount++
 		}
-		rows = append(rows, fmt.Sprintln(d.ID, d.Version, put.GetContent(), d.GetVisibleVersion(), d.GetVisibleAttributes(), d.ContentRepair, d.Acl, d.AclRepair, d.Bounds))
+		rows = append(rows, fmt.Sprintln(d.ID, d.Version, put.GetContent(), d.GetVisibleVersion(), string(d.GetVisibleAttributes()), d.ContentRepair, d.Acl, d.AclRepair, d.Bounds))
 		return err
 	}))
 	require.NoError(t, writer.ScanMemberships(keyspace.FullRange, func(m store.Membership) {
