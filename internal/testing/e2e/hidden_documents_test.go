@@ -75,6 +75,11 @@ func TestHiddenDocumentsAreInNoAnswer(t *testing.T) {
 		org.revoked[awaited.ID] = true
 		org.requireOmitted(true)
 		org.searchUntilFresh(org.api, client.SearchRequest{Query: commonTerm, User: "other"})
+		response, err := callUntilAnswered(org.ctx, func() (*client.SearchResponse, error) {
+			return org.searchOnce(org.api, client.SearchRequest{Query: "zzabsent"})
+		})
+		require.NoError(t, err)
+		require.True(t, response.Stale, "stale must not tell whether a hidden text has a word")
 		finishWrites = append(finishWrites, func() { org.writeOperations(awaited) })
 	}
 

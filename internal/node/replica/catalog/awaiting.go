@@ -39,6 +39,9 @@ func (s *awaitingSet) takeSnapshot() []uint32 {
 	return s.snapshot
 }
 
+// GetAwaitingCount returns the number of documents that await another version of their content.
+func (v *View) GetAwaitingCount() int { return len(v.awaitingOrdinals) }
+
 // HasAwaitingDocument reports whether subject passes the ACL of a document that awaits another version of its content, or
 // there are too many of those to check. It ignores the query, since it must not reveal the words of a hidden text.
 func (v *View) HasAwaitingDocument(subject *Subject) bool {

@@ -26,7 +26,8 @@ func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.Partitio
 			}
 			statistics, err := lookup.CollectStatistics()
 			if err == nil {
-				answer.Statistics, answer.HasNoMatch = statistics.Encode(), !w.query.CanMatch(statistics)
+				// Only the next round reports awaiting documents, and that must not depend on their words.
+				answer.Statistics, answer.HasNoMatch = statistics.Encode(), !w.query.CanMatch(statistics) && v.Catalog.GetAwaitingCount() == 0
 			}
 			return err
 		})
