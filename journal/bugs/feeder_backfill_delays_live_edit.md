@@ -19,3 +19,5 @@ A live update of 16,000 tickets can still hold every slot, which the expected fa
 **Tests.** `TestBackfillLeavesSlotsToLiveEntries` and `TestLiveEntriesPrecedeBackfillInBatch`.
 
 **Cost.** A backfill has half as many requests in flight, so it can take twice as long where their latency limits it, as with an unavailable partition. That was not measured.
+
+**Later fix.** [No organization holds over half of the batches](../feeder-backlogs.md), tested by `TestBacklogLeavesSlotsToLiveEntries`.

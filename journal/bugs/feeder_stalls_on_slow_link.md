@@ -10,3 +10,5 @@
 so the size or number of requests must adapt to the link, across the queues.
 
 **Test.** `feeder_stalls_on_slow_link`, an expected failure.
+
+**Later fix.** [A congestion window](../feeder-backlogs.md), tested by `TestBacklogUsesMostOfASlowLink`.

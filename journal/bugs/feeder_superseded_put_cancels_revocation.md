@@ -26,3 +26,5 @@ Two further changes were built, and both passed the script:
 
 Both need a bulk response, which waits for its slowest line. So an outage of one partition would delay other organizations, and with the first change their redactions too. Neither was kept.
 A request for each document would avoid that wait, but replaces each request by up to 1,000. The remaining option is a new API field that applies a put's ACL only with its text.
+
+**Later fix** [`exact_text`](../feeder-backlogs.md#stuck-texts), tested by `TestStuckTextIsHiddenWithoutAnyResponseUntilItsRepair`.

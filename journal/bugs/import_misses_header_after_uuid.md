@@ -19,3 +19,5 @@ So a row whose ID is a number, a UUID or any other word is a header only if it w
 Let C be one export of the three documents `1`, `Tunnus` and `2`. `cat A B` and C are byte-identical, as are the options. Document `2` must be stored for C, and must not be for `cat A B`.
 An importer is a function of the bytes and the options, so it errs on one of them. Any row of any valid file can start such a B, since any text can name a column. Refusing every doubtful input therefore refuses every file with a row.
 The same pair with listed names shows the converse: the document `case,Subject,Notes` ends the import, with an error that names the line and the remedy (`import_ends_at_row_of_column_names`).
+
+**Later change** [A file has one header](../csv-one-header.md), and the guess is deleted.

@@ -13,3 +13,5 @@ Earlier releases also stopped, after `--concurrency` batches. Sending the indepe
 
 **Not tried** Sending only the deletes and empty ACLs of a waiting batch early. Removals, narrower ACLs and all later batches would still wait,
 and a line that passed another with its document and version would change which of them is the conflict.
+
+**Later fix** [Permission changes pass refused edits](../import-order.md), tested by `TestImportOrdersPermissionChangesAroundARefusedEdit`.
