@@ -73,12 +73,12 @@ def check_backups_around_repairs(session: Session) -> None:
     session.expect_response("PUT", f"/v1/orgs/repaired/groups/agents/members/user:u?version={STUCK_VERSION}")
     full_path = export_backup(session, "full")
     session.expect_response("DELETE", "/v1/orgs/repaired/documents/deleted?version=9", result="superseded")
-    for write, result in [({"op": "put", "id": "deleted", "body": "word"}, "superseded"),
-                          ({"op": "put", "id": "edited", "body": "other"}, "applied"),
-                          ({"op": "set_acl", "id": "revoked", "allow": ["user:ceo"]}, "applied"),
-                          ({"op": "remove_member", "group": "agents", "principal": "user:u"}, "applied")]:
-        session.expect_response("POST", "/v1/orgs/repaired/repair",
-                                {"stuck_version": STUCK_VERSION, "write": write | {"org": "repaired", "version": 8}}, result=result)
+    for register, names, value in [("content", {"id": "deleted"}, {"op": "delete", "version": 9}),
+                                   ("content", {"id": "edited"}, {"op": "put", "version": 8, "body": "other"}),
+                                   ("acl", {"id": "revoked"}, {"op": "set_acl", "version": 8, "allow": ["user:ceo"]}),
+                                   ("membership", {"group": "agents", "principal": "user:u"}, {"op": "remove_member", "version": 8})]:
+        begun = session.expect_response("POST", "/v1/orgs/repaired/repairs", names | {"register": register, "stuck_version": STUCK_VERSION, "if_epoch": 0})
+        session.expect_response("POST", "/v1/orgs/repaired/repairs/complete", {"repair_token": begun["repair_token"], "write": names | value}, result="applied")
     session.expect_response("POST", "/v1/orgs/repaired/split", {"partitions": 4})
     increment_path, later_path = export_backup(session, "increment", full_path), export_backup(session, "later")
 

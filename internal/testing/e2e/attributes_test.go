@@ -54,7 +54,7 @@ func requireAttributeUpdates(org *organization) {
 	copied.documents = org.documents
 	changes, _ := followFeed(org.fixture, org.name, "")
 	for i := range changes {
-		changes[i].Org = copied.name
+		changes[i].Org, changes[i].Position = copied.name, ""
 	}
 	slices.Reverse(changes)
 	writeLines(changes)

@@ -36,7 +36,7 @@ func checkBulk(b *Bulk, counts tally) {
 	for index, line := range b.Lines {
 		item, earlier, later := line.Item, b.Lines[:index], b.Lines[index+1:]
 		checkLine := func(holds bool, expectation string) {
-			s.checkRule(RuleBulkOrder, holds, func() string { return fmt.Sprintf("line %d %s", index+1, expectation) })
+			s.checkRule(RuleNoLostWrite, holds, func() string { return fmt.Sprintf("line %d %s", index+1, expectation) })
 		}
 		isSuperseded, isPermissionChange := item.Result == client.ResultSuperseded, line.Op == client.OpSetACL || isMembershipOp(line.Op)
 		hasLostToLaterLine := isSuperseded && slices.ContainsFunc(later, func(other BulkLine) bool {
@@ -57,7 +57,7 @@ func checkBulk(b *Bulk, counts tally) {
 				"is in effect, but reports another version or follows a higher line")
 		}
 	}
-	s.checkRule(RuleBulkOrder, b.SupersededCount == supersededCount, func() string {
+	s.checkRule(RuleNoLostWrite, b.SupersededCount == supersededCount, func() string {
 		return fmt.Sprintf("%d permission changes count as superseded, expected %d", b.SupersededCount, supersededCount)
 	})
 }

@@ -25,13 +25,13 @@ func TestBulkRules(t *testing.T) {
 	marked.Item.SupersededByLaterLine = true
 	put := newBulkLine(client.OpPut, 2, applied, 2)
 	runRuleCases(t, nil, []ruleCase{
-		{"lines apply out of order", RuleBulkOrder, nil, newBulk(1, higherApplied, lowerSuperseded), newBulk(0, higherApplied, lowerApplied)},
-		{"repeated ACL counts as superseded", RuleBulkOrder, nil, newBulk(0, marked, higherRepeated), newBulk(1, lowerSuperseded, higherRepeated)},
-		{"mark hides a reordering", RuleBulkOrder, nil, newBulk(0, lowerApplied, higherApplied), newBulk(0, marked, higherApplied)},
-		{"mark hides a loss to an earlier line", RuleBulkOrder, nil, newBulk(1, higherRepeated, lowerSuperseded), newBulk(0, higherRepeated, marked)},
-		{"count omits a line", RuleBulkOrder, nil, nil, newBulk(0, higherApplied, lowerSuperseded)},
-		{"put in effect reports the update above it", RuleBulkOrder, nil, newBulk(0, update, put), newBulk(0, update, newBulkLine(client.OpPut, 2, applied, 3))},
-		{"superseded put omits the update above it", RuleBulkOrder, nil,
+		{"lines apply out of order", RuleNoLostWrite, nil, newBulk(1, higherApplied, lowerSuperseded), newBulk(0, higherApplied, lowerApplied)},
+		{"repeated ACL counts as superseded", RuleNoLostWrite, nil, newBulk(0, marked, higherRepeated), newBulk(1, lowerSuperseded, higherRepeated)},
+		{"mark hides a reordering", RuleNoLostWrite, nil, newBulk(0, lowerApplied, higherApplied), newBulk(0, marked, higherApplied)},
+		{"mark hides a loss to an earlier line", RuleNoLostWrite, nil, newBulk(1, higherRepeated, lowerSuperseded), newBulk(0, higherRepeated, marked)},
+		{"count omits a line", RuleNoLostWrite, nil, nil, newBulk(0, higherApplied, lowerSuperseded)},
+		{"put in effect reports the update above it", RuleNoLostWrite, nil, newBulk(0, update, put), newBulk(0, update, newBulkLine(client.OpPut, 2, applied, 3))},
+		{"superseded put omits the update above it", RuleNoLostWrite, nil,
 			newBulk(0, update, put, newBulkLine(client.OpPut, 1, superseded, 3)), newBulk(0, update, put, newBulkLine(client.OpPut, 1, superseded, 2))},
 	})
 }

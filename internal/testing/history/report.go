@@ -16,7 +16,6 @@ type Rule string
 const (
 	RuleNoLostWrite       Rule = "no_lost_write"
 	RuleNoRefusedWrite    Rule = "no_refused_write"
-	RuleBulkOrder         Rule = "bulk_order"
 	RuleFreshComplete     Rule = "fresh_complete"
 	RuleNoOlderVersion    Rule = "no_older_version"
 	RuleNoDeletedDocument Rule = "no_deleted_document"
@@ -32,7 +31,6 @@ const (
 var promises = []RuleReport{
 	{Rule: RuleNoLostWrite, Promise: "No acknowledged write is lost"},
 	{Rule: RuleNoRefusedWrite, Promise: "No refused or unsent write shows"},
-	{Rule: RuleBulkOrder, Promise: "Bulk lines apply in order, and are counted truly"},
 	{Rule: RuleFreshComplete, Promise: "Fresh answers are complete"},
 	{Rule: RuleNoOlderVersion, Promise: "No older version after a newer one"},
 	{Rule: RuleNoDeletedDocument, Promise: "No deleted document comes back"},
