@@ -33,3 +33,7 @@ The digest's cost is below this noise. A node with 180 GB of text has about 27 m
 Reads of cold tables and the effect on Pebble's block cache were not measured.
 
 Partitions get their first audit at a random time from 15 to 60 minutes after a start, so a restart causes no burst. Nothing limits the audits that several leaders start on one node: at that occupancy they seldom overlap.
+
+## False alarms
+
+A false difference would stop a replica, so `genswitch chaos` now audits every 3 s. Seeds 1 to 8 logged no difference. With an interval of 1 s, seven end-to-end tests of upgrades, restores and splits ran 459 audits, and none failed.
