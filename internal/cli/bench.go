@@ -116,7 +116,9 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 	flags := command.Flags()
 	flags.StringVar(&f.profileName, "profile", defaultProfile,
 		"small (20,000 documents, 3 nodes, 4 cores), serving (100,000, 3 nodes, 12 cores), standard (1.5 million, 6 nodes, 24 cores), "+
-			"medium (3 million, an existing cluster), wide (50 million short ones, 24 nodes, 300 routers) or large (50 million, an existing cluster)")
+			"uneven (750,000, 12 nodes of which 2 are slow, 24 cores), wide (50 million short ones, 24 nodes, 300 routers), "+
+			"or for an existing cluster medium (3 million), quarter (12.5 million) or large (50 million)")
+	flags.BoolVar(&f.overrides.OmitsStalls, "no-stalls", false, "run the profile uneven without slow machines, as its baseline")
 	flags.StringVar(&f.config.CorpusPath, "corpus", "", "NDJSON `FILE` with org, id, title and body, in place of synthetic text")
 	flags.BoolVar(&f.config.EnableProfiling, "pprof", false, "print the address at which each process serves pprof")
 	flags.StringArrayVar(&f.config.NodeArguments, "node-flag", nil, "extra `FLAG` for every node, such as --node-flag=--result-cache-mib=0 (repeatable)")
@@ -168,7 +170,13 @@ func (f *benchFlags) completeConfig(command *cobra.Command) error {
 		return newUsageError("--profile: %w", err)
 	}
 	f.config.Profile, f.config.Progress = profile.ApplyOverrides(f.overrides), command.ErrOrStderr()
-	return selectExistingCluster(command, f.connection, &f.config)
+	if err := selectExistingCluster(command, f.connection, &f.config); err != nil {
+		return err
+	}
+	if err := f.config.CheckProfile(); err != nil {
+		return newUsageError("%w", err)
+	}
+	return nil
 }
 
 // selectExistingCluster sets the routers and the token of config if a flag names a cluster. A variable

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/cli/localcluster/delayproxy"
 )
 
 // Cluster is a running cluster. Its fields are constant after Start.
@@ -25,6 +26,8 @@ type Cluster struct {
 	Routers []*Process
 	// SpareNodes are not running after Start.
 	SpareNodes []*Process
+	// Network is nil without Config.RoundTripTime.
+	Network *delayproxy.Network
 
 	config Config
 	// releaseFunctions give up the directory lock and the port reservations.

@@ -43,8 +43,10 @@ type Config struct {
 	// BasePort is the first of the consecutive ports, routers first. Zero reserves free ports.
 	BasePort int
 
-	// CPUs restricts every process to these logical CPUs (Linux only). Empty means no restriction.
-	CPUs []int
+	// GetCPUs returns the logical CPUs of the node and of the router with an index (Linux only). Nil or empty means no restriction.
+	GetCPUs func(index int) []int
+	// RoundTripTime, if not zero, is added to every connection to a node or router, by a proxy in the calling process.
+	RoundTripTime time.Duration
 	// NodeArguments are extra flags for every node.
 	NodeArguments []string
 	// InitArguments are extra flags for `init`.

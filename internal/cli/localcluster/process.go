@@ -35,9 +35,11 @@ type Process struct {
 	FaultPath      string
 	ProfileAddress string
 
-	environment []string
-	cpus        []int
-	onExit      func(*Process, error)
+	// listenAddress differs from Address if a proxy listens there.
+	listenAddress string
+	environment   []string
+	cpus          []int
+	onExit        func(*Process, error)
 	// hasFailed means that the last exit was not with status 0.
 	hasFailed atomic.Bool
 
@@ -113,6 +115,24 @@ func (p *Process) Pause() error { return p.setPaused(true) }
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() error { return p.setPaused(false) }
+
+// SetGroupPaused stops or continues the process together with its workers (Linux only). It does not wait,
+// and does nothing while the process is not running or Pause is in effect.
+func (p *Process) SetGroupPaused(isPaused bool) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.run == nil || p.run.paused {
+		return nil
+	}
+	signal := syscall.SIGCONT
+	if isPaused {
+		signal = syscall.SIGSTOP
+	}
+	if err := syscall.Kill(-p.run.handle.Pid, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+		return fmt.Errorf("signal the process group of %s: %w", p.Name, err)
+	}
+	return nil
+}
 
 // ReadLogTail returns the last byteCount bytes of the log, or a description of why it is unreadable.
 func (p *Process) ReadLogTail(byteCount int64) string {

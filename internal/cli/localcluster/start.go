@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/cli/localcluster/delayproxy"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
@@ -48,6 +50,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		Directory:            config.DataDirectory,
 		CredentialsDirectory: filepath.Join(config.DataDirectory, CredentialsDirectoryName),
 		config:               config,
+	}
+	if config.RoundTripTime > 0 {
+		cluster.Network = delayproxy.NewNetwork(config.RoundTripTime)
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, config.StartTimeout,
 		fmt.Errorf("the cluster did not answer within %s", config.StartTimeout))
@@ -175,8 +180,10 @@ func (c *Cluster) defineProcesses(onExit func(*Process, error)) error {
 			Address: formatAddress(port),
 			Argv:    []string{c.config.Binary, role},
 			LogPath: filepath.Join(c.Directory, logDirectoryName, name+".log"),
-			cpus:    c.config.CPUs,
 			onExit:  onExit,
+		}
+		if c.config.GetCPUs != nil {
+			process.cpus = c.config.GetCPUs(index)
 		}
 		port++
 		return process
@@ -205,7 +212,10 @@ func (c *Cluster) defineProcesses(onExit func(*Process, error)) error {
 	c.Nodes, c.SpareNodes = slices.Clip(c.Nodes[:c.Layout.NodeCount]), c.Nodes[c.Layout.NodeCount:]
 
 	for _, process := range c.GetProcesses() {
-		process.Argv = slices.Concat(process.Argv, []string{"--listen", process.Address}, c.GetJoinArguments())
+		if err := c.assignListenAddress(process); err != nil {
+			return err
+		}
+		process.Argv = slices.Concat(process.Argv, []string{"--listen", process.listenAddress}, c.GetJoinArguments())
 		process.environment = os.Environ()
 		if c.config.Environment != nil {
 			process.environment = append(process.environment, c.config.Environment(process.Name)...)
@@ -215,14 +225,42 @@ func (c *Cluster) defineProcesses(onExit func(*Process, error)) error {
 			process.environment = append(process.environment, fault.PlanFileVariable+"="+process.FaultPath)
 		}
 		if c.config.EnableProfiling {
-			reservation, err := ReservePorts(1)
-			if err != nil {
+			var err error
+			if process.ProfileAddress, err = c.reserveAddress(); err != nil {
 				return err
 			}
-			c.releaseFunctions = append(c.releaseFunctions, reservation.Release)
-			process.ProfileAddress = formatAddress(reservation.BasePort)
 			process.Argv = append(process.Argv, "--pprof-listen", process.ProfileAddress)
 		}
+	}
+	return nil
+}
+
+// reserveAddress returns a free loopback address, which stays reserved until the cluster stops.
+func (c *Cluster) reserveAddress() (string, error) {
+	reservation, err := ReservePorts(1)
+	if err != nil {
+		return "", err
+	}
+	c.releaseFunctions = append(c.releaseFunctions, reservation.Release)
+	return formatAddress(reservation.BasePort), nil
+}
+
+// assignListenAddress makes process listen on its Address or, with a Network, behind a proxy that does.
+func (c *Cluster) assignListenAddress(process *Process) (err error) {
+	if c.Network == nil {
+		process.listenAddress = process.Address
+		return nil
+	}
+	if process.listenAddress, err = c.reserveAddress(); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", process.Address)
+	if err != nil {
+		return err
+	}
+	c.releaseFunctions = append(c.releaseFunctions, c.Network.StartProxy(listener, process.listenAddress))
+	if !slices.Contains(c.Routers, process) {
+		process.Argv = append(process.Argv, "--advertise", process.Address)
 	}
 	return nil
 }
@@ -261,7 +299,7 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 
 func (c *Cluster) initializeNodes(ctx context.Context) error {
 	for _, node := range c.Nodes {
-		if err := ctxtime.RetryUntilSuccess(ctx, probeInterval, func() error { return probeListener(ctx, node.Address) }); err != nil {
+		if err := ctxtime.RetryUntilSuccess(ctx, probeInterval, func() error { return probeListener(ctx, node.listenAddress) }); err != nil {
 			return err
 		}
 	}

@@ -11,11 +11,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -173,4 +175,18 @@ func TestDemoFailsOnAViolation(t *testing.T) {
 		t.Errorf("demo exited with %d:\n%s", exitCode, output)
 	}
 	assertCleanedUp(string(output))
+}
+
+func TestUnevenProfileDelaysConnectionsAndStallsMachines(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the profile requires Linux")
+	}
+	testcluster.RunInParallel(t)
+	result := runBenchmark(t, "--profile=uneven --nodes=3 --routers=3 --partitions=3 --organizations=5 --cores=3 --traffic-cores=1 --warm-up=1s --serve=500ms")
+	if delays := result.NetworkDelays; delays == nil || delays.P50 < time.Millisecond {
+		t.Errorf("one-way delays %+v, expected a median of at least 1 ms", delays)
+	}
+	if len(result.SlowPeriods) < 2 || result.SlowPeriods[0].Stalled == 0 {
+		t.Errorf("slow periods %+v, expected stalls of two machines", result.SlowPeriods)
+	}
 }

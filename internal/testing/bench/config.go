@@ -5,8 +5,10 @@ package bench
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/testing/corpus"
@@ -26,6 +28,14 @@ type Profile struct {
 	CoreCount int `json:"cores"`
 	// TrafficCoreCount, if not 0, selects the live load of that many cores in place of CoreCount.
 	TrafficCoreCount int `json:"traffic_cores,omitempty"`
+	// IsUneven gives each pair of a node and a router its own cores, and makes two pairs slow. The live load is that of the remaining CPU time.
+	IsUneven bool `json:"uneven,omitempty"`
+	// OmitsStalls makes an uneven profile its own baseline: no pair is slow, and all else is the same.
+	OmitsStalls bool `json:"no_stalls,omitempty"`
+	// RoundTripTime is added to every connection of a local cluster.
+	RoundTripTime time.Duration `json:"round_trip_ns,omitempty"`
+	// QueryLatencyTarget, if not 0, replaces the target for the query p99 on one machine.
+	QueryLatencyTarget time.Duration `json:"query_p99_target_ns,omitempty"`
 	// Mix is that of the live load.
 	Mix workload.Mix `json:"traffic,omitempty"`
 	// PartitionCount is passed to `init`. Zero selects the binary's default.
@@ -48,15 +58,20 @@ var profiles = []Profile{
 	{Name: "standard", DocumentCount: 1_500_000, OrgCount: 200, NodeCount: 6, RouterCount: 2, CoreCount: 24,
 		LargestOrgPartitionCount: 4, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
 	// This one needs an existing cluster on 9 machines.
-	{Name: "medium", DocumentCount: 3_000_000, OrgCount: 200, NodeCount: 9, RouterCount: 9, CoreCount: 72,
+	{Name: "medium", DocumentCount: 3_000_000, OrgCount: 200, NodeCount: 9, RouterCount: 9, CoreCount: 72, QueryLatencyTarget: networkQueryLatencyTarget,
 		LargestOrgPartitionCount: 4, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
+	{Name: "uneven", DocumentCount: 750_000, OrgCount: 200, NodeCount: 12, RouterCount: 12, CoreCount: 24, QueryLatencyTarget: networkQueryLatencyTarget,
+		IsUneven: true, RoundTripTime: 2 * time.Millisecond,
+		LargestOrgPartitionCount: 8, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
 	// The load generator needs more cores than the cluster to saturate it.
 	{Name: "serving", DocumentCount: 100_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 12,
 		LargestOrgPartitionCount: 2, WarmUpDuration: 5 * time.Second, ServeDuration: 4 * time.Second},
 	{Name: "wide", DocumentCount: 50_000_000, OrgCount: 40_000, HasShortDocuments: true, NodeCount: 24, RouterCount: 300, CoreCount: 24,
 		LargestOrgPartitionCount: 8, WarmUpDuration: 20 * time.Second, ServeDuration: 15 * time.Second},
-	// This one needs an existing cluster on separate machines, and several generators.
-	{Name: "large", DocumentCount: 50_000_000, OrgCount: 2200, NodeCount: 64, RouterCount: 16, CoreCount: 256,
+	// These two need an existing cluster on separate machines of 8 cores, and several generators.
+	{Name: "quarter", DocumentCount: 12_500_000, OrgCount: 550, NodeCount: 24, RouterCount: 24, CoreCount: 192, QueryLatencyTarget: networkQueryLatencyTarget,
+		LargestOrgPartitionCount: 8, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
+	{Name: "large", DocumentCount: 50_000_000, OrgCount: 2200, NodeCount: 100, RouterCount: 100, CoreCount: 800, QueryLatencyTarget: networkQueryLatencyTarget,
 		LargestOrgPartitionCount: 32, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
 }
 
@@ -79,7 +94,7 @@ func (p Profile) ApplyOverrides(overrides Profile) Profile {
 	p.DocumentCount = cmp.Or(overrides.DocumentCount, p.DocumentCount)
 	p.OrgCount = cmp.Or(overrides.OrgCount, p.OrgCount)
 	p.TrafficCoreCount = cmp.Or(overrides.TrafficCoreCount, p.TrafficCoreCount)
-	p.Mix = overrides.Mix
+	p.Mix, p.OmitsStalls = overrides.Mix, overrides.OmitsStalls
 	p.NodeCount = cmp.Or(overrides.NodeCount, p.NodeCount)
 	p.RouterCount = cmp.Or(overrides.RouterCount, p.RouterCount)
 	p.CoreCount = cmp.Or(overrides.CoreCount, p.CoreCount)
@@ -97,7 +112,14 @@ func (p Profile) ApplyOverrides(overrides Profile) Profile {
 
 // getLiveTraffic returns the load that the cluster carries during a run.
 func (p Profile) getLiveTraffic() workload.Traffic {
-	return p.getTraffic(cmp.Or(p.TrafficCoreCount, p.CoreCount))
+	traffic := p.getTraffic(cmp.Or(p.TrafficCoreCount, p.CoreCount))
+	if p.IsUneven && p.TrafficCoreCount == 0 {
+		remainingShare := 1 - slowMachineCount*(1-slowMachineRunShare)/float64(p.NodeCount)
+		traffic.QueriesPerSecond *= remainingShare
+		traffic.EditsPerSecond *= remainingShare
+		traffic.PermissionChangesPerSecond *= remainingShare
+	}
+	return traffic
 }
 
 func (p Profile) getTraffic(coreCount int) workload.Traffic {
@@ -157,3 +179,16 @@ type Config struct {
 }
 
 func (c *Config) usesExistingCluster() bool { return len(c.RouterURLs) > 0 }
+
+// CheckProfile returns an error if the run cannot apply the conditions of its profile.
+func (c *Config) CheckProfile() error {
+	switch p := c.Profile; {
+	case !p.IsUneven && p.OmitsStalls:
+		return errors.New("--no-stalls requires --profile uneven")
+	case p.IsUneven && (c.usesExistingCluster() || runtime.GOOS != "linux"):
+		return errors.New("--profile uneven needs a cluster that the benchmark starts, on Linux")
+	case p.IsUneven && (p.NodeCount != p.RouterCount || p.NodeCount <= slowMachineCount):
+		return fmt.Errorf("--profile uneven with %d nodes and %d routers: expected equal numbers of at least %d", p.NodeCount, p.RouterCount, slowMachineCount+1)
+	}
+	return nil
+}

@@ -17,7 +17,19 @@ func assignCores(cpus []int, coreCount int) coreAssignment {
 	return coreAssignment{clusterCPUs: cpus[:coreCount], generatorCPUs: cpus[coreCount:]}
 }
 
-// buildEnvironment returns the environment of each node and router. They share one set of CPUs, so
+// getMachineCPUs returns the CPUs of the node and the router with an index. The pairs of an uneven profile share
+// a CPU only if there are fewer CPUs than pairs.
+func (a coreAssignment) getMachineCPUs(profile Profile, index int) []int {
+	cpuCount, machineCount := len(a.clusterCPUs), profile.NodeCount
+	if !profile.IsUneven || cpuCount == 0 {
+		return a.clusterCPUs
+	}
+	index %= machineCount // A spare node has no CPUs of its own.
+	first := index * cpuCount / machineCount
+	return a.clusterCPUs[first:max(first+1, (index+1)*cpuCount/machineCount)]
+}
+
+// buildEnvironment returns the environment of each node and router. Usually they share one set of CPUs, so
 // each would otherwise size its scheduler and worker pools as if it had all of them.
 func (a coreAssignment) buildEnvironment(nodeCount int) []string {
 	if len(a.clusterCPUs) == 0 {

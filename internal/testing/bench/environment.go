@@ -36,6 +36,7 @@ type environment struct {
 	workload  *workload.Workload
 	// singleAttemptClient does not hide a refusal behind a retry.
 	singleAttemptClient *client.Client
+	stopStalls          func() []SlowPeriod
 }
 
 // runInEnvironment calls run with a started environment, and releases that afterwards, whatever
@@ -49,6 +50,8 @@ func runInEnvironment(ctx context.Context, config Config, cores coreAssignment, 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if err = e.startRun(ctx, cores, cancel); err == nil {
+		e.stopStalls = e.startStalls(cancel)
+		defer e.stopStalls()
 		err = run(ctx, e)
 	}
 	if ctx.Err() != nil {
@@ -134,7 +137,8 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 		NodeArguments:   e.config.NodeArguments,
 		InitArguments:   e.config.InitArguments,
 		SpareNodeCount:  e.config.spareNodeCount,
-		CPUs:            cores.clusterCPUs,
+		GetCPUs:         func(index int) []int { return cores.getMachineCPUs(profile, index) },
+		RoundTripTime:   profile.RoundTripTime,
 		Environment:     func(string) []string { return cores.buildEnvironment(profile.NodeCount) },
 		EnableProfiling: true,
 		EnableFaults:    true,

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/testing/history"
@@ -12,6 +13,8 @@ const (
 	queryLatencyTarget      = 25 * time.Millisecond
 	revocationLatencyLimit  = time.Second
 	revocationLatencyTarget = 25 * time.Millisecond
+	// networkQueryLatencyTarget applies to separate machines, real or simulated.
+	networkQueryLatencyTarget = 50 * time.Millisecond
 )
 
 // Guard is one figure that must stay within its limit for a run to have a rebuild rate.
@@ -67,11 +70,12 @@ func (r *Result) buildTrafficGuards() []Guard {
 	all, warmUp, build := r.Report.Figures, findPhase(r.Report, warmUpPhase), findPhase(r.Report, string(workload.PhaseBuild))
 	requestCount := all.RequestCount + int64(r.Load.Revocations.Count)
 	degradedCount := all.GetDegradedCount() + int64(r.Load.Revocations.FailedCount)
+	latencyTarget := cmp.Or(r.Profile.QueryLatencyTarget, queryLatencyTarget)
 	return []Guard{
 		newDurationGuard("query_p99", "Query p99, worst 10 s window",
-			all.WorstWindowP99, all.Queries.Count, queryLatencyLimit, queryLatencyTarget),
+			all.WorstWindowP99, all.Queries.Count, queryLatencyLimit, latencyTarget),
 		newDurationGuard("largest_org_query_p99", "The same for the largest organization",
-			all.WorstLargestOrgWindowP99, all.LargestOrgQueries.Count, queryLatencyLimit, queryLatencyTarget),
+			all.WorstLargestOrgWindowP99, all.LargestOrgQueries.Count, queryLatencyLimit, latencyTarget),
 		{Name: "query_p99_ratio", Description: "Worst window's p99 over the p99 with no rebuild", Unit: "x",
 			Value: float64(all.WorstWindowP99) / float64(max(warmUp.Queries.P99, 1)), Target: 1.5, SampleCount: int64(warmUp.Queries.Count)},
 		newDurationGuard("edit_visibility", "Edit visible after acknowledgement, maximum",

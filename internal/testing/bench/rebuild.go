@@ -10,6 +10,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/cli/localcluster/delayproxy"
 	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
@@ -58,9 +59,11 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 	if err := r.measureLoad(ctx, traffic.PermissionChangesPerSecond); err != nil {
 		return err
 	}
+	r.takeNetworkDelays() // The figures leave out the bulk load.
 	if err := r.measureMainJob(ctx, traffic); err != nil {
 		return err
 	}
+	r.result.NetworkDelays, r.result.SlowPeriods = r.takeNetworkDelays(), r.stopStalls()
 	if r.result.Resources, err = r.monitor.collectResources(r.loadCPU, r.rebuildCPU); err != nil {
 		return fmt.Errorf("measure resources: %w", err)
 	}
@@ -76,6 +79,13 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 	}
 	r.result.Report, err = r.checkHistory(ctx)
 	return err
+}
+
+func (r *rebuildRun) takeNetworkDelays() *delayproxy.Delays {
+	if r.cluster == nil || r.cluster.Network == nil {
+		return nil
+	}
+	return new(r.cluster.Network.TakeDelays())
 }
 
 func (r *rebuildRun) measureLoad(ctx context.Context, revocationsPerSecond float64) error {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/cli/localcluster/delayproxy"
 	"github.com/genswitch/genswitch/internal/testing/history"
 	"github.com/genswitch/genswitch/internal/testing/workload"
 )
@@ -67,6 +68,9 @@ type Result struct {
 	Load    LoadFigures     `json:"load"`
 	Job     JobFigures      `json:"job"`
 	Restart *RestartFigures `json:"restart,omitempty"`
+	// NetworkDelays and SlowPeriods are the measured conditions of an uneven profile.
+	NetworkDelays *delayproxy.Delays `json:"one_way_delays,omitempty"`
+	SlowPeriods   []SlowPeriod       `json:"slow_periods,omitempty"`
 	// Resources is nil for an existing cluster, and without procfs.
 	Resources *Resources `json:"resources,omitempty"`
 	// LiveHeapBytes is the live heap of all nodes after the main job, by package. It is nil for an existing cluster.
@@ -111,6 +115,9 @@ func (r *Result) computeVerdict() {
 	}
 	if count := r.Profile.TrafficCoreCount; count != 0 && count < r.Profile.CoreCount {
 		r.NoRateReasons = append(r.NoRateReasons, fmt.Sprintf("the live load was that of %d cores", count))
+	}
+	if r.Profile.OmitsStalls {
+		r.NoRateReasons = append(r.NoRateReasons, "a baseline without stalls has the reduced live load of a run with them")
 	}
 	if r.Profile.HasShortDocuments {
 		r.NoRateReasons = append(r.NoRateReasons, "short documents measure counts and coordination, not bytes")

@@ -93,6 +93,12 @@ func (r *Result) formatSetup() string {
 	if r.Restart != nil {
 		text += fmt.Sprintf("Restart\thealthy %s after the kill, both generations current after %s\n", formatDuration(r.Restart.Healthy), formatDuration(r.Restart.Current))
 	}
+	if delays := r.NetworkDelays; delays != nil {
+		text += fmt.Sprintf("Network\t%s each way; measured p50 %s, p99 %s\n", formatDuration(p.RoundTripTime/2), formatDuration(delays.P50), formatDuration(delays.P99))
+	}
+	if periods := r.SlowPeriods; len(periods) > 0 {
+		text += fmt.Sprintf("Slow machines\tmachine %d and one other at a time ran for %.1f%% of the time\n", periods[0].Machine, 100*computeRunShare(periods))
+	}
 	for _, note := range r.Notes {
 		text += "Note\t" + note + "\n"
 	}
