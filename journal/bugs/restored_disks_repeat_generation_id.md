@@ -13,6 +13,6 @@ A cursor of that generation got 503, "the partition does not know generation N y
 **Fix** Each new generation also has a random UUID. It is part of the index's directory name and of the result cache's key, and segment copies and the gate compare it. An ID can still repeat, but no
 index is reused. Comparing UUIDs only when a configuration is applied was the first plan; a crash or a snapshot would then have loaded the lost files. Existing generations keep an empty UUID, so an upgrade rebuilds nothing.
 
-**Limit** A client's `if_id` for the lost generation matches its successor. Its `Genswitch-Sequence` is from the lost history too.
+**Limit** A client's `if_id` for the lost generation matches its successor. Searches still name a generation by its ID alone.
 
 **Tests** `TestRepeatedGenerationIDDoesNotReuseTheLostIndex`, `TestRestoredConfigurationRepeatsTheIDButNotTheUUID`.

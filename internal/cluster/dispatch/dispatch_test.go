@@ -238,21 +238,23 @@ func TestWriteFollowsHintsAndLeavesSilentLeader(t *testing.T) {
 }
 
 func TestWriteIsNeverOverloadedAfterUnknownOutcome(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.expectReply(f.callWrite, 1)
-		for _, node := range f.nodes {
-			node.refusal.Store(apierror.New(apierror.Overloaded, ""))
-		}
-		f.expectCode(f.callWrite, apierror.Overloaded)
+	for _, code := range []apierror.Code{apierror.Overloaded, apierror.Unauthenticated} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.expectReply(f.callWrite, 1)
+			for _, node := range f.nodes {
+				node.refusal.Store(apierror.New(code, ""))
+			}
+			f.expectCode(f.callWrite, code)
 
-		f.nodes[1].refusal.Store(apierror.New(apierror.Unavailable, ""))
-		f.expectCode(f.callWrite, apierror.Unavailable)
+			f.nodes[1].refusal.Store(apierror.New(apierror.Unavailable, ""))
+			f.expectCode(f.callWrite, apierror.Unavailable)
 
-		f.recordLeader(1, 1)
-		f.nodes[1].silent.Store(true)
-		f.leader.Store(2)
-		f.expectCode(f.callWrite, apierror.Unavailable)
-	})
+			f.recordLeader(1, 1)
+			f.nodes[1].silent.Store(true)
+			f.leader.Store(2)
+			f.expectCode(f.callWrite, apierror.Unavailable)
+		})
+	}
 }
 
 func TestControlCallOutlastsTimeoutOnlyWithLeader(t *testing.T) {
