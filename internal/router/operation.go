@@ -249,7 +249,9 @@ func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 	line.Version = version(operation.Version)
 	switch operation.Kind {
 	case kindPut:
-		if line.putJSON, err = formatPut(operation); line.ACL != nil {
+		if line.putJSON, err = formatPut(operation); operation.Acl != nil {
+			// A closed ACL has version 0.
+			line.ACL = cmp.Or(line.ACL, &aclJSON{Allow: &principalList{}, Deny: &principalList{}})
 			line.ACL.Epoch, line.ACL.ExactText = operation.AclEpoch, operation.ExactText
 		}
 	case kindSetAttributes:

@@ -13,7 +13,7 @@
 
 **Cost.** None without a concurrent membership write.
 
-**Still open** (`document_read_fails_while_access_alternates`). The read is 503 if every round trip meets both a write of the document and a membership write that can alter the user's access to it.
+**Fixed later** by [a hold of the document](../cuts.md#a-read-under-a-hold). The read was 503 if every round trip meets both a write of the document and a membership write that can alter the user's access to it.
 The two logs do not tell whether the version that was read existed while the user had access, so a 200 could leak. A 404 would be wrong if she never lacked it.
 
 **Failed attempts.** Judging each principal of the ACL separately ended the 503s for a user with a second allowed principal or with none (3 of 6 reads before, 0 after, in each case), but not for one whose only group changes.

@@ -128,6 +128,9 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 	change := &pb.Operation{Org: document.Org, Id: document.ID, Epoch: document.ContentRepair.GetEpoch()}
 	isContent, isUpdate := document.ContentTimestamp == timestamp, document.AttributeUpdate.GetTimestamp() == timestamp
 	awaited := register.DecodeBounds(document.Bounds).OmitReached(document.Version, document.GetVisibleVersion())
+	// The feed has no upper bounds, so it treats an ACL that is meant only for an earlier text as closed.
+	withholdsACL := document.IsACLClosed() || document.IsLive() && awaited.ExactTextVersion != 0 && document.Version > awaited.ExactTextVersion
+	isACL := document.AclTimestamp == timestamp || awaited.ExactTextVersion != 0 && document.Acl.GetVersion() != 0
 	switch {
 	case (isContent || isUpdate) && document.IsContentClosed():
 		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_RESET_CONTENT, int64(change.Epoch)
@@ -136,7 +139,7 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 			return nil, err
 		}
 		change, err = r.BuildPut(document)
-		if change.Epoch, change.AclEpoch = document.ContentRepair.GetEpoch(), document.AclRepair.GetEpoch(); document.IsACLClosed() {
+		if change.Epoch, change.AclEpoch = document.ContentRepair.GetEpoch(), document.AclRepair.GetEpoch(); withholdsACL {
 			// The ACL may share this position, and then has no reset of its own.
 			change.Acl = &pb.ACL{}
 		} else if change.Acl.GetVersion() == 0 || document.IsAwaiting() && document.AclTimestamp != timestamp {
@@ -148,9 +151,10 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, document.AttributeUpdate.Version
 		change.Content = &pb.Content{Attributes: document.AttributeUpdate.Attributes}
 		err = admit(change.SizeVT())
-	case document.AclTimestamp == timestamp && document.IsACLClosed():
-		change.Kind, change.Version, change.Epoch = pb.OperationKind_OPERATION_KIND_RESET_ACL, int64(document.AclRepair.Epoch), document.AclRepair.Epoch
-	case document.AclTimestamp == timestamp:
+	case isACL && withholdsACL:
+		change.Kind, change.Epoch = pb.OperationKind_OPERATION_KIND_RESET_ACL, document.AclRepair.GetEpoch()
+		change.Version = max(int64(change.Epoch), 1)
+	case isACL:
 		if err := admit(document.GetACLBytes()); err != nil {
 			return nil, err
 		}
