@@ -63,6 +63,9 @@ func (n *fakeNode) Write(_ context.Context, r *pb.WriteRequest) (*pb.WriteRespon
 }
 
 func (n *fakeNode) Append(_ context.Context, r *pb.AppendRequest) (*pb.AppendResponse, error) {
+	if n.onAppend == nil {
+		return &pb.AppendResponse{}, nil
+	}
 	return runScript(n, &n.onAppend, r)
 }
 
