@@ -19,8 +19,10 @@ Both earlier expected failures passed, in one run each. These runs repeat the ea
 | 150 tickets at 4 Mbit/s | 32.9, 47.9, 33.9 | 34.1, 35.3, 33.9 |
 | An edit while 2,000 tickets wait for a partition without a majority | 0.2 in all 15 | 0.2 in all 15 |
 | 4,000 tickets on a fast link | 5.4, 44.1, 8.3 | 10.5, 15.7, 10.3 |
+| The same with the final window, at a load average of about 30 | 7.1, 9.2, 6.0 | 7.7, 7.1, 7.2 |
 
-The last row may show a cost of the window's slow start, but the load varied too much to measure it.
+In the first three rows, the window could grow only to twice the bytes in flight. Those fall as responses arrive together, so it grew far more slowly than I had expected.
+`TestBacklogForAnUnavailablePartitionEnlargesTheWindow` failed in 10 of 20 runs under the race detector, and in none of 40 without that limit.
 
 ## Stuck texts
 

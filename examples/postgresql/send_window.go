@@ -72,7 +72,7 @@ func (w *sendWindow) releaseBytes(byteCount int, duration time.Duration, hasResp
 	if duration > slowRequestDuration {
 		w.limitBytes = max(min(w.limitBytes, w.inFlightBytes)/2, minWindowBytes)
 	} else if duration < fastRequestDuration && hasResponse {
-		w.limitBytes = min(w.limitBytes+byteCount, max(w.limitBytes, 2*w.inFlightBytes), maxWindowBytes)
+		w.limitBytes = min(w.limitBytes+byteCount, maxWindowBytes)
 	}
 	w.inFlightBytes -= byteCount
 	select {
