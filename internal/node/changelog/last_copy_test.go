@@ -81,6 +81,16 @@ func TestReaderKeepsItsCopyOfChildUntilMemberWithStateRemovesIt(t *testing.T) {
 			})
 			unblock()
 			c.waitUntil("the tombstone on A has answered D repeatedly", func() bool { return replyCount.Load() > 5 })
+			// The tombstone's next reply can arrive when D is a voter, but does not lead yet.
+			_, tombstone := c.getHost(nodeA).findReplica(childID)
+			child, _ := c.findReplica(nodeD, childID)
+			plan := c.planRecovery(childID, nodeA, nodeD)
+			require.NotNil(t, plan)
+			child.update(func() {
+				child.recovery.recoverReplica(testRecoveryNumber, plan.Membership)
+				child.freshness.receiveStateReply(memberID(tombstone.MemberId), &pb.RaftStateReply{Membership: tombstone.Membership})
+			})
+			require.Same(t, child, c.getHost(nodeD).GetGroup(childID))
 			c.recoverGroup(childID, nodeA, nodeD)
 			c.groupIDs = []GroupID{childID}
 			c.setPlacement(nodeD, nodeA)
