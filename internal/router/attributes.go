@@ -3,12 +3,13 @@ package router
 import (
 	"context"
 
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 type attributeUpdateJSON struct {
 	Version    version            `json:"version"`
-	Attributes *encodedAttributes `json:"attributes"`
+	Attributes *attribute.Encoded `json:"attributes"`
 	Epoch      uint64             `json:"epoch"`
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 )
 
@@ -169,16 +168,6 @@ func (l *principalList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		}
 	}
 }
-
-// encodedAttributes is in the encoding of package attribute.
-type encodedAttributes []byte
-
-func (a *encodedAttributes) UnmarshalJSONFrom(decoder *jsontext.Decoder) (err error) {
-	*a, err = attribute.Read(decoder)
-	return err
-}
-
-func (a encodedAttributes) MarshalJSON() ([]byte, error) { return attribute.AppendJSON(nil, a) }
 
 func validateLimit(limit int64) error {
 	if limit < 1 || limit > maxPageLimit {

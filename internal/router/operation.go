@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -52,7 +53,7 @@ type putJSON struct {
 	Version    version            `json:"version,omitzero"`
 	Title      *string            `json:"title,omitzero"`
 	Body       *string            `json:"body,omitzero"`
-	Attributes *encodedAttributes `json:"attributes,omitzero"`
+	Attributes *attribute.Encoded `json:"attributes,omitzero"`
 	ACL        *aclJSON           `json:"acl,omitzero"`
 	Epoch      uint64             `json:"epoch,omitzero"`
 }
@@ -239,7 +240,7 @@ func formatPut(operation *pb.Operation) (putJSON, error) {
 	title, body, err := document.DecodeText(content.GetText(), make([]byte, 0, content.GetTextBytes()))
 	return putJSON{
 		Version: version(operation.Version), Title: new(string(title)), Body: new(string(body)),
-		Attributes: new(encodedAttributes(content.GetAttributes())), ACL: formatACL(operation.Acl),
+		Attributes: new(attribute.Encoded(content.GetAttributes())), ACL: formatACL(operation.Acl),
 	}, err
 }
 
@@ -255,7 +256,7 @@ func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 			line.ACL.Epoch, line.ACL.ExactText = operation.AclEpoch, operation.ExactText
 		}
 	case kindSetAttributes:
-		line.Attributes = new(encodedAttributes(operation.Content.GetAttributes()))
+		line.Attributes = new(attribute.Encoded(operation.Content.GetAttributes()))
 	case kindSetACL:
 		acl := formatACL(operation.Acl)
 		line.Version, line.Allow, line.Deny = acl.Version, acl.Allow, acl.Deny

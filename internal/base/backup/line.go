@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/genswitch/genswitch/internal/base/attribute"
 )
 
@@ -29,7 +27,7 @@ type lineJSON struct {
 	Version    int64             `json:"version"`
 	Title      *string           `json:"title,omitzero"`
 	Body       *string           `json:"body,omitzero"`
-	Attributes encodedAttributes `json:"attributes,omitzero"`
+	Attributes attribute.Encoded `json:"attributes,omitzero"`
 	Allow      []string          `json:"allow,omitzero"`
 	Deny       []string          `json:"deny,omitzero"`
 	Repair     *repairJSON       `json:"repair_state,omitzero"`
@@ -41,7 +39,7 @@ type lineJSON struct {
 
 type attributeUpdateJSON struct {
 	Version    int64             `json:"version"`
-	Attributes encodedAttributes `json:"attributes"`
+	Attributes attribute.Encoded `json:"attributes"`
 }
 
 type aclJSON struct {
@@ -69,13 +67,3 @@ type fenceJSON struct {
 	Version   int64  `json:"version"`
 	ValueHash uint64 `json:"value_hash,string"`
 }
-
-// encodedAttributes is in the encoding of package attribute.
-type encodedAttributes []byte
-
-func (a *encodedAttributes) UnmarshalJSONFrom(decoder *jsontext.Decoder) (err error) {
-	*a, err = attribute.Read(decoder)
-	return err
-}
-
-func (a encodedAttributes) MarshalJSON() ([]byte, error) { return attribute.AppendJSON(nil, a) }

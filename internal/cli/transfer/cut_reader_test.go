@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // serveCut serves one section, whose cursor lists the calls that have led to it.
@@ -64,4 +66,32 @@ func TestExportFailsInsteadOfLooping(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.NotErrorIs(t, err, context.DeadlineExceeded)
 	}
+}
+
+// slowPageTransport is serveCut in memory, with a duration for each of the first pages.
+type slowPageTransport struct {
+	pageDurations []time.Duration
+	advanceCount  int
+}
+
+func (s *slowPageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == "/v1/cuts/advance" {
+		s.advanceCount++
+	} else if request.URL.Path == "/v1/cuts/lines" && len(s.pageDurations) > 0 {
+		time.Sleep(s.pageDurations[0])
+		s.pageDurations = s.pageDurations[1:]
+	}
+	response := httptest.NewRecorder()
+	serveCut(response, request)
+	return response.Result(), nil
+}
+
+func TestDraftIsRepeatedOnlyWhileItHalvesTheRemainder(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		transport := &slowPageTransport{pageDurations: []time.Duration{50 * time.Second, 20 * time.Second, 15 * time.Second, 15 * time.Second}}
+		api := client.New([]string{"http://router"}, "token", client.WithHTTPClient(&http.Client{Transport: transport}))
+		_, err := Export(t.Context(), api, io.Discard, ExportOptions{})
+		require.NoError(t, err)
+		require.Equal(t, 3, transport.advanceCount, "two drafts and the final advance")
+	})
 }

@@ -19,8 +19,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cli/transfer"
 )
 
-// exportShardCount makes the shards cut through partitions.
-const exportShardCount = 3
+const exportConcurrency = 3
 
 // registerKey names the content or the ACL of a document.
 type registerKey struct {
@@ -166,7 +165,7 @@ func TestExportUnderLoadRestoresStateAtItsEnd(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "backup.ndjson.zst")
 	exporter := client.New(source.GetRouterURLs(), source.Token, client.WithHTTPClient(&http.Client{Transport: log}))
-	summary, err := transfer.ExportFile(source.ctx, exporter, path, transfer.ExportOptions{Compression: transfer.CompressionZstd, Concurrency: exportShardCount})
+	summary, err := transfer.ExportFile(source.ctx, exporter, path, transfer.ExportOptions{Compression: transfer.CompressionZstd, Concurrency: exportConcurrency})
 	close(exported)
 	require.NoError(t, errors.Join(err, writers.Wait()))
 
@@ -206,7 +205,7 @@ func TestRestoreKeepsRepairsAndErasures(t *testing.T) {
 	stuck.Version = stuckVersion
 	repaired.writeOperations(stuck)
 	path := filepath.Join(t.TempDir(), "backup.ndjson.gz")
-	options := transfer.ExportOptions{Compression: transfer.CompressionGzip, Concurrency: exportShardCount}
+	options := transfer.ExportOptions{Compression: transfer.CompressionGzip, Concurrency: exportConcurrency}
 	summary, err := transfer.ExportFile(source.ctx, source.api, path, options)
 	require.NoError(t, err)
 	uploadBackups(destination, path)
