@@ -44,6 +44,8 @@ type Error struct {
 	// Sequence and Epoch are the current values of SequenceHeader and Route.Epoch. They are set for CodePreconditionRequired.
 	Sequence *uint64 `json:"sequence,omitempty"`
 	Epoch    *uint64 `json:"epoch,omitempty"`
+	// RequestID is the value of RequestIDHeader.
+	RequestID string `json:"-"`
 	// RetryAfter is the value of the Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 }

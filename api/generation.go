@@ -12,7 +12,8 @@ const (
 
 // The headers that make a change of a generation, the route or a drain safe against repeated and late attempts.
 const (
-	// RequestIDHeader is any unique text that all attempts of one request share.
+	// RequestIDHeader is any unique text that all attempts of one request share. Any request may have it. Every
+	// response repeats it, or has one that the router assigned.
 	RequestIDHeader = "Genswitch-Request-Id"
 	// SequenceHeader is returned by GET /v1/route. A request that repeats it cannot undo a change made since.
 	// It is required, except for a switch with if_epoch and a drop with if_epoch and if_id.

@@ -62,6 +62,8 @@ type SearchRequest struct {
 	Facets []string `json:"facets,omitempty"`
 	// FacetLimit is the number of values of each facet, and defaults to 20.
 	FacetLimit int `json:"facet_limit,omitempty"`
+	// Profile requests SearchResponse.Profile. It needs the admin role for all organizations.
+	Profile bool `json:"profile,omitempty"`
 }
 
 // The values of Sort.Order.
@@ -126,4 +128,6 @@ type SearchResponse struct {
 	Hits  []Hit  `json:"hits"`
 	// Facets has an entry for each of SearchRequest.Facets.
 	Facets map[string]Facet `json:"facets,omitzero"`
+	// Profile is set if it was requested.
+	Profile *SearchProfile `json:"profile,omitzero"`
 }

@@ -182,6 +182,7 @@ func (c *Client) sendRequest(ctx context.Context, target *router, outgoing reque
 	if outgoing.contentType != "" {
 		httpRequest.Header.Set("Content-Type", outgoing.contentType)
 	}
+	setRequestID(ctx, httpRequest.Header)
 	outgoing.command.setHeaders(httpRequest.Header)
 	if outgoing.command.requestID != "" && len(outgoing.body) > 0 {
 		// The body stays here until the router reads it, so a paused router cannot apply a call that was given up.

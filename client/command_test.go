@@ -26,7 +26,7 @@ func TestAttemptsOfACommandShareItsIdentity(t *testing.T) {
 		_, _ = writer.Write([]byte("{}"))
 	}))
 	defer server.Close()
-	c, ctx, usedIDs := New([]string{server.URL}, "token"), t.Context(), []string{""}
+	c, ctx, usedIDs := New([]string{server.URL}, "token"), WithRequestID(t.Context(), "shared"), []string{"", "shared"}
 	checkAttempts := func(_ any, err error) {
 		t.Helper()
 		require.NoError(t, err)

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/genswitch/genswitch/api"
 )
 
 // HasCode reports whether err wraps an Error with code.
@@ -72,7 +74,7 @@ func decodeError(response *http.Response, body []byte) *Error {
 	if location, err := response.Location(); err == nil && response.StatusCode < http.StatusBadRequest {
 		decoded.Detail = fmt.Sprintf("the request is redirected to %.200q; configure the URL that serves the API", location.Redacted())
 	}
-	decoded.Status = response.StatusCode
+	decoded.Status, decoded.RequestID = response.StatusCode, response.Header.Get(api.RequestIDHeader)
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
 		decoded.RetryAfter = time.Duration(seconds) * time.Second
 	}

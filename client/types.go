@@ -12,6 +12,7 @@ type (
 	BeginRepairRequest      = api.BeginRepairRequest
 	BulkItem                = api.BulkItem
 	BulkResponse            = api.BulkResponse
+	CallProfile             = api.CallProfile
 	ChangesResponse         = api.ChangesResponse
 	Check                   = api.Check
 	Chunk                   = api.Chunk
@@ -43,6 +44,7 @@ type (
 	OrgChange               = api.OrgChange
 	OrgPartitions           = api.OrgPartitions
 	Partition               = api.Partition
+	PartitionProfile        = api.PartitionProfile
 	Progress                = api.Progress
 	QueryChange             = api.QueryChange
 	Range                   = api.Range
@@ -52,7 +54,9 @@ type (
 	Replica                 = api.Replica
 	RollbackRequest         = api.RollbackRequest
 	Rollout                 = api.Rollout
+	RoundProfile            = api.RoundProfile
 	Route                   = api.Route
+	SearchProfile           = api.SearchProfile
 	SearchRequest           = api.SearchRequest
 	SearchResponse          = api.SearchResponse
 	Sort                    = api.Sort

@@ -24,6 +24,9 @@ func newRouterCommand() *cobra.Command {
 			if config.BatchInterval < 0 || config.BatchInterval > batching.MaxInterval {
 				return newUsageError("--batch-interval %s must be between 0 and %s", config.BatchInterval, batching.MaxInterval)
 			}
+			if config.SlowSearchThreshold < 0 {
+				return newUsageError("--slow-search %s must not be negative", config.SlowSearchThreshold)
+			}
 			return flags.runServer(command, func(environment serverEnvironment) error {
 				// A router keeps only a few MiB alive, so the collector would run dozens of times a second.
 				// This raises its target, and is never touched, so it takes no physical memory itself.
@@ -46,5 +49,7 @@ func newRouterCommand() *cobra.Command {
 		"under load, how long each message and sync may wait for others; 0 gives the least latency")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.MarkFlagsMutuallyExclusive("tls-cert", "allow-plain-http")
+	command.Flags().DurationVar(&config.SlowSearchThreshold, "slow-search", router.DefaultSlowSearchThreshold,
+		"log the profiles of searches that take this long, about one a second at most; 0 disables that")
 	return command
 }

@@ -1,9 +1,7 @@
 package router
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -61,8 +59,7 @@ func computeRequestID(x *exchange) []byte {
 	if x.endpoint.pattern == drainPattern {
 		name = ""
 	}
-	clientID := cmp.Or(x.request.Header.Get(api.RequestIDHeader), rand.Text())
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %s %s %q %q %s", clientID, x.endpoint.method, x.endpoint.pattern, name, x.query.Encode(), x.body))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %s %s %q %q %s", x.getRequestID(), x.endpoint.method, x.endpoint.pattern, name, x.query.Encode(), x.body))
 	return digest[:requestIDBytes]
 }
 

@@ -20,6 +20,10 @@ type exchange struct {
 	request    *http.Request
 	controller *http.ResponseController
 	startTime  time.Time
+	// steps has the times from startTime to the end of each step that precedes the handler.
+	steps struct{ authorized, admitted, received time.Duration }
+	// returnsProfile is the field profile of a search.
+	returnsProfile bool
 	// endpoint is nil for an unknown method or path, and claims without a validly signed token.
 	endpoint *endpoint
 	claims   *pb.TokenClaims

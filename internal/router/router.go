@@ -53,6 +53,8 @@ type Config struct {
 	Credentials *transport.Credentials
 	// BatchInterval is how long calls, and then the nodes' messages and syncs, may wait under load. 0 disables that.
 	BatchInterval time.Duration
+	// SlowSearchThreshold is the duration from which a search is logged with its profile. 0 disables that.
+	SlowSearchThreshold time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// AuditLogger receives admin actions. It defaults to Logger.
@@ -82,7 +84,7 @@ func Run(ctx context.Context, config Config) error {
 	// The limits of handler depend on the usual GOMAXPROCS, so this starts after newServer.
 	handler.background.Go(func() { scaleProcessors(ctx, handler.largeRequests) })
 	httpServer := &http.Server{
-		Handler:                      console.Mount(handler),
+		Handler:                      handler,
 		ConnContext:                  attachSocket,
 		ReadHeaderTimeout:            headerTimeout,
 		IdleTimeout:                  idleTimeout,
@@ -106,8 +108,10 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-// server is the http.Handler of the API.
+// server is the http.Handler of the API and the console.
 type server struct {
+	handler      http.Handler
+	slowSearches *slowSearchLog
 	logger       *slog.Logger
 	auditLogger  *slog.Logger
 	metrics      *routerMetrics
@@ -132,6 +136,7 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 	s := &server{
 		logger:       config.Logger,
 		auditLogger:  cmp.Or(config.AuditLogger, config.Logger),
+		slowSearches: newSlowSearchLog(config.Logger, config.SlowSearchThreshold),
 		metrics:      newRouterMetrics(config.Metrics),
 		cursors:      newCursorCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption")),
 		pool:         transport.NewPool(config.Credentials),
@@ -140,6 +145,7 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 		limiters:     newLimiters(),
 		parseLimiter: newParseLimiter(),
 	}
+	s.handler = console.Mount(http.HandlerFunc(s.serveAPI))
 	s.pool.EnableBatching(batchClock, config.BatchInterval)
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
 	s.watcher.SupersedeMap = func(ctx context.Context, lost *pb.ClusterMap) { _ = s.supersedeMap(ctx, lost) } // The watcher repeats the call.
@@ -164,6 +170,11 @@ func (s *server) close() {
 }
 
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	setRequestID(writer, request)
+	s.handler.ServeHTTP(writer, request)
+}
+
+func (s *server) serveAPI(writer http.ResponseWriter, request *http.Request) {
 	x := newExchange(writer, request)
 	defer x.finish()
 	result, err := s.handleRequest(x)
@@ -223,12 +234,15 @@ func (s *server) handleRequest(x *exchange) (response, error) {
 }
 
 func (s *server) admitAndRunHandler(x *exchange, endpoint *endpoint) (response, error) {
+	x.steps.authorized = time.Since(x.startTime)
 	if err := s.admitRequest(x, endpoint); err != nil {
 		return response{}, err
 	}
+	x.steps.admitted = time.Since(x.startTime)
 	if err := x.receiveBody(endpoint.getMaxBodyBytes()); err != nil {
 		return response{}, err
 	}
+	x.steps.received = time.Since(x.startTime)
 	return s.runHandler(x, endpoint)
 }
 

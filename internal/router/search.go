@@ -53,7 +53,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	reply, err := s.runSearch(ctx, query)
+	reply, profile, err := runTracedSearch(ctx, s, x, query)
 	if err != nil {
 		return response{}, err
 	}
@@ -75,7 +75,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if result.Facets, err = formatFacets(query, reply.Facets); err != nil {
 		return response{}, err
 	}
-	result.Generation, result.Stale = reply.GenerationName, reply.Stale
+	result.Generation, result.Stale, result.Profile = reply.GenerationName, reply.Stale, profile
 	if query.CountTotal {
 		result.Total = new(int64(reply.Total))
 	}
@@ -108,7 +108,8 @@ func (s *server) parseSearch(x *exchange) (query *pb.SearchRequest, isGeneration
 	if err != nil {
 		return nil, false, err
 	}
-	return query, isGenerationNamed, x.authorizeAttributes(query)
+	x.returnsProfile = body.Profile
+	return query, isGenerationNamed, cmp.Or(x.authorizeAttributes(query), authorizeProfile(x))
 }
 
 func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error) {

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -25,7 +26,7 @@ const (
 // searchPartition answers the query of an organization that has one partition, with one call.
 func (s *server) searchPartition(ctx context.Context, partition *clustermap.Partition, query *pb.SearchRequest,
 ) (*pb.SearchResponse, error) {
-	answers, err := dispatch.CallReplicas(ctx, s.dispatcher, []dispatch.Target{{PartitionID: partition.ID}}, isFresh[*pb.SearchResponse],
+	answers, err := dispatch.CallReplicas(ctx, s.dispatcher, getTrace(ctx).AddRound(api.RoundSearch), []dispatch.Target{{PartitionID: partition.ID}}, isFresh[*pb.SearchResponse],
 		func(ctx context.Context, attempt dispatch.Attempt) (dispatch.Batch[*pb.SearchResponse], error) {
 			request := query.CloneVT()
 			request.PartitionId, request.IsHedge = uint32(partition.ID), attempt.IsHedge
@@ -101,14 +102,14 @@ type searchRounds struct {
 func (r *searchRounds) IsOverdue() bool { return time.Since(r.startTime) > exactScoringTimeout }
 
 func (r *searchRounds) CollectStatistics(round *pb.StatisticsRequest) ([]*pb.PartitionStatistics, error) {
-	return runRound(r, round.Partitions, isFresh[*pb.PartitionStatistics], pb.QueryClient.CollectStatistics,
+	return runRound(r, api.RoundStatistics, round.Partitions, isFresh[*pb.PartitionStatistics], pb.QueryClient.CollectStatistics,
 		func(reads []*pb.PartitionRead, isHedge bool) *pb.StatisticsRequest {
 			return &pb.StatisticsRequest{Partitions: reads, IsHedge: isHedge, Search: round.Search, GuessedGenerationId: round.GuessedGenerationId}
 		})
 }
 
 func (r *searchRounds) Score(round *pb.ScoreRequest) ([]*pb.SearchResponse, error) {
-	return runRound(r, round.Partitions, isFresh[*pb.SearchResponse], pb.QueryClient.Score,
+	return runRound(r, api.RoundScore, round.Partitions, isFresh[*pb.SearchResponse], pb.QueryClient.Score,
 		func(reads []*pb.PartitionRead, isHedge bool) *pb.ScoreRequest {
 			return &pb.ScoreRequest{
 				Partitions: reads, IsHedge: isHedge, Search: round.Search, Principals: round.Principals, MinScore: round.MinScore,
@@ -118,7 +119,7 @@ func (r *searchRounds) Score(round *pb.ScoreRequest) ([]*pb.SearchResponse, erro
 }
 
 func (r *searchRounds) FetchTexts(round *pb.FetchTextsRequest) ([]*pb.PartitionTexts, error) {
-	return runRound[*pb.PartitionTexts](r, round.Partitions, nil, pb.QueryClient.FetchTexts,
+	return runRound[*pb.PartitionTexts](r, api.RoundTexts, round.Partitions, nil, pb.QueryClient.FetchTexts,
 		func(reads []*pb.TextRead, isHedge bool) *pb.FetchTextsRequest {
 			return &pb.FetchTextsRequest{Partitions: reads, IsHedge: isHedge, Search: round.Search}
 		})
@@ -133,14 +134,14 @@ type roundReply[Answer any] interface {
 
 // runRound divides reads among nodes, and calls method on each with the request for its share.
 func runRound[Answer any, Read interface{ GetPartitionId() uint32 }, Request any, Reply roundReply[Answer]](
-	r *searchRounds, reads []Read, isPreferred func(Answer) bool,
+	r *searchRounds, name string, reads []Read, isPreferred func(Answer) bool,
 	method func(pb.QueryClient, context.Context, Request, ...grpc.CallOption) (Reply, error), buildRequest func([]Read, bool) Request,
 ) ([]Answer, error) {
 	targets := make([]dispatch.Target, len(reads))
 	for i, read := range reads {
 		targets[i] = dispatch.Target{PartitionID: keyspace.PartitionID(read.GetPartitionId()), NodeID: r.nodeIDs[read.GetPartitionId()]}
 	}
-	answers, err := dispatch.CallReplicas(r.ctx, r.dispatcher, targets, isPreferred,
+	answers, err := dispatch.CallReplicas(r.ctx, r.dispatcher, getTrace(r.ctx).AddRound(name), targets, isPreferred,
 		func(ctx context.Context, attempt dispatch.Attempt) (dispatch.Batch[Answer], error) {
 			share := make([]Read, len(attempt.Indexes))
 			for i, index := range attempt.Indexes {

@@ -778,7 +778,9 @@ type NodeReport struct {
 	// The recent mean number of partitions that are being searched.
 	Load float32 `protobuf:"fixed32,1,opt,name=load,proto3" json:"load,omitempty"`
 	// Whether searches have recently read their indexes from the disk.
-	IsPaging      bool `protobuf:"varint,2,opt,name=is_paging,json=isPaging,proto3" json:"is_paging,omitempty"`
+	IsPaging bool `protobuf:"varint,2,opt,name=is_paging,json=isPaging,proto3" json:"is_paging,omitempty"`
+	// Of the call that this report answers.
+	Timings       *CallTimings `protobuf:"bytes,3,opt,name=timings,proto3" json:"timings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -825,6 +827,13 @@ func (x *NodeReport) GetIsPaging() bool {
 		return x.IsPaging
 	}
 	return false
+}
+
+func (x *NodeReport) GetTimings() *CallTimings {
+	if x != nil {
+		return x.Timings
+	}
+	return nil
 }
 
 type SearchResponse struct {
@@ -1679,7 +1688,7 @@ var File_query_proto protoreflect.FileDescriptor
 const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\fgenswitch.v1\x1a\n" +
-	"data.proto\x1a\frecord.proto\"\x86\x02\n" +
+	"data.proto\x1a\frecord.proto\x1a\rtimings.proto\"\x86\x02\n" +
 	"\n" +
 	"Statistics\x12%\n" +
 	"\x0edocument_count\x18\x01 \x01(\x04R\rdocumentCount\x12*\n" +
@@ -1760,11 +1769,12 @@ const file_query_proto_rawDesc = "" +
 	"attributes\"7\n" +
 	"\x05Facet\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"=\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"r\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
-	"\tis_paging\x18\x02 \x01(\bR\bisPaging\"\xad\x05\n" +
+	"\tis_paging\x18\x02 \x01(\bR\bisPaging\x123\n" +
+	"\atimings\x18\x03 \x01(\v2\x19.genswitch.v1.CallTimingsR\atimings\"\xad\x05\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1892,8 +1902,9 @@ var file_query_proto_goTypes = []any{
 	(*FetchTextsRequest)(nil),   // 17: genswitch.v1.FetchTextsRequest
 	(*PartitionTexts)(nil),      // 18: genswitch.v1.PartitionTexts
 	(*FetchTextsResponse)(nil),  // 19: genswitch.v1.FetchTextsResponse
-	(*KeyRange)(nil),            // 20: genswitch.v1.KeyRange
-	(*Principals)(nil),          // 21: genswitch.v1.Principals
+	(*CallTimings)(nil),         // 20: genswitch.v1.CallTimings
+	(*KeyRange)(nil),            // 21: genswitch.v1.KeyRange
+	(*Principals)(nil),          // 22: genswitch.v1.Principals
 }
 var file_query_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
@@ -1901,43 +1912,44 @@ var file_query_proto_depIdxs = []int32{
 	2,  // 2: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
 	4,  // 3: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
 	5,  // 4: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
-	20, // 5: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
-	6,  // 6: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
-	0,  // 7: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	8,  // 8: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
-	7,  // 9: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
-	10, // 10: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 11: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
-	20, // 12: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	0,  // 13: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	21, // 14: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	12, // 15: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	8,  // 16: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	10, // 17: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 18: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	21, // 19: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	9,  // 20: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	8,  // 21: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	4,  // 22: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	16, // 23: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	3,  // 24: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	5,  // 25: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	21, // 26: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	18, // 27: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	8,  // 28: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	3,  // 29: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	11, // 30: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	14, // 31: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	17, // 32: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	9,  // 33: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	13, // 34: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	15, // 35: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	19, // 36: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	33, // [33:37] is the sub-list for method output_type
-	29, // [29:33] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	20, // 5: genswitch.v1.NodeReport.timings:type_name -> genswitch.v1.CallTimings
+	21, // 6: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	6,  // 7: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
+	0,  // 8: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
+	8,  // 9: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
+	7,  // 10: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
+	10, // 11: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 12: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
+	21, // 13: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	0,  // 14: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	22, // 15: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	12, // 16: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	8,  // 17: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	10, // 18: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 19: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	22, // 20: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	9,  // 21: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	8,  // 22: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	4,  // 23: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	16, // 24: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	3,  // 25: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	5,  // 26: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	22, // 27: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	18, // 28: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	8,  // 29: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	3,  // 30: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	11, // 31: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	14, // 32: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	17, // 33: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	9,  // 34: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	13, // 35: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	15, // 36: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	19, // 37: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	34, // [34:38] is the sub-list for method output_type
+	30, // [30:34] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1947,6 +1959,7 @@ func file_query_proto_init() {
 	}
 	file_data_proto_init()
 	file_record_proto_init()
+	file_timings_proto_init()
 	file_query_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -266,6 +266,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r := new(NodeReport)
 	r.Load = m.Load
 	r.IsPaging = m.IsPaging
+	r.Timings = m.Timings.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -917,6 +918,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.IsPaging != that.IsPaging {
+		return false
+	}
+	if !this.Timings.EqualVT(that.Timings) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2170,6 +2174,16 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Timings != nil {
+		size, err := m.Timings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.IsPaging {
 		i--
 		if m.IsPaging {
@@ -3323,6 +3337,10 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.IsPaging {
 		n += 2
+	}
+	if m.Timings != nil {
+		l = m.Timings.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5695,6 +5713,42 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPaging = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Timings == nil {
+				m.Timings = &CallTimings{}
+			}
+			if err := m.Timings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

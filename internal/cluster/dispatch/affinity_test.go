@@ -12,7 +12,7 @@ import (
 func TestPagingReplicasShareNoPartition(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		reportPaging := func(id clustermap.NodeID) {
-			_, err := CallReplicas(t.Context(), f.Dispatcher, []Target{{PartitionID: 1, NodeID: id}}, nil, func(context.Context, Attempt) (Batch[int], error) {
+			_, err := CallReplicas(t.Context(), f.Dispatcher, nil, []Target{{PartitionID: 1, NodeID: id}}, nil, func(context.Context, Attempt) (Batch[int], error) {
 				return Batch[int]{Replies: []int{0}, Node: &pb.NodeReport{IsPaging: true}}, nil
 			})
 			if err != nil {

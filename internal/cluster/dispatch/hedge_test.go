@@ -16,7 +16,7 @@ func (f *fixture) callLongSearch(onAttempt func(ctx context.Context, nodeID uint
 	f.t.Helper()
 	var count atomic.Int64
 	targets := []Target{{PartitionID: 1}}
-	_, err := CallReplicas(f.t.Context(), f.Dispatcher, targets, nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
+	_, err := CallReplicas(f.t.Context(), f.Dispatcher, nil, targets, nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
 		if attempt.IsHedge {
 			count.Add(1)
 			return Batch[int]{}, apierror.New(apierror.HedgeExpired, "")
@@ -58,7 +58,7 @@ func TestLongSearchLeavesPausedNode(t *testing.T) {
 func TestHedgesShareCalls(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		targets := listAllTargets()[:4]
-		_, err := CallReplicas(t.Context(), f.Dispatcher, targets, nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
+		_, err := CallReplicas(t.Context(), f.Dispatcher, nil, targets, nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
 			if !attempt.IsHedge {
 				<-ctx.Done()
 			} else if len(attempt.Indexes) == 1 {
@@ -76,7 +76,7 @@ func TestQuickHedgesDoNotExhaustTheCredit(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for range 2 * maxHedgeCredit / hedgeCost {
 			start := time.Now()
-			_, err := CallReplicas(t.Context(), f.Dispatcher, listAllTargets()[:1], nil, func(ctx context.Context, a Attempt) (Batch[int], error) {
+			_, err := CallReplicas(t.Context(), f.Dispatcher, nil, listAllTargets()[:1], nil, func(ctx context.Context, a Attempt) (Batch[int], error) {
 				if !a.IsHedge {
 					<-ctx.Done()
 				}

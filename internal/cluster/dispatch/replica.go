@@ -54,7 +54,7 @@ type Batch[Reply any] struct {
 func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID,
 	call func(context.Context, pb.DataClient) (Reply, error),
 ) (reply Reply, err error) {
-	replies, err := CallReplicas(ctx, d, []Target{{PartitionID: id}}, nil, func(ctx context.Context, attempt Attempt) (Batch[Reply], error) {
+	replies, err := CallReplicas(ctx, d, nil, []Target{{PartitionID: id}}, nil, func(ctx context.Context, attempt Attempt) (Batch[Reply], error) {
 		reply, err := call(ctx, pb.NewDataClient(attempt.Connection))
 		return Batch[Reply]{Replies: []Reply{reply}}, err
 	})
@@ -67,8 +67,8 @@ func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.P
 // CallReplicas is CallAnyReplica for each of targets, and fails if one of them does. Targets share calls,
 // except after ReplicaNotReady, so that one partition cannot fail another twice. A reply that isPreferred rejects, such as a
 // stale one, is held back briefly while another replica is asked. That counts as an early hedge. One that lags by more than
-// maxReplyLag is used only if no replica has a better one.
-func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Target, isPreferred func(Reply) bool,
+// maxReplyLag is used only if no replica has a better one. trace may be nil.
+func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, trace *RoundTrace, targets []Target, isPreferred func(Reply) bool,
 	call func(context.Context, Attempt) (Batch[Reply], error),
 ) ([]Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
@@ -81,19 +81,21 @@ func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Targe
 		return nil, err
 	}
 	c := readCall[Reply]{
-		dispatcher: d, call: call, isPreferred: isPreferred, targets: targets, pendingCount: len(targets),
+		dispatcher: d, trace: trace, call: call, isPreferred: isPreferred, targets: targets, pendingCount: len(targets),
 		states: make([]targetState, len(targets)), replies: make([]Reply, len(targets)),
 		results: make(chan batchResult[Reply], len(assignments)),
 	}
 	now := time.Now()
 	c.timer, c.timerTime = time.NewTimer(earlyHedgeDelay), now.Add(earlyHedgeDelay)
 	defer c.timer.Stop()
+	defer trace.recordEnd(targets)
 	for _, assigned := range assignments {
 		c.startAttempt(ctx, assigned, now)
 	}
 	for c.pendingCount > 0 && err == nil {
 		select {
 		case result := <-c.results:
+			trace.recordResult(result.traceIndex, result.reply.Node.GetTimings(), result.err)
 			err = c.handleResult(ctx, result)
 		case <-c.timer.C:
 			err = c.handleTimer(ctx)
@@ -111,6 +113,7 @@ func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Targe
 // readCall is the state of one CallReplicas. Only the calling goroutine uses its methods.
 type readCall[Reply any] struct {
 	dispatcher  *Dispatcher
+	trace       *RoundTrace
 	call        func(context.Context, Attempt) (Batch[Reply], error)
 	isPreferred func(Reply) bool
 	// targets, states and replies are parallel.
@@ -144,7 +147,8 @@ type targetState struct {
 
 type batchResult[Reply any] struct {
 	attemptResult[Batch[Reply]]
-	indexes []int
+	indexes    []int
+	traceIndex int
 }
 
 func (c *readCall[Reply]) scheduleWake(state *targetState, wakeTime time.Time) {
@@ -161,7 +165,7 @@ func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment,
 		state.running, state.hedgeTime = append(state.running, assigned.node), now.Add(lateHedgeDelay)
 		c.scheduleWake(state, now.Add(earlyHedgeDelay))
 	}
-	d, call, results := c.dispatcher, c.call, c.results
+	d, call, results, traceIndex := c.dispatcher, c.call, c.results, c.trace.recordStart(assigned, now)
 	peer, weight := d.getPeer(assigned.node.ID), int64(len(assigned.indexes))
 	peer.runningCount.Add(weight)
 	go func() {
@@ -176,7 +180,7 @@ func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment,
 		peer.runningCount.Add(-weight)
 		peer.recordReport(result.reply.Node)
 		select {
-		case results <- batchResult[Reply]{result, assigned.indexes}:
+		case results <- batchResult[Reply]{result, assigned.indexes, traceIndex}:
 		case <-ctx.Done():
 		}
 	}()

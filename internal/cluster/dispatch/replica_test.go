@@ -29,7 +29,7 @@ func listAllTargets() []Target {
 func (f *fixture) readAll(isPreferred func(targetReply) bool, isReady func(targetReply) bool) []targetReply {
 	f.t.Helper()
 	targets := listAllTargets()
-	replies, err := CallReplicas(f.t.Context(), f.Dispatcher, targets, isPreferred, func(ctx context.Context, attempt Attempt) (batch Batch[targetReply], err error) {
+	replies, err := CallReplicas(f.t.Context(), f.Dispatcher, nil, targets, isPreferred, func(ctx context.Context, attempt Attempt) (batch Batch[targetReply], err error) {
 		response, err := pb.NewDataClient(attempt.Connection).GetRevision(ctx, &pb.GetRevisionRequest{})
 		for _, index := range attempt.Indexes {
 			batch.Replies = append(batch.Replies, targetReply{index, response.GetConfigurationRevision()})

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,13 +32,14 @@ type readRound struct {
 	readIndex     uint64
 	// minReadIndex is this replica's commit index before the first transmission.
 	minReadIndex uint64
-	// done is closed once err is set.
-	done chan struct{}
-	err  error
+	// done is closed once err and endTime are set.
+	done    chan struct{}
+	err     error
+	endTime time.Time
 }
 
 func (r *readRound) finishRound(err error) {
-	r.err = err
+	r.err, r.endTime = err, time.Now()
 	close(r.done)
 }
 
@@ -61,11 +63,12 @@ type readBarrier struct {
 // the call. It works on any replica and depends on no clock. It returns apierror.ReplicaNotReady if
 // another replica is likely to do better.
 func (g *Group) WaitForReadBarrier(ctx context.Context) error {
-	return WaitForReadBarriers(ctx, []*Group{g})
+	return WaitForReadBarriers(ctx, []*Group{g}, nil)
 }
 
 // WaitForReadBarriers is WaitForReadBarrier for one or more groups of a Host. Their messages to a node share one frame.
-func WaitForReadBarriers(ctx context.Context, groups []*Group) (err error) {
+// onPassed, if not nil, is told when each barrier was passed, and which node led the group.
+func WaitForReadBarriers(ctx context.Context, groups []*Group, onPassed func(group *Group, leader NodeID, endTime time.Time)) (err error) {
 	rounds := make([]*readRound, len(groups))
 	for i := 0; i < len(groups) && err == nil; i++ {
 		rounds[i], err = groups[i].barrier.joinReadRound()
@@ -74,7 +77,9 @@ func WaitForReadBarriers(ctx context.Context, groups []*Group) (err error) {
 	for i := 0; i < len(groups) && err == nil; i++ {
 		select {
 		case <-rounds[i].done:
-			err = rounds[i].err
+			if err = rounds[i].err; err == nil && onPassed != nil {
+				onPassed(groups[i], rounds[i].requestLeader.GetNodeID(), rounds[i].endTime)
+			}
 		case <-ctx.Done():
 			err = apierror.New(apierror.Unavailable, "read barrier of group %d: %v", groups[i].id, ctx.Err())
 		}

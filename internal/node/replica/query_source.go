@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -18,7 +20,7 @@ func (s *Service) NewQueryServer(metrics *query.Metrics) *query.Server {
 }
 
 // ReadReplicas implements query.Source. All barriers start before it waits for the first, so they share their messages.
-func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, read func([]query.Replica) error) error {
+func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, timings []*pb.PartitionTimings, read func([]query.Replica) error) error {
 	if len(reads) == 0 {
 		return nil
 	}
@@ -34,12 +36,19 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, r
 				barriers = append(barriers, group)
 			}
 		}
-		if err := s.waitForReadBarriers(ctx, barriers...); err != nil {
+		start := time.Now()
+		err := s.waitForReadBarriers(ctx, barriers, func(group *changelog.Group, leader changelog.NodeID, endTime time.Time) {
+			partition := timings[slices.Index(groups, group)]
+			partition.Barrier, partition.LeaderNodeId = int64(endTime.Sub(start)), uint64(leader)
+		})
+		if err != nil {
 			return nil, err
 		}
-		err := read(replicas)
+		err = read(replicas)
 		for i, r := range replicas {
+			confirmationStart := time.Now()
 			err = r.(*replica).confirmRead(ctx, groups[i], err)
+			timings[i].Confirmation = int64(time.Since(confirmationStart))
 		}
 		return nil, err
 	})

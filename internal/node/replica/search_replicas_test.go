@@ -18,7 +18,7 @@ import (
 )
 
 // ReadReplicas implements query.Source without read barriers.
-func (n splitNode) ReadReplicas(_ context.Context, reads []*pb.PartitionRead, read func([]query.Replica) error) error {
+func (n splitNode) ReadReplicas(_ context.Context, reads []*pb.PartitionRead, _ []*pb.PartitionTimings, read func([]query.Replica) error) error {
 	var replicas []query.Replica
 	for _, read := range reads {
 		replicas = append(replicas, n.getReplica(keyspace.PartitionID(read.PartitionId)))

@@ -188,7 +188,7 @@ func serveRequest[Response any](s *Service, partition uint32, handle func(*repli
 // before the request arrived.
 func serveRead[Response any](ctx context.Context, s *Service, partition uint32, handle func(*replica, *state) (*Response, error)) (*Response, error) {
 	return serveRequest(s, partition, func(r *replica, group *changelog.Group) (*Response, error) {
-		if err := s.waitForReadBarriers(ctx, group); err != nil {
+		if err := s.waitForReadBarriers(ctx, []*changelog.Group{group}, nil); err != nil {
 			return nil, err
 		}
 		response, err := readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
@@ -205,13 +205,13 @@ func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, readE
 	return cmp.Or(group.ConfirmState(ctx, r.visibleIndex.Load()), r.checkToken(ctx), readErr)
 }
 
-func (s *Service) waitForReadBarriers(ctx context.Context, groups ...*changelog.Group) error {
+func (s *Service) waitForReadBarriers(ctx context.Context, groups []*changelog.Group, onPassed func(*changelog.Group, changelog.NodeID, time.Time)) error {
 	if len(groups) == 0 || fault.IsPlanted(fault.SkipReadBarrier) {
 		return nil
 	}
 	wait := s.config.Pressure.StartWait()
 	defer wait.End()
-	return changelog.WaitForReadBarriers(ctx, groups)
+	return changelog.WaitForReadBarriers(ctx, groups, onPassed)
 }
 
 func newNoReplicaError(partition uint32) error {

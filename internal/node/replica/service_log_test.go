@@ -65,7 +65,7 @@ func TestReadConfirmsTheRecordsThatWereAppliedAfterItsBarrier(t *testing.T) {
 
 	for name, runRead := range map[string]func(context.Context, func()) error{
 		"search": func(ctx context.Context, onRead func()) error {
-			return n.Service.ReadReplicas(ctx, []*pb.PartitionRead{{PartitionId: uint32(r.id)}}, func([]query.Replica) error {
+			return n.Service.ReadReplicas(ctx, []*pb.PartitionRead{{PartitionId: uint32(r.id)}}, []*pb.PartitionTimings{{}}, func([]query.Replica) error {
 				onRead()
 				return nil
 			})

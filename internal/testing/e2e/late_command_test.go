@@ -19,8 +19,8 @@ import (
 // rawCommand is a control request that bypasses the Go client. Empty fields are not sent.
 type rawCommand struct{ method, url, body, sequence, requestID string }
 
-// queueRequest writes a request to the socket of a router. The result waits for its status and its sequence.
-func (f *fixture) queueRequest(command rawCommand) (readResponse func() (status int, sequence string)) {
+// queueRequest writes a request to the socket of a router. The result waits for its status and its headers.
+func (f *fixture) queueRequest(command rawCommand) (readResponse func() (status int, header http.Header)) {
 	request, err := http.NewRequestWithContext(f.t.Context(), command.method, command.url, strings.NewReader(command.body))
 	require.NoError(f.t, err)
 	for name, value := range map[string]string{"Authorization": "Bearer " + f.Token, api.RequestIDHeader: command.requestID, api.SequenceHeader: command.sequence} {
@@ -32,19 +32,19 @@ func (f *fixture) queueRequest(command rawCommand) (readResponse func() (status 
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connection.Close() })
 	require.NoError(f.t, request.Write(connection))
-	return func() (int, string) {
+	return func() (int, http.Header) {
 		response, err := http.ReadResponse(bufio.NewReader(connection), request)
 		require.NoError(f.t, err)
 		require.NoError(f.t, response.Body.Close())
-		return response.StatusCode, response.Header.Get(api.SequenceHeader)
+		return response.StatusCode, response.Header
 	}
 }
 
 func (f *fixture) requireStatus(expected int, command rawCommand) (sequence string) {
 	f.t.Helper()
-	status, sequence := f.queueRequest(command)()
+	status, header := f.queueRequest(command)()
 	require.Equal(f.t, expected, status, "%+v", command)
-	return sequence
+	return header.Get(api.SequenceHeader)
 }
 
 func TestLateCommandsUndoNothing(t *testing.T) {
@@ -66,7 +66,7 @@ func TestLateCommandsUndoNothing(t *testing.T) {
 	// The signal is asynchronous.
 	for probe := client.New(urls[1:], "", client.WithoutRetries(), client.WithAttemptTimeout(time.Second)); probe.CheckReady(t.Context()) == nil; {
 	}
-	queued := map[rawCommand]func() (int, string){}
+	queued := map[rawCommand]func() (int, http.Header){}
 	for cutover := range statusByCutover {
 		queued[cutover] = f.queueRequest(cutover)
 	}

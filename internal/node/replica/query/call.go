@@ -27,10 +27,11 @@ type call struct {
 	ctx     context.Context
 	request *pb.SearchRequest
 	isHedge bool
-	// reads, replicas and views are parallel.
+	// reads, replicas, views and timings are parallel.
 	reads    []*pb.PartitionRead
 	replicas []Replica
 	views    []view
+	timings  []*pb.PartitionTimings
 
 	nextTask  atomic.Int64
 	pageBytes atomic.Int64
@@ -71,7 +72,11 @@ func (w *worker) runRemainingTasks() (err error) {
 	}()
 	defer transport.RecoverPanic(pb.Query_ServiceDesc.ServiceName, &err)
 	for index := int(w.nextTask.Add(1)) - 1; index < len(w.reads) && err == nil; index = int(w.nextTask.Add(1)) - 1 {
-		err = w.runTask(w, index)
+		start, earlierWaitTime := time.Now(), w.ticket.getWaitTime()
+		if err = w.runTask(w, index); err == nil {
+			waitTime := w.ticket.getWaitTime() - earlierWaitTime
+			w.timings[index].Queue, w.timings[index].Run = int64(waitTime), int64(time.Since(start)-waitTime)
+		}
 	}
 	return err
 }

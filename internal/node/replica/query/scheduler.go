@@ -191,6 +191,14 @@ func (s *scheduler) countRunningLocked(t *ticket, delta int) {
 	}
 }
 
+// getWaitTime returns how long a running ticket has waited for slots, or 0 if t is nil.
+func (t *ticket) getWaitTime() time.Duration {
+	if t == nil {
+		return 0
+	}
+	return t.sliceStart.Sub(t.creationTime) - t.usedTime
+}
+
 func (t *ticket) isLong() bool { return t.usedTime >= longSearchTime }
 
 func (t *ticket) isSliceOver() bool { return time.Since(t.sliceStart) >= timeSlice }

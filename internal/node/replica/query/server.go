@@ -46,34 +46,38 @@ func NewServer(config Config) *Server {
 	return &Server{config: config, cache: newAnswerCache(config.CacheBytes), scheduler: config.Limiter.scheduler}
 }
 
-func (s *Server) buildReport() *pb.NodeReport {
-	return &pb.NodeReport{Load: math.Float32frombits(s.load.Load()), IsPaging: s.config.IsPaging()}
-}
-
 // serveCall runs handle behind the read barriers of reads.
 func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads []*pb.PartitionRead, isHedge bool,
 	handle func(*call) error,
-) error {
+) (*pb.NodeReport, error) {
 	if request == nil {
-		return apierror.New(apierror.InvalidRequest, "search is unset")
+		return nil, apierror.New(apierror.InvalidRequest, "search is unset")
 	}
 	load, count := math.Float32frombits(s.load.Load()), int64(len(reads))
 	s.load.Store(math.Float32bits(load + (float32(s.partitionCount.Add(count))-load)/loadSampleCount))
 	defer s.partitionCount.Add(-count)
 	start := time.Now()
-	return s.config.Source.ReadReplicas(ctx, reads, func(replicas []Replica) error {
+	timings := make([]*pb.PartitionTimings, len(reads))
+	for i := range timings {
+		timings[i] = &pb.PartitionTimings{}
+	}
+	err := s.config.Source.ReadReplicas(ctx, reads, timings, func(replicas []Replica) error {
 		s.config.Metrics.barrier.Observe(time.Since(start).Seconds())
-		c := &call{Server: s, ctx: ctx, request: request, reads: reads, replicas: replicas, isHedge: isHedge, reply: s.config.Limiter.NewReply(request.Org)}
+		c := &call{Server: s, ctx: ctx, request: request, reads: reads, replicas: replicas, timings: timings, isHedge: isHedge, reply: s.config.Limiter.NewReply(request.Org)}
 		defer c.reply.ReleaseAfter(ctx)
 		defer c.releaseViews()
 		return handle(c)
 	})
+	return &pb.NodeReport{
+		Load: math.Float32frombits(s.load.Load()), IsPaging: s.config.IsPaging(),
+		Timings: &pb.CallTimings{StartTime: start.UnixNano(), Duration: int64(time.Since(start)), Partitions: timings},
+	}, err
 }
 
 // Search implements pb.QueryServer.
 func (s *Server) Search(ctx context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
 	answer := &pb.SearchResponse{}
-	err := s.serveCall(ctx, request, []*pb.PartitionRead{{PartitionId: request.PartitionId}}, request.IsHedge, func(c *call) error {
+	report, err := s.serveCall(ctx, request, []*pb.PartitionRead{{PartitionId: request.PartitionId}}, request.IsHedge, func(c *call) error {
 		if err := c.pinViews(0); err != nil {
 			return err
 		}
@@ -87,14 +91,14 @@ func (s *Server) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Sea
 			})
 		})
 	})
-	answer.Node = s.buildReport()
+	answer.Node = report
 	return answer, err
 }
 
 // CollectStatistics implements pb.QueryServer.
 func (s *Server) CollectStatistics(ctx context.Context, request *pb.StatisticsRequest) (*pb.StatisticsResponse, error) {
 	answers := make([]*pb.PartitionStatistics, len(request.Partitions))
-	err := s.serveCall(ctx, request.Search, request.Partitions, request.IsHedge, func(c *call) error {
+	report, err := s.serveCall(ctx, request.Search, request.Partitions, request.IsHedge, func(c *call) error {
 		if err := c.pinViews(request.GuessedGenerationId); err != nil {
 			return err
 		}
@@ -107,13 +111,13 @@ func (s *Server) CollectStatistics(ctx context.Context, request *pb.StatisticsRe
 			return err
 		})
 	})
-	return &pb.StatisticsResponse{Answers: answers, Node: s.buildReport()}, err
+	return &pb.StatisticsResponse{Answers: answers, Node: report}, err
 }
 
 // Score implements pb.QueryServer.
 func (s *Server) Score(ctx context.Context, request *pb.ScoreRequest) (*pb.ScoreResponse, error) {
 	answers := make([]*pb.SearchResponse, len(request.Partitions))
-	err := s.serveCall(ctx, request.Search, request.Partitions, request.IsHedge, func(c *call) error {
+	report, err := s.serveCall(ctx, request.Search, request.Partitions, request.IsHedge, func(c *call) error {
 		if err := c.pinViews(0); err != nil {
 			return err
 		}
@@ -131,7 +135,7 @@ func (s *Server) Score(ctx context.Context, request *pb.ScoreRequest) (*pb.Score
 			return err
 		})
 	})
-	return &pb.ScoreResponse{Answers: answers, Node: s.buildReport()}, err
+	return &pb.ScoreResponse{Answers: answers, Node: report}, err
 }
 
 // FetchTexts implements pb.QueryServer.
@@ -144,11 +148,11 @@ func (s *Server) FetchTexts(ctx context.Context, request *pb.FetchTextsRequest) 
 			reads[i].MinTimestamp = max(reads[i].MinTimestamp, read.References[j].Timestamp, read.References[j].AttributesTimestamp)
 		}
 	}
-	err := s.serveCall(ctx, request.Search, reads, request.IsHedge, func(c *call) error {
+	report, err := s.serveCall(ctx, request.Search, reads, request.IsHedge, func(c *call) error {
 		return c.runTasks(func(w *worker, i int) (err error) {
 			answers[i], err = w.fetchTexts(c.replicas[i], request.Partitions[i])
 			return err
 		})
 	})
-	return &pb.FetchTextsResponse{Answers: answers, Node: s.buildReport()}, err
+	return &pb.FetchTextsResponse{Answers: answers, Node: report}, err
 }

@@ -27,8 +27,8 @@ const (
 // Source holds the partition replicas of a node.
 type Source interface {
 	// ReadReplicas calls read with a replica for each of reads, which has applied MinTimestamp if that is not 0, and otherwise
-	// has passed a read barrier. The store stays open until read returns.
-	ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, read func([]Replica) error) error
+	// has passed a read barrier. The store stays open until read returns. It records its waits in timings, which is parallel to reads.
+	ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, timings []*pb.PartitionTimings, read func([]Replica) error) error
 }
 
 // Replica is one partition on this node.
@@ -119,7 +119,7 @@ func (c *call) pinViews(guessedID uint64) error {
 	start := time.Now()
 	defer func() { c.config.Metrics.index.Observe(time.Since(start).Seconds()) }()
 	for i, replica := range c.replicas {
-		v, org := &c.views[i], c.request.Org
+		v, org, partitionStart := &c.views[i], c.request.Org, time.Now()
 		replica.RecordSearch(org)
 		err := replica.ReadState(func(current State) (err error) {
 			v.release()
@@ -144,6 +144,7 @@ func (c *call) pinViews(guessedID uint64) error {
 			}
 			return err
 		})
+		c.timings[i].Index = int64(time.Since(partitionStart))
 		if errors.Is(err, generation.ErrCatchingUp) && c.request.GenerationId == 0 && !v.isHome(org) {
 			v.generation = nil
 		} else if errors.Is(err, generation.ErrCatchingUp) {
