@@ -18,7 +18,7 @@ import (
 func newBenchCommand() *cobra.Command {
 	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchLatenciesCommand(), newBenchWritesCommand(), newBenchGrowCommand(),
 		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchScriptCommand(), newBenchResizeCommand(), newBenchCoordinationCommand(),
-		newBenchGeneratorCommand())
+		newBenchCostsCommand(), newBenchGeneratorCommand())
 }
 
 // registerRunFlags adds the flags that bench and demo share.
@@ -79,6 +79,8 @@ which must be new, and leaves its data there.`,
 	f.attachRun(command, "small", func(ctx context.Context) (benchResult, error) { return bench.RunRebuild(ctx, f.config) })
 	command.Flags().BoolVar(&f.config.NoTraffic, "no-traffic", false, "rebuild an idle cluster, to measure MB per CPU-second")
 	command.Flags().BoolVar(&f.config.RestartsNode, "restart", false, "after the main job, kill one node and time its restart")
+	command.Flags().BoolVar(&f.config.ExplainsTail, "explain-tail", false, "profile every query, and report the stages and machines that the slowest 1% waited for")
+	command.MarkFlagsMutuallyExclusive("explain-tail", "no-traffic")
 	command.MarkFlagsMutuallyExclusive("restart", "url")
 	command.MarkFlagsMutuallyExclusive("restart", "data-dir")
 	f.registerScaleFlags(command)

@@ -72,3 +72,18 @@ the documents of the one before, down to 100 or fewer.`,
 	command.Flags().IntVar(&queryCount, "queries", bench.DefaultCellQueryCount, "number of queries in each cell")
 	return command
 }
+
+func newBenchCostsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "costs",
+		Short: "Print the CPU time, allocations, system calls and messages of a query and of an edit",
+		Long: `Start a cluster and load a corpus. Then send the queries of the live load alone, its edits alone,
+and all of it. Each cost covers all routers and replicas, and is printed beside an estimate of the
+least that it could be. Every answer is checked.`,
+	}
+	var f benchFlags
+	var usesPerf bool
+	f.attachRun(command, "standard", func(ctx context.Context) (benchResult, error) { return bench.RunCosts(ctx, f.config, usesPerf) })
+	command.Flags().BoolVar(&usesPerf, "perf", false, "count all system calls with perf, which usually needs root (default only reads and writes)")
+	return command
+}

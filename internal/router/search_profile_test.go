@@ -72,7 +72,8 @@ func TestSlowSearchIsLoggedWithoutItsText(t *testing.T) {
 		lines := takeSlowSearchLines(t, &log)
 		require.Len(t, lines, 1)
 		require.Equal(t, slowSearchLine{reply.Header().Get(api.RequestIDHeader), splitOrg, expectedOutcome, 0, lines[0].Profile}, lines[0])
-		require.Equal(t, api.RoundScore, lines[0].Profile.Rounds[1].Name)
+		// The router guesses the wrong generation, so it repeats the first round.
+		require.Equal(t, api.RoundScore, lines[0].Profile.Rounds[2].Name)
 	}
 }
 

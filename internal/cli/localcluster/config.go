@@ -57,6 +57,8 @@ type Config struct {
 	EnableFaults bool
 	// EnableProfiling serves pprof from each process, at Process.ProfileAddress.
 	EnableProfiling bool
+	// EnableMetrics serves the metrics of each process, at Process.MetricsAddress.
+	EnableMetrics bool
 	// OnExit is called, from another goroutine, when a process exits without Kill, Terminate or Stop.
 	OnExit func(process *Process, err error)
 	// StartTimeout bounds the time from Start until the cluster answers.

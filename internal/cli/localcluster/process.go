@@ -31,9 +31,10 @@ type Process struct {
 	// node simulates a reboot of its machine.
 	DataDirectory string
 	MarkDirectory string
-	// FaultPath is set by Config.EnableFaults, and ProfileAddress by Config.EnableProfiling.
+	// FaultPath is set by Config.EnableFaults, ProfileAddress by Config.EnableProfiling, and MetricsAddress by Config.EnableMetrics.
 	FaultPath      string
 	ProfileAddress string
+	MetricsAddress string
 
 	// listenAddress differs from Address if a proxy listens there.
 	listenAddress string

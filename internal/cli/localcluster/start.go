@@ -224,15 +224,25 @@ func (c *Cluster) defineProcesses(onExit func(*Process, error)) error {
 			process.FaultPath = filepath.Join(c.Directory, process.Name+".faults.json")
 			process.environment = append(process.environment, fault.PlanFileVariable+"="+process.FaultPath)
 		}
-		if c.config.EnableProfiling {
-			var err error
-			if process.ProfileAddress, err = c.reserveAddress(); err != nil {
-				return err
-			}
-			process.Argv = append(process.Argv, "--pprof-listen", process.ProfileAddress)
+		if err := c.addDiagnosticListeners(process); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) addDiagnosticListeners(process *Process) (err error) {
+	if c.config.EnableProfiling {
+		if process.ProfileAddress, err = c.reserveAddress(); err != nil {
+			return err
+		}
+		process.Argv = append(process.Argv, "--pprof-listen", process.ProfileAddress)
+	}
+	if c.config.EnableMetrics {
+		process.MetricsAddress, err = c.reserveAddress()
+		process.Argv = append(process.Argv, "--metrics-listen", process.MetricsAddress)
+	}
+	return err
 }
 
 // reserveAddress returns a free loopback address, which stays reserved until the cluster stops.

@@ -30,6 +30,14 @@ var (
 	errInvalidFrame = errors.New("a message length exceeds its frame")
 )
 
+var sentMessageCount, sentFrameCount atomic.Uint64
+
+// CountSentMessages returns the number of messages that all links of the process have sent.
+func CountSentMessages() uint64 { return sentMessageCount.Load() }
+
+// CountSentFrames is CountSentMessages for frames, including keepalives.
+func CountSentFrames() uint64 { return sentFrameCount.Load() }
+
 // Link carries frequent small messages in both directions of one TLS connection. The sender's own
 // goroutine encrypts and writes, and the reading goroutine handles what it reads: each handoff
 // between goroutines would cost as much as the system call. journal/messaging.md has the figures.
@@ -204,6 +212,8 @@ func (l *Link) takeFrameLocked() (frame []queuedMessage) {
 
 // encryptFrame ends the link if it fails.
 func (l *Link) encryptFrame(frame []queuedMessage) *[]byte {
+	sentMessageCount.Add(uint64(len(frame)))
+	sentFrameCount.Add(1)
 	buffer := acquireBuffer()
 	defer releaseBuffer(buffer)
 	data := binary.LittleEndian.AppendUint32(*buffer, 0)

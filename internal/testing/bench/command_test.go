@@ -182,9 +182,12 @@ func TestUnevenProfileDelaysConnectionsAndStallsMachines(t *testing.T) {
 		t.Skip("the profile requires Linux")
 	}
 	testcluster.RunInParallel(t)
-	result := runBenchmark(t, "--profile=uneven --nodes=3 --routers=3 --partitions=3 --organizations=5 --cores=3 --traffic-cores=1 --warm-up=1s --serve=500ms")
+	result := runBenchmark(t, "--profile=uneven --explain-tail --nodes=3 --routers=3 --partitions=3 --organizations=5 --cores=3 --traffic-cores=1 --warm-up=1s --serve=500ms")
 	if delays := result.NetworkDelays; delays == nil || delays.P50 < time.Millisecond {
 		t.Errorf("one-way delays %+v, expected a median of at least 1 ms", delays)
+	}
+	if tail := result.Tail; tail == nil || tail.MeanLatencyMS < tail.MinLatencyMS || len(tail.ByMachine) == 0 {
+		t.Errorf("slowest queries %+v, expected waits that add up to their latency", tail)
 	}
 	if len(result.SlowPeriods) < 2 || result.SlowPeriods[0].Stalled == 0 {
 		t.Errorf("slow periods %+v, expected stalls of two machines", result.SlowPeriods)

@@ -164,6 +164,9 @@ type Config struct {
 	KillsNode bool
 	// NoTraffic rebuilds an otherwise idle cluster, to measure the cost per CPU-second.
 	NoTraffic bool
+	// ExplainsTail reports what the slowest 1% of queries waited for. It is off because every query then returns its profile, which
+	// adds to the measured CPU time and which earlier releases refuse. Set it when a latency guard breaks (journal/search-profiles.md).
+	ExplainsTail bool
 	// EnableProfiling prints the address at which each process serves pprof.
 	EnableProfiling bool
 	// TemporaryDirectory is the parent of the run's directory. The default is os.TempDir.
@@ -176,6 +179,7 @@ type Config struct {
 	// These are set by the benchmark itself.
 	spareNodeCount    int
 	orgDocumentCounts []int
+	enablesMetrics    bool
 }
 
 func (c *Config) usesExistingCluster() bool { return len(c.RouterURLs) > 0 }

@@ -36,6 +36,7 @@ type environment struct {
 	workload  *workload.Workload
 	// singleAttemptClient does not hide a refusal behind a retry.
 	singleAttemptClient *client.Client
+	machineNames        *machineNames // nil for an existing cluster
 	stopStalls          func() []SlowPeriod
 }
 
@@ -88,6 +89,7 @@ func (e *environment) startRun(ctx context.Context, cores coreAssignment, fail c
 			return err
 		}
 		urls, token = e.cluster.GetRouterURLs(), e.cluster.Token
+		e.machineNames = newMachineNames(e.cluster)
 	}
 	// A flood must not spend the load generator's time and ports on new connections.
 	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
@@ -103,7 +105,7 @@ func (e *environment) startRun(ctx context.Context, cores coreAssignment, fail c
 	logger := slog.New(slog.NewTextHandler(e.config.Progress, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	e.workload, err = workload.New(ctx, workload.Config{
 		RouterURLs: urls, Token: token, Corpus: descriptor, Seed: e.config.Seed, HistoryPath: e.getHistoryPath(), Logger: logger,
-		GeneratorAddresses: e.config.GeneratorAddresses,
+		GeneratorAddresses: e.config.GeneratorAddresses, ExplainsTail: e.config.ExplainsTail, NameMachine: e.machineNames.getLookup(),
 	})
 	return err
 }
@@ -141,6 +143,7 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 		RoundTripTime:   profile.RoundTripTime,
 		Environment:     func(string) []string { return cores.buildEnvironment(profile.NodeCount) },
 		EnableProfiling: true,
+		EnableMetrics:   e.config.enablesMetrics,
 		EnableFaults:    true,
 		OnExit: func(process *localcluster.Process, err error) {
 			fail(fmt.Errorf("%s exited: %v; its log ends with:\n%s", process.Name, err, process.ReadLogTail(exitLogTailBytes)))

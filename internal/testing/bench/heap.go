@@ -2,10 +2,8 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"regexp"
 	"slices"
 
@@ -41,16 +39,11 @@ func measureLiveHeap(ctx context.Context, nodes []*localcluster.Process) (map[st
 }
 
 func fetchHeapProfile(ctx context.Context, address string) (*profile.Profile, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/debug/pprof/heap?gc=1", nil)
+	encoded, err := fetchURL(ctx, "http://"+address+"/debug/pprof/heap?gc=1")
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	heap, err := profile.Parse(response.Body)
-	return heap, errors.Join(err, response.Body.Close())
+	return profile.ParseData(encoded)
 }
 
 func findAllocatingPackage(sample *profile.Sample) string {

@@ -63,7 +63,7 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 	if err := r.measureMainJob(ctx, traffic); err != nil {
 		return err
 	}
-	r.result.NetworkDelays, r.result.SlowPeriods = r.takeNetworkDelays(), r.stopStalls()
+	r.result.NetworkDelays, r.result.SlowPeriods, r.result.Tail = r.takeNetworkDelays(), r.stopStalls(), r.workload.ExplainTail()
 	if r.result.Resources, err = r.monitor.collectResources(r.loadCPU, r.rebuildCPU); err != nil {
 		return fmt.Errorf("measure resources: %w", err)
 	}

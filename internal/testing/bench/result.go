@@ -9,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/cli/localcluster/delayproxy"
 	"github.com/genswitch/genswitch/internal/testing/history"
+	"github.com/genswitch/genswitch/internal/testing/tail"
 	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
@@ -71,6 +72,8 @@ type Result struct {
 	// NetworkDelays and SlowPeriods are the measured conditions of an uneven profile.
 	NetworkDelays *delayproxy.Delays `json:"one_way_delays,omitempty"`
 	SlowPeriods   []SlowPeriod       `json:"slow_periods,omitempty"`
+	// Tail is nil without Config.ExplainsTail.
+	Tail *tail.Report `json:"slowest_queries,omitempty"`
 	// Resources is nil for an existing cluster, and without procfs.
 	Resources *Resources `json:"resources,omitempty"`
 	// LiveHeapBytes is the live heap of all nodes after the main job, by package. It is nil for an existing cluster.

@@ -1,7 +1,10 @@
 package bench_test
 
 import (
+	"runtime"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/testing/bench"
 	"github.com/genswitch/genswitch/internal/testing/history"
@@ -55,5 +58,23 @@ func TestLatencyBenchmarkFillsEveryCell(t *testing.T) {
 	}
 	if privateHitCount == 0 {
 		t.Error("the agent in 50 groups found nothing, expected its memberships to grant access")
+	}
+}
+
+func TestCostBenchmarkMeasuresEachResource(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the benchmark requires procfs")
+	}
+	testcluster.RunInParallel(t)
+	var result bench.CostResult
+	runForJSON(t, "costs --profile=small --cores=2 --warm-up=100ms --serve=1s", &result)
+	require.Len(t, result.Costs, 8)
+	for _, cost := range result.Costs {
+		if cost.Name == "system_calls" {
+			require.Nil(t, cost.Query, "system calls were counted without --perf")
+		} else {
+			require.NotNil(t, cost.Query, cost.Name)
+			require.Positive(t, *cost.Query+*cost.Edit, cost.Name)
+		}
 	}
 }

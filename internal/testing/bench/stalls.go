@@ -35,8 +35,8 @@ type SlowPeriod struct {
 // stallInjector keeps one machine slow, and each of the others in turn.
 type stallInjector struct {
 	setPaused func(machineIndex int, isPaused bool) error
-	// onSlowPeriod is called at the start of each SlowPeriod, and onError when setPaused fails.
-	onSlowPeriod func(machineIndex int)
+	// onSlowPeriod is called at the start of each SlowPeriod, its result at the end, and onError when setPaused fails.
+	onSlowPeriod func(machineIndex int, isConstant bool) (onEnd func())
 	onError      func(error)
 }
 
@@ -47,12 +47,18 @@ func (s stallInjector) startStalls(machineCount int, seed uint64) (stop func() [
 	var constantPeriod SlowPeriod
 	var changingPeriods []SlowPeriod
 	var tasks sync.WaitGroup
-	tasks.Go(func() { constantPeriod = s.stallMachine(ctx, order[0], start, rand.New(rand.NewPCG(seed, 1))) })
+	tasks.Go(func() {
+		defer s.onSlowPeriod(order[0], true)()
+		constantPeriod = s.stallMachine(ctx, order[0], start, rand.New(rand.NewPCG(seed, 1)))
+	})
 	tasks.Go(func() {
 		random, others := rand.New(rand.NewPCG(seed, 2)), order[1:]
 		for i := 0; ctx.Err() == nil; i++ {
 			periodCtx, cancelPeriod := context.WithTimeout(ctx, slowMachinePeriod)
-			changingPeriods = append(changingPeriods, s.stallMachine(periodCtx, others[i%len(others)], start, random))
+			machineIndex := others[i%len(others)]
+			onEnd := s.onSlowPeriod(machineIndex, false)
+			changingPeriods = append(changingPeriods, s.stallMachine(periodCtx, machineIndex, start, random))
+			onEnd()
 			cancelPeriod()
 		}
 	})
@@ -66,7 +72,6 @@ func (s stallInjector) startStalls(machineCount int, seed uint64) (stop func() [
 // stallMachine stalls a machine repeatedly until ctx ends. The time for which it runs follows from the measured
 // total of its stalls, so late timers do not change its share.
 func (s stallInjector) stallMachine(ctx context.Context, machineIndex int, runStart time.Time, random *rand.Rand) SlowPeriod {
-	s.onSlowPeriod(machineIndex)
 	start := time.Now()
 	var stalled time.Duration
 	for ctx.Err() == nil {
@@ -92,8 +97,15 @@ func (e *environment) startStalls(fail context.CancelCauseFunc) (stop func() []S
 		setPaused: func(index int, isPaused bool) error {
 			return errors.Join(nodes[index].SetGroupPaused(isPaused), routers[index].SetGroupPaused(isPaused))
 		},
-		onSlowPeriod: func(index int) { e.progress.printStep("Slowing %s and %s", nodes[index].Name, routers[index].Name) },
-		onError:      fail,
+		onSlowPeriod: func(index int, isConstant bool) func() {
+			e.progress.printStep("Slowing %s and %s", nodes[index].Name, routers[index].Name)
+			name := "slow for " + slowMachinePeriod.String()
+			if isConstant {
+				name = "always slow"
+			}
+			return e.machineNames.renameProcesses(name, nodes[index], routers[index])
+		},
+		onError: fail,
 	}.startStalls(len(nodes), e.config.Seed)
 }
 

@@ -14,7 +14,7 @@ func TestStallsFollowTheUnevenProfile(t *testing.T) {
 		const machineCount = 12
 		var pauseTimes [machineCount]time.Time
 		var stalls [machineCount][]time.Duration
-		stop := stallInjector{onSlowPeriod: func(int) {}, setPaused: func(index int, isPaused bool) error {
+		stop := stallInjector{onSlowPeriod: func(int, bool) func() { return func() {} }, setPaused: func(index int, isPaused bool) error {
 			if isPaused {
 				pauseTimes[index] = time.Now()
 			} else {

@@ -19,7 +19,7 @@ func (r *Result) WriteText(w io.Writer) error {
 	if err := writeReport(w, r.Report); err != nil {
 		return err
 	}
-	sections := []string{r.formatPhases(), r.formatSetup(), r.formatResources(),
+	sections := []string{r.formatPhases(), r.Tail.FormatTables(), r.formatSetup(), r.formatResources(),
 		formatLiveHeap(r.LiveHeapBytes, r.Profile.DocumentCount*r.ReplicaCount), formatGuards(r.Guards), r.formatRates()}
 	sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
 	return writeTables(w, "\n"+strings.Join(sections, "\n"))

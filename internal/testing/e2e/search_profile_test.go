@@ -49,11 +49,14 @@ func TestSearchProfileAccountsForEachRoundAndPartition(t *testing.T) {
 func TestRetryWithAnAssignedRequestIDTakesEffectOnce(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
 	url := f.GetRouterURLs()[0]
-	create := rawCommand{method: http.MethodPost, url: url + "/v1/generations", body: `{"name": "g2", "scheme": {}}`}
-	create.sequence = f.requireStatus(http.StatusOK, rawCommand{method: http.MethodGet, url: url + "/v1/route"})
-	status, header := f.queueRequest(create)()
-	require.Less(t, status, http.StatusMultipleChoices)
-	f.requireStatus(http.StatusConflict, create)
-	create.requestID = header.Get(api.RequestIDHeader)
-	f.requireStatus(status, create)
+	f.createNewGeneration(true)
+	drop := rawCommand{method: http.MethodDelete, url: url + "/v1/generations/" + newGeneration}
+	drop.sequence = f.requireStatus(http.StatusPreconditionRequired, drop)
+	status, header := f.queueRequest(drop)()
+	require.Equal(t, http.StatusNoContent, status)
+	f.createNewGeneration(true)
+	f.requireStatus(http.StatusConflict, drop)
+	drop.requestID = header.Get(api.RequestIDHeader)
+	f.requireStatus(http.StatusNoContent, drop)
+	require.Equal(t, newGeneration, f.getNewGeneration().Name)
 }

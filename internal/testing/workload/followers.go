@@ -51,7 +51,7 @@ func (w *Workload) connectFollowers(ctx context.Context, config Config) error {
 		_, err = io.WriteString(connection, buildGreeting(config.Token))
 		f := &follower{address: address, client: rpc.NewClient(connection)}
 		w.followers.members = append(w.followers.members, f)
-		assignment := Assignment{config.RouterURLs, config.Corpus, config.Seed, Shard{index + 1, len(config.GeneratorAddresses) + 1}}
+		assignment := Assignment{config.RouterURLs, config.Corpus, config.Seed, Shard{index + 1, len(config.GeneratorAddresses) + 1}, config.ExplainsTail}
 		if err := cmp.Or(err, f.callMethod(ctx, "Start", assignment, new(Empty))); err != nil {
 			return fmt.Errorf("%w; it must have the same token and version", err)
 		}

@@ -101,10 +101,11 @@ type (
 	Empty struct{}
 	// Assignment is a follower's part in a run.
 	Assignment struct {
-		RouterURLs []string
-		Corpus     history.Corpus
-		Seed       uint64
-		Shard      Shard
+		RouterURLs   []string
+		Corpus       history.Corpus
+		Seed         uint64
+		Shard        Shard
+		ExplainsTail bool
 	}
 	// Liveness says whether a generation answers queries.
 	Liveness struct {
@@ -148,6 +149,7 @@ func (s *generatorService) Start(a Assignment, _ *Empty) (err error) {
 	s.config.Logger.Info("joining a run", "shard", a.Shard.Index, "shard_count", a.Shard.Count, "seed", a.Seed)
 	s.workload, err = openShard(s.ctx, Config{
 		RouterURLs: a.RouterURLs, Token: s.config.Token, Corpus: a.Corpus, Seed: a.Seed, HistoryPath: s.config.HistoryPath, Logger: s.config.Logger,
+		ExplainsTail: a.ExplainsTail,
 	}, a.Shard)
 	return err
 }

@@ -64,7 +64,7 @@ func checkMainJob(t *testing.T, followerCount int) {
 	}
 	w, err := New(ctx, Config{
 		RouterURLs: cluster.GetRouterURLs(), Token: cluster.Token, Corpus: history.Corpus{Synthetic: &config}, Seed: 1, HistoryPath: path,
-		GeneratorAddresses: addresses,
+		GeneratorAddresses: addresses, ExplainsTail: true,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -87,6 +87,9 @@ func checkMainJob(t *testing.T, followerCount int) {
 		t.Fatal(err)
 	}
 	counters := w.GetCounters()
+	if tail := w.ExplainTail(); tail == nil || tail.MeanLatencyMS < tail.MinLatencyMS {
+		t.Errorf("slowest queries %+v, expected waits that add up to their latency", tail)
+	}
 	report, err := w.CloseAndCheck(ctx)
 	if err != nil {
 		t.Fatal(err)

@@ -88,6 +88,7 @@ func buildSearchRequest(search *history.Search, cursor string) client.SearchRequ
 // sendSearch sends search through search.Router, fills in the answer, and returns the next cursor.
 func (w *Workload) sendSearch(ctx context.Context, search *history.Search, cursor string, keepsSnippets bool) string {
 	request := buildSearchRequest(search, cursor)
+	request.Profile = w.tail != nil && search.Scheduled != 0
 	var response *client.SearchResponse
 	w.runDataCall(ctx, &search.Call, false, func(ctx context.Context, router *client.Client) (err error) {
 		response, err = router.Search(ctx, w.orgs[search.Org].Name, request)
@@ -98,6 +99,9 @@ func (w *Workload) sendSearch(ctx context.Context, search *history.Search, curso
 		return ""
 	}
 	search.Generation, search.Stale = response.Generation, response.Stale
+	if response.Profile != nil {
+		w.tail.recordProfile(&search.Call, response.Profile)
+	}
 	if response.Total != nil {
 		search.Total, search.FacetCounts = *response.Total, decodeFacets(response.Facets)
 	}

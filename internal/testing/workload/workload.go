@@ -37,6 +37,9 @@ type Config struct {
 	// with this one. They take part in every method but MeasureTraffic, and CloseAndCheck merges
 	// their verdicts and figures.
 	GeneratorAddresses []string
+	// ExplainsTail makes each scheduled query ask for its profile. NameMachine is the argument of tail.NewCollector.
+	ExplainsTail bool
+	NameMachine  func(address string) string
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
 }
@@ -66,6 +69,7 @@ type Workload struct {
 	nextRouter        atomic.Uint64
 	hitCount          atomic.Int64 // of scheduled queries
 	waitsForDiskSpace bool
+	tail              *tailRecorder
 
 	mutex      sync.Mutex
 	counters   Counters
@@ -106,6 +110,7 @@ func openShard(ctx context.Context, config Config, shard Shard) (*Workload, erro
 		orgs:              source.GetOrgs(),
 		events:            newEventSource(config.Seed, source, shard),
 		openFaults:        map[*history.Fault]IntervalID{},
+		tail:              newTailRecorder(config),
 		waitsForDiskSpace: config.WaitsForDiskSpace,
 	}
 	if w.logger == nil {
