@@ -3,14 +3,15 @@ package bench
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestStallsFollowTheUnevenProfile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const machineCount = 12
 		var pauseTimes [machineCount]time.Time
 		var stalls [machineCount][]time.Duration
