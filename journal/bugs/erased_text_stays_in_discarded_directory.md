@@ -17,7 +17,11 @@ That proof does not cover the script, which damages only the identity file and l
 
 **Fix.** The node [deletes the erased organizations](../missed-erasures.md) from all that is readable.
 
+**A miss in that fix.** It scrubbed the store only if an erasure had changed a stored partition. The original script still failed, 2 of 2 times: its node dies before the store's first flush, so
+the tables have no partition, but the text file has the text. The replacing test had flushed the store on purpose. The scrub is now unconditional, and so also removes other organizations'
+unflushed texts, which nothing refers to; their writes are in the log.
+
 **Options not taken.** The node could delete the directory once one running replica of each group has a log as long as the salvaged one. That would end this case, but would delete one of two
 copies while a majority is lost, and a log whose end is damaged has no such bound.
 
-**Test.** `e2e.TestErasedOrgLeavesDiscardedDataWhileAMajorityIsLost`.
+**Tests.** `e2e.TestErasedOrgLeavesDiscardedDataWhileAMajorityIsLost`, `replica.TestDiscardedStoreLosesErasedTextOfAnUnflushedPartition`.

@@ -67,7 +67,8 @@ func (r *Redactor) redactStore(ctx context.Context, directory string, log change
 		batch := discarded.NewBatch(id)
 		return errors.Join(batch.CommitRedaction(stored, r.erasedOrgs), batch.Close())
 	})
-	if err = errors.Join(err, discarded.PurgeErasures(ctx)); err == nil && discarded.IsScrubPending() {
+	// The scrub runs even if no partition has changed: the text files can hold texts that were appended after the last flush.
+	if err = errors.Join(err, discarded.PurgeErasures(ctx)); err == nil {
 		// No view can read a superseded text, so none is retained.
 		if err = discarded.SweepTexts(time.Now().Add(supersededTextRetention)); err == nil {
 			err = discarded.ScrubFiles(ctx)

@@ -28,6 +28,22 @@ func readFiles(t *testing.T, directory, extension string) map[string][]byte {
 	return contents
 }
 
+func (n splitNode) hasStoredText(t *testing.T, text string) bool {
+	for _, content := range readFiles(t, filepath.Join(n.config.Directory, storeName, "texts"), ".text") {
+		if bytes.Contains(content, []byte(text)) {
+			return true
+		}
+	}
+	return false
+}
+
+// redactAsDiscarded requires that the node is closed.
+func (n splitNode) redactAsDiscarded(t *testing.T, erasedOrg string) error {
+	redactor := n.NewRedactor()
+	redactor.erasedOrgs = []string{erasedOrg}
+	return redactor.RedactIdentity(t.Context(), n.config.Directory, changelog.DiscardedLog{FS: vfs.Default, Directory: t.TempDir()})
+}
+
 func TestDiscardedStoreLosesOnlyErasedTextsAndNoneIfItsTablesAreCorrupt(t *testing.T) {
 	for _, isCorrupt := range []bool{false, true} {
 		n := openSplitNode(t, t.TempDir())
@@ -45,15 +61,21 @@ func TestDiscardedStoreLosesOnlyErasedTextsAndNoneIfItsTablesAreCorrupt(t *testi
 			}
 		}
 
-		redactor := n.NewRedactor()
-		redactor.erasedOrgs = []string{"erased"}
-		err := redactor.RedactIdentity(t.Context(), n.config.Directory, changelog.DiscardedLog{FS: vfs.Default, Directory: t.TempDir()})
+		err := n.redactAsDiscarded(t, "erased")
 		require.Equal(t, [2]bool{isCorrupt, isCorrupt}, [2]bool{err != nil, IsCorruption(err)}, "err=%v", err)
-		var texts []byte
-		for _, content := range readFiles(t, filepath.Join(storePath, "texts"), ".text") {
-			texts = append(texts, content...)
-		}
-		require.Contains(t, string(texts), "kept-marker")
-		require.Equal(t, isCorrupt, bytes.Contains(texts, []byte("erased-marker")))
+		require.True(t, n.hasStoredText(t, "kept-marker"))
+		require.Equal(t, isCorrupt, n.hasStoredText(t, "erased-marker"))
 	}
+}
+
+// The store's tables have neither the partition nor the text, so no erasure applies to them.
+func TestDiscardedStoreLosesErasedTextOfAnUnflushedPartition(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(1)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut("erased", "erased-marker", 1, "text", nil)}})
+	require.NoError(t, n.Close())
+	require.True(t, n.hasStoredText(t, "erased-marker"))
+
+	require.NoError(t, n.redactAsDiscarded(t, "erased"))
+	require.False(t, n.hasStoredText(t, "erased-marker"))
 }
