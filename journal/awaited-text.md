@@ -25,7 +25,7 @@ own `await_text`. Attribute updates got a second bound, since a grant would othe
 | Is the ACL always written? | Not if it changes nobody's access. | Always. A refused import has only new documents, and a feeder repeats its lists with each version, so their whole line rate would move into the class of revocations and into the disk reserve. |
 | How does a router find the ACL in a body that it has refused? | A byte filter that empties `title`, `body` and `attributes`, followed by the ordinary handler. | `jsontext.Decoder.SkipValue`, which buffers a whole string of up to 64 MiB. |
 | What does a failed permission change stop? | Its document's later lines, and its organization's across a membership line. | The whole request: one organization's dead partition would block every other's revocations. |
-| Does a 409 make later grants wait? | No. | A repeated, fenced mistake would make its document await version 1767225600000. |
+| Does a 409 make later grants wait? | [Yes, decided at apply](bugs/grant_passes_conflicting_put.md). | No, the first answer, which leaked. The reason was that a repeated, fenced mistake would make its document await version 1767225600000. |
 
 ## What the tests found
 

@@ -267,9 +267,11 @@ type WriteResult struct {
 	IsAclClosed bool   `protobuf:"varint,24,opt,name=is_acl_closed,json=isAclClosed,proto3" json:"is_acl_closed,omitempty"`
 	AclVersion  int64  `protobuf:"varint,25,opt,name=acl_version,json=aclVersion,proto3" json:"acl_version,omitempty"`
 	// For a BEGIN_*_REPAIR that is APPLIED or DUPLICATE.
-	RepairToken   uint64 `protobuf:"fixed64,26,opt,name=repair_token,json=repairToken,proto3" json:"repair_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RepairToken uint64 `protobuf:"fixed64,26,opt,name=repair_token,json=repairToken,proto3" json:"repair_token,omitempty"`
+	// After VERSION_CONFLICT or FENCED: the versions that a later grant must await, if any.
+	RefusedVersions *VersionBounds `protobuf:"bytes,27,opt,name=refused_versions,json=refusedVersions,proto3" json:"refused_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
@@ -398,6 +400,13 @@ func (x *WriteResult) GetRepairToken() uint64 {
 		return x.RepairToken
 	}
 	return 0
+}
+
+func (x *WriteResult) GetRefusedVersions() *VersionBounds {
+	if x != nil {
+		return x.RefusedVersions
+	}
+	return nil
 }
 
 type WriteResponse struct {
@@ -2285,7 +2294,7 @@ const file_data_proto_rawDesc = "" +
 	"\ais_bulk\x18\x1e \x01(\bR\x06isBulk\x12)\n" +
 	"\x10optional_indexes\x18\x1f \x03(\rR\x0foptionalIndexes\x12\x1d\n" +
 	"\n" +
-	"ends_holds\x18# \x01(\bR\tendsHoldsJ\x04\b\x02\x10\x03J\x04\b\x0f\x10\x10\"\xfd\x03\n" +
+	"ends_holds\x18# \x01(\bR\tendsHoldsJ\x04\b\x02\x10\x03J\x04\b\x0f\x10\x10\"\xc5\x04\n" +
 	"\vWriteResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.genswitch.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1c\n" +
@@ -2304,7 +2313,8 @@ const file_data_proto_rawDesc = "" +
 	"\ris_acl_closed\x18\x18 \x01(\bR\visAclClosed\x12\x1f\n" +
 	"\vacl_version\x18\x19 \x01(\x03R\n" +
 	"aclVersion\x12!\n" +
-	"\frepair_token\x18\x1a \x01(\x06R\vrepairToken\"D\n" +
+	"\frepair_token\x18\x1a \x01(\x06R\vrepairToken\x12F\n" +
+	"\x10refused_versions\x18\x1b \x01(\v2\x1b.genswitch.v1.VersionBoundsR\x0frefusedVersions\"D\n" +
 	"\rWriteResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\xef\x02\n" +
 	"\rAppendRequest\x12!\n" +
@@ -2552,103 +2562,105 @@ var file_data_proto_goTypes = []any{
 	(*GetErasureRequest)(nil),       // 27: genswitch.v1.GetErasureRequest
 	(*GetErasureResponse)(nil),      // 28: genswitch.v1.GetErasureResponse
 	(*Operation)(nil),               // 29: genswitch.v1.Operation
-	(*Configuration)(nil),           // 30: genswitch.v1.Configuration
-	(*KeyRange)(nil),                // 31: genswitch.v1.KeyRange
-	(*CutRecord)(nil),               // 32: genswitch.v1.CutRecord
-	(*CutResult)(nil),               // 33: genswitch.v1.CutResult
-	(*ACL)(nil),                     // 34: genswitch.v1.ACL
-	(*Key)(nil),                     // 35: genswitch.v1.Key
-	(*Split)(nil),                   // 36: genswitch.v1.Split
-	(*GetRegisterRequest)(nil),      // 37: genswitch.v1.GetRegisterRequest
-	(*ListRepairsRequest)(nil),      // 38: genswitch.v1.ListRepairsRequest
-	(*GetRevisionRequest)(nil),      // 39: genswitch.v1.GetRevisionRequest
-	(*GetACLRequest)(nil),           // 40: genswitch.v1.GetACLRequest
-	(*ListMembersRequest)(nil),      // 41: genswitch.v1.ListMembersRequest
-	(*InstallLinesRequest)(nil),     // 42: genswitch.v1.InstallLinesRequest
-	(*AdvanceRestoreRequest)(nil),   // 43: genswitch.v1.AdvanceRestoreRequest
-	(*InspectRestoreRequest)(nil),   // 44: genswitch.v1.InspectRestoreRequest
-	(*RegisterStatus)(nil),          // 45: genswitch.v1.RegisterStatus
-	(*ListRepairsResponse)(nil),     // 46: genswitch.v1.ListRepairsResponse
-	(*GetRevisionResponse)(nil),     // 47: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),          // 48: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),     // 49: genswitch.v1.ListMembersResponse
-	(*InstallLinesResponse)(nil),    // 50: genswitch.v1.InstallLinesResponse
-	(*AdvanceRestoreResponse)(nil),  // 51: genswitch.v1.AdvanceRestoreResponse
-	(*InspectRestoreResponse)(nil),  // 52: genswitch.v1.InspectRestoreResponse
+	(*VersionBounds)(nil),           // 30: genswitch.v1.VersionBounds
+	(*Configuration)(nil),           // 31: genswitch.v1.Configuration
+	(*KeyRange)(nil),                // 32: genswitch.v1.KeyRange
+	(*CutRecord)(nil),               // 33: genswitch.v1.CutRecord
+	(*CutResult)(nil),               // 34: genswitch.v1.CutResult
+	(*ACL)(nil),                     // 35: genswitch.v1.ACL
+	(*Key)(nil),                     // 36: genswitch.v1.Key
+	(*Split)(nil),                   // 37: genswitch.v1.Split
+	(*GetRegisterRequest)(nil),      // 38: genswitch.v1.GetRegisterRequest
+	(*ListRepairsRequest)(nil),      // 39: genswitch.v1.ListRepairsRequest
+	(*GetRevisionRequest)(nil),      // 40: genswitch.v1.GetRevisionRequest
+	(*GetACLRequest)(nil),           // 41: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),      // 42: genswitch.v1.ListMembersRequest
+	(*InstallLinesRequest)(nil),     // 43: genswitch.v1.InstallLinesRequest
+	(*AdvanceRestoreRequest)(nil),   // 44: genswitch.v1.AdvanceRestoreRequest
+	(*InspectRestoreRequest)(nil),   // 45: genswitch.v1.InspectRestoreRequest
+	(*RegisterStatus)(nil),          // 46: genswitch.v1.RegisterStatus
+	(*ListRepairsResponse)(nil),     // 47: genswitch.v1.ListRepairsResponse
+	(*GetRevisionResponse)(nil),     // 48: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),          // 49: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),     // 50: genswitch.v1.ListMembersResponse
+	(*InstallLinesResponse)(nil),    // 51: genswitch.v1.InstallLinesResponse
+	(*AdvanceRestoreResponse)(nil),  // 52: genswitch.v1.AdvanceRestoreResponse
+	(*InspectRestoreResponse)(nil),  // 53: genswitch.v1.InspectRestoreResponse
 }
 var file_data_proto_depIdxs = []int32{
 	29, // 0: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	0,  // 1: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	0,  // 2: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
-	3,  // 3: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	30, // 4: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	31, // 5: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	32, // 6: genswitch.v1.AppendRequest.cut:type_name -> genswitch.v1.CutRecord
-	31, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
-	33, // 8: genswitch.v1.AppendResponse.cut:type_name -> genswitch.v1.CutResult
-	7,  // 9: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	29, // 10: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
-	34, // 11: genswitch.v1.GetDocumentResponse.unreadable_acl:type_name -> genswitch.v1.ACL
-	7,  // 12: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
-	12, // 13: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
-	1,  // 14: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
-	14, // 15: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
-	31, // 16: genswitch.v1.ReadChangesRequest.range:type_name -> genswitch.v1.KeyRange
-	29, // 17: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	31, // 18: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	14, // 19: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	31, // 20: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
-	14, // 21: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
-	31, // 22: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	35, // 23: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	36, // 24: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	31, // 25: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	31, // 26: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	24, // 27: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	25, // 28: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	2,  // 29: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	5,  // 30: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	8,  // 31: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	37, // 32: genswitch.v1.Data.GetRegister:input_type -> genswitch.v1.GetRegisterRequest
-	38, // 33: genswitch.v1.Data.ListRepairs:input_type -> genswitch.v1.ListRepairsRequest
-	10, // 34: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	13, // 35: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	16, // 36: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
-	18, // 37: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	19, // 38: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	39, // 39: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	27, // 40: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	40, // 41: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
-	41, // 42: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	42, // 43: genswitch.v1.Data.InstallLines:input_type -> genswitch.v1.InstallLinesRequest
-	43, // 44: genswitch.v1.Data.AdvanceRestore:input_type -> genswitch.v1.AdvanceRestoreRequest
-	44, // 45: genswitch.v1.Data.InspectRestore:input_type -> genswitch.v1.InspectRestoreRequest
-	21, // 46: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	23, // 47: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 48: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 49: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 50: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	45, // 51: genswitch.v1.Data.GetRegister:output_type -> genswitch.v1.RegisterStatus
-	46, // 52: genswitch.v1.Data.ListRepairs:output_type -> genswitch.v1.ListRepairsResponse
-	11, // 53: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	15, // 54: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	17, // 55: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
-	20, // 56: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	20, // 57: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	47, // 58: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	28, // 59: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	48, // 60: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	49, // 61: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	50, // 62: genswitch.v1.Data.InstallLines:output_type -> genswitch.v1.InstallLinesResponse
-	51, // 63: genswitch.v1.Data.AdvanceRestore:output_type -> genswitch.v1.AdvanceRestoreResponse
-	52, // 64: genswitch.v1.Data.InspectRestore:output_type -> genswitch.v1.InspectRestoreResponse
-	22, // 65: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	26, // 66: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	48, // [48:67] is the sub-list for method output_type
-	29, // [29:48] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	30, // 3: genswitch.v1.WriteResult.refused_versions:type_name -> genswitch.v1.VersionBounds
+	3,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
+	31, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	32, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	33, // 7: genswitch.v1.AppendRequest.cut:type_name -> genswitch.v1.CutRecord
+	32, // 8: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	34, // 9: genswitch.v1.AppendResponse.cut:type_name -> genswitch.v1.CutResult
+	7,  // 10: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
+	29, // 11: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	35, // 12: genswitch.v1.GetDocumentResponse.unreadable_acl:type_name -> genswitch.v1.ACL
+	7,  // 13: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
+	12, // 14: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
+	1,  // 15: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
+	14, // 16: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
+	32, // 17: genswitch.v1.ReadChangesRequest.range:type_name -> genswitch.v1.KeyRange
+	29, // 18: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	32, // 19: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	14, // 20: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	32, // 21: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
+	14, // 22: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
+	32, // 23: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	36, // 24: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	37, // 25: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	32, // 26: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	32, // 27: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	24, // 28: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	25, // 29: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	2,  // 30: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	5,  // 31: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	8,  // 32: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	38, // 33: genswitch.v1.Data.GetRegister:input_type -> genswitch.v1.GetRegisterRequest
+	39, // 34: genswitch.v1.Data.ListRepairs:input_type -> genswitch.v1.ListRepairsRequest
+	10, // 35: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	13, // 36: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	16, // 37: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
+	18, // 38: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	19, // 39: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	40, // 40: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	27, // 41: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	41, // 42: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	42, // 43: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	43, // 44: genswitch.v1.Data.InstallLines:input_type -> genswitch.v1.InstallLinesRequest
+	44, // 45: genswitch.v1.Data.AdvanceRestore:input_type -> genswitch.v1.AdvanceRestoreRequest
+	45, // 46: genswitch.v1.Data.InspectRestore:input_type -> genswitch.v1.InspectRestoreRequest
+	21, // 47: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	23, // 48: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 49: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 50: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 51: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	46, // 52: genswitch.v1.Data.GetRegister:output_type -> genswitch.v1.RegisterStatus
+	47, // 53: genswitch.v1.Data.ListRepairs:output_type -> genswitch.v1.ListRepairsResponse
+	11, // 54: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	15, // 55: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	17, // 56: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
+	20, // 57: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	20, // 58: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	48, // 59: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	28, // 60: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	49, // 61: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	50, // 62: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	51, // 63: genswitch.v1.Data.InstallLines:output_type -> genswitch.v1.InstallLinesResponse
+	52, // 64: genswitch.v1.Data.AdvanceRestore:output_type -> genswitch.v1.AdvanceRestoreResponse
+	53, // 65: genswitch.v1.Data.InspectRestore:output_type -> genswitch.v1.InspectRestoreResponse
+	22, // 66: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	26, // 67: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	49, // [49:68] is the sub-list for method output_type
+	30, // [30:49] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

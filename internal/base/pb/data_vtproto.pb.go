@@ -70,6 +70,7 @@ func (m *WriteResult) CloneVT() *WriteResult {
 	r.IsAclClosed = m.IsAclClosed
 	r.AclVersion = m.AclVersion
 	r.RepairToken = m.RepairToken
+	r.RefusedVersions = m.RefusedVersions.CloneVT()
 	if rhs := m.KnownVersions; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -780,6 +781,9 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 		return false
 	}
 	if this.RepairToken != that.RepairToken {
+		return false
+	}
+	if !this.RefusedVersions.EqualVT(that.RefusedVersions) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1787,6 +1791,18 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusedVersions != nil {
+		size, err := m.RefusedVersions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.RepairToken != 0 {
 		i -= 8
@@ -3680,6 +3696,10 @@ func (m *WriteResult) SizeVT() (n int) {
 	if m.RepairToken != 0 {
 		n += 10
 	}
+	if m.RefusedVersions != nil {
+		l = m.RefusedVersions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4901,6 +4921,42 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RepairToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RefusedVersions == nil {
+				m.RefusedVersions = &VersionBounds{}
+			}
+			if err := m.RefusedVersions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -299,6 +299,9 @@ type Operation struct {
 	ExactText bool `protobuf:"varint,26,opt,name=exact_text,json=exactText,proto3" json:"exact_text,omitempty"`
 	// For INSTALL.
 	State *RegisterState `protobuf:"bytes,27,opt,name=state,proto3" json:"state,omitempty"`
+	// For PUT, SET_ATTRIBUTES and AWAIT_TEXT: a later operation of the request may give the document new readers. If this
+	// one is VERSION_CONFLICT or FENCED, the document's bounds then rise to WriteResult.refused_versions.
+	PrecedesGrant bool `protobuf:"varint,28,opt,name=precedes_grant,json=precedesGrant,proto3" json:"precedes_grant,omitempty"`
 	// The next three fields are set in a change that is replayed from a feed: the repairs of its register,
 	// those of a put's ACL, and the timestamp of its position.
 	Repair        *Repair `protobuf:"bytes,10,opt,name=repair,proto3" json:"repair,omitempty"`
@@ -457,6 +460,13 @@ func (x *Operation) GetState() *RegisterState {
 		return x.State
 	}
 	return nil
+}
+
+func (x *Operation) GetPrecedesGrant() bool {
+	if x != nil {
+		return x.PrecedesGrant
+	}
+	return false
 }
 
 func (x *Operation) GetRepair() *Repair {
@@ -2233,7 +2243,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\xd4\a\n" +
+	"listsBytes\"\xfb\a\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -2251,7 +2261,8 @@ const file_record_proto_rawDesc = "" +
 	"\x1aawaited_attributes_version\x18\x19 \x01(\x03R\x18awaitedAttributesVersion\x12\x1d\n" +
 	"\n" +
 	"exact_text\x18\x1a \x01(\bR\texactText\x121\n" +
-	"\x05state\x18\x1b \x01(\v2\x1b.genswitch.v1.RegisterStateR\x05state\x12,\n" +
+	"\x05state\x18\x1b \x01(\v2\x1b.genswitch.v1.RegisterStateR\x05state\x12%\n" +
+	"\x0eprecedes_grant\x18\x1c \x01(\bR\rprecedesGrant\x12,\n" +
 	"\x06repair\x18\n" +
 	" \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x123\n" +
 	"\n" +

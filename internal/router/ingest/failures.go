@@ -8,6 +8,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
@@ -94,10 +95,17 @@ func (f *failureTracker) failDependents(s *step, err error) {
 }
 
 // addResult takes the error, if any, with which a partition has answered s. One that a retry can overcome concerns the whole organization.
-func (f *failureTracker) addResult(s *step, err error) {
+func (f *failureTracker) addResult(s *step, refused *pb.VersionBounds, err error) {
+	if err == nil {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if refused != nil {
+		// PrecedesGrant does not cover a set_acl in a later call of WriteLines.
+		f.addRefusedEdit(s.key, editVersions{refused.AwaitedVersion, refused.AwaitedAttributesVersion})
+	}
 	if !isDecided(err) {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
 		own, dependent := getOrderScopes(s)
 		f.addFailure(own, err)
 		f.addFailure(dependent, err)
@@ -136,13 +144,23 @@ func (f *failureTracker) appendStep(record []step, s step) []step {
 	return append(record, f.replaceEdit(s)...)
 }
 
+func (f *failureTracker) precedesMembership(s *step) bool {
+	return s.line.Number < f.lastMembershipLines[s.key.OrgHash]
+}
+
 // replaceEdit returns the substitutes for the failed edit of s. It requires mutex.
 func (f *failureTracker) replaceEdit(s step) []step {
+	f.addRefusedEdit(s.key, getEditVersions(s.operation))
+	return s.buildSubstitutes(f.refusedEdits[s.key], f.precedesMembership(&s))
+}
+
+// addRefusedEdit requires mutex.
+func (f *failureTracker) addRefusedEdit(key keyspace.Key, versions editVersions) {
 	if f.refusedEdits == nil {
 		f.refusedEdits = map[keyspace.Key]editVersions{}
 	}
-	f.refusedEdits[s.key] = f.refusedEdits[s.key].addEdit(s.operation)
-	return s.buildSubstitutes(f.refusedEdits[s.key], s.line.Number < f.lastMembershipLines[s.key.OrgHash])
+	previous := f.refusedEdits[key]
+	f.refusedEdits[key] = editVersions{max(previous.text, versions.text), max(previous.attributes, versions.attributes)}
 }
 
 // takeRecord returns the next record of steps, which is empty if all of them have failed.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -65,6 +66,7 @@ func (r *Request) WriteLines(ctx context.Context, lines []*Line) {
 			r.AnnounceMembership(line.Operation.Org, line.Number)
 		}
 	}
+	r.markGrantPredecessors(pending)
 	for len(pending) > 0 {
 		current, err := r.writer.config.WaitForMap(ctx)
 		if err != nil {
@@ -75,6 +77,19 @@ func (r *Request) WriteLines(ctx context.Context, lines []*Line) {
 		}
 		r.failures.initialMap = cmp.Or(r.failures.initialMap, current)
 		pending = r.writeByMap(ctx, current, pending)
+	}
+}
+
+// markGrantPredecessors sets Operation.PrecedesGrant. A grant can share a record with an edit, so only the partition can
+// make it await one that gets 409.
+func (r *Request) markGrantPredecessors(steps []step) {
+	hasLaterACL := map[keyspace.Key]bool{}
+	for _, s := range slices.Backward(steps) {
+		if s.operation.Kind == kindSetACL {
+			hasLaterACL[s.key] = true
+		} else if document.IsEdit(s.operation) || s.operation.Kind == kindAwaitText {
+			s.operation.PrecedesGrant = hasLaterACL[s.key] || r.failures.precedesMembership(&s)
+		}
 	}
 }
 
@@ -155,7 +170,7 @@ func (r *Request) writeStream(ctx context.Context, partition *clustermap.Partiti
 		}
 		results, err := r.writeRecord(ctx, partition.ID, record)
 		for i, result := range results {
-			r.failures.addResult(&record[i], record[i].setResult(partition.ID, result))
+			r.failures.addResult(&record[i], result.RefusedVersions, record[i].setResult(partition.ID, result))
 		}
 		if len(results) < len(record) {
 			steps = slices.Concat(record[len(results):], steps)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -147,4 +148,27 @@ func TestLagRefusesOnlyTheEditsOfItsOrg(t *testing.T) {
 	cluster.scriptFaults(orgLagging)
 	lines := newLines(newPut("lagging", "d", 1, nil), newPut(wholeOrg, "d", 1, nil), newPut("lagging", "e", 1, nil))
 	require.Equal(t, []string{"overloaded", "applied", "overloaded"}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines))
+}
+
+func TestGrantAwaitsAConflictingPut(t *testing.T) {
+	for _, grant := range []*pb.Operation{newSetACL(splitOrg, "d", 2, testUser), newAddition(splitOrg, 1)} {
+		for firstWindowCount := range 2 {
+			cluster, unrelated := newSimulatedCluster(t), &pb.ACL{Version: 1, Allow: []string{testUser}}
+			cluster.registers.applyOperation(t, newPut(splitOrg, "d", 1, &pb.ACL{Version: 1, Allow: []string{"group:g"}}))
+			cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 1, unrelated))
+			cluster.afterOperation = func() {
+				assert.False(t, cluster.registers.canRead(rowID{org: splitOrg, id: "d"}), "%v in window %d", grant, firstWindowCount+1)
+				assert.True(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "d"}), "a conflict without a grant hides nothing")
+			}
+			request := startUnlimitedBulk(cluster.newWriter())
+			if isMembership(grant) {
+				request.AnnounceMembership(splitOrg, 3)
+			}
+			lines := newLines(newPut(splitOrg, "d", 2, &pb.ACL{Version: 1}), newPut(wholeOrg, "d", 2, &pb.ACL{Version: 1}), grant)
+			codes := append(writeLines(t, request, lines[:firstWindowCount]), writeLines(t, request, lines[firstWindowCount:])...)
+			require.Equal(t, []string{"version_conflict", "version_conflict", "applied"}, codes)
+			cluster.registers.applyOperation(t, newPut(splitOrg, "d", 2, nil))
+			require.True(t, cluster.registers.canRead(rowID{org: splitOrg, id: "d"}))
+		}
+	}
 }

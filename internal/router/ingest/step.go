@@ -47,11 +47,11 @@ func (s *step) setResult(partition keyspace.PartitionID, result *pb.WriteResult)
 // editVersions are the highest versions of the refused puts and attribute updates of one document, or 0.
 type editVersions struct{ text, attributes int64 }
 
-func (v editVersions) addEdit(edit *pb.Operation) editVersions {
+func getEditVersions(edit *pb.Operation) editVersions {
 	if edit.Kind == kindPut {
-		return editVersions{max(v.text, edit.Version), v.attributes}
+		return editVersions{text: edit.Version}
 	}
-	return editVersions{v.text, max(v.attributes, edit.Version)}
+	return editVersions{attributes: edit.Version}
 }
 
 // buildAwaitingACL returns the ACL of a put or a set_acl as a set_acl that awaits the refused edits of its document.
@@ -78,8 +78,10 @@ func (s step) buildSubstitutes(refused editVersions, precedesMembership bool) (s
 		steps = append(steps, acl)
 	}
 	if precedesMembership {
-		own := editVersions{}.addEdit(edit)
-		s.operation = &pb.Operation{Kind: kindAwaitText, Org: edit.Org, Id: edit.Id, Epoch: edit.Epoch, Version: own.text, AwaitedAttributesVersion: own.attributes}
+		own := getEditVersions(edit)
+		s.operation = &pb.Operation{
+			Kind: kindAwaitText, Org: edit.Org, Id: edit.Id, Epoch: edit.Epoch, Version: own.text, AwaitedAttributesVersion: own.attributes, PrecedesGrant: true,
+		}
 		steps = append(steps, s)
 	}
 	return steps

@@ -74,3 +74,26 @@ func TestRefusedPutDelaysNoRevocationAndExposesNoOldText(t *testing.T) {
 	probe.requireReaders("redacted", "ann", "eve")
 	probe.requireListedRegisters()
 }
+
+func TestGrantAfterAConflictingPutExposesNoOldText(t *testing.T) {
+	probe := newAdmissionProbe(startParallelFixture(t, localcluster.Config{PartitionCount: 1}).newOrganization("acme"))
+	secret := probe.newPut("t-1")
+	secret.ACL = &client.ACL{Version: secret.Version, Allow: []string{"group:agents"}}
+	probe.writeOperations(secret)
+
+	redaction, grant := probe.newEdit("t-1"), probe.newOperation(client.OpSetACL, "t-1")
+	redaction.ACL, grant.Allow = &client.ACL{Version: secret.Version}, []string{"user:eve"}
+	response, err := probe.api.WriteBulk(probe.ctx, []client.Operation{redaction, grant})
+	require.NoError(t, err)
+	require.NoError(t, response.Items[1].GetError())
+	// If a leader change has repeated the record, the conflicting ACL was superseded instead.
+	if response.Items[0].ACLResult != client.ResultSuperseded {
+		require.Error(t, response.Items[0].GetError())
+		probe.requireReaders("t-1")
+		probe.requireListedRegisters("content t-1")
+	}
+
+	redaction.ACL = nil
+	probe.writeOperations(redaction)
+	probe.requireReaders("t-1", "eve")
+}

@@ -62,6 +62,12 @@ func Merge(state State, operation *pb.Operation, timestamp uint64) (State, *pb.W
 	if state.Attributes.Version <= state.Content.Version {
 		state.Attributes = Register{}
 	}
+	if result.Outcome == versionConflict || result.Outcome == fenced {
+		refused := state.getRefusedVersions(operation, &incoming.Value)
+		if result.RefusedVersions = refused.Encode(); operation.PrecedesGrant {
+			state.raiseAwaitedVersions(refused.AwaitedVersion, refused.AwaitedAttributesVersion)
+		}
+	}
 	if state.Bounds != previousBounds {
 		state.BoundsTimestamp = timestamp
 	}
@@ -96,7 +102,12 @@ func (s *State) mergeDocument(operation *pb.Operation, incoming *write) (outcome
 	}
 	if operation.Acl != nil {
 		acl := write{Value: NewACLValue(operation.Acl), epoch: operation.AclEpoch, timestamp: incoming.timestamp}
-		if aclOutcome = s.mergeACL(operation, &acl, incoming.Version); isRefusal(aclOutcome) {
+		textVersion := incoming.Version
+		// The ACL of a repeated mistake applies again once a repair has cleared its register.
+		if s.ACL.Repair.GetIsRepairing() && s.Content.hasDiscarded(&incoming.Value) {
+			textVersion = s.omitDiscardedVersion(textVersion)
+		}
+		if aclOutcome = s.mergeACL(operation, &acl, textVersion); isRefusal(aclOutcome) {
 			s.Content = previous
 			return aclOutcome, aclOutcome
 		}
@@ -112,11 +123,15 @@ func NewAttributesValue(version int64, attributes []byte) Value {
 	return Value{Version: version, IsPresent: version != 0, Attributes: attributes}
 }
 
-func (s *State) mergeAttributes(incoming *write) pb.Outcome {
-	current := s.Attributes.Value
-	if current.Version == 0 {
-		current = Value{Version: s.Content.Version, IsPresent: s.Content.IsPresent, Attributes: s.Content.Attributes}
+func (s *State) getVisibleAttributes() Value {
+	if s.Attributes.Version != 0 {
+		return s.Attributes.Value
 	}
+	return Value{Version: s.Content.Version, IsPresent: s.Content.IsPresent, Attributes: s.Content.Attributes}
+}
+
+func (s *State) mergeAttributes(incoming *write) pb.Outcome {
+	current := s.getVisibleAttributes()
 	outcome := current.compareWrite(&incoming.Value)
 	if outcome == applied && s.Content.isFenced(incoming.Version, incoming.epoch) {
 		return fenced

@@ -46,6 +46,16 @@ func setExactText(operation *pb.Operation) *pb.Operation {
 	return operation
 }
 
+func setPrecedesGrant(operation *pb.Operation) *pb.Operation {
+	operation.PrecedesGrant = true
+	return operation
+}
+
+// newRedaction returns a put whose text and attributes differ from those of newPut.
+func newRedaction(version int64) *pb.Operation {
+	return storetest.NewPut("", "", version, "redacted", nil)
+}
+
 func TestScenarios(t *testing.T) {
 	const readable, hidden = true, false
 	// A step's timestamp, and so the token of a begin, is its number from 1.
@@ -109,6 +119,28 @@ func TestScenarios(t *testing.T) {
 		"the upper bound does not depend on the order of puts, and a new ACL without exact_text removes it": {
 			{setExactText(newPutWithACL(3, 1, "user:a")), applied, readable}, {setExactText(newPutWithACL(2, 1, "user:a")), superseded, readable},
 			{newPutWithACL(4, 2, "user:a"), applied, readable}, {newPut(5), applied, readable},
+		},
+		"a put with a conflicting ACL is awaited only before a grant": {
+			{newPutWithACL(1, 1, "user:a"), applied, readable}, {newPutWithACL(2, 1, "user:b"), versionConflict, readable},
+			{setPrecedesGrant(newPutWithACL(1, 1, "user:b")), versionConflict, readable},
+			{setPrecedesGrant(newPutWithACL(2, 1, "user:b")), versionConflict, hidden}, {newPut(2), applied, readable},
+		},
+		"after an edit that reuses a version, a grant awaits the next version": {
+			{newPut(2), applied, readable}, {setPrecedesGrant(newRedaction(2)), versionConflict, hidden}, {newPut(2), duplicate, hidden},
+			{newRedaction(3), applied, readable}, {setPrecedesGrant(newUpdate(3)), versionConflict, hidden}, {newUpdate(4), applied, readable},
+		},
+		"a grant awaits a fenced put unless it is the discarded one": {
+			{newPut(9), applied, readable}, {content.NewBegin(0, 9), applied, hidden}, {complete(newPut(8), 2), applied, readable},
+			{setPrecedesGrant(newPut(9)), fenced, readable}, {setPrecedesGrant(newRedaction(9)), fenced, hidden}, {setEpoch(newRedaction(9), 1), applied, readable},
+		},
+		"a grant awaits a fenced version whose content is unknown, but no discarded attribute update": {
+			{newPut(8), applied, readable}, {newUpdate(9), applied, readable}, {content.NewBegin(0, 9), applied, hidden}, {complete(newPut(8), 3), applied, readable},
+			{setPrecedesGrant(newUpdate(9)), fenced, readable}, {setPrecedesGrant(newAwait(9)), fenced, hidden}, {newPut(10), applied, readable},
+		},
+		"a mistaken put that is repeated between two completions is not awaited": {
+			{newPutWithACL(900, 3, "user:a"), applied, readable}, {newACL(800, "user:a", 0), applied, readable},
+			{content.NewBegin(0, 900), applied, hidden}, {acl.NewBegin(0, 800), applied, hidden}, {complete(newPut(8), 3), applied, hidden},
+			{newPutWithACL(900, 3, "user:a"), fenced, hidden}, {complete(newACL(4, "user:a", 0), 4), applied, readable},
 		},
 		"a put and an attribute update of one version conflict in either order": {
 			{newUpdate(2), applied, hidden}, {storetest.NewPut("", "", 2, "text", nil), versionConflict, hidden},

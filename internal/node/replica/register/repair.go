@@ -38,11 +38,12 @@ func (r *Register) isFenced(version int64, epoch uint64) bool {
 	return epoch != r.Repair.GetEpoch() && r.findFence(version) != nil
 }
 
-// hashAccess hashes what a value says about access. The result is stored in pb.Fence.
-func hashAccess(value *Value) (hash uint64) {
+// hashValue hashes value without its version. The result is stored in pb.Fence.
+func hashValue(value *Value) uint64 {
 	if !value.IsPresent {
 		return 0
 	}
+	hash := xxh3.HashSeed(value.Attributes, xxh3.Hash(value.TextDigest))
 	for _, names := range [...][]string{value.ACL.GetAllow(), value.ACL.GetDeny()} {
 		for _, name := range names {
 			hash = xxh3.HashStringSeed(name, hash)
@@ -52,11 +53,15 @@ func hashAccess(value *Value) (hash uint64) {
 	return hash
 }
 
+// hasDiscarded reports whether a repair has discarded this very value.
+func (r *Register) hasDiscarded(value *Value) bool {
+	return slices.ContainsFunc(r.Repair.GetFences(), (&pb.Fence{Version: value.Version, ValueHash: hashValue(value)}).EqualVT)
+}
+
 // recordRefusal closes the register after its fence has refused a possible revocation. A repetition of a discarded write does
 // not close it, or a delayed attempt of the mistake would undo the repair.
 func (r *Register) recordRefusal(refused *write) {
-	isRepetition := slices.ContainsFunc(r.Repair.Fences, (&pb.Fence{Version: refused.Version, ValueHash: hashAccess(&refused.Value)}).EqualVT)
-	if !isRepetition && refused.Version > r.Repair.RefusedVersion {
+	if !r.hasDiscarded(&refused.Value) && refused.Version > r.Repair.RefusedVersion {
 		r.copyRepair(refused.timestamp).RefusedVersion = refused.Version
 	}
 }
@@ -77,7 +82,7 @@ func (r *Register) beginRepair(operation *pb.Operation, stuck Value, timestamp u
 	repair.Epoch, repair.Token, repair.IsRepairing, repair.RefusedVersion = repair.Epoch+1, timestamp, true, 0
 	if discardsValue {
 		kept := repair.Fences[max(0, len(repair.Fences)+1-maxFenceCount):]
-		r.Value, repair.Fences = Value{}, append(kept, &pb.Fence{Version: stuck.Version, ValueHash: hashAccess(&stuck)})
+		r.Value, repair.Fences = Value{}, append(kept, &pb.Fence{Version: stuck.Version, ValueHash: hashValue(&stuck)})
 	}
 	return applied
 }
@@ -85,7 +90,11 @@ func (r *Register) beginRepair(operation *pb.Operation, stuck Value, timestamp u
 // beginContentRepair also covers the attribute update and the bounds, since they hold versions of the content.
 func (s *State) beginContentRepair(operation *pb.Operation, timestamp uint64) pb.Outcome {
 	stuck, version := s.Content.Value, operation.StuckVersion
-	if version != stuck.Version && slices.Contains([]int64{s.Attributes.Version, s.Bounds.AwaitedVersion, s.Bounds.AwaitedAttributesVersion}, version) {
+	switch version {
+	case stuck.Version:
+	case s.Attributes.Version:
+		stuck = s.Attributes.Value
+	case s.Bounds.AwaitedVersion, s.Bounds.AwaitedAttributesVersion:
 		stuck = Value{Version: version, IsPresent: true}
 	}
 	outcome := s.Content.beginRepair(operation, stuck, timestamp)
