@@ -33,7 +33,7 @@ var allowedImports = map[string][]string{
 	"internal/router":                  {"internal/cluster", "internal/engine", "internal/load"},
 	"internal/cli/transfer":            {"client", "internal/base"},
 	"internal/cli/localcluster":        {"internal/cluster"},
-	"internal/testing":                 {"client", "internal/cli/localcluster", "internal/engine"},
+	"internal/testing":                 {"internal/cli/transfer", "internal/cli/localcluster", "internal/engine"},
 	"internal/cli":                     {"internal/node", "internal/router", "internal/testing", "internal/cli/transfer"},
 	"cmd":                              {"internal/cli"},
 	"examples":                         {"client"},

@@ -16,7 +16,6 @@ from pathlib import Path
 
 CHECK_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = CHECK_DIRECTORY.parent.parent
-RELEASE_COMMITS = {"GENSWITCH_OLD_BINARY": "3b1351c", "GENSWITCH_PREVIOUS_BINARY": "6ac343d"}
 CASE_TIMEOUT_SECONDS = 900
 CLEANUP_TIMEOUT_SECONDS = 60
 
@@ -28,17 +27,10 @@ class Case:
     depends_on_timing: bool = False
 
 
-def build_binaries(directory: Path) -> dict[str, str]:
-    """Returns the environment variables that name the binaries of this checkout and of each release."""
-    sources = {"GENSWITCH_BINARY": SOURCE_DIRECTORY}
-    for variable, commit in RELEASE_COMMITS.items():
-        sources[variable] = directory / commit
-        sources[variable].mkdir()
-        archive = subprocess.check_output(["git", "archive", commit], cwd=SOURCE_DIRECTORY)
-        subprocess.run(["tar", "-x"], input=archive, cwd=sources[variable], check=True)
-    for variable, source in sources.items():
-        subprocess.run(["go", "build", "-trimpath", "-o", directory / variable, "./cmd/genswitch"], cwd=source, check=True)
-    return {variable: str(directory / variable) for variable in sources}
+def build_binary(directory: Path) -> dict[str, str]:
+    """Returns the environment variable that names the binary of this checkout."""
+    subprocess.run(["go", "build", "-trimpath", "-o", directory / "genswitch", "./cmd/genswitch"], cwd=SOURCE_DIRECTORY, check=True)
+    return {"GENSWITCH_BINARY": str(directory / "genswitch")}
 
 
 def run_case(case: Case, is_control: bool, environment: dict[str, str], directory: Path) -> bool:
@@ -73,7 +65,7 @@ def main() -> int:
         parser.error(f"cases.toml lacks {sorted(unknown_names)}")
     with tempfile.TemporaryDirectory(prefix="genswitch-known-bugs-") as directory_name:
         directory = Path(directory_name)
-        environment = os.environ | build_binaries(directory) | {"GENSWITCH_SOURCE": str(SOURCE_DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
+        environment = os.environ | build_binary(directory) | {"GENSWITCH_SOURCE": str(SOURCE_DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
         with concurrent.futures.ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 4)) as executor:
             results = list(executor.map(lambda name: run_case(cases[name], arguments.control, environment, directory), arguments.names or cases))
     return int(not all(results))

@@ -30,7 +30,7 @@ After an interruption, the same command continues where the last one stopped.`,
 	}
 	command.Flags().BoolVar(&options.Activates, "activate", false, "open the target after the last backup, instead of leaving a standby")
 	command.Flags().StringVar(&compression, "compression", "", compressionUsage)
-	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "requests in flight")
+	command.Flags().IntVar(&options.Concurrency, "concurrency", 8, "requests in flight")
 	command.AddCommand(newRestoreStatusCommand(), newRestoreActivateCommand(), newRestoreCancelCommand())
 	return configureRestoreCommand(command, func(ctx context.Context, call clientCall, org string) (err error) {
 		if err := checkConcurrency(options.Concurrency); err != nil {

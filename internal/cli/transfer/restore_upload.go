@@ -20,7 +20,7 @@ import (
 
 // A request has at most this much, or one line.
 const (
-	maxUploadBatchBytes     = 1 << 20
+	maxUploadBatchBytes     = 2 << 20
 	maxUploadBatchLineCount = 2000
 )
 

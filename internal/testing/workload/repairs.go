@@ -26,7 +26,7 @@ const (
 )
 
 // Repairs is the traffic of an administrator, in organizations outside the corpus: mistaken versions, repairs, repeated mistakes,
-// awaited texts and erasures, among ordinary writes. Searches follow and overlap each call.
+// awaited texts, backups, restores and erasures, among ordinary writes. Searches follow and overlap each call.
 type Repairs struct {
 	writers []*repairWriter
 	cancel  context.CancelFunc
@@ -50,6 +50,13 @@ func (w *Workload) StartRepairs(ctx context.Context, seed uint64, orgs []string,
 			}
 			if ctx.Err() == nil {
 				onError(err)
+			}
+		})
+		r.tasks.Go(func() {
+			for number := 1; ctxtime.TrySleep(ctx, copyInterval); number++ {
+				if err := writer.restoreCopy(ctx, fmt.Sprint(org, "-copy-", number)); err != nil && ctx.Err() == nil {
+					onError(err)
+				}
 			}
 		})
 		r.tasks.Go(func() {
