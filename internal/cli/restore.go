@@ -70,7 +70,10 @@ func runRestore(ctx context.Context, call clientCall, inputs []transfer.RestoreI
 			// The upload reads the files again, at another rate.
 			display.firstTime = time.Now()
 		}
-		if progress.Step != shown.Step || time.Since(shownTime) > restoreProgressInterval {
+		if progress.Step == "applying" || progress.Step == "activating" {
+			// These steps read no file, so they have no rate.
+			display.showLine(progress.Step, "", time.Now())
+		} else if progress.Step != shown.Step || time.Since(shownTime) > restoreProgressInterval {
 			shown, shownTime = progress, time.Now()
 			display.showProgress(progress.Step, progress.ReadBytes, progress.TotalBytes)
 		}
