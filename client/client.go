@@ -7,11 +7,8 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -33,12 +30,10 @@ const (
 
 // Client calls one cluster. It is safe for concurrent use.
 type Client struct {
-	routers        []*router
-	authorization  string
-	httpClient     *http.Client
-	maxAttempts    int
-	attemptTimeout time.Duration // 0 selects the default.
-	requestCount   atomic.Uint64
+	routers      routerList
+	settings     httpSettings
+	maxAttempts  int
+	requestCount atomic.Uint64
 }
 
 // Option configures a Client.
@@ -46,7 +41,7 @@ type Option func(*Client)
 
 // WithHTTPClient replaces the default HTTP client.
 func WithHTTPClient(httpClient *http.Client) Option {
-	return func(c *Client) { c.httpClient = httpClient }
+	return func(c *Client) { c.settings.httpClient = httpClient }
 }
 
 // WithMaxAttempts limits the attempts of one call. The default is 8.
@@ -58,21 +53,21 @@ func WithoutRetries() Option { return WithMaxAttempts(1) }
 // WithAttemptTimeout limits the duration of one HTTP request. The default is 60 s, except that CutOver, VerifyGeneration
 // and SplitOrg wait for up to 2 h while their router is ready. The context of a call limits all its attempts together.
 func WithAttemptTimeout(timeout time.Duration) Option {
-	return func(c *Client) { c.attemptTimeout = timeout }
+	return func(c *Client) { c.settings.attemptTimeout = timeout }
 }
 
 // New returns a client of the routers at urls, such as "http://127.0.0.1:7700". It opens no
 // connection. It ignores the whitespace and the byte order mark that a file can leave around token.
 func New(urls []string, token string, options ...Option) *Client {
-	c := &Client{authorization: "Bearer " + strings.Trim(token, "\ufeff \t\r\n"), maxAttempts: defaultMaxAttempts}
+	c := &Client{settings: httpSettings{authorization: "Bearer " + strings.Trim(token, "\ufeff \t\r\n")}, maxAttempts: defaultMaxAttempts}
 	for _, routerURL := range urls {
-		c.routers = append(c.routers, &router{url: strings.TrimRight(routerURL, "/"), probeSemaphore: make(chan struct{}, 1)})
+		c.routers = append(c.routers, &router{url: strings.TrimRight(routerURL, "/"), settings: &c.settings, probeSemaphore: make(chan struct{}, 1)})
 	}
 	for _, option := range options {
 		option(c)
 	}
-	if c.httpClient == nil {
-		c.httpClient = &http.Client{Transport: &http.Transport{
+	if c.settings.httpClient == nil {
+		c.settings.httpClient = &http.Client{Transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,
 			DialContext:           routerDialer{net.DefaultResolver}.dialAddress,
 			MaxIdleConnsPerHost:   1024,
@@ -82,12 +77,12 @@ func New(urls []string, token string, options ...Option) *Client {
 			DisableCompression:    true,
 		}}
 	}
-	c.httpClient = restrictRedirects(c.httpClient)
+	c.settings.httpClient = restrictRedirects(c.settings.httpClient)
 	return c
 }
 
 // Close closes idle connections. The client remains usable.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+func (c *Client) Close() { c.settings.httpClient.CloseIdleConnections() }
 
 // request is one HTTP request without its router.
 type request struct {
@@ -141,7 +136,7 @@ func (c *Client) sendWithRetries(ctx context.Context, outgoing request, output a
 	for attempt := 0; ; attempt++ {
 		isLast := attempt+1 >= c.maxAttempts
 		var err error
-		if index, err = c.sendAttempt(ctx, index, isLast, outgoing, output); err == nil {
+		if index, err = c.routers.sendAttempt(ctx, index, isLast, outgoing, output); err == nil {
 			if response, isBulk := output.(*BulkResponse); isBulk && unknownOutcome != nil {
 				markRefusalsUnknown(response.Items, unknownOutcome)
 			}
@@ -169,61 +164,6 @@ func waitBeforeRetry(ctx context.Context, attempt int, retryAfter time.Duration)
 	case <-time.After(retryAfter + backoff/2 + rand.N(backoff/2)):
 		return true
 	}
-}
-
-func (c *Client) sendRequest(ctx context.Context, target *router, outgoing request, output any) error {
-	ctx, cancel := c.limitAttempt(ctx, target, outgoing)
-	defer cancel()
-	httpRequest, err := http.NewRequestWithContext(ctx, outgoing.method, target.url+outgoing.path, bytes.NewReader(outgoing.body))
-	if err != nil {
-		return err
-	}
-	httpRequest.Header.Set("Authorization", c.authorization)
-	if outgoing.contentType != "" {
-		httpRequest.Header.Set("Content-Type", outgoing.contentType)
-	}
-	setRequestID(ctx, httpRequest.Header)
-	outgoing.command.setHeaders(httpRequest.Header)
-	if outgoing.command.requestID != "" && len(outgoing.body) > 0 {
-		// The body stays here until the router reads it, so a paused router cannot apply a call that was given up.
-		httpRequest.Header.Set("Expect", "100-continue")
-	}
-	response, err := c.httpClient.Do(httpRequest)
-	if err != nil {
-		return detachCause(ctx, err)
-	}
-	defer func() { _ = response.Body.Close() }()
-	var body bytes.Buffer
-	body.Grow(int(min(max(response.ContentLength, 0), 1<<20)) + bytes.MinRead)
-	if _, err := body.ReadFrom(response.Body); err != nil {
-		return &url.Error{Op: "read response of " + outgoing.method, URL: outgoing.path, Err: detachCause(ctx, err)}
-	}
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return decodeError(response, body.Bytes())
-	}
-	if outgoing.readHeader != nil {
-		outgoing.readHeader(response.Header)
-	}
-	if output == nil {
-		return nil
-	}
-	if raw, isRaw := output.(*rawBody); isRaw {
-		*raw = body.Bytes()
-		return nil
-	}
-	if err := json.Unmarshal(body.Bytes(), output); err != nil {
-		return &url.Error{Op: "decode response of " + outgoing.method, URL: outgoing.path, Err: err}
-	}
-	return nil
-}
-
-// detachCause keeps a transport error from passing for a response. net/http wraps the cause of a
-// canceled ctx, and that can be another request's Error, as in an errgroup.
-func detachCause(ctx context.Context, err error) error {
-	if getError(err) == nil {
-		return err
-	}
-	return fmt.Errorf("%w: %s", ctx.Err(), err.Error())
 }
 
 // escapeSegment percent-encodes an identifier. The dots of "." and ".." are encoded too, since

@@ -22,7 +22,7 @@ func (c *Client) ListRecentQueries(ctx context.Context) ([]ComparedQuery, error)
 	var calls sync.WaitGroup
 	for i, target := range c.routers {
 		calls.Go(func() {
-			errs[i] = c.sendWhileReady(ctx, target, request{method: http.MethodGet, path: "/v1/queries/recent"}, &samples[i])
+			errs[i] = c.routers.sendWhileReady(ctx, target, request{method: http.MethodGet, path: "/v1/queries/recent"}, &samples[i])
 		})
 	}
 	calls.Wait()
