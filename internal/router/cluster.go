@@ -9,6 +9,7 @@ import (
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/router/feed"
+	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 func (s *server) handleGetOpenAPI(context.Context, *exchange) (response, error) {
@@ -16,7 +17,7 @@ func (s *server) handleGetOpenAPI(context.Context, *exchange) (response, error) 
 }
 
 func (s *server) handleGetCluster(ctx context.Context, _ *exchange) (response, error) {
-	current, err := s.waitForMap(ctx)
+	current, err := s.routing.WaitForMap(ctx)
 	if err != nil {
 		return response{}, err
 	}
@@ -32,7 +33,7 @@ func (s *server) handleHealth(context.Context, *exchange) (response, error) {
 func (s *server) handleReadiness(ctx context.Context, _ *exchange) (response, error) {
 	current := s.watcher.GetMap()
 	if current == nil {
-		return response{}, s.authorizer.AddRefusalCause(errNoClusterMap)
+		return response{}, s.authorizer.AddRefusalCause(routing.ErrNoClusterMap)
 	}
 	if current.Encoded.DeliveredConfiguration == nil {
 		return response{}, apierror.New(apierror.Unavailable, "the partitions are not initialized yet")

@@ -19,10 +19,10 @@ func TestCursorOfAnotherClusterIsGone(t *testing.T) {
 	f, query := startFixture(t, &newSearchModel().fakeNode), splitQuery
 	page, err := f.client.Search(t.Context(), splitOrg, query)
 	require.NoError(t, err)
-	position, err := f.server.cursors.decodeCursor(splitOrg, query.Query, page.NextCursor)
+	position, err := f.server.pager.Codec.DecodeCursor(splitOrg, query.Query, page.NextCursor)
 	require.NoError(t, err)
 	position.ClusterID++
-	query.Cursor, err = f.server.cursors.encodeCursor(splitOrg, query.Query, position)
+	query.Cursor, err = f.server.pager.Codec.EncodeCursor(splitOrg, query.Query, position)
 	require.NoError(t, err)
 	_, err = f.client.Search(t.Context(), splitOrg, query)
 	require.True(t, client.HasCode(err, client.CodeGenerationGone), err)

@@ -181,7 +181,7 @@ func (s *server) collectAnswer(ctx context.Context, template *pb.SearchRequest, 
 	request := template.CloneVT()
 	request.GenerationName = generationName
 	start := time.Now()
-	reply, err := s.runSearch(ctx, request)
+	reply, err := s.searcher.RunSearch(ctx, request)
 	if apierror.HasCode(err, apierror.Overloaded) || apierror.HasCode(err, apierror.TooLarge) {
 		return false, nil
 	} else if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/router/ingest"
+	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 // maxConcurrentErasures bounds the partitions that erase an organization at a time.
@@ -27,7 +28,7 @@ func (s *server) handleEraseOrg(ctx context.Context, x *exchange) (response, err
 // pass the deny lists of the documents that remain elsewhere.
 func (s *server) eraseOrg(ctx context.Context, org string) (api.WriteResult, error) {
 	keys := keyspace.GetOrgRange(org)
-	result, err := followSplits(ctx, s, keys, func(current *clustermap.Map) (api.WriteResult, error) {
+	result, err := routing.FollowSplits(ctx, s.routing, keys, func(current *clustermap.Map) (api.WriteResult, error) {
 		partitions := current.FindPartitions(keys)
 		var calls errgroup.Group
 		calls.SetLimit(maxConcurrentErasures)
@@ -64,7 +65,7 @@ func getOrgKeysOfPartition(org string, partition *clustermap.Partition) keyspace
 
 // fetchErasure reports whether the home partition has erased org.
 func (s *server) fetchErasure(ctx context.Context, org string) (isErased bool, err error) {
-	return followSplits(ctx, s, keyspace.GetOrgRange(org), func(current *clustermap.Map) (bool, error) {
+	return routing.FollowSplits(ctx, s.routing, keyspace.GetOrgRange(org), func(current *clustermap.Map) (bool, error) {
 		home := current.FindPartition(keyspace.GetHomeKey(org)).ID
 		reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, home, func(ctx context.Context, client pb.DataClient) (*pb.GetErasureResponse, error) {
 			return client.GetErasure(ctx, &pb.GetErasureRequest{PartitionId: uint32(home), Org: org})

@@ -7,6 +7,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/router/feed"
+	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 type changesResponseJSON struct {
@@ -20,7 +21,7 @@ type changesResponseJSON struct {
 
 func (s *server) getFeedCluster() feed.Cluster {
 	return feed.Cluster{Dispatcher: s.dispatcher, FollowSplits: func(ctx context.Context, keys keyspace.Range, attempt func(*clustermap.Map) error) error {
-		_, err := followSplits(ctx, s, keys, func(current *clustermap.Map) (struct{}, error) { return struct{}{}, attempt(current) })
+		_, err := routing.FollowSplits(ctx, s.routing, keys, func(current *clustermap.Map) (struct{}, error) { return struct{}{}, attempt(current) })
 		return err
 	}}
 }

@@ -84,7 +84,7 @@ func TestRequestThatMayBeHeldLeavesTheBulkClass(t *testing.T) {
 func TestRequestThatLeftTheBulkClassMayWaitForALeader(t *testing.T) {
 	t.Parallel()
 	server := startFixture(t, &fakeNode{}).server
-	_, err := server.waitForMap(t.Context())
+	_, err := server.routing.WaitForMap(t.Context())
 	require.NoError(t, err)
 	lines := []*ingest.Line{{Operation: &pb.Operation{Kind: kindAddMember, Org: splitOrg, Id: "agents", Principal: "user:ann"}}}
 	// These requests take over half of the bytes of classSplitMembership, and an eighth of those of classBulk.

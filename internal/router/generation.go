@@ -53,7 +53,7 @@ func formatGeneration(info *pb.GenerationInfo) *generationJSON {
 func callControl[Request, Reply any](ctx context.Context, s *server,
 	method func(pb.ControlClient, context.Context, *Request, ...grpc.CallOption) (*Reply, error), request *Request,
 ) (*Reply, error) {
-	if _, err := s.waitForMap(ctx); err != nil {
+	if _, err := s.routing.WaitForMap(ctx); err != nil {
 		return nil, err
 	}
 	return dispatch.CallControl(ctx, s.dispatcher, func(ctx context.Context, client pb.ControlClient) (*Reply, error) {

@@ -2,11 +2,13 @@ package router
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/router/searcher"
 )
 
 // mirroredPerSecond bounds the queries that a router repeats on standby generations.
@@ -15,8 +17,10 @@ const mirroredPerSecond = 2
 // mirror repeats a few queries, one at a time, on the ready generations that did not answer them.
 // That keeps their pages in memory and their segments verified, for a cutover or a rollback.
 type mirror struct {
-	limiter *rate.Limiter
-	queries chan mirroredQuery
+	searcher *searcher.Searcher
+	logger   *slog.Logger
+	limiter  *rate.Limiter
+	queries  chan mirroredQuery
 }
 
 type mirroredQuery struct {
@@ -24,8 +28,8 @@ type mirroredQuery struct {
 	answeringID uint64
 }
 
-func newMirror() *mirror {
-	return &mirror{limiter: rate.NewLimiter(mirroredPerSecond, 1), queries: make(chan mirroredQuery)}
+func newMirror(searcher *searcher.Searcher, logger *slog.Logger) *mirror {
+	return &mirror{searcher: searcher, logger: logger, limiter: rate.NewLimiter(mirroredPerSecond, 1), queries: make(chan mirroredQuery)}
 }
 
 // offerQuery never blocks: it drops the query while an earlier one is running.
@@ -38,17 +42,17 @@ func (m *mirror) offerQuery(request *pb.SearchRequest, answeringID uint64, now t
 	}
 }
 
-// runMirror returns when ctx ends. Standby generations take turns.
-func (s *server) runMirror(ctx context.Context) {
+// repeatQueries returns when ctx ends. Standby generations take turns.
+func (m *mirror) repeatQueries(ctx context.Context) {
 	for turn := 0; ; turn++ {
 		var query mirroredQuery
 		select {
 		case <-ctx.Done():
 			return
-		case query = <-s.mirror.queries:
+		case query = <-m.queries:
 		}
 		var standbyNames []string
-		for _, generation := range s.getMap().Configuration.GetGenerations() {
+		for _, generation := range m.searcher.Routing.GetMap().Configuration.GetGenerations() {
 			if generation.Ready && generation.Id != query.answeringID {
 				standbyNames = append(standbyNames, generation.Name)
 			}
@@ -61,8 +65,8 @@ func (s *server) runMirror(ctx context.Context) {
 		request.GenerationName, request.BypassCache, request.Snippets = standbyNames[turn%len(standbyNames)], true, false
 		request.Limit = min(request.Limit, defaultSearchLimit)
 		searchContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		if _, err := s.runSearch(searchContext, request); err != nil {
-			s.logger.Debug("mirrored query failed", "generation", request.GenerationName, "error", err)
+		if _, err := m.searcher.RunSearch(searchContext, request); err != nil {
+			m.logger.Debug("mirrored query failed", "generation", request.GenerationName, "error", err)
 		}
 		cancel()
 	}

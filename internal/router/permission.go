@@ -12,13 +12,14 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 // readAtKey calls any replica of the partition that holds key.
 func readAtKey[Reply any](
 	ctx context.Context, s *server, key keyspace.Key, call func(ctx context.Context, client pb.DataClient, partition uint32) (*Reply, error),
 ) (*Reply, error) {
-	return followSplits(ctx, s, keyspace.Range{First: key, Last: key}, func(current *clustermap.Map) (*Reply, error) {
+	return routing.FollowSplits(ctx, s.routing, keyspace.Range{First: key, Last: key}, func(current *clustermap.Map) (*Reply, error) {
 		partition := current.FindPartition(key).ID
 		return dispatch.CallAnyReplica(ctx, s.dispatcher, partition, func(ctx context.Context, client pb.DataClient) (*Reply, error) {
 			return call(ctx, client, uint32(partition))
@@ -65,8 +66,8 @@ func (s *server) handleListGroups(ctx context.Context, x *exchange) (response, e
 	if err := validateUnprefixedID("id", user); err != nil {
 		return response{}, err
 	}
-	principals, err := followSplits(ctx, s, keyspace.GetOrgRange(org), func(current *clustermap.Map) (*pb.Principals, error) {
-		reply, err := s.resolveUser(ctx, &pb.ResolveUserRequest{PartitionId: uint32(current.FindPartition(keyspace.GetHomeKey(org)).ID), Org: org, User: user})
+	principals, err := routing.FollowSplits(ctx, s.routing, keyspace.GetOrgRange(org), func(current *clustermap.Map) (*pb.Principals, error) {
+		reply, err := s.documents.resolveUser(ctx, &pb.ResolveUserRequest{PartitionId: uint32(current.FindPartition(keyspace.GetHomeKey(org)).ID), Org: org, User: user})
 		return reply.GetPrincipals(), err
 	})
 	list := &api.GroupList{Groups: []string{}}

@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 // beginKinds maps api.Register.Kind to the operation that begins a repair of such a register.
@@ -77,7 +78,7 @@ func (s *server) handleGetRegister(ctx context.Context, x *exchange) (response, 
 
 func (s *server) handleListRepairs(ctx context.Context, x *exchange) (response, error) {
 	org, keys := x.org, keyspace.GetOrgRange(x.org)
-	list, err := followSplits(ctx, s, keys, func(current *clustermap.Map) (*api.RepairList, error) {
+	list, err := routing.FollowSplits(ctx, s.routing, keys, func(current *clustermap.Map) (*api.RepairList, error) {
 		partitions := current.FindPartitions(keys)
 		replies := make([]*pb.ListRepairsResponse, len(partitions))
 		var calls errgroup.Group

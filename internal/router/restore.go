@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/router/restore"
+	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 // uploadLinesTimeout is below the 60 s for which the Go client waits.
@@ -105,7 +106,7 @@ func handleUploadLines(s *server, ctx context.Context, x *exchange) (response, e
 	if release(); err != nil {
 		return response{}, err
 	}
-	return followSplits(ctx, s, keyspace.FullRange, func(current *clustermap.Map) (response, error) {
+	return routing.FollowSplits(ctx, s.routing, keyspace.FullRange, func(current *clustermap.Map) (response, error) {
 		return response{status: http.StatusNoContent}, batch.Install(ctx, s.dispatcher, current)
 	})
 }

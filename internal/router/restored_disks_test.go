@@ -10,6 +10,8 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/router/cursor"
+	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 func TestTokenFromLostMapIsRefused(t *testing.T) {
@@ -30,9 +32,9 @@ func TestCursorDoesNotContinueInGenerationWithReusedID(t *testing.T) {
 	s := startFixture(t, &fakeNode{}, &pb.Generation{Id: 2, SnapshotTimestamp: 200}).server
 	for timestamp, isGone := range map[uint64]bool{100: true, 200: false, 0: false} {
 		query := &pb.SearchRequest{Org: "o", Query: "q"}
-		text, err := s.cursors.encodeCursor("o", formatCursorScope(query), cursor{cursorOrigin: cursorOrigin{SnapshotTimestamp: timestamp}, generationID: 2})
+		text, err := s.pager.Codec.EncodeCursor("o", query.Query, cursor.Position{Origin: cursor.Origin{SnapshotTimestamp: timestamp}, GenerationID: 2})
 		require.NoError(t, err)
-		_, err = s.applyCursor(t.Context(), query, text)
+		_, err = s.pager.ApplyCursor(t.Context(), query, text)
 		require.Equal(t, isGone, apierror.HasCode(err, apierror.GenerationGone), "timestamp %d: %v", timestamp, err)
 	}
 }
@@ -50,6 +52,6 @@ func TestLeaseRequiresMapFromHistoryOfPartition(t *testing.T) {
 		origin = &pb.MapOrigin{Version: 10, Branches: []*pb.MapBranch{{Id: 1}, {Id: 2, FirstVersion: 10}}}
 	})
 	require.Eventually(t, func() bool {
-		return s.authorizer.Lease.IsLost() && strings.Contains(s.authorizer.AddRefusalCause(errNoClusterMap).Error(), "before a restore")
+		return s.authorizer.Lease.IsLost() && strings.Contains(s.authorizer.AddRefusalCause(routing.ErrNoClusterMap).Error(), "before a restore")
 	}, time.Minute, 10*time.Millisecond)
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/batching"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
@@ -26,7 +27,11 @@ import (
 	"github.com/genswitch/genswitch/internal/router/auth"
 	"github.com/genswitch/genswitch/internal/router/compare"
 	"github.com/genswitch/genswitch/internal/router/console"
+	"github.com/genswitch/genswitch/internal/router/cursor"
+	"github.com/genswitch/genswitch/internal/router/cut"
 	"github.com/genswitch/genswitch/internal/router/ingest"
+	"github.com/genswitch/genswitch/internal/router/routing"
+	"github.com/genswitch/genswitch/internal/router/searcher"
 )
 
 const (
@@ -116,12 +121,14 @@ type server struct {
 	auditLogger  *slog.Logger
 	metrics      *routerMetrics
 	authorizer   *auth.Authorizer
-	cursors      cursorCodec
 	pool         *transport.Pool
 	watcher      *clustermap.Watcher
 	dispatcher   *dispatch.Dispatcher
 	writer       *ingest.Writer
-	learned      learnedSplits
+	routing      *routing.Table
+	searcher     *searcher.Searcher
+	pager        *cursor.Pager
+	documents    *documentReader
 	sample       *compare.Sample
 	mirror       *mirror
 	limiters     map[requestClass]*admission.Limiter
@@ -138,10 +145,8 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 		auditLogger:  cmp.Or(config.AuditLogger, config.Logger),
 		slowSearches: newSlowSearchLog(config.Logger, config.SlowSearchThreshold),
 		metrics:      newRouterMetrics(config.Metrics),
-		cursors:      newCursorCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption")),
 		pool:         transport.NewPool(config.Credentials),
 		sample:       compare.NewSample(),
-		mirror:       newMirror(),
 		limiters:     newLimiters(),
 		parseLimiter: newParseLimiter(),
 	}
@@ -149,15 +154,28 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 	s.pool.EnableBatching(batchClock, config.BatchInterval)
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
 	s.watcher.SupersedeMap = func(ctx context.Context, lost *pb.ClusterMap) { _ = s.supersedeMap(ctx, lost) } // The watcher repeats the call.
-	s.dispatcher = dispatch.New(s.pool, s.getMap)
-	s.writer = ingest.NewWriter(ingest.Config{Dispatcher: s.dispatcher, WaitForMap: s.waitForMap, LearnSplits: s.learnSplits})
+	// The dispatcher and the authorizer depend on the table, so it refers to them through s.
+	s.routing = routing.NewTable(routing.Config{
+		Watcher: s.watcher,
+		ListSplits: func(ctx context.Context, id keyspace.PartitionID) ([]*pb.Split, error) {
+			return s.dispatcher.ListSplits(ctx, id)
+		},
+		AddRefusalCause: func(err error) error { return s.authorizer.AddRefusalCause(err) },
+	})
+	s.dispatcher = dispatch.New(s.pool, s.routing.GetMap)
+	s.writer = ingest.NewWriter(ingest.Config{Dispatcher: s.dispatcher, WaitForMap: s.routing.WaitForMap, LearnSplits: s.routing.LearnSplits})
 	s.authorizer = auth.NewAuthorizer(config.Credentials, s.pool, s.watcher, s.dispatcher)
+	s.searcher = &searcher.Searcher{Dispatcher: s.dispatcher, Routing: s.routing, Watcher: s.watcher, RecordThreshold: s.metrics.recordThreshold}
+	s.mirror = newMirror(s.searcher, s.logger)
+	codec := cursor.NewCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption"))
+	s.pager = &cursor.Pager{Codec: codec, Routing: s.routing, GetClusterID: s.pool.GetClusterID}
+	s.documents = &documentReader{dispatcher: s.dispatcher, routing: s.routing, cuts: cut.NewCoordinator(s.getFeedCluster())}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopWatcher = cancel
 	s.largeRequests = make(chan struct{}, 1)
 	s.background.Go(func() { s.watcher.Run(ctx) })
 	s.background.Go(func() { s.reportOvertakenMaps(ctx) })
-	s.background.Go(func() { s.runMirror(ctx) })
+	s.background.Go(func() { s.mirror.repeatQueries(ctx) })
 	s.background.Go(func() { s.authorizer.Lease.Run(ctx) })
 	return s
 }
@@ -267,18 +285,8 @@ func (s *server) runHandler(x *exchange, endpoint *endpoint) (response, error) {
 	return endpoint.handle(s, ctx, x)
 }
 
-// waitForMap returns the cluster map. It waits a moment if the router has only just started.
-func (s *server) waitForMap(ctx context.Context) (*clustermap.Map, error) {
-	if current := s.getMap(); current != nil {
-		return current, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	current, err := s.watcher.WaitForMap(ctx, 0)
-	if err != nil {
-		return nil, s.authorizer.AddRefusalCause(errNoClusterMap)
-	}
-	return current, nil
-}
+func (s *server) getMap() *clustermap.Map { return s.routing.GetMap() }
 
-var errNoClusterMap = apierror.New(apierror.Unavailable, "no cluster map is known: the cluster is not initialized, or no node is reachable")
+func (s *server) waitForMap(ctx context.Context) (*clustermap.Map, error) {
+	return s.routing.WaitForMap(ctx)
+}

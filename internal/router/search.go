@@ -13,9 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/identifier"
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/engine/search"
 )
 
@@ -62,7 +60,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 		return response{}, newInvalidError("generation is %q, but the cursor continues in %q", query.GenerationName, reply.GenerationName)
 	}
 	if fault.IsPlanted(fault.MixGenerations) {
-		reply.Hits = s.searchOtherGeneration(ctx, query, reply)
+		reply.Hits = s.searcher.SearchOtherGeneration(ctx, query, reply)
 	}
 	if err := x.ticket.ReserveBytes(2 * int64(reply.SizeVT())); err != nil {
 		return response{}, err
@@ -79,13 +77,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if query.CountTotal {
 		result.Total = new(int64(reply.Total))
 	}
-	if reply.HasMore && len(reply.Hits) > 0 {
-		last := reply.Hits[len(reply.Hits)-1]
-		after := &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey}
-		origin := cursorOrigin{s.pool.GetClusterID(), isGenerationNamed, s.getSnapshotTimestamp(reply.GenerationId)}
-		next := cursor{origin, reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after, query.FilterTime}
-		result.NextCursor, err = s.cursors.encodeCursor(query.Org, formatCursorScope(query), next)
-	}
+	result.NextCursor, err = s.pager.FormatNextCursor(query, reply, isGenerationNamed)
 	return response{body: result}, err
 }
 
@@ -99,7 +91,7 @@ func (s *server) parseSearch(x *exchange) (query *pb.SearchRequest, isGeneration
 		return nil, false, err
 	}
 	if query, err = buildSearch(x.org, &body); err == nil {
-		isGenerationNamed, err = s.applyCursor(x.request.Context(), query, body.Cursor)
+		isGenerationNamed, err = s.pager.ApplyCursor(x.request.Context(), query, body.Cursor)
 	}
 	if (body.Generation != nil || isGenerationNamed) && x.claims.User != "" {
 		// Another generation's scheme can expose text, such as HTML comments, that the active one strips.
@@ -180,36 +172,4 @@ func formatHighlights(offsets []uint32) [][2]int {
 		highlights[i] = [2]int{int(offsets[2*i]), int(offsets[2*i+1])}
 	}
 	return highlights
-}
-
-// runSearch is searchOrg with the current map, repeated if a partition has split.
-func (s *server) runSearch(ctx context.Context, query *pb.SearchRequest) (*pb.SearchResponse, error) {
-	return followSplits(ctx, s, keyspace.GetOrgRange(query.Org), func(current *clustermap.Map) (*pb.SearchResponse, error) {
-		return s.searchOrg(ctx, current, query)
-	})
-}
-
-// searchOrg answers query from all partitions of its organization. It does not modify query.
-func (s *server) searchOrg(ctx context.Context, current *clustermap.Map, query *pb.SearchRequest) (*pb.SearchResponse, error) {
-	partitions := current.FindPartitions(keyspace.GetOrgRange(query.Org))
-	if len(partitions) == 1 {
-		return s.searchPartition(ctx, partitions[0], query)
-	}
-	return s.searchPartitions(ctx, partitions, query)
-}
-
-// searchOtherGeneration is the defect fault.MixGenerations: it returns the hits of a generation
-// other than that of reply, if there is one.
-func (s *server) searchOtherGeneration(ctx context.Context, query *pb.SearchRequest, reply *pb.SearchResponse) []*pb.Hit {
-	current := s.getMap()
-	for _, generation := range current.Configuration.GetGenerations() {
-		if generation.Ready && generation.Id != reply.GenerationId {
-			other := query.CloneVT()
-			other.GenerationId = generation.Id
-			if mixed, err := s.searchOrg(ctx, current, other); err == nil {
-				return mixed.Hits
-			}
-		}
-	}
-	return reply.Hits
 }

@@ -15,20 +15,13 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/router/searcher"
 )
 
 // DefaultSlowSearchThreshold is the usual value of Config.SlowSearchThreshold: the promised p99.
 const DefaultSlowSearchThreshold = 150 * time.Millisecond
 
 const slowSearchLinesPerSecond, slowSearchLineBurst = 1, 5
-
-type traceKey struct{}
-
-// getTrace returns nil for the searches that a router makes by itself.
-func getTrace(ctx context.Context) *dispatch.Trace {
-	trace, _ := ctx.Value(traceKey{}).(*dispatch.Trace)
-	return trace
-}
 
 // authorizeProfile admits only a token that can read every document and the nodes' addresses. The rounds and times of a search
 // depend on documents that its user cannot read: a partition is scored only if some document has the query's terms.
@@ -39,15 +32,15 @@ func authorizeProfile(x *exchange) error {
 	return nil
 }
 
-// runTracedSearch is runSearch for the request of x, which it logs if that is slow. The profile is nil unless x asks for it.
+// runTracedSearch is RunSearch for the request of x, which it logs if that is slow. The profile is nil unless x asks for it.
 func runTracedSearch(ctx context.Context, s *server, x *exchange, query *pb.SearchRequest) (*pb.SearchResponse, *api.SearchProfile, error) {
 	trace := new(dispatch.Trace)
-	reply, err := s.runSearch(context.WithValue(ctx, traceKey{}, trace), query)
+	reply, err := s.searcher.RunSearch(searcher.WithTrace(ctx, trace), query)
 	isLogged := s.slowSearches.admitLine(time.Since(x.startTime))
 	if !isLogged && !x.returnsProfile {
 		return reply, nil, err
 	}
-	profile := trace.BuildProfile(x.startTime, s.getMap())
+	profile := trace.BuildProfile(x.startTime, s.routing.GetMap())
 	profile.RequestID = x.getRequestID()
 	profile.TokenCheckMS = dispatch.ConvertToMilliseconds(x.steps.authorized)
 	profile.QueueMS = dispatch.ConvertToMilliseconds(x.steps.admitted - x.steps.authorized)

@@ -2,7 +2,6 @@ package router
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/identifier"
@@ -36,13 +35,4 @@ func formatSort(sort *pb.Sort) *api.Sort {
 		formatted.Order = api.OrderDescending
 	}
 	return formatted
-}
-
-// formatCursorScope returns what a cursor is valid for: the query text and the order. Neither
-// contains the byte 0xff.
-func formatCursorScope(query *pb.SearchRequest) string {
-	if query.Sort == nil {
-		return query.Query
-	}
-	return fmt.Sprintf("%s\xff%s\xff%t", query.Query, query.Sort.Attribute, query.Sort.Descending)
 }

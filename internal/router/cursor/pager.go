@@ -1,0 +1,76 @@
+package cursor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/router/routing"
+)
+
+// Pager connects the pages of a search.
+type Pager struct {
+	Codec        Codec
+	Routing      *routing.Table
+	GetClusterID func() uint64
+}
+
+// FormatNextCursor returns the cursor of the page after reply, or "" if reply is the last one.
+func (p *Pager) FormatNextCursor(query *pb.SearchRequest, reply *pb.SearchResponse, isGenerationNamed bool) (string, error) {
+	if !reply.HasMore || len(reply.Hits) == 0 {
+		return "", nil
+	}
+	last := reply.Hits[len(reply.Hits)-1]
+	after := &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey}
+	origin := Origin{p.GetClusterID(), isGenerationNamed, p.getSnapshotTimestamp(reply.GenerationId)}
+	next := Position{origin, reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after, query.FilterTime}
+	return p.Codec.EncodeCursor(query.Org, formatCursorScope(query), next)
+}
+
+// ApplyCursor makes query continue at the cursor in text, unless that is empty. It reports whether this request or that of an
+// earlier page named the generation.
+func (p *Pager) ApplyCursor(ctx context.Context, query *pb.SearchRequest, text string) (isGenerationNamed bool, _ error) {
+	if isGenerationNamed = query.GenerationName != ""; text == "" {
+		return isGenerationNamed, nil
+	}
+	position, err := p.Codec.DecodeCursor(query.Org, formatCursorScope(query), text)
+	if err != nil {
+		return false, err
+	}
+	current, err := p.Routing.WaitForMap(ctx)
+	if err != nil {
+		return false, err
+	}
+	if position.ClusterID != current.Encoded.ClusterId {
+		return false, apierror.New(apierror.GenerationGone, "cursor is from another cluster, as before a restore: start again at the first page")
+	}
+	if actual := p.getSnapshotTimestamp(position.GenerationID); actual != position.SnapshotTimestamp && min(actual, position.SnapshotTimestamp) != 0 {
+		return false, apierror.New(apierror.GenerationGone, "cursor is from a generation that the restored disks lack: start again at the first page")
+	}
+	query.GenerationId, query.Statistics, query.After = position.GenerationID, position.Statistics, position.After
+	if query.FilterTime != 0 {
+		query.FilterTime = cmp.Or(position.FilterTime, query.FilterTime)
+	}
+	return isGenerationNamed || position.IsGenerationNamed, nil
+}
+
+// getSnapshotTimestamp returns 0 for the first generation, and for one that the router's map lacks.
+func (p *Pager) getSnapshotTimestamp(generationID uint64) uint64 {
+	for _, generation := range p.Routing.GetMap().Configuration.GetGenerations() {
+		if generation.Id == generationID {
+			return generation.SnapshotTimestamp
+		}
+	}
+	return 0
+}
+
+// formatCursorScope returns what a cursor is valid for: the query text and the order. Neither
+// contains the byte 0xff.
+func formatCursorScope(query *pb.SearchRequest) string {
+	if query.Sort == nil {
+		return query.Query
+	}
+	return fmt.Sprintf("%s\xff%s\xff%t", query.Query, query.Sort.Attribute, query.Sort.Descending)
+}

@@ -1,0 +1,83 @@
+package searcher
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+)
+
+// exactScoringTimeout is when a search under constant permission changes may settle for a stale page.
+const exactScoringTimeout = 500 * time.Millisecond
+
+// searchRounds implements coordinator.Cluster for one search.
+type searchRounds struct {
+	ctx        context.Context
+	dispatcher *dispatch.Dispatcher
+	startTime  time.Time
+	// nodeIDs maps a partition ID to the node that answered last, whose caches hold the query's terms.
+	nodeIDs map[uint32]clustermap.NodeID
+}
+
+func (r *searchRounds) IsOverdue() bool { return time.Since(r.startTime) > exactScoringTimeout }
+
+func (r *searchRounds) CollectStatistics(round *pb.StatisticsRequest) ([]*pb.PartitionStatistics, error) {
+	return runRound(r, api.RoundStatistics, round.Partitions, isFresh[*pb.PartitionStatistics], pb.QueryClient.CollectStatistics,
+		func(reads []*pb.PartitionRead, isHedge bool) *pb.StatisticsRequest {
+			return &pb.StatisticsRequest{Partitions: reads, IsHedge: isHedge, Search: round.Search, GuessedGenerationId: round.GuessedGenerationId}
+		})
+}
+
+func (r *searchRounds) Score(round *pb.ScoreRequest) ([]*pb.SearchResponse, error) {
+	return runRound(r, api.RoundScore, round.Partitions, isFresh[*pb.SearchResponse], pb.QueryClient.Score,
+		func(reads []*pb.PartitionRead, isHedge bool) *pb.ScoreRequest {
+			return &pb.ScoreRequest{
+				Partitions: reads, IsHedge: isHedge, Search: round.Search, Principals: round.Principals, MinScore: round.MinScore,
+				MaxAttributeBytes: round.MaxAttributeBytes,
+			}
+		})
+}
+
+func (r *searchRounds) FetchTexts(round *pb.FetchTextsRequest) ([]*pb.PartitionTexts, error) {
+	return runRound[*pb.PartitionTexts](r, api.RoundTexts, round.Partitions, nil, pb.QueryClient.FetchTexts,
+		func(reads []*pb.TextRead, isHedge bool) *pb.FetchTextsRequest {
+			return &pb.FetchTextsRequest{Partitions: reads, IsHedge: isHedge, Search: round.Search}
+		})
+}
+
+func isFresh[Answer interface{ GetStale() bool }](answer Answer) bool { return !answer.GetStale() }
+
+type roundReply[Answer any] interface {
+	GetAnswers() []Answer
+	GetNode() *pb.NodeReport
+}
+
+// runRound divides reads among nodes, and calls method on each with the request for its share.
+func runRound[Answer any, Read interface{ GetPartitionId() uint32 }, Request any, Reply roundReply[Answer]](
+	r *searchRounds, name string, reads []Read, isPreferred func(Answer) bool,
+	method func(pb.QueryClient, context.Context, Request, ...grpc.CallOption) (Reply, error), buildRequest func([]Read, bool) Request,
+) ([]Answer, error) {
+	targets := make([]dispatch.Target, len(reads))
+	for i, read := range reads {
+		targets[i] = dispatch.Target{PartitionID: keyspace.PartitionID(read.GetPartitionId()), NodeID: r.nodeIDs[read.GetPartitionId()]}
+	}
+	answers, err := dispatch.CallReplicas(r.ctx, r.dispatcher, getTrace(r.ctx).AddRound(name), targets, isPreferred,
+		func(ctx context.Context, attempt dispatch.Attempt) (dispatch.Batch[Answer], error) {
+			share := make([]Read, len(attempt.Indexes))
+			for i, index := range attempt.Indexes {
+				share[i] = reads[index]
+			}
+			reply, err := method(pb.NewQueryClient(attempt.Connection), ctx, buildRequest(share, attempt.IsHedge))
+			return dispatch.Batch[Answer]{Replies: reply.GetAnswers(), Node: reply.GetNode()}, err
+		})
+	for _, target := range targets {
+		r.nodeIDs[uint32(target.PartitionID)] = target.NodeID
+	}
+	return answers, err
+}

@@ -1,0 +1,129 @@
+// Package searcher sends a validated search to the replicas of its organization. It performs the rounds that package
+// coordinator orders, and repeats a search that meets a split or a change of the generation.
+package searcher
+
+import (
+	"context"
+	"time"
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/rollout"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/router/coordinator"
+	"github.com/genswitch/genswitch/internal/router/routing"
+)
+
+const generationRetryDelay = 20 * time.Millisecond
+
+// Searcher runs the searches of one router. It is safe for concurrent use.
+type Searcher struct {
+	Dispatcher *dispatch.Dispatcher
+	Routing    *routing.Table
+	Watcher    *clustermap.Watcher
+	// RecordThreshold counts a search that used a score threshold. isExact is false if the threshold was too high.
+	RecordThreshold func(isExact bool)
+}
+
+// RunSearch answers query, which it does not modify. It repeats the search if a partition has split.
+func (s *Searcher) RunSearch(ctx context.Context, query *pb.SearchRequest) (*pb.SearchResponse, error) {
+	return routing.FollowSplits(ctx, s.Routing, keyspace.GetOrgRange(query.Org), func(current *clustermap.Map) (*pb.SearchResponse, error) {
+		return s.searchOrg(ctx, current, query)
+	})
+}
+
+// searchOrg answers query from all partitions of its organization. It does not modify query.
+func (s *Searcher) searchOrg(ctx context.Context, current *clustermap.Map, query *pb.SearchRequest) (*pb.SearchResponse, error) {
+	partitions := current.FindPartitions(keyspace.GetOrgRange(query.Org))
+	if len(partitions) == 1 {
+		return s.searchPartition(ctx, partitions[0], query)
+	}
+	return s.searchPartitions(ctx, partitions, query)
+}
+
+// SearchOtherGeneration is the defect fault.MixGenerations: it returns the hits of a generation
+// other than that of reply, if there is one.
+func (s *Searcher) SearchOtherGeneration(ctx context.Context, query *pb.SearchRequest, reply *pb.SearchResponse) []*pb.Hit {
+	current := s.Routing.GetMap()
+	for _, generation := range current.Configuration.GetGenerations() {
+		if generation.Ready && generation.Id != reply.GenerationId {
+			other := query.CloneVT()
+			other.GenerationId = generation.Id
+			if mixed, err := s.searchOrg(ctx, current, other); err == nil {
+				return mixed.Hits
+			}
+		}
+	}
+	return reply.Hits
+}
+
+// searchPartition answers the query of an organization that has one partition, with one call.
+func (s *Searcher) searchPartition(ctx context.Context, partition *clustermap.Partition, query *pb.SearchRequest,
+) (*pb.SearchResponse, error) {
+	answers, err := dispatch.CallReplicas(ctx, s.Dispatcher, getTrace(ctx).AddRound(api.RoundSearch), []dispatch.Target{{PartitionID: partition.ID}}, isFresh[*pb.SearchResponse],
+		func(ctx context.Context, attempt dispatch.Attempt) (dispatch.Batch[*pb.SearchResponse], error) {
+			request := query.CloneVT()
+			request.PartitionId, request.IsHedge = uint32(partition.ID), attempt.IsHedge
+			reply, err := pb.NewQueryClient(attempt.Connection).Search(ctx, request)
+			return dispatch.Batch[*pb.SearchResponse]{Replies: []*pb.SearchResponse{reply}, Node: reply.GetNode()}, err
+		})
+	if err != nil {
+		return nil, err
+	}
+	answers[0].Stale = answers[0].Stale || answers[0].OmitsAwaitingDocuments
+	return answers[0], coordinator.CheckRange(partition, answers[0].Range)
+}
+
+func (s *Searcher) searchPartitions(ctx context.Context, partitions []*clustermap.Partition, query *pb.SearchRequest,
+) (*pb.SearchResponse, error) {
+	return followGenerationChanges(ctx, query, func() (*pb.SearchResponse, error) {
+		search := s.newDistributedSearch(ctx, partitions, query)
+		page, err := search.FindPage(s.guessGenerationID(query))
+		if err == nil && (page.MinScore > 0 || search.HasMissedThreshold) {
+			s.RecordThreshold(!search.HasMissedThreshold)
+		}
+		return page, err
+	})
+}
+
+// followGenerationChanges repeats attempt if the generation that the home partition named is not served elsewhere,
+// which happens while a change of the configuration is being delivered.
+func followGenerationChanges[Result any](ctx context.Context, query *pb.SearchRequest, attempt func() (*Result, error)) (*Result, error) {
+	for {
+		result, err := attempt()
+		switch {
+		case err == nil:
+			return result, nil
+		case query.GenerationId != 0, !apierror.HasCode(err, apierror.GenerationGone) && !apierror.HasCode(err, apierror.GenerationNotReady):
+			return nil, err
+		case query.GenerationName != "":
+			return nil, apierror.New(apierror.GenerationNotReady, "%s", apierror.Convert(err).Detail)
+		case !ctxtime.TrySleep(ctx, generationRetryDelay):
+			return nil, apierror.New(apierror.Unavailable, "the partitions do not agree on a generation: %v", err)
+		}
+	}
+}
+
+func (s *Searcher) newDistributedSearch(ctx context.Context, partitions []*clustermap.Partition, query *pb.SearchRequest,
+) *coordinator.Search {
+	rounds := &searchRounds{ctx: ctx, dispatcher: s.Dispatcher, startTime: time.Now(), nodeIDs: map[uint32]clustermap.NodeID{}}
+	return coordinator.NewSearch(rounds, partitions, query)
+}
+
+// guessGenerationID returns the generation that the home partition will probably name, or 0.
+func (s *Searcher) guessGenerationID(query *pb.SearchRequest) uint64 {
+	configuration := s.Routing.GetMap().Configuration
+	if query.GenerationName == "" {
+		return rollout.GetGenerationID(configuration.GetRoute(), query.Org)
+	}
+	for _, generation := range configuration.GetGenerations() {
+		if generation.Name == query.GenerationName {
+			return generation.Id
+		}
+	}
+	return 0
+}
