@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestEveryResponseHasARequestID(t *testing.T) {
@@ -78,7 +78,7 @@ func TestSlowSearchIsLoggedWithoutItsText(t *testing.T) {
 }
 
 func TestSlowSearchLogIsRateLimited(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		var log bytes.Buffer
 		slowSearches := newSlowSearchLog(slog.New(slog.NewJSONHandler(&log, nil)), time.Second)
 		finishSearches := func(duration time.Duration) []slowSearchLine {

@@ -40,8 +40,9 @@ var plantedDefects = []plantedDefect{
 
 // runScript fails the test unless script reaches its end, and no process fails.
 func runScript(t *testing.T, script func(*defectScript) error, bugs []fault.Bug) *Result {
-	// Starting a log file syncs the previous one, which would hide fault.AcknowledgeBeforeSync.
-	config := Config{Binary: testcluster.GetBinary(t), Directory: t.TempDir(), logRetentionMiB: 512}
+	// Starting a log file syncs the previous one, which would hide fault.AcknowledgeBeforeSync. An audit would repair a defect
+	// before the checker sees it.
+	config := Config{Binary: testcluster.GetBinary(t), Directory: t.TempDir(), logRetentionMiB: 512, auditInterval: 10_000 * time.Hour}
 	schedule := Schedule{
 		Seed: 1, NodeCount: 3, PartitionCount: 2, LargestOrgPartitionCount: 2, DocumentCount: 600,
 		LosesUnsyncedWrites: true, DeadNodeTimeout: time.Hour, HotReadsPerSecond: 1000,

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,8 @@ type Config struct {
 	KeepsPassingRuns bool
 	// logRetentionMiB is at least 1, with which the log often starts a new file and replicas need snapshots.
 	logRetentionMiB int
+	// auditInterval is 3 s by default.
+	auditInterval time.Duration
 }
 
 // run is one schedule in execution.
@@ -165,7 +168,7 @@ func (r *run) startCluster(ctx context.Context, config Config) error {
 		NodeCount:      s.NodeCount,
 		PartitionCount: s.PartitionCount,
 		SplitOrgs:      splitOrgs,
-		NodeArguments:  []string{"--log-retention-mib", strconv.Itoa(max(config.logRetentionMiB, 1)), "--audit-interval", "3s"},
+		NodeArguments:  []string{"--log-retention-mib", strconv.Itoa(max(config.logRetentionMiB, 1)), "--audit-interval", cmp.Or(config.auditInterval, 3*time.Second).String()},
 		SpareNodeCount: 1,
 		InitArguments: append(s.getSplitArguments(),
 			"--dead-node-timeout", s.DeadNodeTimeout.String(), "--hot-reads-per-second", strconv.Itoa(s.HotReadsPerSecond)),

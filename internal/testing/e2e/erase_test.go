@@ -35,8 +35,15 @@ func TestErasureSurvivesSplitsRestartsAndReplay(t *testing.T) {
 		org.writeOperations(org.newMembership(client.OpAddMember, "staff", "user:member"))
 	}
 	erased.splitInto(3)
-	changes, next := followFeed(source, "", "")
-	destination.newOrganization("").writeOperations(changes...)
+	mirrorChanges := func(after string) string {
+		changes, next := followFeed(source, "", after)
+		for i := range changes {
+			changes[i].Position = ""
+		}
+		destination.newOrganization("").writeOperations(changes...)
+		return next
+	}
+	next := mirrorChanges("")
 
 	eraseOrg := func() *client.WriteResult {
 		result, err := callUntilAnswered(source.ctx, func() (*client.WriteResult, error) { return source.api.EraseOrg(source.ctx, erased.name) })
@@ -56,8 +63,7 @@ func TestErasureSurvivesSplitsRestartsAndReplay(t *testing.T) {
 		t.Fatalf("the repeated erasure is %+v, expected a duplicate at %s", result, position)
 	}
 
-	changes, _ = followFeed(source, "", next)
-	destination.newOrganization("").writeOperations(changes...)
+	mirrorChanges(next)
 	erased.fixture, kept.fixture = destination, destination
 	erased.requireErased()
 	kept.requireActiveAnswers(oldGeneration)

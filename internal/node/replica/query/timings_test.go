@@ -2,16 +2,16 @@ package query
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestTimingsSeparateTheWaitForASlotFromTheRun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		server := NewServer(Config{Limiter: NewLimiter(1, func() bool { return false }), Metrics: NewMetrics(nil)})
 		other, err := server.scheduler.acquireSlot(t.Context(), "acme")
 		require.NoError(t, err)
