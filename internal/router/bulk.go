@@ -85,7 +85,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 	if err := x.reserveBytes(int64(min(lineCount, maxWindowLines)) * lineOverheadBytes); err != nil {
 		return response{}, err
 	}
-	if _, err := s.waitForMap(ctx); err != nil {
+	if _, err := s.routing.WaitForMap(ctx); err != nil {
 		return response{}, err
 	}
 	b := &bulkRequest{server: s, exchange: x, writes: s.writer.StartBulk(getBulkTimeouts(time.Now(), len(x.body))), bodyBytes: len(x.body), erasureTimeout: requestTimeout}

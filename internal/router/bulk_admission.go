@@ -74,7 +74,7 @@ func (b *bulkRequest) releaseBulkTicket(lines []*ingest.Line) {
 			return false
 		}
 		key := keyspace.GetHomeKey(line.Operation.Org)
-		home, isSplit := b.server.getMap().FindPartition(key).Range.FindSplitHome()
+		home, isSplit := b.server.routing.GetMap().FindPartition(key).Range.FindSplitHome()
 		return isSplit && home == key
 	}
 	x := b.exchange

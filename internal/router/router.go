@@ -284,9 +284,3 @@ func (s *server) runHandler(x *exchange, endpoint *endpoint) (response, error) {
 	}
 	return endpoint.handle(s, ctx, x)
 }
-
-func (s *server) getMap() *clustermap.Map { return s.routing.GetMap() }
-
-func (s *server) waitForMap(ctx context.Context) (*clustermap.Map, error) {
-	return s.routing.WaitForMap(ctx)
-}
