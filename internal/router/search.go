@@ -59,7 +59,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if query.GenerationName != "" && query.GenerationName != reply.GenerationName {
 		return response{}, newInvalidError("generation is %q, but the cursor continues in %q", query.GenerationName, reply.GenerationName)
 	}
-	if fault.IsPlanted(fault.MixGenerations) {
+	if fault.IsInjected(fault.MixGenerations) {
 		reply.Hits = s.searcher.SearchOtherGeneration(ctx, query, reply)
 	}
 	if err := x.ticket.ReserveBytes(2 * int64(reply.SizeVT())); err != nil {

@@ -12,8 +12,8 @@ import (
 // IsEnabled reports whether this binary was built with the tag "faults".
 const IsEnabled = false
 
-// IsPlanted reports whether bug is active in this process.
-func IsPlanted(Bug) bool { return false }
+// IsInjected reports whether bug is active in this process.
+func IsInjected(Bug) bool { return false }
 
 // GetWallTime returns the wall clock from which log timestamps derive.
 func GetWallTime() time.Time { return time.Now() }

@@ -55,8 +55,8 @@ func getPlan() *Plan { return &currentPlan.Load().Plan }
 // IsEnabled reports whether this binary was built with the tag "faults".
 const IsEnabled = true
 
-// IsPlanted reports whether bug is active in this process.
-func IsPlanted(bug Bug) bool { return slices.Contains(getPlan().Bugs, bug) }
+// IsInjected reports whether bug is active in this process.
+func IsInjected(bug Bug) bool { return slices.Contains(getPlan().Bugs, bug) }
 
 // GetWallTime returns the wall clock from which log timestamps derive.
 func GetWallTime() time.Time { return time.Now().Add(getPlan().ClockOffset) }

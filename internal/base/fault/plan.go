@@ -24,7 +24,7 @@ const (
 
 // Plan is the complete set of faults of one process. The zero Plan is a healthy process.
 type Plan struct {
-	// Bugs are the planted defects.
+	// Bugs are the injected defects.
 	Bugs []Bug `json:"bugs,omitempty"`
 
 	// Links holds the faults of the connections that this process dials, by dialed address.

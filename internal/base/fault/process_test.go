@@ -86,18 +86,18 @@ func assertFaultSymbols(t *testing.T, binaryPath string, expected bool) {
 
 func TestFaultBuildFollowsThePlanFile(t *testing.T) {
 	probe := startProbe(t, "faults")
-	assertEqual(t, probe.readObservation(), "planted=true offset=1h0m0s relayed=true")
+	assertEqual(t, probe.readObservation(), "injected=true offset=1h0m0s relayed=true")
 	if err := errors.Join(WritePlan(probe.planPath, Plan{}), waitForPlan(probe.planPath, time.Minute)); err != nil {
 		t.Fatal(err)
 	}
-	assertEqual(t, probe.readObservation(), "planted=false offset=0s relayed=true")
+	assertEqual(t, probe.readObservation(), "injected=false offset=0s relayed=true")
 	assertEqual(t, probe.killAndReadData(), "synced")
 	assertFaultSymbols(t, probe.binaryPath, true)
 }
 
 func TestReleaseBuildHasNoFaults(t *testing.T) {
 	probe := startProbe(t, "")
-	assertEqual(t, probe.readObservation(), "planted=false offset=0s relayed=false")
+	assertEqual(t, probe.readObservation(), "injected=false offset=0s relayed=false")
 	if err := waitForPlan(probe.planPath, 10*pollInterval); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("waiting for the plan returned %v, expected a timeout", err)
 	}

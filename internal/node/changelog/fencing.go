@@ -43,7 +43,7 @@ func (t *incarnationTable) getLatest(nodeID NodeID) *pb.RaftIncarnation {
 
 func (t *incarnationTable) isFenced(candidate *pb.RaftIncarnation) bool {
 	latest := incarnation(t.getLatest(NodeID(candidate.GetNodeId())).GetValue())
-	return incarnation(candidate.GetValue()).IsFencedBy(latest) && !fault.IsPlanted(fault.SkipFencing)
+	return incarnation(candidate.GetValue()).IsFencedBy(latest) && !fault.IsInjected(fault.SkipFencing)
 }
 
 // storeIfLater takes effect at once, and is durable before any record that is appended after it returns.
@@ -107,7 +107,7 @@ func (h *Host) learnIncarnations(incarnations ...*pb.RaftIncarnation) {
 // stopAsFenced stores the evidence of a later copy, and then stops the host. Safety does not depend on
 // it: the other voters refuse this copy.
 func (h *Host) stopAsFenced(later *pb.RaftIncarnation) {
-	if fault.IsPlanted(fault.SkipFencing) || h.isFenced.Swap(true) {
+	if fault.IsInjected(fault.SkipFencing) || h.isFenced.Swap(true) {
 		return
 	}
 	h.incarnations.storeIfLater(later)

@@ -145,7 +145,7 @@ func (h *Host) establishIncarnation(log *replayedLog) error {
 	if logFreshness != freshness.LogCurrent || log.ownIncarnation == 0 {
 		h.incarnations.own = latest.GetSuccessor(uint32(drawNonzeroBits(32)))
 		records := []wal.Record{encodeIncarnationRecord(h.incarnations.own)}
-		if logFreshness != freshness.LogCurrent && len(log.replicas) > 0 && !fault.IsPlanted(fault.VoteFromOldDisk) {
+		if logFreshness != freshness.LogCurrent && len(log.replicas) > 0 && !fault.IsInjected(fault.VoteFromOldDisk) {
 			h.config.Logger.Warn("the disk may be old: replicas wait for their peers", "is_known_old", h.isDiskStale)
 			states, err := log.replicas.markUnproven(h.isDiskStale, commits)
 			if err != nil {

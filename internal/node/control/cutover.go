@@ -99,7 +99,7 @@ func (c *cutover) runToCommit(ctx context.Context) (updated *pb.ClusterMap, reco
 	hasReachedCommit := false
 	err = c.runInGateSlot(gateContext, c.request.Name, func(g *gate) (err error) {
 		planned, gateErr := c.planRoute(g.startMap, g.candidate)
-		if planned != nil && !fault.IsPlanted(fault.SkipGate) {
+		if planned != nil && !fault.IsInjected(fault.SkipGate) {
 			gateErr = g.runChecks(gateContext)
 		}
 		updated, record, err = c.commitSwitch(ctx, func(next *pb.ClusterMap) error {
@@ -178,7 +178,7 @@ func (c *cutover) applyGate(next *pb.ClusterMap, g *gate) error {
 	if g.isVoid(next) {
 		return errGateInvalidated
 	}
-	if result := g.buildResult(); !result.Passed && !fault.IsPlanted(fault.SkipGate) {
+	if result := g.buildResult(); !result.Passed && !fault.IsInjected(fault.SkipGate) {
 		return &gateError{apierror.New(apierror.GateFailed, "generation %q did not pass the gate", g.candidate.Name), result}
 	}
 	candidate := findGenerationByID(next.Configuration, g.candidate.Id)

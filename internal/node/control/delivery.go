@@ -59,7 +59,7 @@ func (c *controller) claimPendingPartitions(m *clustermap.Map) (partitions []*cl
 // deliverConfiguration releases each claimed partition as soon as it has a result. It signals finished
 // if that partition may need another append.
 func (c *controller) deliverConfiguration(ctx context.Context, m *clustermap.Map, partitions []*clustermap.Partition, finished chan<- struct{}) {
-	for fault.IsPlanted(fault.AcknowledgeRouteEarly) && !isRouteDelivered(m.Encoded) && ctxtime.TrySleep(ctx, time.Second) {
+	for fault.IsInjected(fault.AcknowledgeRouteEarly) && !isRouteDelivered(m.Encoded) && ctxtime.TrySleep(ctx, time.Second) {
 	}
 	record := &pb.AppendRequest{Configuration: m.Configuration, CloseTimestamp: getLastSnapshotTimestamp(m.Configuration)}
 	c.appendRecords(ctx, partitions, record, func(partition *clustermap.Partition, response *pb.AppendResponse, err error) {

@@ -81,7 +81,7 @@ func isTargetRejected(m *pb.ClusterMap) bool {
 // waitForRoute describes the route of m once all partitions have it, or after routeDeliveryTimeout.
 func (c *controller) waitForRoute(ctx context.Context, m *pb.ClusterMap) (*pb.RouteInfo, error) {
 	var err error
-	if !fault.IsPlanted(fault.AcknowledgeRouteEarly) {
+	if !fault.IsInjected(fault.AcknowledgeRouteEarly) {
 		_, err = c.waitForDelivery(ctx, m.RouteChange.Revision, routeDeliveryTimeout)
 	}
 	info := c.describeRoute(m)
@@ -120,7 +120,7 @@ func checkEpoch(m *pb.ClusterMap, ifEpoch *uint64, isRepeated bool) error {
 // that it conflicts with, which its record cancels.
 func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*pb.RouteInfo, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.RouteInfo, error) {
-		if fault.IsPlanted(fault.DelayRollback) {
+		if fault.IsInjected(fault.DelayRollback) {
 			ctxtime.TrySleep(ctx, 31*time.Second)
 		}
 		s.waitForAnnouncement(ctx, c, request.From)

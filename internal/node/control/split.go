@@ -134,7 +134,7 @@ func (c *controller) runSplitRound(ctx context.Context, plan func(*clustermap.Ma
 
 // recordSplits makes the map follow the committed splits of a partition.
 func (c *controller) recordSplits(ctx context.Context, parent keyspace.PartitionID, splits []*pb.Split) error {
-	if fault.IsPlanted(fault.StallSplits) {
+	if fault.IsInjected(fault.StallSplits) {
 		return apierror.New(apierror.Unavailable, "the splits of partition %d are not recorded", parent)
 	}
 	addedCount := 0

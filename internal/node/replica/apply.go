@@ -198,7 +198,7 @@ func updateCatalog(documents *catalog.Catalog, batch *store.Batch) (changedTexts
 		if update, err = batch.CompleteUpdate(update); err != nil {
 			return nil, err
 		}
-		if fault.IsPlanted(fault.IgnoreCatalogACLs) && update.Document.GetAclTimestamp() == uint64(update.Timestamp) &&
+		if fault.IsInjected(fault.IgnoreCatalogACLs) && update.Document.GetAclTimestamp() == uint64(update.Timestamp) &&
 			update.Document.ContentTimestamp != uint64(update.Timestamp) {
 			continue
 		}

@@ -199,14 +199,14 @@ func serveRead[Response any](ctx context.Context, s *Service, partition uint32, 
 // confirmRead follows a read, which may have seen records that are later than its barrier. An error such as a missing
 // document or a wrong range reflects those too, so it returns readErr only once they are confirmed.
 func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, readErr error) error {
-	if fault.IsPlanted(fault.SkipReadBarrier) || IsCorruption(readErr) || apierror.HasCode(readErr, apierror.Overloaded) || apierror.HasCode(readErr, apierror.ReplicaNotReady) {
+	if fault.IsInjected(fault.SkipReadBarrier) || IsCorruption(readErr) || apierror.HasCode(readErr, apierror.Overloaded) || apierror.HasCode(readErr, apierror.ReplicaNotReady) {
 		return readErr
 	}
 	return cmp.Or(group.ConfirmState(ctx, r.visibleIndex.Load()), r.checkToken(ctx), readErr)
 }
 
 func (s *Service) waitForReadBarriers(ctx context.Context, groups []*changelog.Group, onPassed func(*changelog.Group, changelog.NodeID, time.Time)) error {
-	if len(groups) == 0 || fault.IsPlanted(fault.SkipReadBarrier) {
+	if len(groups) == 0 || fault.IsInjected(fault.SkipReadBarrier) {
 		return nil
 	}
 	wait := s.config.Pressure.StartWait()

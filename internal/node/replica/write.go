@@ -123,7 +123,7 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 		if err != nil {
 			return nil, err
 		}
-		if fault.IsPlanted(fault.ApplyRefusedWrites) {
+		if fault.IsInjected(fault.ApplyRefusedWrites) {
 			return nil, apierror.New(apierror.Overloaded, "partition %d refuses a write that it has applied", r.id)
 		}
 		if class != changelog.ClassUrgent {

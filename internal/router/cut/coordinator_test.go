@@ -198,11 +198,11 @@ func (s *simulation) exportCut(t *testing.T, parentPosition string, restoredVers
 }
 
 // countViolations counts the backups, in seeded chains, that restore to anything but a prefix of the writes which includes all from before the export.
-func countViolations(t *testing.T, plantBug func(*simulation)) (violationCount int) {
+func countViolations(t *testing.T, injectBug func(*simulation)) (violationCount int) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		for seed := range uint64(200) {
 			s, position, restoredVersions := newSimulation(seed), "", map[string]int{}
-			plantBug(s)
+			injectBug(s)
 			for range 3 {
 				writeCount := len(s.writtenIDs)
 				position = s.exportCut(t, position, restoredVersions)
@@ -229,7 +229,7 @@ func TestCutIsPrefixOfWritesUnderRepeatedRecordsTimeoutsAndSplits(t *testing.T) 
 	require.Zero(t, countViolations(t, func(*simulation) {}))
 }
 
-func TestSimulationDetectsPlantedBugs(t *testing.T) {
+func TestSimulationDetectsInjectedBugs(t *testing.T) {
 	require.Positive(t, countViolations(t, func(s *simulation) { s.skipsConfirmation = true }))
 	require.Positive(t, countViolations(t, func(s *simulation) { s.releasesEarly = true }))
 }

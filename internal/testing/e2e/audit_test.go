@@ -87,13 +87,13 @@ func TestAuditReportsAndRepairsAGenerationThatLacksDocuments(t *testing.T) {
 	urls, org := f.restartWithMonitoring(), f.newOrganization("acme")
 	org.loadDocuments(100)
 	f.buildNewGeneration()
-	f.plantBugs(f.Nodes[:1], fault.OmitDocuments)
+	f.injectBugs(f.Nodes[:1], fault.OmitDocuments)
 	org.writeRange(0, 100, org.newChange)
 	replica := f.waitUntilOnlyUnhealthyReplicaIs(f.Nodes[0], "inconsistent")
 	require.True(t, strings.HasPrefix(replica.AuditFailure, newGeneration+" lacks "), replica.AuditFailure)
 	require.Len(t, regexp.MustCompile(`genswitch_node_audits_total{result="failed"} [1-9]`).FindAllString(scrapeMetrics(t, urls), -1), 1)
 
-	f.plantBugs(f.Nodes[:1])
+	f.injectBugs(f.Nodes[:1])
 	f.waitUntilHealthy()
 	f.cutOver()
 }

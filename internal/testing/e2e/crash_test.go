@@ -95,7 +95,7 @@ func TestKillDuringBuildLosesNothing(t *testing.T) {
 			plan.Bugs = nil
 			f.setFaults(nodes[:1], plan)
 			f.killProcesses(killed...)
-			f.plantBugs(nodes)
+			f.injectBugs(nodes)
 			if len(killed) < len(nodes) {
 				writer.waitForWrites(writeCount)
 			}

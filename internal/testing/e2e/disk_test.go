@@ -75,7 +75,7 @@ func TestReplacedDiskNeverHidesRevocation(t *testing.T) {
 			if test.removesVolatileMark {
 				require.NoError(t, os.RemoveAll(nodeB.MarkDirectory))
 			}
-			f.plantBugs(f.GetProcesses())
+			f.injectBugs(f.GetProcesses())
 			f.restartProcesses(nodeB)
 
 			// searchOnce fails the test if an answer holds the revoked document.
@@ -118,7 +118,7 @@ func TestProcessRestartNeedsNoPeer(t *testing.T) {
 	isolateNode(f, nodeC)
 	org.writeOperations(org.newRevocation(formatID(3)))
 	f.killProcesses(nodeA, nodeB)
-	f.plantBugs(f.GetProcesses())
+	f.injectBugs(f.GetProcesses())
 	f.restartProcesses(nodeB)
 
 	org.requireActiveAnswers(oldGeneration)
@@ -154,7 +154,7 @@ func TestClusterCheckWaitsForIndexesOfReplacedDisk(t *testing.T) {
 	f.newOrganization("acme").loadDocuments(100)
 	f.buildNewGeneration()
 	node := f.Nodes[2]
-	f.plantBugs(f.Nodes[2:], fault.StallScan)
+	f.injectBugs(f.Nodes[2:], fault.StallScan)
 	f.killProcesses(node)
 	require.NoError(t, os.RemoveAll(node.DataDirectory))
 	f.restartProcesses(node)
@@ -172,7 +172,7 @@ func TestClusterCheckWaitsForIndexesOfReplacedDisk(t *testing.T) {
 	})
 	runCommand(t, 1, "cluster", "--check", "--data-dir", f.Directory)
 
-	f.plantBugs(f.Nodes[2:])
+	f.injectBugs(f.Nodes[2:])
 	f.waitUntilHealthy()
 	verification, err := f.api.VerifyGeneration(t.Context(), newGeneration)
 	if err != nil || !verification.Passed {

@@ -20,7 +20,7 @@ func TestDivergedReplicaStopsAnsweringAndIsReported(t *testing.T) {
 	org, diverged := f.newOrganization("acme"), f.Nodes[0]
 	put := org.newPut("d")
 	org.writeOperations(put, org.newRevocation("d"))
-	f.plantBugs(f.Nodes[:1], fault.ApplyOlderVersions)
+	f.injectBugs(f.Nodes[:1], fault.ApplyOlderVersions)
 	_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) { return f.api.SetACL(f.ctx, org.name, "d", *put.ACL) })
 	require.NoError(t, err)
 	waitUntilReported := func() {
@@ -46,7 +46,7 @@ func TestDivergedReplicaStopsAnsweringAndIsReported(t *testing.T) {
 	waitUntilReported()
 	requireNoHits()
 
-	f.plantBugs(f.Nodes[:1])
+	f.injectBugs(f.Nodes[:1])
 	f.killProcesses(diverged)
 	f.restartProcesses(diverged)
 	requireNoHits()

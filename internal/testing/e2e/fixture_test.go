@@ -208,8 +208,8 @@ func getFailedChecks(err error) map[string]string {
 	return failed
 }
 
-// plantBugs replaces the fault plans of processes. Without bugs, it clears them.
-func (f *fixture) plantBugs(processes []*localcluster.Process, bugs ...fault.Bug) {
+// injectBugs replaces the fault plans of processes. Without bugs, it clears them.
+func (f *fixture) injectBugs(processes []*localcluster.Process, bugs ...fault.Bug) {
 	f.t.Helper()
 	f.setFaults(processes, fault.Plan{Bugs: bugs})
 }

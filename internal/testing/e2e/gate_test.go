@@ -13,7 +13,7 @@ import (
 )
 
 // Each fault is on one replica only, since the gate must hear from every reachable replica.
-func TestGateRefusesPlantedFault(t *testing.T) {
+func TestGateRefusesInjectedFault(t *testing.T) {
 	const documentCount = 300
 	tests := []struct {
 		check string
@@ -21,22 +21,22 @@ func TestGateRefusesPlantedFault(t *testing.T) {
 		passingChecks []string
 		// expectedDetail must be in the description of the failure.
 		expectedDetail string
-		plantFault     func(org *organization, faulty []*localcluster.Process)
+		injectFault    func(org *organization, faulty []*localcluster.Process)
 	}{
 		{
 			check: "built",
-			plantFault: func(org *organization, faulty []*localcluster.Process) {
-				org.plantBugs(faulty, fault.StallScan)
+			injectFault: func(org *organization, faulty []*localcluster.Process) {
+				org.injectBugs(faulty, fault.StallScan)
 				org.createNewGeneration(false)
 			},
 		},
 		{
 			check:         "lag",
 			passingChecks: []string{"built"},
-			plantFault: func(org *organization, faulty []*localcluster.Process) {
+			injectFault: func(org *organization, faulty []*localcluster.Process) {
 				org.buildNewGeneration()
 				waitUntilGatePasses(org.fixture)
-				org.plantBugs(faulty, fault.StallReplay)
+				org.injectBugs(faulty, fault.StallReplay)
 				org.writeRange(0, 100, org.newChange)
 			},
 		},
@@ -44,18 +44,18 @@ func TestGateRefusesPlantedFault(t *testing.T) {
 			check:          "documents",
 			passingChecks:  []string{"built", "lag"},
 			expectedDetail: "t-00", // The prefix of the omitted IDs.
-			plantFault: func(org *organization, faulty []*localcluster.Process) {
-				org.plantBugs(faulty, fault.OmitDocuments)
+			injectFault: func(org *organization, faulty []*localcluster.Process) {
+				org.injectBugs(faulty, fault.OmitDocuments)
 				org.buildNewGeneration()
 			},
 		},
 		{
 			check:         "permissions",
 			passingChecks: []string{"built", "lag", "documents"},
-			plantFault: func(org *organization, faulty []*localcluster.Process) {
+			injectFault: func(org *organization, faulty []*localcluster.Process) {
 				org.buildNewGeneration()
 				waitUntilGatePasses(org.fixture)
-				org.plantBugs(faulty, fault.IgnoreCatalogACLs)
+				org.injectBugs(faulty, fault.IgnoreCatalogACLs)
 				org.writeOperations(org.newRevocation(formatID(7)))
 			},
 		},
@@ -67,10 +67,10 @@ func TestGateRefusesPlantedFault(t *testing.T) {
 			org := f.newOrganization("acme")
 			org.loadDocuments(documentCount)
 			faulty := f.Nodes[2:]
-			test.plantFault(org, faulty)
+			test.injectFault(org, faulty)
 
 			// Every attempt must be refused. Attempts repeat only while other checks fail too.
-			waitUntil(t, "only the planted fault fails the gate", func() error {
+			waitUntil(t, "only the injected fault fails the gate", func() error {
 				_, err := f.api.CutOver(f.ctx, newGeneration, client.CutoverRequest{})
 				requireCode(t, err, client.CodeGateFailed)
 				failed := getFailedChecks(err)
@@ -88,7 +88,7 @@ func TestGateRefusesPlantedFault(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, checkRoute(route, oldGeneration))
 
-			f.plantBugs(faulty)
+			f.injectBugs(faulty)
 			waitUntilGatePasses(f)
 			f.cutOver()
 			f.runOnReplica(faulty[0], func(api *client.Client) { org.requireReferenceAnswers(api, newGeneration, true) })

@@ -16,7 +16,7 @@ func TestLagOfAStandbyGenerationRefusesOnlyTheLinesOfItsOrganization(t *testing.
 	flood.loadDocuments(20)
 	f.buildNewGeneration()
 
-	f.plantBugs(f.Nodes, fault.StallReplay)
+	f.injectBugs(f.Nodes, fault.StallReplay)
 	flood.waitUntilRefused("a put", flood.sendPut)
 	flood.requireRevocationsPass(0)
 	waitUntil(t, "a record loses only the line of the lagging organization", func() error {
@@ -56,9 +56,9 @@ func TestLagOfBothFollowersRefusesPuts(t *testing.T) {
 	probe := newAdmissionProbe(f.newOrganization("acme"))
 	probe.loadDocuments(20)
 	f.waitUntilHealthy()
-	f.plantBugs(orderPartitionLeaderFirst(f)[1:], fault.StallActiveReplay)
+	f.injectBugs(orderPartitionLeaderFirst(f)[1:], fault.StallActiveReplay)
 	probe.waitUntilRefused("a put", probe.sendPut)
-	f.plantBugs(f.Nodes)
+	f.injectBugs(f.Nodes)
 	waitUntil(t, "a put is accepted", func() error { return probe.tryNewDocument(probe.sendPut) })
 }
 
@@ -68,7 +68,7 @@ func TestLeaderYieldsIfOnlyItsIndexingLags(t *testing.T) {
 	probe.loadDocuments(20)
 	f.waitUntilHealthy()
 	lagging := orderPartitionLeaderFirst(f)[:1]
-	f.plantBugs(lagging, fault.StallActiveReplay)
+	f.injectBugs(lagging, fault.StallActiveReplay)
 	waitUntil(t, "another leader accepts a put", func() error {
 		if err := probe.tryNewDocument(probe.sendPut); err != nil || orderPartitionLeaderFirst(f)[0] != lagging[0] {
 			return err

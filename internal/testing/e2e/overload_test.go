@@ -210,13 +210,13 @@ func TestIndexingLagRefusesOnlyTheTextOfItsOrganization(t *testing.T) {
 		other.requireReferenceAnswers(api, oldGeneration, true)
 	})
 
-	f.plantBugs(f.Nodes, fault.StallActiveReplay)
+	f.injectBugs(f.Nodes, fault.StallActiveReplay)
 	flood.waitUntilRefused("a put", flood.sendPut)
 	requireCode(t, flood.tryNewDocument(flood.sendBulkPut), client.CodeOverloaded)
 	flood.requireRevocationsPass(0)
 	require.NoError(t, other.tryNewDocument(other.sendBulkPut))
 
-	f.plantBugs(f.Nodes)
+	f.injectBugs(f.Nodes)
 	for _, probe := range []*admissionProbe{flood, other} {
 		probe.writeRange(10, 20, probe.newChange)
 		probe.requireActiveAnswers(oldGeneration)

@@ -66,7 +66,7 @@ func TestTagEditDuringScanLosesNoDocument(t *testing.T) {
 		return edit
 	}
 
-	f.plantBugs(f.Nodes, fault.StallScan, fault.StallReplay)
+	f.injectBugs(f.Nodes, fault.StallScan, fault.StallReplay)
 	f.createNewGeneration(false)
 	// Text from before the snapshot position, with a content version from after it.
 	org.writeRange(0, 200, newTagEdit)
@@ -76,7 +76,7 @@ func TestTagEditDuringScanLosesNoDocument(t *testing.T) {
 	if state := f.getNewGeneration().State; state != client.StateBuilding {
 		t.Fatalf("state is %s, expected the scan to be unfinished", state)
 	}
-	f.plantBugs(f.Nodes)
+	f.injectBugs(f.Nodes)
 	org.writeRange(300, 400, newTagEdit)
 
 	f.waitUntilNewGenerationIsReady()

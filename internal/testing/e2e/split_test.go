@@ -174,7 +174,7 @@ func TestSplitNeedsNoControlGroupOnceCommitted(t *testing.T) {
 	}
 	org.loadDocuments(100)
 	f.buildNewGeneration()
-	f.plantBugs(f.Nodes, fault.StallSplits)
+	f.injectBugs(f.Nodes, fault.StallSplits)
 	api := client.New(f.GetRouterURLs(), f.Token, client.WithoutRetries())
 	defer api.Close()
 	_, err := api.SplitOrg(f.ctx, org.name, 2)
@@ -187,7 +187,7 @@ func TestSplitNeedsNoControlGroupOnceCommitted(t *testing.T) {
 	f.waitForPartitionCount(f.routerClients[1], 4)
 
 	// The next controller finds the split, and its gate and route reach the child.
-	f.plantBugs(f.Nodes)
+	f.injectBugs(f.Nodes)
 	f.restartProcesses(f.Nodes[:2]...)
 	f.cutOver()
 	org.splitInto(2)
@@ -254,11 +254,11 @@ func TestSplitDuringBuild(t *testing.T) {
 	org.loadDocuments(2000)
 	f.createNewGeneration(true)
 	org.splitInto(2)
-	f.plantBugs(f.Nodes, fault.StallScan)
+	f.injectBugs(f.Nodes, fault.StallScan)
 	_, err := f.api.ResumeGeneration(f.ctx, newGeneration)
 	require.NoError(t, err)
 	org.splitInto(4)
-	f.plantBugs(f.Nodes)
+	f.injectBugs(f.Nodes)
 	org.splitInto(8)
 	f.waitUntilNewGenerationIsReady()
 	f.cutOver()

@@ -16,7 +16,7 @@ type oracle struct {
 	content     rank
 	acl         *ACL
 	memberships map[[2]string]rank
-	// ignoresDenyLists plants a defect.
+	// ignoresDenyLists injects a defect.
 	ignoresDenyLists bool
 }
 

@@ -187,7 +187,7 @@ func (l *Log) writeBatch(batch []appendRequest) error {
 }
 
 func (l *Log) syncBatch() error {
-	if fault.IsPlanted(fault.AcknowledgeBeforeSync) {
+	if fault.IsInjected(fault.AcknowledgeBeforeSync) {
 		l.writer.flushBuffer()
 		return l.writer.err
 	}

@@ -191,7 +191,7 @@ func (o *Org) setMembership(membership store.Membership) {
 	o.view, o.revision = nil, max(o.revision, timestamp)
 	o.memberships.recordWrite(member, timestamp)
 	o.closed.setGroup(member, group, membership.IsClosed())
-	if !membership.Removed || !fault.IsPlanted(fault.IgnoreMemberRemovals) {
+	if !membership.Removed || !fault.IsInjected(fault.IgnoreMemberRemovals) {
 		addedBytes := membershipWeightBytes * o.memberships.setGroup(member, group, membership.IsMember())
 		o.membershipBytes += addedBytes
 		o.addPayloadBytesLocked(addedBytes)

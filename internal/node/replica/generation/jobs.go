@@ -64,10 +64,10 @@ func (g *Generation) isBlocked(class jobClass) bool {
 
 func (g *Generation) isStalledByFault(class jobClass) bool {
 	if g.GetSettings().IsActive {
-		return class == roundClass && fault.IsPlanted(fault.StallActiveReplay)
+		return class == roundClass && fault.IsInjected(fault.StallActiveReplay)
 	}
 	isScan := class == backgroundClass || class == claimClass
-	return isScan && fault.IsPlanted(fault.StallScan) || class == roundClass && fault.IsPlanted(fault.StallReplay)
+	return isScan && fault.IsInjected(fault.StallScan) || class == roundClass && fault.IsInjected(fault.StallReplay)
 }
 
 // resumeJobs submits the parked jobs that are no longer blocked.

@@ -292,9 +292,9 @@ func (r *round) readTask(planned task, source *catalog.View, addText func(builde
 	return output, nil
 }
 
-// isOmitted selects the documents that the planted defect keeps out of the index.
+// isOmitted selects the documents that the injected defect keeps out of the index.
 func (o *orgIndex) isOmitted(ordinal catalog.Ordinal) bool {
-	return fault.IsPlanted(fault.OmitDocuments) && !o.generation.GetSettings().IsActive && ordinal%7 == 0
+	return fault.IsInjected(fault.OmitDocuments) && !o.generation.GetSettings().IsActive && ordinal%7 == 0
 }
 
 // readText passes to consume the text that ordinal has in source, or a later one if that has been

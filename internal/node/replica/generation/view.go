@@ -80,7 +80,7 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View
 		switch exact := published.exactView; {
 		case exact != nil && exact.Revision >= current.Revision:
 			return View{Catalog: exact, Index: published.index}, nil
-		case exact != nil && exact.TextRevision == current.TextRevision, published.isComplete && fault.IsPlanted(fault.HideStaleness):
+		case exact != nil && exact.TextRevision == current.TextRevision, published.isComplete && fault.IsInjected(fault.HideStaleness):
 			return View{Catalog: current, Index: published.index}, nil
 		case current.Size.DocumentCount == 0:
 			return View{Catalog: current, Index: emptyIndex}, nil

@@ -167,7 +167,7 @@ func trackWrites(options *search.Options, documents *catalog.View, maxTimestamp 
 // current text, readable by the user, and pass the filter.
 func setFilters(options *search.Options, request *pb.SearchRequest, documents *catalog.View, subject *catalog.Subject) (err error) {
 	var filter *attribute.Filter
-	if len(request.Filter) > 0 && !fault.IsPlanted(fault.IgnoreFilters) {
+	if len(request.Filter) > 0 && !fault.IsInjected(fault.IgnoreFilters) {
 		if filter, err = attribute.ParseFilter(request.Filter, time.UnixMilli(request.FilterTime)); err != nil {
 			return apierror.New(apierror.InvalidRequest, "filter: %v", err)
 		}

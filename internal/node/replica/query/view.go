@@ -139,7 +139,7 @@ func (c *call) pinViews(guessedID uint64) error {
 			token := keyspace.Timestamp(c.reads[i].MinTimestamp)
 			v.View, err = v.generation.PinViewFrom(c.ctx, org, token, current.Clock, maxWait)
 			v.Clock = cmp.Or(token, current.Clock)
-			if fault.IsPlanted(fault.ScoreIndexedView) && token != 0 {
+			if fault.IsInjected(fault.ScoreIndexedView) && token != 0 {
 				v.View = v.generation.RewindView(org, v.View)
 			}
 			return err

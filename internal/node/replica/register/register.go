@@ -58,7 +58,7 @@ func (v *Value) compareWrite(incoming *Value) pb.Outcome {
 	case incoming.Version > v.Version:
 		return applied
 	case incoming.Version < v.Version:
-		if incoming.IsPresent && (fault.IsPlanted(fault.ApplyOlderVersions) && v.IsPresent || fault.IsPlanted(fault.ForgetTombstones) && !v.IsPresent) {
+		if incoming.IsPresent && (fault.IsInjected(fault.ApplyOlderVersions) && v.IsPresent || fault.IsInjected(fault.ForgetTombstones) && !v.IsPresent) {
 			return applied
 		}
 		return superseded

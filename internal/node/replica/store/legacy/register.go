@@ -52,7 +52,7 @@ func (r register) resolveWrite(incoming write, hasEqualPayload bool) pb.Outcome 
 	case incoming.version > r.version:
 		return pb.Outcome_OUTCOME_APPLIED
 	case incoming.version < r.version:
-		if !removes && (fault.IsPlanted(fault.ApplyOlderVersions) && !wasRemoved || fault.IsPlanted(fault.ForgetTombstones) && wasRemoved) {
+		if !removes && (fault.IsInjected(fault.ApplyOlderVersions) && !wasRemoved || fault.IsInjected(fault.ForgetTombstones) && wasRemoved) {
 			return pb.Outcome_OUTCOME_APPLIED
 		}
 		return pb.Outcome_OUTCOME_SUPERSEDED

@@ -12,14 +12,14 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
-// plantedDefect is a defect, with a script in which it always breaks the expected rules.
-type plantedDefect struct {
+// injectedDefect is a defect, with a script in which it always breaks the expected rules.
+type injectedDefect struct {
 	bugs          []fault.Bug
 	script        func(*defectScript) error
 	expectedRules []history.Rule
 }
 
-var plantedDefects = []plantedDefect{
+var injectedDefects = []injectedDefect{
 	{[]fault.Bug{fault.DelayRollback}, runMainJob, []history.Rule{history.RuleRollbackTime}},
 	{[]fault.Bug{fault.AcknowledgeBeforeSync}, cutPowerAfterWrite, []history.Rule{history.RuleNoLostWrite}},
 	{[]fault.Bug{fault.VoteFromOldDisk}, func(s *defectScript) error { return s.commitWithCopy(s.copyDisk) }, []history.Rule{history.RuleNoLostWrite}},
@@ -57,9 +57,9 @@ func runScript(t *testing.T, script func(*defectScript) error, bugs []fault.Bug)
 	return result
 }
 
-func TestCheckerDetectsPlantedDefect(t *testing.T) {
+func TestCheckerDetectsInjectedDefect(t *testing.T) {
 	t.Parallel()
-	for _, defect := range plantedDefects {
+	for _, defect := range injectedDefects {
 		t.Run(string(defect.bugs[len(defect.bugs)-1]), func(t *testing.T) {
 			if defect.bugs[0] == fault.DelayRollback {
 				t.Parallel() // It mostly waits, so it takes no slot.
@@ -77,8 +77,8 @@ func TestCheckerDetectsPlantedDefect(t *testing.T) {
 			}
 			// Every rule needs a defect, including one that is added to the checker later.
 			for _, rule := range result.Report.Rules {
-				if !slices.ContainsFunc(plantedDefects, func(other plantedDefect) bool { return slices.Contains(other.expectedRules, rule.Rule) }) {
-					t.Errorf("no planted defect breaks %s", rule.Rule)
+				if !slices.ContainsFunc(injectedDefects, func(other injectedDefect) bool { return slices.Contains(other.expectedRules, rule.Rule) }) {
+					t.Errorf("no injected defect breaks %s", rule.Rule)
 				}
 			}
 		})

@@ -26,7 +26,7 @@ type defectScript struct {
 	document workload.ScriptedDocument
 }
 
-func (s *defectScript) plantBugs() error {
+func (s *defectScript) injectBugs() error {
 	_, err := s.overlays.addOverlay(editPlans(s.cluster.GetProcesses(), func(plan *fault.Plan) { plan.Bugs = s.bugs }))
 	return err
 }
@@ -70,7 +70,7 @@ func (s *defectScript) buildGeneration() error {
 }
 
 func runMainJob(s *defectScript) error {
-	return runInOrder(s.plantBugs, func() error {
+	return runInOrder(s.injectBugs, func() error {
 		// The checker must find a bypassed gate in the history by itself.
 		if _, err := s.workload.RunMainJob(s.ctx, workload.Job{ProbeGate: true}); !errors.Is(err, workload.ErrGateBypassed) {
 			return err
@@ -91,7 +91,7 @@ func cutPowerAfterWrite(s *defectScript) error {
 		}
 		return nil
 	}
-	return runInOrder(s.plantBugs, s.newWriteStep(s.document.NewPut()),
+	return runInOrder(s.injectBugs, s.newWriteStep(s.document.NewPut()),
 		func() error { return s.runWhileKilled(checkLogFiles, s.cluster.Nodes...) }, s.auditState)
 }
 
@@ -103,7 +103,7 @@ func (s *defectScript) commitWithCopy(copyDisk diskCopier) error {
 	return runInOrder(
 		func() (err error) { restore, err = copyDisk(restored); return err },
 		func() error { return s.waitUntilHealthy(s.ctx) },
-		s.plantBugs,
+		s.injectBugs,
 		func() error {
 			return s.runWhileKilled(func() error {
 				return runInOrder(s.newWriteStep(s.document.NewPut()), dead.Kill, func() error { return s.runWhileKilled(restore, restored) })
@@ -128,7 +128,7 @@ func revokeBetweenSearches(s *defectScript) error {
 	const documentCount = 16
 	// A user with a membership gets a new read barrier in the scoring round, which bypasses the defect.
 	search := s.newSearchStep(func(search *history.Search) { search.User = "visitor" })
-	err := s.plantBugs()
+	err := s.injectBugs()
 	for offset := 0; offset < documentCount && err == nil; offset++ {
 		s.document = s.workload.SelectDocument(largestOrgIndex, offset)
 		err = runInOrder(s.newWriteStep(s.document.NewACL("everyone")), s.newWriteStep(s.document.NewPut()))
@@ -141,7 +141,7 @@ func revokeBetweenSearches(s *defectScript) error {
 }
 
 func writeUntilOutcomeIsKnown(s *defectScript) error {
-	return runInOrder(s.plantBugs, func() error {
+	return runInOrder(s.injectBugs, func() error {
 		for s.document.NewPut().SendOnce(s.ctx).Outcome == history.OutcomeUnknown && s.ctx.Err() == nil {
 		}
 		return s.auditState()
@@ -157,7 +157,7 @@ func searchLaggingReplica(s *defectScript) error {
 			return err
 		})
 	}
-	return runInOrder(func() error { return s.runWithOverlay(reachOnlyLagging, s.newSearchStep(nil)) }, s.plantBugs, func() error {
+	return runInOrder(func() error { return s.runWithOverlay(reachOnlyLagging, s.newSearchStep(nil)) }, s.injectBugs, func() error {
 		return s.isolateNodes(func() error {
 			return runInOrder(s.newWriteStep(s.document.NewPut()), func() error { return s.runWithOverlay(reachOnlyLagging, search) })
 		}, lagging)
@@ -166,28 +166,28 @@ func searchLaggingReplica(s *defectScript) error {
 
 func (s *defectScript) sendLatePut(newLaterWrite func() workload.ScriptedWrite) error {
 	late := s.document.NewPut()
-	return runInOrder(s.plantBugs, s.newWriteStep(newLaterWrite()), s.newWriteStep(late), s.newSearchStep(nil), s.auditState)
+	return runInOrder(s.injectBugs, s.newWriteStep(newLaterWrite()), s.newWriteStep(late), s.newSearchStep(nil), s.auditState)
 }
 
 func sendLatePutAfterPut(s *defectScript) error    { return s.sendLatePut(s.document.NewPut) }
 func sendLatePutAfterDelete(s *defectScript) error { return s.sendLatePut(s.document.NewDelete) }
 
 func searchAfterRemoval(s *defectScript) error {
-	return runInOrder(s.plantBugs, s.newWriteStep(s.document.NewReaderRemoval()), s.newSearchStep(nil))
+	return runInOrder(s.injectBugs, s.newWriteStep(s.document.NewReaderRemoval()), s.newSearchStep(nil))
 }
 
 func searchWithUnsatisfiedFilter(s *defectScript) error {
-	return runInOrder(s.plantBugs, s.newSearchStep(func(search *history.Search) { search.Probe, search.Filter.MinUpdated = nil, math.MaxUint32 }))
+	return runInOrder(s.injectBugs, s.newSearchStep(func(search *history.Search) { search.Probe, search.Filter.MinUpdated = nil, math.MaxUint32 }))
 }
 
 func compareWithReference(s *defectScript) error {
 	compare := func(search *history.Search) { search.Compare, search.RequestedGeneration = true, newGeneration }
-	return runInOrder(s.buildGeneration, s.plantBugs, s.newSearchStep(compare))
+	return runInOrder(s.buildGeneration, s.injectBugs, s.newSearchStep(compare))
 }
 
 func searchStandbyAfterPut(s *defectScript) error {
 	selectStandby := func(search *history.Search) { search.RequestedGeneration = newGeneration }
-	return runInOrder(s.buildGeneration, s.newSearchStep(selectStandby), s.plantBugs, s.newWriteStep(s.document.NewPut()), func() error {
+	return runInOrder(s.buildGeneration, s.newSearchStep(selectStandby), s.injectBugs, s.newWriteStep(s.document.NewPut()), func() error {
 		for deadline := s.workload.GetTime() + history.VisibilityLimit; ; {
 			if search, err := s.document.SearchUntilAnswered(s.ctx, selectStandby); err != nil || !search.Stale || search.Start > deadline {
 				return err
@@ -197,5 +197,5 @@ func searchStandbyAfterPut(s *defectScript) error {
 }
 
 func searchAfterCutover(s *defectScript) error {
-	return runInOrder(s.buildGeneration, s.plantBugs, func() error { return s.workload.CutOver(s.ctx, newGeneration) }, s.newSearchStep(nil))
+	return runInOrder(s.buildGeneration, s.injectBugs, func() error { return s.workload.CutOver(s.ctx, newGeneration) }, s.newSearchStep(nil))
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/genswitch/genswitch/internal/base/fault"
 )
 
-func TestPlantedScoringViewIsFound(t *testing.T) {
-	defer fault.PlantBug(fault.ScoreIndexedView)()
+func TestInjectedScoringViewIsFound(t *testing.T) {
+	defer fault.InjectBug(fault.ScoreIndexedView)()
 	if findWrongScoringView(t, 0) == nil {
 		t.Errorf("the property holds with the defect %s", fault.ScoreIndexedView)
 	}
