@@ -176,7 +176,7 @@ func (r *registerState) addRepairs(repairs repairSet, change knownWrite, maxFeed
 		}
 	}
 	isVoid := func(known knownWrite) bool {
-		isReplayed := known.isReplayed && known.feedTimestamp <= maxFeedTimestamp || isReplayedMistake(known, added, change.version)
+		isReplayed := known.isReplayed && known.feedTimestamp <= maxFeedTimestamp || isReplayOfInvalidatedWrite(known, added, change.version)
 		// A feed has a lower mistake only before the stuck write.
 		isEarlierMistake := known.isReplayed && known.feedTimestamp < stuckFeedTimestamp && added.isNearStuckVersion(known.version, 0)
 		if !added.containsVersion(known.version) && !isEarlierMistake || feedTimestamp != 0 && !isReplayed {

@@ -26,9 +26,9 @@ func getMinImplausibleVersion(correctVersion int64) int64 {
 	return max(minTimestampVersion, correctVersion*minUnitRatio)
 }
 
-// isReplayedMistake decides whether a write of unknown origin in the intervals of repairs counts as replayed. version is
+// isReplayOfInvalidatedWrite decides whether a write of unknown origin in the intervals of repairs counts as replayed. version is
 // that of the change that carries them.
-func isReplayedMistake(known knownWrite, repairs repairSet, version int64) bool {
+func isReplayOfInvalidatedWrite(known knownWrite, repairs repairSet, version int64) bool {
 	return known.hasUnknownOrigin && (repairs.hasStuckVersion(known.version) || !known.isRemoval && isImplausibleVersion(known.version, version))
 }
 
