@@ -1746,7 +1746,7 @@ type InspectNodeResponse struct {
 	Replicas           []*RaftReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The partitions that are loaded, by ID. They are at least as recent as replicas.
 	Partitions map[uint32]*InspectedPartition `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The groups of which the node has a removed or uninitialized replica, and therefore creates no fork.
+	// The groups of which the node has a removed or uninitialized replica, and therefore creates none at a split.
 	InactiveGroupIds []uint32 `protobuf:"varint,6,rep,packed,name=inactive_group_ids,json=inactiveGroupIds,proto3" json:"inactive_group_ids,omitempty"`
 	// See GroupInfo.
 	HasLostMaps bool `protobuf:"varint,7,opt,name=has_lost_maps,json=hasLostMaps,proto3" json:"has_lost_maps,omitempty"`

@@ -59,10 +59,10 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 	}
 	var tasks errgroup.Group
 	tasks.Go(r.registry.store.Sync)
-	var forked *state
+	var childState *state
 	if child != nil {
 		defer child.applyMutex.Unlock()
-		forked, err = child.forkState(previous, &tasks)
+		childState, err = child.inheritState(previous, &tasks)
 	}
 
 	next := *previous
@@ -78,9 +78,9 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 	err = errors.Join(err, tasks.Wait())
 	next.splitTime = time.Now()
 	r.state.Store(&next)
-	if forked != nil {
-		forked.splitTime = next.splitTime
-		child.state.Store(forked)
+	if childState != nil {
+		childState.splitTime = next.splitTime
+		child.state.Store(childState)
 	}
 	if err != nil {
 		return nil, err
@@ -114,32 +114,32 @@ func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Spl
 	return child, nil
 }
 
-// forkState builds a child's state from its parent's memory. It is complete when tasks have ended,
+// inheritState builds a child's state from its parent's memory. It is complete when tasks have ended,
 // and the parent may change before that.
-func (r *replica) forkState(parent *state, tasks *errgroup.Group) (*state, error) {
+func (r *replica) inheritState(parent *state, tasks *errgroup.Group) (*state, error) {
 	// Links can remain from an attempt that a crash interrupted.
 	if err := r.registry.indexer.DeleteFiles(r.id, func(generation.Key) bool { return true }); err != nil {
 		return nil, err
 	}
 	keys := keyspace.DecodeRange(r.stored.Range)
-	forked := &state{
+	childState := &state{
 		keys: keys, clock: keyspace.Timestamp(r.stored.Clock), configuration: parent.configuration,
 		catalog: parent.catalog.CopySuffix(keys.First), catalogNumber: lastCatalogNumber.Add(1),
 		generations: map[generation.ID]*generation.Generation{}, loadTimestamp: keyspace.Timestamp(r.stored.Clock),
 		closedScopes: parent.closedScopes,
 	}
 	for id, g := range parent.generations {
-		child, attach, err := g.Fork(r.id, r, forked.catalog, forked.clock)
+		child, attach, err := g.OpenChild(r.id, r, childState.catalog, childState.clock)
 		if err != nil {
-			return forked, err
+			return childState, err
 		}
-		forked.generations[id] = child
+		childState.generations[id] = child
 		tasks.Go(func() error {
 			attach()
 			return nil
 		})
 	}
-	return forked, nil
+	return childState, nil
 }
 
 // hasSplitSince reports whether the catalog may lack a part of the range of an earlier state.

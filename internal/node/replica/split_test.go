@@ -111,11 +111,11 @@ func (n splitNode) encodeSnapshot(r *replica) []byte {
 	return stream.Bytes()
 }
 
-func (n splitNode) requireFork(parent *replica, expectsState bool) {
+func (n splitNode) requirePendingSplit(parent *replica, expectsState bool) {
 	n.Helper()
-	forks, err := parent.TakeSplits()
-	if require.NoError(n, err); len(forks) != 1 || forks[0].ID != splitChildID || forks[0].HasState != expectsState {
-		n.Fatalf("the forks are %+v, expected group %d with HasState=%t", forks, splitChildID, expectsState)
+	splits, err := parent.TakeSplits()
+	if require.NoError(n, err); len(splits) != 1 || splits[0].ID != splitChildID || splits[0].HasState != expectsState {
+		n.Fatalf("the splits are %+v, expected group %d with HasState=%t", splits, splitChildID, expectsState)
 	}
 }
 
@@ -154,7 +154,7 @@ func TestChildSurvivesCrashBeforeItsGroupExists(t *testing.T) {
 
 	n = openSplitNode(t, directory)
 	parent = n.openReplica(splitParentID)
-	n.requireFork(parent, true)
+	n.requirePendingSplit(parent, true)
 	child := n.openReplica(splitChildID)
 	if count := n.countIndexedDocuments(parent) + n.countIndexedDocuments(child); count != 100 {
 		t.Fatalf("the partitions have %d documents, expected 100", count)
@@ -162,7 +162,7 @@ func TestChildSurvivesCrashBeforeItsGroupExists(t *testing.T) {
 	require.NoError(t, cmp.Or(child.Destroy(), n.Close()))
 
 	n = openSplitNode(t, directory)
-	n.requireFork(n.openReplica(splitParentID), false)
+	n.requirePendingSplit(n.openReplica(splitParentID), false)
 }
 
 func TestChildSnapshotWaitsForLocalParent(t *testing.T) {
@@ -188,7 +188,7 @@ func TestChildSnapshotWaitsForLocalParent(t *testing.T) {
 
 	// The parent leaves the existing child alone, and deletes its own copy of the range.
 	n.splitParent(parent)
-	n.requireFork(parent, false)
+	n.requirePendingSplit(parent, false)
 	require.NoError(t, cmp.Or(child.ReserveSnapshot(bytes.NewReader(childSnapshot)), child.Restore(2, bytes.NewReader(childSnapshot))))
 	expectedCount := n.countIndexedDocuments(child)
 	if count := n.countIndexedDocuments(parent) + expectedCount; count != 100 {
@@ -222,7 +222,7 @@ func TestSplitThatDeletesChildRangeDuringIndexingIsNoCorruption(t *testing.T) {
 	n.applyRecord(parent, record)
 	setPaused(false)
 	n.splitParent(parent)
-	n.requireFork(parent, false)
+	n.requirePendingSplit(parent, false)
 }
 
 func TestReadThatOverlapsSplitRunsAgain(t *testing.T) {

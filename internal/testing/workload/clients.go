@@ -24,7 +24,7 @@ func (r *trafficRun) startEditClients(ctx context.Context) {
 	takeEvent := func() (*event, *rand.Rand) {
 		eventMutex.Lock()
 		defer eventMutex.Unlock()
-		return r.edits.takeEvent(r.recorder.GetTime()), forkRandom(r.events.random)
+		return r.edits.takeEvent(r.recorder.GetTime()), deriveRandom(r.events.random)
 	}
 	for range r.traffic.EditClientCount {
 		r.tasks.Go(func() {

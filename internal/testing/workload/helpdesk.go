@@ -25,7 +25,7 @@ const (
 func (r *trafficRun) scheduleHelpdeskQueries(ctx context.Context) {
 	random := rand.New(rand.NewPCG(^r.events.seed, uint64(r.events.ownOrgs[0].Index)))
 	for range ScheduleArrivals(ctx, r.traffic.HelpdeskQueriesPerSecond, random) {
-		queryRandom := forkRandom(random)
+		queryRandom := deriveRandom(random)
 		r.startTask(r.probeSlots, func() { r.runHelpdeskQuery(queryRandom) })
 	}
 }

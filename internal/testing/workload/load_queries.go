@@ -41,14 +41,14 @@ func (s *loadedSample) drawDocument(random *rand.Rand) (document history.Documen
 // acknowledged document, which a fresh answer must hold.
 func (w *Workload) startLoadQueries(ctx context.Context, queriesPerSecond float64, loaded *loadedSample) (stop func()) {
 	r := &trafficRun{Workload: w, requestCtx: ctx, querySlots: make(chan struct{}, defaultMaxInFlight), probeSlots: make(chan struct{}, defaultMaxInFlight)}
-	random := forkRandom(w.events.random)
+	random := deriveRandom(w.events.random)
 	arrivalCtx, stopArrivals := context.WithCancel(ctx)
 	r.tasks.Go(func() {
 		start := w.recorder.GetTime()
 		for offset := range ScheduleArrivals(arrivalCtx, queriesPerSecond, random) {
 			if document, isFound := loaded.drawDocument(random); isFound {
 				org := w.events.findOrg(document)
-				r.startQuery(forkRandom(random), org, start+offset)
+				r.startQuery(deriveRandom(random), org, start+offset)
 				r.startTask(r.probeSlots, func() {
 					w.runProbe(ctx, newProbe(org, document, history.AnyRevision, history.GetAdminName(0), "", w.chooseRouter()))
 				})

@@ -121,13 +121,13 @@ func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 	r.edits = writeStream{slots: newSlots(), drawEvent: func() (event, *event) { return w.events.drawEdit(r.drawEditedOrg()) }}
 	r.permissions = writeStream{slots: newSlots(), drawEvent: func() (event, *event) { return w.events.drawPermissionChange(w.events.drawOrg()) }}
 
-	suspensionRandom := forkRandom(w.events.random)
+	suspensionRandom := deriveRandom(w.events.random)
 	r.tasks.Go(func() { r.suspendOrgEdits(arrivalCtx, suspensionRandom) })
 	if traffic.HelpdeskQueriesPerSecond > 0 {
 		r.tasks.Go(func() { r.scheduleHelpdeskQueries(arrivalCtx) })
 	}
 	for range traffic.QueryClientCount {
-		random := forkRandom(w.events.random)
+		random := deriveRandom(w.events.random)
 		r.tasks.Go(func() { r.runQueryClient(arrivalCtx, random) })
 	}
 	if traffic.EditClientCount > 0 {
@@ -153,11 +153,11 @@ func (r *trafficRun) scheduleArrivals(ctx context.Context) {
 		scheduled := start + offset
 		switch draw := random.Float64() * rate; {
 		case draw < traffic.QueriesPerSecond:
-			r.startQuery(forkRandom(random), r.events.drawOrg(), scheduled)
+			r.startQuery(deriveRandom(random), r.events.drawOrg(), scheduled)
 		case draw < traffic.QueriesPerSecond+traffic.EditsPerSecond:
-			r.startWrite(forkRandom(random), &r.edits, scheduled)
+			r.startWrite(deriveRandom(random), &r.edits, scheduled)
 		default:
-			r.startWrite(forkRandom(random), &r.permissions, scheduled)
+			r.startWrite(deriveRandom(random), &r.permissions, scheduled)
 		}
 	}
 }
@@ -237,7 +237,7 @@ func (r *trafficRun) runWrite(random *rand.Rand, stream *writeStream, e *event, 
 		return write.Outcome
 	}
 	for _, generation := range r.generations.listTargets() {
-		probeRandom := forkRandom(random)
+		probeRandom := deriveRandom(random)
 		r.startTask(r.probeSlots, func() { r.probeAfterWrite(r.requestCtx, probeRandom, e, write, generation) })
 	}
 	return write.Outcome

@@ -280,8 +280,8 @@ func (w *Workload) closeHistory() error {
 	return w.recorder.Close()
 }
 
-// forkRandom returns an independent generator for another goroutine.
-func forkRandom(random *rand.Rand) *rand.Rand {
+// deriveRandom returns an independent generator for another goroutine.
+func deriveRandom(random *rand.Rand) *rand.Rand {
 	return rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
 }
 

@@ -33,8 +33,8 @@ func (m *membershipTable) takeSnapshot() membershipView {
 	return membershipView{m.roots.takeSnapshot(), m.descendants.takeSnapshot()}
 }
 
-func (m *membershipTable) fork() membershipTable {
-	return membershipTable{m.roots.fork(), m.descendants.fork()}
+func (m *membershipTable) clone() membershipTable {
+	return membershipTable{m.roots.clone(), m.descendants.clone()}
 }
 
 func (m *membershipTable) recordWrite(member principalID, timestamp keyspace.Timestamp) {

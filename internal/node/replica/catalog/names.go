@@ -30,8 +30,8 @@ func (p *principalNames) takeSnapshot() nameView {
 	return nameView{p.names.takeSnapshot(), p.buckets.takeSnapshot()}
 }
 
-func (p *principalNames) fork() principalNames {
-	return principalNames{p.names.fork(), p.buckets.fork(), slices.Clone(p.referenceCounts), slices.Clone(p.freeIDs)}
+func (p *principalNames) clone() principalNames {
+	return principalNames{p.names.clone(), p.buckets.clone(), slices.Clone(p.referenceCounts), slices.Clone(p.freeIDs)}
 }
 
 func (v *nameView) getName(id principalID) []byte {

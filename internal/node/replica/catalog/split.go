@@ -55,12 +55,12 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 	copied.firstHash, copied.isErased = firstHash, o.isErased
 	copied.revision, copied.textRevision, copied.aclRevision = view.Revision, view.TextRevision, view.ACLRevision
 	// With equal principal IDs and dictionary entries, payloads are shared or copied as they are.
-	copied.principals = o.principals.fork()
+	copied.principals = o.principals.clone()
 	if firstHash == 0 {
-		copied.documents, copied.freeOrdinals, copied.size = o.documents.fork(), slices.Clone(o.freeOrdinals), o.size
+		copied.documents, copied.freeOrdinals, copied.size = o.documents.clone(), slices.Clone(o.freeOrdinals), o.size
 		copied.ordinals = hashIndex{slices.Clone(o.ordinals.buckets), slices.Clone(o.ordinals.next)}
-		copied.memberships = o.memberships.fork()
-		copied.closed, copied.awaiting = closedMemberships{o.closed.table.fork(), o.closed.count}, awaitingSet{ordinals: *o.awaiting.ordinals.Clone()}
+		copied.memberships = o.memberships.clone()
+		copied.closed, copied.awaiting = closedMemberships{o.closed.table.clone(), o.closed.count}, awaitingSet{ordinals: *o.awaiting.ordinals.Clone()}
 		copied.membershipBytes = o.membershipBytes
 		copied.groupCounts, copied.groupFilter = maps.Clone(o.groupCounts), *o.groupFilter.Clone()
 		copied.addPayloadBytesLocked(o.payloadBytes)

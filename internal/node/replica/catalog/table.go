@@ -21,7 +21,7 @@ type table[T any] struct {
 	// A node whose epoch differs from this one is shared with a snapshot.
 	epoch     uint64
 	rootEpoch uint64
-	// The table that this one was forked from may append to the payloads of a page whose epoch is below firstEpoch.
+	// The table that this one was cloned from may append to the payloads of a page whose epoch is below firstEpoch.
 	firstEpoch uint64
 }
 
@@ -78,8 +78,8 @@ func (t *table[T]) takeSnapshot() tableView[T] {
 	return t.tableView
 }
 
-// fork returns an independent copy, in constant time.
-func (t *table[T]) fork() table[T] {
+// clone returns an independent copy, in constant time.
+func (t *table[T]) clone() table[T] {
 	view := t.takeSnapshot()
 	return table[T]{tableView: view, epoch: t.epoch, firstEpoch: t.epoch}
 }

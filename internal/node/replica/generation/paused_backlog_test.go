@@ -76,7 +76,7 @@ func TestRestartKeepsLagOfPausedGenerationWhoseOldestChangeIsNotStored(t *testin
 func (f *fixture) splitGeneration(first keyspace.Key) *Generation {
 	f.writer.State.Clock++
 	clock := keyspace.Timestamp(f.writer.State.Clock)
-	child, attach, err := f.generation.Fork(storetest.Partition+1, f.peers, f.catalog.CopySuffix(first), clock)
+	child, attach, err := f.generation.OpenChild(storetest.Partition+1, f.peers, f.catalog.CopySuffix(first), clock)
 	require.NoError(f, err)
 	f.Cleanup(child.Close)
 	attach()

@@ -13,12 +13,12 @@ import (
 // maxLinkAttempts bounds how often a split starts over because a file was rewritten meanwhile.
 const maxLinkAttempts = 3
 
-// Fork opens the generation for a new partition whose catalog, documents, is a copy of a part of
+// OpenChild opens the generation for a new partition whose catalog, documents, is a copy of a part of
 // g's. No text is analyzed again: it shares g's heap segments and hard links to g's files, in which
 // the other documents are dead. Neither catalog may change during the call.
 //
 // The child is usable once attach has returned. Only documents must not change until then.
-func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp,
+func (g *Generation) OpenChild(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp,
 ) (child *Generation, attach func(), err error) {
 	child, err = g.indexer.newGeneration(partition, peers, documents, clock, g.GetSettings())
 	if err != nil {
@@ -41,7 +41,7 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 	return child, func() { child.attachInherited(heapSegments, isServing) }, nil
 }
 
-// attachInherited attaches a fork's segments and starts indexing.
+// attachInherited attaches a child's segments and starts indexing.
 func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool) {
 	for _, owned := range heapSegments {
 		g.scan.done.Add(owned.orgIndex.attachSegment(owned.segment, nil))
