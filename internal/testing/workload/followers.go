@@ -48,7 +48,7 @@ func (w *Workload) connectFollowers(ctx context.Context, config Config) error {
 		if err != nil {
 			return fmt.Errorf("connect to the generator at %s: %w", address, err)
 		}
-		_, err = io.WriteString(connection, buildGreeting(config.Token))
+		_, err = io.WriteString(connection, buildHandshakeMessage(config.Token))
 		f := &follower{address: address, client: rpc.NewClient(connection)}
 		w.followers.members = append(w.followers.members, f)
 		assignment := Assignment{config.RouterURLs, config.Corpus, config.Seed, Shard{index + 1, len(config.GeneratorAddresses) + 1}, config.ExplainsTail}

@@ -17,13 +17,13 @@ import (
 )
 
 const (
-	serviceName     = "Generator"
-	greetingTimeout = 5 * time.Second
+	serviceName      = "Generator"
+	handshakeTimeout = 5 * time.Second
 )
 
-// buildGreeting returns the first bytes of a connection, which name the protocol's version and show
+// buildHandshakeMessage returns the first bytes of a connection, which name the protocol's version and show
 // that the caller has the cluster's token.
-func buildGreeting(token string) string {
+func buildHandshakeMessage(token string) string {
 	return fmt.Sprintf("genswitch-generator 1 %x\n", sha256.Sum256([]byte(token)))
 }
 
@@ -65,16 +65,16 @@ func ServeGenerator(ctx context.Context, listener net.Listener, config Generator
 func acceptLeader(ctx context.Context, listener net.Listener, config GeneratorConfig) (net.Conn, error) {
 	defer func() { _ = listener.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	expected := []byte(buildGreeting(config.Token))
+	expected := []byte(buildHandshakeMessage(config.Token))
 	for {
 		connection, err := listener.Accept()
 		if err != nil {
 			return nil, errors.Join(ctx.Err(), err)
 		}
-		greeting := make([]byte, len(expected))
-		deadlineErr := connection.SetReadDeadline(time.Now().Add(greetingTimeout))
-		_, err = io.ReadFull(connection, greeting)
-		if errors.Join(deadlineErr, err, connection.SetReadDeadline(time.Time{})) == nil && subtle.ConstantTimeCompare(greeting, expected) == 1 {
+		handshakeMessage := make([]byte, len(expected))
+		deadlineErr := connection.SetReadDeadline(time.Now().Add(handshakeTimeout))
+		_, err = io.ReadFull(connection, handshakeMessage)
+		if errors.Join(deadlineErr, err, connection.SetReadDeadline(time.Time{})) == nil && subtle.ConstantTimeCompare(handshakeMessage, expected) == 1 {
 			return connection, nil
 		}
 		config.Logger.Warn("refused a connection with another token or version", "address", connection.RemoteAddr())

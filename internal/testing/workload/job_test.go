@@ -43,7 +43,7 @@ func startGenerator(t *testing.T, token string) (address, historyPath string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, writeErr := io.WriteString(connection, buildGreeting("other"))
+	_, writeErr := io.WriteString(connection, buildHandshakeMessage("other"))
 	if reply, err := io.ReadAll(connection); len(reply) > 0 || errors.Join(writeErr, err, connection.Close()) != nil {
 		t.Errorf("a caller with another token got %q, errors %v and %v", reply, writeErr, err)
 	}
