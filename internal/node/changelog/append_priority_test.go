@@ -8,23 +8,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The group stays locked from the proposal to the check, so no later append can open the lane.
-func TestNewLargeEntryAvoidsControlLane(t *testing.T) {
+// The group stays locked from the proposal to the check, so no later append can open the link.
+func TestNewLargeEntryAvoidsHighPriorityLink(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 		leaderIndex := c.waitForLeader(1)
 		group, _ := c.findReplica(leaderIndex, 1)
 		messenger, follower := c.getHost(leaderIndex).messenger, c.nodes[(leaderIndex+1)%3].id
 		var err error
-		var hasAppendLane bool
+		var hasLowPriorityLink bool
 		group.update(func() {
 			_, err = group.proposals.appendProposal(encodeValue(0, largeAppendBytes), ClassEdit)
 			group.processReady()
 			messenger.mutex.Lock()
 			defer messenger.mutex.Unlock()
-			hasAppendLane = messenger.links[linkKey{follower, lowPriority}] != nil
+			hasLowPriorityLink = messenger.links[linkKey{follower, lowPriority}] != nil
 		})
 		require.NoError(t, err)
-		require.True(t, hasAppendLane)
+		require.True(t, hasLowPriorityLink)
 	})
 }
 

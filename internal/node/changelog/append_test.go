@@ -11,9 +11,9 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-func TestSmallAppendsShareControlLaneAndReachIdleFollowers(t *testing.T) {
+func TestSmallAppendsShareHighPriorityLinkAndReachIdleFollowers(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
-		hasAppendLane := func() bool {
+		hasLowPriorityLink := func() bool {
 			return slices.ContainsFunc(c.nodes, func(node *testNode) bool {
 				messenger := node.process.Load().host.messenger
 				messenger.mutex.Lock()
@@ -27,8 +27,8 @@ func TestSmallAppendsShareControlLaneAndReachIdleFollowers(t *testing.T) {
 				_, machine := c.findReplica(nodeIndex, 1)
 				c.waitUntil("the entry is applied without a barrier", func() bool { return slices.Contains(machine.getValues(), last) })
 			}
-			if isUsed := hasAppendLane(); isUsed != (size == largeAppendBytes) {
-				t.Fatalf("entries of %d bytes use the append lane: %t", size, isUsed)
+			if isUsed := hasLowPriorityLink(); isUsed != (size == largeAppendBytes) {
+				t.Fatalf("entries of %d bytes use the low-priority link: %t", size, isUsed)
 			}
 		}
 	})
