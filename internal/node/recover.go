@@ -106,10 +106,10 @@ func (r *recoveryRun) planFirstRound(ctx context.Context, config RecoverConfig) 
 		return &RefusalError{err}
 	}
 	config.Join = expandJoinList(ctx, r.pool, r.pool.LookupHost, config.Join, 1)
-	survey, err := surveySurvivors(ctx, r.pool, config.Join, nil)
+	survey, err := surveyReachableNodes(ctx, r.pool, config.Join, nil)
 	if err == nil && survey.getAnnouncementWait() > 0 {
 		ctxtime.TrySleep(ctx, survey.getAnnouncementWait())
-		survey, err = surveySurvivors(ctx, r.pool, config.Join, nil)
+		survey, err = surveyReachableNodes(ctx, r.pool, config.Join, nil)
 	}
 	if err != nil {
 		return err
@@ -134,7 +134,7 @@ func (r *recoveryRun) planFirstRound(ctx context.Context, config RecoverConfig) 
 }
 
 func (r *recoveryRun) planNextRound(ctx context.Context) error {
-	survey, err := surveySurvivors(ctx, r.pool, r.plan.listAddresses(), r.lostIDs)
+	survey, err := surveyReachableNodes(ctx, r.pool, r.plan.listAddresses(), r.lostIDs)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestRecoveryCommandJoinsMovedSurvivor(t *testing.T) {
+func TestRecoveryCommandJoinsMovedReachableNode(t *testing.T) {
 	c := startCluster(t, 3)
 	staying, moved, lost := c.nodes[0], c.nodes[1], c.nodes[2]
 	stopNodes(staying, moved, lost)

@@ -13,10 +13,10 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog/recovery"
 )
 
-// planGroups plans each group that the survivors have, and adds their splits to encoded.
+// planGroups plans each group that the reachable nodes have, and adds their splits to encoded.
 //
 // Nodes apply a split, and are inspected, at different times. An initial voter that has yet to create its replica of the child
-// counts as a survivor, so that the recovery waits for it.
+// counts as a reachable node, so that the recovery waits for it.
 func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[keyspace.PartitionID]*recovery.Plan {
 	reports, predicted := s.collectReports(), map[uint32][]*pb.RaftReplicaReport{}
 	plans := map[keyspace.PartitionID]*recovery.Plan{}
@@ -107,9 +107,9 @@ func planDetachment(source *pb.RaftReplicaReport) *recovery.Plan {
 // planControlRecreation chooses the node that starts the control group again from the map. It returns nil if none of that
 // group's nodes is lost, since the survey has then only missed a move.
 func (s *recoverySurvey) planControlRecreation() *recovery.Plan {
-	isSurvivor := func(node clustermap.Node) bool { return s.nodes[node.ID] != nil }
-	index := slices.IndexFunc(s.clusterMap.Nodes, isSurvivor)
-	if index < 0 || len(slices.DeleteFunc(slices.Clone(s.clusterMap.Control.Replicas), isSurvivor)) == 0 {
+	isReachableNode := func(node clustermap.Node) bool { return s.nodes[node.ID] != nil }
+	index := slices.IndexFunc(s.clusterMap.Nodes, isReachableNode)
+	if index < 0 || len(slices.DeleteFunc(slices.Clone(s.clusterMap.Control.Replicas), isReachableNode)) == 0 {
 		return nil
 	}
 	return &recovery.Plan{Membership: &pb.RaftMembership{}, Source: &pb.RaftReplicaReport{}, Voters: getNodeIDs(s.clusterMap.Nodes[index:][:1])}

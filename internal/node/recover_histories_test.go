@@ -149,7 +149,7 @@ func TestRecoveryReplacesVoterWithMembershipOfLostNodes(t *testing.T) {
 	var target transport.Target
 	var replica *pb.RaftReplicaReport
 	c.waitUntil(func() error {
-		survey, err := surveySurvivors(t.Context(), c.pool, c.addresses, nil)
+		survey, err := surveyReachableNodes(t.Context(), c.pool, c.addresses, nil)
 		if err != nil {
 			return err
 		}

@@ -15,12 +15,12 @@ func TestRecoveryRecreatesControlGroupFromMap(t *testing.T) {
 	require.NoError(t, err)
 	c.waitUntilHealthy(0)
 	c.checkReplicas()
-	isSurvivor := func(node *testNode) bool { return !c.watcher.GetMap().Control.HasReplica(c.findNodeID(node)) }
-	survivor, lost := c.nodes[slices.IndexFunc(c.nodes, isSurvivor)], slices.DeleteFunc(slices.Clone(c.nodes), isSurvivor)
+	isReachableNode := func(node *testNode) bool { return !c.watcher.GetMap().Control.HasReplica(c.findNodeID(node)) }
+	reachableNode, lost := c.nodes[slices.IndexFunc(c.nodes, isReachableNode)], slices.DeleteFunc(slices.Clone(c.nodes), isReachableNode)
 	stopNodes(lost...)
 	require.Contains(t, c.recoverWithout(lost...).String(), "only a copy of the cluster map survived")
-	survivor.stopNode()
-	survivor.startNode()
+	reachableNode.stopNode()
+	reachableNode.startNode()
 	c.checkReplicas()
 	lost[0].startNode()
 	c.waitUntil(func() error { return c.checkMemberCount(2, 3) })
@@ -28,16 +28,16 @@ func TestRecoveryRecreatesControlGroupFromMap(t *testing.T) {
 	c.checkReplicas()
 }
 
-func TestRecoveryKeepsSurvivorAtAddressOfLostMember(t *testing.T) {
+func TestRecoveryKeepsReachableNodeAtAddressOfLostMember(t *testing.T) {
 	c := startCluster(t, 3)
-	survivor, firstLost, secondLost := c.nodes[0], c.nodes[1], c.nodes[2]
-	survivorID := c.findNodeID(survivor)
-	stopNodes(firstLost, survivor)
-	survivor.Listen = firstLost.Listen
-	survivor.startNode()
+	reachableNode, firstLost, secondLost := c.nodes[0], c.nodes[1], c.nodes[2]
+	reachableNodeID := c.findNodeID(reachableNode)
+	stopNodes(firstLost, reachableNode)
+	reachableNode.Listen = firstLost.Listen
+	reachableNode.startNode()
 	c.waitUntil(func() error {
-		if registered, _ := c.watcher.GetMap().FindNode(survivorID); registered.Address != survivor.Listen {
-			return errors.New("the survivor has not registered its new address")
+		if registered, _ := c.watcher.GetMap().FindNode(reachableNodeID); registered.Address != reachableNode.Listen {
+			return errors.New("the reachable node has not registered its new address")
 		}
 		return nil
 	})
@@ -47,10 +47,10 @@ func TestRecoveryKeepsSurvivorAtAddressOfLostMember(t *testing.T) {
 	c.checkReplicas()
 }
 
-func TestWatcherGivesItsMapToSurvivorThatIsNoSeed(t *testing.T) {
+func TestWatcherGivesItsMapToReachableNodeThatIsNoSeed(t *testing.T) {
 	c := startCluster(t, 3)
-	survivor := c.nodes[0]
-	survivor.stopNode()
+	reachableNode := c.nodes[0]
+	reachableNode.stopNode()
 	c.stopWatcher()
 	c.addresses = c.addresses[1:]
 	c.startWatcher()
@@ -59,9 +59,9 @@ func TestWatcherGivesItsMapToSurvivorThatIsNoSeed(t *testing.T) {
 	c.requestSplit()
 	c.waitUntilPartitionCount(3)
 	stopNodes(c.nodes[1:]...)
-	survivor.startNode()
+	reachableNode.startNode()
 	require.Eventually(t, func() bool {
-		current, err := fetchClusterMap(t.Context(), c.pool, []string{survivor.Listen})
+		current, err := fetchClusterMap(t.Context(), c.pool, []string{reachableNode.Listen})
 		return err == nil && len(current.Partitions) == 3
 	}, testTimeout, commandRetryDelay)
 }

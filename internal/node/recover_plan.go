@@ -34,7 +34,7 @@ func (g *groupPlan) checkLeader() error {
 	return nil
 }
 
-// planRecovery fails if no survivor has some keys, which no command can repair.
+// planRecovery fails if no reachable node has some keys, which no command can repair.
 func planRecovery(survey *recoverySurvey, number uint64) (*recoveryPlan, error) {
 	encoded := survey.clusterMap.Encoded.CloneVT()
 	plans := survey.planGroups(encoded, number)
@@ -124,11 +124,11 @@ func (p *recoveryPlan) hasNewID(group *groupPlan) bool {
 }
 
 // buildRemoval returns nil if the map has all changes of the recovery with this number. A recreated partition needs
-// a new ID, because survivors can have a tombstone or an empty replica under the old one.
+// a new ID, because reachable nodes can have a tombstone or an empty replica under the old one.
 func (p *recoveryPlan) buildRemoval(lostIDs []uint64, number uint64) *pb.RemoveNodesRequest {
 	request := &pb.RemoveNodesRequest{NodeIds: lostIDs, NewestMap: p.clusterMap.Encoded, RecoveryNumber: number}
 	for _, node := range p.nodes {
-		request.Survivors = append(request.Survivors, node.Node)
+		request.ReachableNodes = append(request.ReachableNodes, node.Node)
 	}
 	for _, group := range p.groups {
 		if p.isAtRisk(group) {

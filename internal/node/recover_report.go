@@ -33,9 +33,9 @@ type GroupAtRisk struct {
 	// split off, or the control group to the newest map. In both cases, the next three fields are 0.
 	IsRecreated             bool
 	ProvenCount, VoterCount int
-	// CommitIndex is the last log index that a survivor knew to be committed.
+	// CommitIndex is the last log index that a reachable node knew to be committed.
 	CommitIndex uint64
-	// Orgs are the organizations that the survivors have in Range.
+	// Orgs are the organizations that the reachable nodes have in Range.
 	Orgs []string
 }
 
@@ -63,7 +63,7 @@ func (r *RecoveryReport) addGroupsAtRisk(ctx context.Context, pool *transport.Po
 
 func (p *recoveryPlan) fetchOrgNames(ctx context.Context, pool *transport.Pool, group *groupPlan) (names []string) {
 	for _, nodeID := range group.Voters {
-		// A survivor that is loading a snapshot lists nothing, which must not prevent the recovery.
+		// A reachable node that is loading a snapshot lists nothing, which must not prevent the recovery.
 		request := &pb.DescribeNodeRequest{OrgPartitionIds: []uint32{group.Source.GroupId}}
 		response, _ := clustermap.DescribeNode(ctx, pool, p.nodes[clustermap.NodeID(nodeID)].Target, request)
 		names = append(names, response.GetOrgs()...)
@@ -76,7 +76,7 @@ func (g GroupAtRisk) String() string {
 	subject := fmt.Sprintf("Partition %d (keys %s)", g.ID, g.Range)
 	survivingCopy := "a copy from before its split"
 	changes := "edits, deletes, revocations, repairs and erasures"
-	scope := "Organizations: " + strings.Join(append(slices.Clone(g.Orgs), "any in these keys that no survivor can list"), ", ")
+	scope := "Organizations: " + strings.Join(append(slices.Clone(g.Orgs), "any in these keys that no reachableNode can list"), ", ")
 	if g.ID == clustermap.ControlGroupID {
 		subject, scope = "The control group", "This concerns all organizations"
 		survivingCopy = "a copy of the cluster map"

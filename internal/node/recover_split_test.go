@@ -36,7 +36,7 @@ func (c *testCluster) deleteDocuments(version int64) (outcomes []pb.Outcome) {
 	return slices.Compact(outcomes)
 }
 
-func TestRecoveryRepeatsSplitThatSurvivorMissed(t *testing.T) {
+func TestRecoveryRepeatsSplitThatReachableNodeMissed(t *testing.T) {
 	c := startCluster(t, 3)
 	c.deleteDocuments(2)
 	c.checkReplicas()
@@ -49,7 +49,7 @@ func TestRecoveryRepeatsSplitThatSurvivorMissed(t *testing.T) {
 	c.waitUntil(func() error {
 		current, err := fetchClusterMap(t.Context(), c.pool, c.addresses[:1])
 		if err == nil && len(current.Partitions) != 3 {
-			return errors.New("the survivor has not got the newer map")
+			return errors.New("the reachable node has not got the newer map")
 		}
 		return err
 	})
@@ -60,7 +60,7 @@ func TestRecoveryRepeatsSplitThatSurvivorMissed(t *testing.T) {
 	c.checkReplicas()
 }
 
-func TestRecoveryReachesChildThatSurvivorCreatesLater(t *testing.T) {
+func TestRecoveryReachesChildThatReachableNodeCreatesLater(t *testing.T) {
 	c := startCluster(t, 3)
 	lost, rebooted := c.nodes[1], c.nodes[2]
 	rebooted.stopNode()
@@ -109,7 +109,7 @@ func TestRecoveryRefusesKeysThatOnlyEmptyReplicaHas(t *testing.T) {
 	require.ErrorContains(t, err, "no replica of group 3 survives")
 }
 
-func TestRecoveryCutsWideSurvivorFromItsEnd(t *testing.T) {
+func TestRecoveryCutsWideReachableNodeFromItsEnd(t *testing.T) {
 	for _, test := range []struct {
 		lastCoveredIDs map[uint32]uint32
 		childID        uint32

@@ -32,9 +32,9 @@ type recoverySurvey struct {
 	discarded map[uint32][]*pb.RaftReplicaReport
 }
 
-// surveySurvivors asks the seeds, and then every address that an answer names, except those of lostIDs. The map cannot
+// surveyReachableNodes asks the seeds, and then every address that an answer names, except those of lostIDs. The map cannot
 // follow a change of address without the control group, so nodes are recognized by their IDs.
-func surveySurvivors(ctx context.Context, pool *transport.Pool, seeds []string, lostIDs []uint64) (*recoverySurvey, error) {
+func surveyReachableNodes(ctx context.Context, pool *transport.Pool, seeds []string, lostIDs []uint64) (*recoverySurvey, error) {
 	s := &recoverySurvey{nodes: map[clustermap.NodeID]*reachableNode{}}
 	var answers []*reachableNode
 	isAsked := map[string]bool{}
@@ -190,9 +190,9 @@ func (s *reachableNode) isVoterEverywhere(current *clustermap.Map) bool {
 	})
 }
 
-// chooseRecoveryNumber exceeds what the survivors know. Only the time, in milliseconds, distinguishes it from the number
+// chooseRecoveryNumber exceeds what the reachable nodes know. Only the time, in milliseconds, distinguishes it from the number
 // of an earlier recovery of which they have no trace. No counter rises that fast. It is the median of now and the
-// survivors' clocks, since one that is behind in this recovery is as harmful as one that was ahead in the earlier one.
+// reachable nodes' clocks, since one that is behind in this recovery is as harmful as one that was ahead in the earlier one.
 func (s *recoverySurvey) chooseRecoveryNumber(now time.Time) uint64 {
 	greatest := max(s.clusterMap.Version, s.clusterMap.Configuration.Revision)
 	clocks := []int64{now.UnixMilli()}

@@ -28,7 +28,7 @@ func TestSplitDuringSurveyIsNotLost(t *testing.T) {
 	var survey *recoverySurvey
 	var surveying errgroup.Group
 	surveying.Go(func() (err error) {
-		survey, err = surveySurvivors(t.Context(), c.pool, append([]string{listener.Addr().String()}, c.addresses...), nil)
+		survey, err = surveyReachableNodes(t.Context(), c.pool, append([]string{listener.Addr().String()}, c.addresses...), nil)
 		return err
 	})
 	connection, err := listener.Accept()
@@ -91,7 +91,7 @@ func TestRecoveryWaitsForInitialVotersThatCompleteAMajority(t *testing.T) {
 func TestRecoveryNumberIgnoresWrongClockOfOperator(t *testing.T) {
 	c := startCluster(t, 3)
 	start := time.Now()
-	survey, err := surveySurvivors(c.newContext(), c.pool, c.addresses, nil)
+	survey, err := surveyReachableNodes(c.newContext(), c.pool, c.addresses, nil)
 	require.NoError(t, err)
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
 		number := survey.chooseRecoveryNumber(start.Add(offset))
@@ -119,7 +119,7 @@ func TestSurveyWaitsForMapOfSlowNode(t *testing.T) {
 		require.NoError(t, err)
 		network := transporttest.NewNetwork(t)
 		address := network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, slowMapServer{encoded: encoded}) })
-		survey, err := surveySurvivors(t.Context(), network.NewPool(), []string{address}, nil)
+		survey, err := surveyReachableNodes(t.Context(), network.NewPool(), []string{address}, nil)
 		require.NoError(t, err)
 		require.Len(t, survey.nodes, 1)
 	})

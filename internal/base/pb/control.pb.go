@@ -1929,7 +1929,7 @@ type RecoverNodeRequest struct {
 	// The replicas to detach, and the detached ones to delete.
 	DetachedGroupIds []uint32 `protobuf:"varint,4,rep,packed,name=detached_group_ids,json=detachedGroupIds,proto3" json:"detached_group_ids,omitempty"`
 	DeletedGroupIds  []uint32 `protobuf:"varint,5,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
-	// If set, the control group has no survivor, and this node starts it again with this state.
+	// If set, the control group has no reachable node, and this node starts it again with this state.
 	ControlMap    *ClusterMap `protobuf:"bytes,6,opt,name=control_map,json=controlMap,proto3" json:"control_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3676,14 +3676,14 @@ func (x *RegisterNodeRequest) GetHasReplicas() bool {
 type RemoveNodesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	NodeIds []uint64               `protobuf:"fixed64,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	// The newest map on any survivor, which the control group may have lost with its majority.
+	// The newest map on any reachable node, which the control group may have lost with its majority.
 	NewestMap      *ClusterMap `protobuf:"bytes,2,opt,name=newest_map,json=newestMap,proto3" json:"newest_map,omitempty"`
 	RecoveryNumber uint64      `protobuf:"varint,3,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// The nodes that answered, with their present addresses.
-	Survivors     []*NodeInfo       `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
-	Groups        []*RecoveredGroup `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReachableNodes []*NodeInfo       `protobuf:"bytes,4,rep,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
+	Groups         []*RecoveredGroup `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RemoveNodesRequest) Reset() {
@@ -3737,9 +3737,9 @@ func (x *RemoveNodesRequest) GetRecoveryNumber() uint64 {
 	return 0
 }
 
-func (x *RemoveNodesRequest) GetSurvivors() []*NodeInfo {
+func (x *RemoveNodesRequest) GetReachableNodes() []*NodeInfo {
 	if x != nil {
-		return x.Survivors
+		return x.ReachableNodes
 	}
 	return nil
 }
@@ -4172,13 +4172,13 @@ const file_control_proto_rawDesc = "" +
 	"\bsequence\x18< \x01(\x04R\bsequence\"d\n" +
 	"\x13RegisterNodeRequest\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12!\n" +
-	"\fhas_replicas\x18( \x01(\bR\vhasReplicas\"\xfd\x01\n" +
+	"\fhas_replicas\x18( \x01(\bR\vhasReplicas\"\x88\x02\n" +
 	"\x12RemoveNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\x127\n" +
 	"\n" +
 	"newest_map\x18\x02 \x01(\v2\x18.genswitch.v1.ClusterMapR\tnewestMap\x12'\n" +
-	"\x0frecovery_number\x18\x03 \x01(\x04R\x0erecoveryNumber\x124\n" +
-	"\tsurvivors\x18\x04 \x03(\v2\x16.genswitch.v1.NodeInfoR\tsurvivors\x124\n" +
+	"\x0frecovery_number\x18\x03 \x01(\x04R\x0erecoveryNumber\x12?\n" +
+	"\x0freachable_nodes\x18\x04 \x03(\v2\x16.genswitch.v1.NodeInfoR\x0ereachableNodes\x124\n" +
 	"\x06groups\x18\x05 \x03(\v2\x1c.genswitch.v1.RecoveredGroupR\x06groups\"]\n" +
 	"\x0eRecoveredGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x19\n" +
@@ -4392,7 +4392,7 @@ var file_control_proto_depIdxs = []int32{
 	0,  // 58: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
 	0,  // 59: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
 	6,  // 60: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 61: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
+	0,  // 61: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
 	54, // 62: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
 	23, // 63: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
 	75, // 64: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership

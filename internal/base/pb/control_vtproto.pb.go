@@ -1348,12 +1348,12 @@ func (m *RemoveNodesRequest) CloneVT() *RemoveNodesRequest {
 		copy(tmpContainer, rhs)
 		r.NodeIds = tmpContainer
 	}
-	if rhs := m.Survivors; rhs != nil {
+	if rhs := m.ReachableNodes; rhs != nil {
 		tmpContainer := make([]*NodeInfo, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Survivors = tmpContainer
+		r.ReachableNodes = tmpContainer
 	}
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*RecoveredGroup, len(rhs))
@@ -3359,11 +3359,11 @@ func (this *RemoveNodesRequest) EqualVT(that *RemoveNodesRequest) bool {
 	if this.RecoveryNumber != that.RecoveryNumber {
 		return false
 	}
-	if len(this.Survivors) != len(that.Survivors) {
+	if len(this.ReachableNodes) != len(that.ReachableNodes) {
 		return false
 	}
-	for i, vx := range this.Survivors {
-		vy := that.Survivors[i]
+	for i, vx := range this.ReachableNodes {
+		vy := that.ReachableNodes[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &NodeInfo{}
@@ -7164,9 +7164,9 @@ func (m *RemoveNodesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if len(m.Survivors) > 0 {
-		for iNdEx := len(m.Survivors) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Survivors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.ReachableNodes) > 0 {
+		for iNdEx := len(m.ReachableNodes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReachableNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -8652,8 +8652,8 @@ func (m *RemoveNodesRequest) SizeVT() (n int) {
 	if m.RecoveryNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
 	}
-	if len(m.Survivors) > 0 {
-		for _, e := range m.Survivors {
+	if len(m.ReachableNodes) > 0 {
+		for _, e := range m.ReachableNodes {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -17900,7 +17900,7 @@ func (m *RemoveNodesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Survivors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachableNodes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -17927,8 +17927,8 @@ func (m *RemoveNodesRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Survivors = append(m.Survivors, &NodeInfo{})
-			if err := m.Survivors[len(m.Survivors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.ReachableNodes = append(m.ReachableNodes, &NodeInfo{})
+			if err := m.ReachableNodes[len(m.ReachableNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

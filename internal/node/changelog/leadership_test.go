@@ -79,9 +79,9 @@ func TestExhaustedDiskGetsEntriesOnlyWhenMajorityNeedsIt(t *testing.T) {
 	})
 	c.requireValues(1, acknowledged, nodeB)
 	c.stopNode(nodeC)
-	survivor, _ := c.findReplica(nodeB, 1)
+	reachableNode, _ := c.findReplica(nodeB, 1)
 	c.waitUntil("an urgent entry commits with the full node", func() bool {
-		_, err := survivor.Propose(t.Context(), encodeValue(0, 0), ClassUrgent)
+		_, err := reachableNode.Propose(t.Context(), encodeValue(0, 0), ClassUrgent)
 		return err == nil
 	})
 	c.requireValues(1, acknowledged, nodeA)

@@ -87,7 +87,7 @@ func (h *Host) RecoverGroups(ctx context.Context, request *pb.RecoverNodeRequest
 	}
 }
 
-// RecreateGroup makes this node the only voter of a group that has no survivor, with the state after firstEntry alone.
+// RecreateGroup makes this node the only voter of a group that has no reachable node, with the state after firstEntry alone.
 // That entry's index is recoveryNumber, so the membership is later than any that the lost group left in a tombstone.
 func (h *Host) RecreateGroup(groupID GroupID, recoveryNumber uint64, firstEntry []byte) error {
 	h.lifecycleMutex.Lock()
@@ -136,7 +136,7 @@ func (r *replicaRecovery) recoverReplica(number uint64, membership *pb.RaftMembe
 	}
 	if isNew && membership.Recovery.GetNumber() == number && raftgroup.ContainsMember(merged, g.memberID) && !g.hasRecentLeader() {
 		g.logger.Warn("operator recovery", "voters", raftgroup.CollectNodeIDs(merged.Voters), "last_index", g.state.LastIndex)
-		// A new proof drops the replies of lost members, and makes the survivors elect one with the greatest log.
+		// A new proof drops the replies of lost members, and makes the reachable nodes elect one with the greatest log.
 		g.freshness.startProof(number)
 		r.lastNumber = number
 		if !slices.Contains(raftgroup.CollectNodeIDs(merged.Voters), NodeID(g.state.ShutdownToken.GetHolderNodeId())) {

@@ -12,9 +12,9 @@ import (
 
 const testRecoveryNumber = 7
 
-func (c *testCluster) planRecovery(groupID GroupID, survivors ...int) *recovery.Plan {
+func (c *testCluster) planRecovery(groupID GroupID, reachableNodes ...int) *recovery.Plan {
 	var reports []*pb.RaftReplicaReport
-	for _, nodeIndex := range survivors {
+	for _, nodeIndex := range reachableNodes {
 		for _, report := range c.getHost(nodeIndex).InspectReplicas() {
 			if GroupID(report.GroupId) == groupID {
 				reports = append(reports, report)
@@ -31,11 +31,11 @@ func (c *testCluster) sendRecovery(nodeIndex int, groupID GroupID, plan *recover
 }
 
 // recoverGroup returns the plan of the round in which the group has a leader.
-func (c *testCluster) recoverGroup(groupID GroupID, survivors ...int) (plan *recovery.Plan) {
+func (c *testCluster) recoverGroup(groupID GroupID, reachableNodes ...int) (plan *recovery.Plan) {
 	c.t.Helper()
 	c.waitUntil("the group is recovered", func() bool {
-		plan = c.planRecovery(groupID, survivors...)
-		for _, nodeIndex := range survivors {
+		plan = c.planRecovery(groupID, reachableNodes...)
+		for _, nodeIndex := range reachableNodes {
 			if len(plan.Recipients) > 0 {
 				c.sendRecovery(nodeIndex, groupID, plan)
 			}
@@ -60,13 +60,13 @@ func TestRecoveryReplacesLostMajority(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		c := startCluster(t, 1, replicaCount, replicaCount, 1, nil)
 		allNodes := []int{0, 1, 2, 3, 4}[:replicaCount]
-		survivors, lost := allNodes[:replicaCount/2], allNodes[replicaCount/2:]
+		reachableNodes, lost := allNodes[:replicaCount/2], allNodes[replicaCount/2:]
 		acknowledged := c.appendValues(1, 3, 0)
 		c.requireValues(1, acknowledged, allNodes...)
 		c.stopNode(lost...)
-		c.recoverGroup(1, survivors...)
+		c.recoverGroup(1, reachableNodes...)
 		acknowledged = append(acknowledged, c.appendValues(1, 3, 0)...)
-		c.stopNode(survivors...)
+		c.stopNode(reachableNodes...)
 		for _, nodeIndex := range lost {
 			c.eraseDisk(nodeIndex)
 		}
@@ -77,12 +77,12 @@ func TestRecoveryReplacesLostMajority(t *testing.T) {
 	}
 }
 
-func TestRecoveryElectsNoSurvivorThatItHasNotReached(t *testing.T) {
+func TestRecoveryElectsNoReachableNodeThatItHasNotReached(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 5, 5, 1, nil)
 	acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), 0, 1, 2, 3, 4)
 	c.stopNode(2, 3, 4)
-	c.waitUntil("both survivors have lost the leader", func() bool { return len(c.planRecovery(1, 0, 1).Recipients) > 0 && c.getStatus(1, 1).Leader == 0 })
+	c.waitUntil("both reachable nodes have lost the leader", func() bool { return len(c.planRecovery(1, 0, 1).Recipients) > 0 && c.getStatus(1, 1).Leader == 0 })
 	// A replica without a leader queries its peers, and would learn of the recovery from a reply.
 	c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
 		return path.to != c.nodes[1].address || message.GetReply() == nil
@@ -129,7 +129,7 @@ func TestRecoveryExcludesVoterThatItsNodeLacks(t *testing.T) {
 
 func TestRecoveryKeepsEntriesThatOnlyLearnerHas(t *testing.T) {
 	const learner = 3
-	for name, survivors := range map[string][]int{"a lagging voter": {nodeC, learner}, "no voter": {learner}} {
+	for name, reachableNodes := range map[string][]int{"a lagging voter": {nodeC, learner}, "no voter": {learner}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 1, 4, 3, 1, nil)
@@ -137,12 +137,12 @@ func TestRecoveryKeepsEntriesThatOnlyLearnerHas(t *testing.T) {
 			c.stopNode(nodeC)
 			acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), learner)
 			c.stopNode(nodeA, nodeB, learner)
-			c.startNode(survivors...)
-			c.recoverGroup(1, survivors...)
-			c.requireValues(1, acknowledged, survivors...)
-			c.cutPower(survivors...)
-			c.startNode(survivors...)
-			c.requireValues(1, acknowledged, survivors...)
+			c.startNode(reachableNodes...)
+			c.recoverGroup(1, reachableNodes...)
+			c.requireValues(1, acknowledged, reachableNodes...)
+			c.cutPower(reachableNodes...)
+			c.startNode(reachableNodes...)
+			c.requireValues(1, acknowledged, reachableNodes...)
 		})
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// RecoveryGap exceeds the changes that a lost majority may have committed and published without the survivors' knowledge.
+	// RecoveryGap exceeds the changes that a lost majority may have committed and published without the reachable nodes' knowledge.
 	RecoveryGap = 1 << 16
 	// Partition IDs have too few bits for a recovery number, so it selects one of partitionIDOffsetCount offsets.
 	partitionIDOffsetCount = 1 << 20
@@ -67,11 +67,11 @@ func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 		adoptLostMap(next, newest)
 	}
 	skipLostCounters(next, request.RecoveryNumber)
-	for _, survivor := range request.Survivors {
-		if i := slices.IndexFunc(next.Nodes, func(member *pb.NodeInfo) bool { return member.Id == survivor.Id }); i >= 0 {
-			next.Nodes[i].Address = survivor.Address
+	for _, reachableNode := range request.ReachableNodes {
+		if i := slices.IndexFunc(next.Nodes, func(member *pb.NodeInfo) bool { return member.Id == reachableNode.Id }); i >= 0 {
+			next.Nodes[i].Address = reachableNode.Address
 		} else {
-			registerNode(next, survivor)
+			registerNode(next, reachableNode)
 		}
 	}
 	for _, group := range request.Groups {

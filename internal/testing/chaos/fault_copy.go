@@ -107,7 +107,7 @@ func (j *injection) writeWithout(isolated process, acknowledging ...process) err
 }
 
 // formMajorityWithCopy has two replicas acknowledge writes while the third is cut off. One of the
-// two dies and the other returns with an older disk, so the survivors are a majority without them.
+// two dies and the other returns with an older disk, so the reachable nodes are a majority without them.
 func (j *injection) formMajorityWithCopy(copyDisk diskCopier) error {
 	replicas := j.drawReplicaNodes()
 	if len(replicas) < 3 {

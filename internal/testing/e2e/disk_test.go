@@ -250,8 +250,8 @@ func TestRecoverContinuesAfterLossOfMajority(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 2})
 	org := f.newOrganization("acme")
 	org.loadDocuments(50)
-	survivor, lost := f.Nodes[0], f.Nodes[1:]
-	f.runOnReplica(survivor, func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
+	reachableNode, lost := f.Nodes[0], f.Nodes[1:]
+	f.runOnReplica(reachableNode, func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
 
 	arguments := append([]string{"recover", "--accept-data-loss", "--lost", lost[0].Address + "," + lost[1].Address}, f.GetJoinArguments()...)
 	if output, err := f.RunCommand(f.ctx, arguments...); err == nil {

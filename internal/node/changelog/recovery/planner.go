@@ -42,30 +42,30 @@ func (p Planner) PlanGroup(reports []*pb.RaftReplicaReport) *Plan {
 	if len(reports) == 0 {
 		return nil
 	}
-	membership, survivors, hasLeader := reports[0].Membership, memberReports{}, false
+	membership, reachableNodes, hasLeader := reports[0].Membership, memberReports{}, false
 	for _, report := range reports {
 		membership = raftgroup.MergeMemberships(membership, report.Membership)
 	}
 	for _, report := range reports {
 		if raftgroup.ContainsMember(membership, raftgroup.MemberID(report.MemberId)) {
-			survivors[report.MemberId], hasLeader = report, hasLeader || report.HasLeader
+			reachableNodes[report.MemberId], hasLeader = report, hasLeader || report.HasLeader
 		}
 	}
-	if survivors.findGreatestLog(raftgroup.ListMembers(membership)) == nil {
+	if reachableNodes.findGreatestLog(raftgroup.ListMembers(membership)) == nil {
 		return nil
 	}
-	plan := &Plan{Membership: membership, HasObsoleteLeader: hasLeader && !raftgroup.HasMajority(membership, survivors.hasMember)}
+	plan := &Plan{Membership: membership, HasObsoleteLeader: hasLeader && !raftgroup.HasMajority(membership, reachableNodes.hasMember)}
 	// Only a greater recovery number restarts a replica that has seen a second history.
 	hasConflict := slices.ContainsFunc(reports, func(report *pb.RaftReplicaReport) bool {
 		return report.HasConflict && report.Membership.Recovery.GetNumber() == membership.Recovery.GetNumber()
 	})
-	plan.IsIntact = !hasConflict && raftgroup.HasMajority(membership, survivors.isProven) && survivors.findGreatestLog(membership.Voters) != nil
+	plan.IsIntact = !hasConflict && raftgroup.HasMajority(membership, reachableNodes.isProven) && reachableNodes.findGreatestLog(membership.Voters) != nil
 	if !plan.IsIntact {
-		plan.Membership = survivors.forceMembership(membership, p.Number, p.FinishedNumber)
+		plan.Membership = reachableNodes.forceMembership(membership, p.Number, p.FinishedNumber)
 	}
 	// Under a leader, unproven voters catch up by themselves, or wait for a lost one until it steps down. Diverged ones do neither.
 	isBlocked := !plan.IsIntact && (!hasLeader || slices.ContainsFunc(reports, (*pb.RaftReplicaReport).GetIsDiverged))
-	plan.Source = survivors.findGreatestLog(plan.Membership.Voters)
+	plan.Source = reachableNodes.findGreatestLog(plan.Membership.Voters)
 	for _, report := range reports {
 		nodeID := raftgroup.MemberID(report.MemberId).GetNodeID()
 		if isBlocked || plan.IsIntact && report.Membership.Recovery.GetNumber() < membership.Recovery.GetNumber() {
