@@ -16,7 +16,7 @@ import (
 // planGroups plans each group that the reachable nodes have, and adds their splits to encoded.
 //
 // Nodes apply a split, and are inspected, at different times. An initial voter that has yet to create its replica of the child
-// counts as a reachable node, so that the recovery waits for it.
+// counts as reachable, so that the recovery waits for it.
 func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[keyspace.PartitionID]*recovery.Plan {
 	reports, predicted := s.collectReports(), map[uint32][]*pb.RaftReplicaReport{}
 	plans := map[keyspace.PartitionID]*recovery.Plan{}

@@ -76,7 +76,7 @@ func (g GroupAtRisk) String() string {
 	subject := fmt.Sprintf("Partition %d (keys %s)", g.ID, g.Range)
 	survivingCopy := "a copy from before its split"
 	changes := "edits, deletes, revocations, repairs and erasures"
-	scope := "Organizations: " + strings.Join(append(slices.Clone(g.Orgs), "any in these keys that no reachableNode can list"), ", ")
+	scope := "Organizations: " + strings.Join(append(slices.Clone(g.Orgs), "any in these keys that no survivor can list"), ", ")
 	if g.ID == clustermap.ControlGroupID {
 		subject, scope = "The control group", "This concerns all organizations"
 		survivingCopy = "a copy of the cluster map"
