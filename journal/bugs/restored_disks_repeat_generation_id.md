@@ -13,6 +13,9 @@ A cursor of that generation got 503, "the partition does not know generation N y
 **Fix** Each new generation also has a random UUID. It is part of the index's directory name and of the result cache's key, and segment copies and the gate compare it. An ID can still repeat, but no
 index is reused. Comparing UUIDs only when a configuration is applied was the first plan; a crash or a snapshot would then have loaded the lost files. Existing generations keep an empty UUID, so an upgrade rebuilds nothing.
 
-**Limit** A client's `if_id` for the lost generation matches its successor. Searches still name a generation by its ID alone.
+Searches name a generation by its ID, so a split organization's page could still combine a partition that had the lost generation with one that had its successor.
+That was shown on the coordinator alone, not on processes. The answers of both rounds now carry the UUID, and a mismatch is 503.
 
-**Tests** `TestRepeatedGenerationIDDoesNotReuseTheLostIndex`, `TestRestoredConfigurationRepeatsTheIDButNotTheUUID`.
+**Limit** A client's `if_id` for the lost generation matches its successor.
+
+**Tests** `TestRepeatedGenerationIDDoesNotReuseTheLostIndex`, `TestRestoredConfigurationRepeatsTheIDButNotTheUUID`, `TestPageNeverMixesGenerationsThatShareAnID`.

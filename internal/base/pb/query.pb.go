@@ -867,8 +867,10 @@ type SearchResponse struct {
 	OmitsRecentWrites bool `protobuf:"varint,15,opt,name=omits_recent_writes,json=omitsRecentWrites,proto3" json:"omits_recent_writes,omitempty"`
 	// The user passes the ACL of a document that awaits another version of its content. Unlike with stale, every replica would answer so.
 	OmitsAwaitingDocuments bool `protobuf:"varint,21,opt,name=omits_awaiting_documents,json=omitsAwaitingDocuments,proto3" json:"omits_awaiting_documents,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Only in the reply to Score.
+	GenerationUuid []byte `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -1020,6 +1022,13 @@ func (x *SearchResponse) GetOmitsAwaitingDocuments() bool {
 	return false
 }
 
+func (x *SearchResponse) GetGenerationUuid() []byte {
+	if x != nil {
+		return x.GenerationUuid
+	}
+	return nil
+}
+
 type PartitionRead struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -1167,9 +1176,10 @@ type PartitionStatistics struct {
 	// The statistics show that no document of the partition matches.
 	HasNoMatch bool `protobuf:"varint,7,opt,name=has_no_match,json=hasNoMatch,proto3" json:"has_no_match,omitempty"`
 	// Set by the home partition.
-	Principals    *Principals `protobuf:"bytes,8,opt,name=principals,proto3" json:"principals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Principals     *Principals `protobuf:"bytes,8,opt,name=principals,proto3" json:"principals,omitempty"`
+	GenerationUuid []byte      `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PartitionStatistics) Reset() {
@@ -1261,6 +1271,13 @@ func (x *PartitionStatistics) GetHasNoMatch() bool {
 func (x *PartitionStatistics) GetPrincipals() *Principals {
 	if x != nil {
 		return x.Principals
+	}
+	return nil
+}
+
+func (x *PartitionStatistics) GetGenerationUuid() []byte {
+	if x != nil {
+		return x.GenerationUuid
 	}
 	return nil
 }
@@ -1774,7 +1791,7 @@ const file_query_proto_rawDesc = "" +
 	"NodeReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
 	"\tis_paging\x18\x02 \x01(\bR\bisPaging\x123\n" +
-	"\atimings\x18\x03 \x01(\v2\x19.genswitch.v1.CallTimingsR\atimings\"\xad\x05\n" +
+	"\atimings\x18\x03 \x01(\v2\x19.genswitch.v1.CallTimingsR\atimings\"\xd6\x05\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1795,7 +1812,8 @@ const file_query_proto_rawDesc = "" +
 	"\x06facets\x18\r \x03(\v2\x13.genswitch.v1.FacetR\x06facets\x12'\n" +
 	"\x0fcount_timestamp\x18\x0e \x01(\x06R\x0ecountTimestamp\x12.\n" +
 	"\x13omits_recent_writes\x18\x0f \x01(\bR\x11omitsRecentWrites\x128\n" +
-	"\x18omits_awaiting_documents\x18\x15 \x01(\bR\x16omitsAwaitingDocuments\"\x87\x01\n" +
+	"\x18omits_awaiting_documents\x18\x15 \x01(\bR\x16omitsAwaitingDocuments\x12'\n" +
+	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\"\x87\x01\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\x12.\n" +
@@ -1806,7 +1824,7 @@ const file_query_proto_rawDesc = "" +
 	"partitions\x12\x19\n" +
 	"\bis_hedge\x18\x02 \x01(\bR\aisHedge\x123\n" +
 	"\x06search\x18\x03 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\x122\n" +
-	"\x15guessed_generation_id\x18\x04 \x01(\x04R\x13guessedGenerationId\"\x86\x03\n" +
+	"\x15guessed_generation_id\x18\x04 \x01(\x04R\x13guessedGenerationId\"\xaf\x03\n" +
 	"\x13PartitionStatistics\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1821,7 +1839,8 @@ const file_query_proto_rawDesc = "" +
 	"hasNoMatch\x128\n" +
 	"\n" +
 	"principals\x18\b \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"\x7f\n" +
+	"principals\x12'\n" +
+	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\"\x7f\n" +
 	"\x12StatisticsResponse\x12;\n" +
 	"\aanswers\x18\x01 \x03(\v2!.genswitch.v1.PartitionStatisticsR\aanswers\x12,\n" +
 	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\xb5\x02\n" +

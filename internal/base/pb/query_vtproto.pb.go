@@ -312,6 +312,11 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 		}
 		r.Facets = tmpContainer
 	}
+	if rhs := m.GenerationUuid; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.GenerationUuid = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -382,6 +387,11 @@ func (m *PartitionStatistics) CloneVT() *PartitionStatistics {
 	r.Statistics = m.Statistics.CloneVT()
 	r.HasNoMatch = m.HasNoMatch
 	r.Principals = m.Principals.CloneVT()
+	if rhs := m.GenerationUuid; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.GenerationUuid = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1015,6 +1025,9 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 	if this.OmitsAwaitingDocuments != that.OmitsAwaitingDocuments {
 		return false
 	}
+	if string(this.GenerationUuid) != string(that.GenerationUuid) {
+		return false
+	}
 	if this.LagMilliseconds != that.LagMilliseconds {
 		return false
 	}
@@ -1123,6 +1136,9 @@ func (this *PartitionStatistics) EqualVT(that *PartitionStatistics) bool {
 		return false
 	}
 	if !this.Principals.EqualVT(that.Principals) {
+		return false
+	}
+	if string(this.GenerationUuid) != string(that.GenerationUuid) {
 		return false
 	}
 	if this.LagMilliseconds != that.LagMilliseconds {
@@ -2240,6 +2256,15 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if len(m.GenerationUuid) > 0 {
+		i -= len(m.GenerationUuid)
+		copy(dAtA[i:], m.GenerationUuid)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GenerationUuid)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.OmitsAwaitingDocuments {
 		i--
 		if m.OmitsAwaitingDocuments {
@@ -2536,6 +2561,15 @@ func (m *PartitionStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.GenerationUuid) > 0 {
+		i -= len(m.GenerationUuid)
+		copy(dAtA[i:], m.GenerationUuid)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GenerationUuid)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Principals != nil {
 		size, err := m.Principals.MarshalToSizedBufferVT(dAtA[:i])
@@ -3410,6 +3444,10 @@ func (m *SearchResponse) SizeVT() (n int) {
 	if m.OmitsAwaitingDocuments {
 		n += 3
 	}
+	l = len(m.GenerationUuid)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.LagMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMilliseconds))
 	}
@@ -3495,6 +3533,10 @@ func (m *PartitionStatistics) SizeVT() (n int) {
 	if m.Principals != nil {
 		l = m.Principals.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.GenerationUuid)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LagMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMilliseconds))
@@ -6167,6 +6209,40 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsAwaitingDocuments = bool(v != 0)
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationUuid", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GenerationUuid = append(m.GenerationUuid[:0], dAtA[iNdEx:postIndex]...)
+			if m.GenerationUuid == nil {
+				m.GenerationUuid = []byte{}
+			}
+			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LagMilliseconds", wireType)
@@ -6694,6 +6770,40 @@ func (m *PartitionStatistics) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Principals.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationUuid", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GenerationUuid = append(m.GenerationUuid[:0], dAtA[iNdEx:postIndex]...)
+			if m.GenerationUuid == nil {
+				m.GenerationUuid = []byte{}
 			}
 			iNdEx = postIndex
 		case 80:

@@ -97,6 +97,15 @@ func TestRepeatedGenerationIDDoesNotReuseTheLostIndex(t *testing.T) {
 				require.NoError(t, r.Restore(leader.stored.AppliedIndex, bytes.NewReader(source.encodeSnapshot(leader))))
 			}
 			require.Equal(t, []uint64{0, 100}, []uint64{countMatches("tickets"), countMatches("ticket")})
+			reads := []*pb.PartitionRead{{PartitionId: uint32(splitParentID)}}
+			search := &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket", GenerationId: 2, Limit: 1}
+			statistics, err := server.CollectStatistics(t.Context(), &pb.StatisticsRequest{Partitions: reads, Search: search})
+			require.NoError(t, err)
+			search.Statistics = statistics.Answers[0].Statistics
+			scores, err := server.Score(t.Context(), &pb.ScoreRequest{Partitions: reads, Search: search, Principals: statistics.Answers[0].Principals})
+			require.NoError(t, err)
+			require.Equal(t, [][]byte{{0xbb}, {0xbb}}, [][]byte{statistics.Answers[0].GenerationUuid, scores.Answers[0].GenerationUuid})
+
 			r.drops.Wait()
 			paths, err := filepath.Glob(filepath.Join(directory, "segments", "1", "2*"))
 			require.NoError(t, err)

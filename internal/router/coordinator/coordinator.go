@@ -6,6 +6,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -37,6 +38,9 @@ type Search struct {
 	query   *pb.SearchRequest
 	// parts is in key order, so the home partition is the first.
 	parts []*part
+	// generationID and generationUUID identify the generation that the home partition has named.
+	generationID   uint64
+	generationUUID []byte
 	// acceptsStale lets the current round omit the documents that were written after their baselines.
 	acceptsStale bool
 	// facetBatchSize is the number of partitions that count facets at a time.
@@ -173,9 +177,11 @@ func CheckRange(partition *clustermap.Partition, covered *pb.KeyRange) error {
 	return nil
 }
 
-func (p *part) checkGeneration(actualID, expectedID uint64) error {
-	if actualID != expectedID {
-		return apierror.New(apierror.Unavailable, "partition %d answered from generation %d, expected %d", p.ID, actualID, expectedID)
+// checkGeneration compares UUIDs too, since restored disks can assign the ID of a lost generation again.
+func (s *Search) checkGeneration(p *part, id uint64, uuid []byte) error {
+	if id != s.generationID || !bytes.Equal(uuid, s.generationUUID) {
+		return apierror.New(apierror.Unavailable, "partition %d answered from generation %d with UUID %x, expected %d with UUID %x",
+			p.ID, id, uuid, s.generationID, s.generationUUID)
 	}
 	return nil
 }

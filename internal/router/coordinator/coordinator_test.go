@@ -109,3 +109,31 @@ func TestFacetsThatExceedAMessageAreCountedInBatches(t *testing.T) {
 	require.Equal(t, []uint64{9}, page.Facets[0].Counts)
 	require.EqualValues(t, 18, page.Total)
 }
+
+// restoredCluster has two generations with one ID: each partition's UUID is its ID.
+type restoredCluster struct{ busyCluster }
+
+func (c *restoredCluster) CollectStatistics(request *pb.StatisticsRequest) ([]*pb.PartitionStatistics, error) {
+	answers, err := c.busyCluster.CollectStatistics(request)
+	for i, read := range request.Partitions {
+		answers[i].GenerationUuid, answers[i].HasNoMatch = []byte{byte(read.PartitionId)}, read.PartitionId > 0
+	}
+	return answers, err
+}
+
+func (c *restoredCluster) Score(request *pb.ScoreRequest) ([]*pb.SearchResponse, error) {
+	answers, err := c.busyCluster.Score(request)
+	for i, answer := range answers {
+		answer.GenerationUuid = []byte{byte(request.Partitions[i].PartitionId)}
+	}
+	return answers, err
+}
+
+// The second partition contributes only statistics to a first page, and only hits to the page of a cursor.
+func TestPageNeverMixesGenerationsThatShareAnID(t *testing.T) {
+	for _, cursorStatistics := range []*pb.Statistics{nil, {}} {
+		query := &pb.SearchRequest{User: "u", Limit: 100, Statistics: cursorStatistics}
+		_, err := NewSearch(&restoredCluster{}, []*clustermap.Partition{{ID: 0}, {ID: 1}}, query).FindPage(0)
+		require.ErrorContains(t, err, "partition 1 answered from generation 0 with UUID 01, expected 0 with UUID 00")
+	}
+}

@@ -20,6 +20,7 @@ func (s *Search) CollectStatistics(guessedGenerationID uint64) (*pb.PartitionSta
 		return nil, err
 	}
 	home, others := answers[0], answers[1:]
+	s.generationID, s.generationUUID = home.GenerationId, home.GenerationUuid
 	if err := parts[0].checkPrincipals(home.Principals); err != nil {
 		return nil, err
 	}
@@ -36,7 +37,7 @@ func (s *Search) CollectStatistics(guessedGenerationID uint64) (*pb.PartitionSta
 	home.Statistics = cmp.Or(home.Statistics, &pb.Statistics{})
 	for i, answer := range others {
 		home.Stale = home.Stale || answer.Stale
-		err := cmp.Or(parts[1+i].checkGeneration(answer.GenerationId, home.GenerationId), addStatistics(home.Statistics, answer.Statistics))
+		err := cmp.Or(s.checkGeneration(parts[1+i], answer.GenerationId, answer.GenerationUuid), addStatistics(home.Statistics, answer.Statistics))
 		if err != nil {
 			return nil, err
 		}

@@ -54,7 +54,7 @@ func (s *Search) requestScores(parts []*part, principals *pb.Principals, minScor
 	for i := 0; i < len(parts) && err == nil; i++ {
 		p := parts[i]
 		p.answer = answers[i]
-		err = cmp.Or(s.acceptAnswer(p, p.answer.Range, p.answer.Timestamp), p.checkGeneration(p.answer.GenerationId, s.query.GenerationId))
+		err = cmp.Or(s.acceptAnswer(p, p.answer.Range, p.answer.Timestamp), s.checkGeneration(p, p.answer.GenerationId, p.answer.GenerationUuid))
 	}
 	return err
 }

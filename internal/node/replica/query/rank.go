@@ -45,7 +45,7 @@ func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.Partitio
 		}
 	}
 	settings := v.generation.GetSettings()
-	answer.GenerationId, answer.GenerationName, answer.Stale = settings.Id, settings.Name, v.IsStale
+	answer.GenerationId, answer.GenerationUuid, answer.GenerationName, answer.Stale = settings.Id, settings.Uuid, settings.Name, v.IsStale
 	answer.LagMilliseconds = uint64(v.Lag.Milliseconds())
 	// The view can be later than Clock. A replica at Clock would apply its memberships to earlier ACLs.
 	answer.Timestamp = max(uint64(v.Clock), answer.Principals.GetMembershipTimestamp())

@@ -129,6 +129,7 @@ func (s *Server) Score(ctx context.Context, request *pb.ScoreRequest) (*pb.Score
 			err := c.fillCached(v.buildCacheKey(encoded, limits), v, answer, func() error {
 				return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(request.Principals) }, limits, answer)
 			})
+			answer.GenerationUuid = v.generation.GetSettings().Uuid
 			if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil {
 				threshold.addAnswer(answer)
 			}
