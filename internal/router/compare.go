@@ -3,9 +3,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -16,7 +13,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/router/compare"
 )
 
@@ -27,51 +23,10 @@ const (
 	compareParallelism = 4
 	// compareTimeout keeps the response within the timeouts of clients and proxies. Later queries are skipped.
 	compareTimeout = 40 * time.Second
-	// erasureCheckTimeout covers an election, and keeps an unavailable partition from failing a listing.
-	erasureCheckTimeout = 4 * time.Second
 )
 
 func (s *server) handleListRecentQueries(ctx context.Context, _ *exchange) (response, error) {
-	return response{body: &api.RecentQueries{Queries: s.listRecentQueries(ctx)}}, nil
-}
-
-// listRecentQueries returns the sampled queries of the organizations that are confirmed not to be
-// erased. Any router may have received an erasure, so their home partitions are asked.
-func (s *server) listRecentQueries(ctx context.Context) []api.ComparedQuery {
-	ctx, cancel := context.WithTimeout(ctx, erasureCheckTimeout)
-	defer cancel()
-	queries := s.sample.ListQueries(time.Now())
-	isListed := map[string]*bool{}
-	var calls sync.WaitGroup
-	for _, query := range queries {
-		if isListed[query.Org] != nil {
-			continue
-		}
-		result := new(bool)
-		isListed[query.Org] = result
-		calls.Go(func() {
-			isErased, err := s.fetchErasure(ctx, query.Org)
-			if *result = err == nil && !isErased; isErased {
-				s.sample.RemoveOrg(query.Org)
-			}
-		})
-	}
-	calls.Wait()
-	return slices.DeleteFunc(queries, func(query api.ComparedQuery) bool { return !*isListed[query.Org] })
-}
-
-// sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
-// or is a sorted listing. No scheme changes that, so it would only raise the mean overlap.
-func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
-	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil && strings.TrimSpace(query.Query) == search.MatchAllQuery {
-		return
-	}
-	sampled, now := api.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter, Sort: formatSort(query.Sort)}, time.Now()
-	if query.MatchAny {
-		sampled.Operator, sampled.MinMatchingWords = "or", int(query.MinMatchingWords)
-	}
-	s.sample.OfferQuery(sampled, now)
-	s.mirror.offerQuery(query, answeringID, now)
+	return response{body: &api.RecentQueries{Queries: s.sampler.listRecentQueries(ctx)}}, nil
 }
 
 type compareRequestJSON struct {
@@ -111,9 +66,9 @@ func (s *server) handleCompare(ctx context.Context, x *exchange) (response, erro
 		return response{}, err
 	}
 	if body.Queries == nil {
-		body.Queries = s.listRecentQueries(ctx)
+		body.Queries = s.sampler.listRecentQueries(ctx)
 	}
-	requests, err := s.parseComparedQueries(body.Queries)
+	requests, err := parseComparedQueries(body.Queries)
 	if err != nil {
 		return response{}, err
 	}
@@ -145,7 +100,7 @@ func (s *server) handleCompare(ctx context.Context, x *exchange) (response, erro
 	return response{body: compare.BuildReport(body.Baseline, body.Candidate, results)}, nil
 }
 
-func (s *server) parseComparedQueries(queries []api.ComparedQuery) ([]*pb.SearchRequest, error) {
+func parseComparedQueries(queries []api.ComparedQuery) ([]*pb.SearchRequest, error) {
 	if len(queries) == 0 {
 		return nil, newInvalidError("queries is required: there is no recent query to compare")
 	}

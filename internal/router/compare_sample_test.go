@@ -22,8 +22,8 @@ func TestComparisonSkipsQueryWhosePageIsTooLarge(t *testing.T) {
 
 func TestQueryWithDefaultMinMatchingWordsIsSampled(t *testing.T) {
 	f := startFixture(t, &fakeNode{})
-	f.server.sampleQuery(&pb.SearchRequest{Org: "o", Query: "printer", MinMatchingWords: 1}, 1)
-	require.Len(t, f.server.sample.ListQueries(time.Now()), 1)
+	f.server.sampler.sampleQuery(&pb.SearchRequest{Org: "o", Query: "printer", MinMatchingWords: 1}, 1)
+	require.Len(t, f.server.sampler.sample.ListQueries(time.Now()), 1)
 }
 
 func TestComparisonRepeatsSortAndMinMatchingWordsOfSampledQuery(t *testing.T) {
@@ -35,9 +35,9 @@ func TestComparisonRepeatsSortAndMinMatchingWordsOfSampledQuery(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, &fakeNode{})
 			query.Org, query.User, query.Query = "o", "u", "printer jam"
-			f.server.sampleQuery(query, 1)
-			f.server.sampleQuery(&pb.SearchRequest{Org: "o", User: "u", Query: "*", Sort: &pb.Sort{Attribute: "updated"}}, 1)
-			requests, err := f.server.parseComparedQueries(f.server.sample.ListQueries(time.Now()))
+			f.server.sampler.sampleQuery(query, 1)
+			f.server.sampler.sampleQuery(&pb.SearchRequest{Org: "o", User: "u", Query: "*", Sort: &pb.Sort{Attribute: "updated"}}, 1)
+			requests, err := parseComparedQueries(f.server.sampler.sample.ListQueries(time.Now()))
 			require.NoError(t, err)
 			require.Len(t, requests, 1)
 			require.Equal(t, query.Query, requests[0].Query)

@@ -38,9 +38,9 @@ func handleChanges(s *server, ctx context.Context, x *exchange) (_ response, err
 		request.Shard = new(x.query.Get("shard"))
 	}
 	reader := feed.Reader{Cluster: s.getFeedCluster(), Watcher: s.watcher, CompleteErasure: func(ctx context.Context, org string) error {
-		isErased, err := s.fetchErasure(ctx, org)
+		isErased, err := s.eraser.fetchErasure(ctx, org)
 		if err == nil && !isErased {
-			_, err = s.eraseOrg(ctx, org)
+			_, err = s.eraser.eraseOrg(ctx, org)
 		}
 		return err
 	}}

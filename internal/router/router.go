@@ -129,8 +129,8 @@ type server struct {
 	searcher     *searcher.Searcher
 	pager        *cursor.Pager
 	documents    *documentReader
-	sample       *compare.Sample
-	mirror       *mirror
+	eraser       *eraser
+	sampler      *sampler
 	limiters     map[requestClass]*admission.Limiter
 	parseLimiter *admission.Limiter
 
@@ -146,7 +146,6 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 		slowSearches: newSlowSearchLog(config.Logger, config.SlowSearchThreshold),
 		metrics:      newRouterMetrics(config.Metrics),
 		pool:         transport.NewPool(config.Credentials),
-		sample:       compare.NewSample(),
 		limiters:     newLimiters(),
 		parseLimiter: newParseLimiter(),
 	}
@@ -166,7 +165,9 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 	s.writer = ingest.NewWriter(ingest.Config{Dispatcher: s.dispatcher, WaitForMap: s.routing.WaitForMap, LearnSplits: s.routing.LearnSplits})
 	s.authorizer = auth.NewAuthorizer(config.Credentials, s.pool, s.watcher, s.dispatcher)
 	s.searcher = &searcher.Searcher{Dispatcher: s.dispatcher, Routing: s.routing, Watcher: s.watcher, RecordThreshold: s.metrics.recordThreshold}
-	s.mirror = newMirror(s.searcher, s.logger)
+	sample := compare.NewSample()
+	s.eraser = &eraser{dispatcher: s.dispatcher, routing: s.routing, writer: s.writer, sample: sample, logger: s.logger}
+	s.sampler = &sampler{sample: sample, mirror: newMirror(s.searcher, s.logger), eraser: s.eraser}
 	codec := cursor.NewCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption"))
 	s.pager = &cursor.Pager{Codec: codec, Routing: s.routing, GetClusterID: s.pool.GetClusterID}
 	s.documents = &documentReader{dispatcher: s.dispatcher, routing: s.routing, cuts: cut.NewCoordinator(s.getFeedCluster())}
@@ -175,7 +176,7 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 	s.largeRequests = make(chan struct{}, 1)
 	s.background.Go(func() { s.watcher.Run(ctx) })
 	s.background.Go(func() { s.reportOvertakenMaps(ctx) })
-	s.background.Go(func() { s.mirror.repeatQueries(ctx) })
+	s.background.Go(func() { s.sampler.mirror.repeatQueries(ctx) })
 	s.background.Go(func() { s.authorizer.Lease.Run(ctx) })
 	return s
 }
