@@ -11,7 +11,7 @@ the operator had named. That interval holds every version that the primary will 
 **Fix** The interval holds the named versions and the implausible ones, and has the version of the repair's write as `min_unknown_version`, which the feed carries to copies.
 A line below the interval that follows the
 repair and is nearer to the register's version than to the stuck one competes by version. The register's version rises with each import, so a standby follows its primary up to the
-interval. Any other line that would win has `lost_version`; [the API's reference](../../docs/api.md#repairs-in-the-feed) says which of them apply.
+interval. Any other line that would win has `lost_version`; the API's reference said which of them applied. [Epochs](../register-epochs.md) have since replaced this rule.
 
 **Test** `TestRepairOfUnknownHistoryAdmitsLaterWritesOfThePrimary` and `TestRepairOfUnknownHistoryReportsUndecidableWrites`.
 `TestRestoreDiscardsAnEarlierMistakeThatTheRepairDidNotKnow` guards what the wide interval was for.
