@@ -10,6 +10,7 @@ import (
 
 const (
 	dateBytes   = len("2006-01-02")
+	hourBytes   = len("2006-01-02T15")
 	minuteBytes = len("2006-01-02T15:04")
 	secondBytes = len("2006-01-02T15:04:05")
 	maxYear     = 9999
@@ -18,38 +19,72 @@ const (
 // instantBuffer holds a normalized timestamp of any usual length.
 type instantBuffer [40]byte
 
-// normalizeScalar returns the form in which a scalar is compared. For an RFC 3339 timestamp, that is the string of
+// normalizeScalar returns the form in which a scalar is compared. For a timestamp, that is the RFC 3339 string of
 // its time in UTC without an offset or trailing zeros, and at midnight only the date. The bytewise order of these
 // strings is that of their instants. The result aliases scalar or buffer.
 func normalizeScalar(scalar []byte, buffer *instantBuffer) []byte {
-	if len(scalar) <= 1+secondBytes || scalar[1+minuteBytes] != ':' || scalar[0] != tagString {
+	if len(scalar) <= minuteBytes || scalar[1+hourBytes] != ':' {
 		return scalar
 	}
 	return normalizeTimestamp(scalar, buffer)
 }
 
 func normalizeTimestamp(scalar []byte, buffer *instantBuffer) []byte {
-	if last := len(scalar) - 1; scalar[last] == 'Z' && scalar[1+dateBytes] == 'T' && startsWithDate(scalar) {
-		return trimZeros(scalar[:last])
-	}
-	// RFC 3339 allows lower case, a space before the time and a leap second, which package time refuses.
-	text := append(buffer[:0], scalar[1:]...)
-	if separator := text[dateBytes]; separator == ' ' || separator == 't' {
-		text[dateBytes] = 'T'
-	}
-	offsetStart := len(text) - len("+07:00")
-	if last := len(text) - 1; text[last] == 'Z' || text[last] == 'z' {
-		text[last], offsetStart = 'Z', last
-	}
-	if string(text[minuteBytes:secondBytes]) == ":60" {
-		copy(text[minuteBytes:], ":59")
-	}
-	var instant time.Time
-	if instant.UnmarshalText(text) != nil {
+	separator := scalar[1+dateBytes]
+	if !startsWithDate(scalar) || separator != 'T' && separator != 't' && separator != ' ' {
 		return scalar
 	}
-	// Offsets are whole minutes, so the seconds keep their digits, however many there are.
-	return trimZeros(append(appendUTCMinute(append(buffer[:0], tagString), instant), scalar[1+minuteBytes:1+offsetStart]...))
+	seconds, zone := cutSeconds(scalar[1+minuteBytes:])
+	isUTC := string(zone) == "Z" || len(zone) == 0 || string(zone) == "z" || string(zone) == " UTC"
+	switch {
+	case len(seconds) > 0 && isUTC && separator == 'T':
+		return trimZeros(scalar[:len(scalar)-len(zone)])
+	case len(seconds) == 0 && !isUTC && separator == ' ':
+		return scalar // "2006-01-02 09:00-12:00" is a period.
+	case len(seconds) == 0:
+		seconds = []byte(":00")
+	}
+	text := append(buffer[:0], scalar[:1+minuteBytes]...)
+	text[1+dateBytes] = 'T'
+	if !isUTC {
+		var instant time.Time
+		if instant.UnmarshalText(appendOffset(append(text[1:], ":00"...), zone)) != nil {
+			return scalar
+		}
+		text = appendUTCMinute(text[:1], instant)
+	}
+	// Offsets are whole minutes, so the seconds keep their digits, even those of a leap second.
+	return trimZeros(append(text, seconds...))
+}
+
+// cutSeconds splits ":05" or ":05.999" from the start of text.
+func cutSeconds(text []byte) (seconds, rest []byte) {
+	isDigit := func(index int) bool { return index < len(text) && text[index]-'0' <= 9 }
+	if !isDigit(1) || !isDigit(2) || text[0] != ':' {
+		return nil, text
+	}
+	end := len(":05")
+	if isDigit(end+1) && text[end] == '.' {
+		for end++; isDigit(end); {
+			end++
+		}
+	}
+	return text[:end], text[end:]
+}
+
+// appendOffset appends zone, which is +07, +0700 or +07:00 after an optional space, as +07:00.
+func appendOffset(text, zone []byte) []byte {
+	const hoursBytes = len("+07")
+	switch zone = bytes.TrimPrefix(zone, []byte(" ")); len(zone) {
+	case hoursBytes:
+		return append(append(text, zone...), ":00"...)
+	case len("+0700"):
+		return append(append(text, zone[:hoursBytes]...), ':', zone[hoursBytes], zone[hoursBytes+1])
+	case len("+07:00"):
+		return append(text, zone...)
+	default:
+		return text
+	}
 }
 
 // trimZeros takes the scalar of a timestamp without its offset.
@@ -79,7 +114,7 @@ func startsWithYear(scalar []byte) bool {
 
 var (
 	// relativePrefixPattern matches the strings that are meant as a relative time, and relativePattern the valid ones.
-	relativePrefixPattern = regexp.MustCompile(`^(?i:now)\s*($|[-+/])`)
+	relativePrefixPattern = regexp.MustCompile(`^\s*(?i:now)\s*($|[+/−\p{Pd}]|\d+[smhdwMy]$)`)
 	relativePattern       = regexp.MustCompile(`^now(?:([-+]\d{1,9})([smhdwMy]))?$`)
 	secondsByUnit         = map[string]int64{"s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 604_800}
 	monthsByUnit          = map[string]int64{"M": 1, "y": 12}

@@ -43,6 +43,34 @@ func TestTimestampsCompareAndSortAsInstants(t *testing.T) {
 	}
 }
 
+func TestAllSpellingsOfAnInstantAreEqual(t *testing.T) {
+	for _, spellings := range [][]string{
+		{"2024-03-01", "2024-03-01T00:00:00Z", "2024-03-01T00:00:00", "2024-03-01T00:00", "2024-03-01 00:00:00.000", "2024-02-29 16:00:00 -0800"},
+		{
+			"2024-03-01T08:30:00Z", "2024-03-01T08:30Z", "2024-03-01 08:30", "2024-03-01 08:30:00 UTC", "2024-03-01 08:30:00+00:00",
+			"2024-03-01 09:30:00+01", "2024-03-01T14:00:00.000+0530", "2024-03-01T09:30+01:00",
+		},
+	} {
+		for _, bound := range spellings {
+			filter, err := ParseFilter(fmt.Appendf(nil, `{"t":{"gte":%q,"lte":%[1]q,"all":[%[1]q]}}`, bound), time.Time{})
+			require.NoError(t, err)
+			for _, value := range spellings {
+				require.True(t, matchFilter(t, filter, encodeValue(t, `"`+value+`"`)), "bound %s, value %s", bound, value)
+			}
+		}
+	}
+}
+
+func TestTextThatStartsLikeATimestampIsNotNormalized(t *testing.T) {
+	for _, text := range []string{
+		"2024-03-01 09:00-12:00", "2024-03-01 09:00 AM", "2024-03-01 09:00:00 CET", "2024-03-01_09:00", "2024-03-01T09:00:", "2024-03-01T09:00:000",
+		"2024-03-01T09:00:00.", "2024-03-01T09:00:00 ", "2024-03-01T09:00:00+", "2024-13-01T09:00:00+01",
+	} {
+		scalar := append([]byte{tagString}, text...)
+		require.Equal(t, text, string(normalizeScalar(scalar, new(instantBuffer))[1:]))
+	}
+}
+
 func TestDateConditions(t *testing.T) {
 	now := time.Date(2024, 3, 31, 12, 0, 0, 0, time.UTC)
 	for _, test := range []struct {
@@ -71,6 +99,7 @@ func TestDateConditions(t *testing.T) {
 	}
 	for filterJSON, expected := range map[string]string{
 		`{"t":{"lt":"now-7days"}}`: "as in now-7d", `{"t":{"lt":"now - 7d"}}`: "as in now-7d", `{"t":{"lt":"NOW/DAY"}}`: "as in now-7d",
+		`{"t":{"lt":" now-7d"}}`: "as in now-7d", `{"t":{"lt":"now−7d"}}`: "as in now-7d", `{"t":{"lt":"now 7d"}}`: "as in now-7d",
 		`{"t":{"lt":"now-999999999w"}}`: "outside the years", `{"or":[{"status":"open"},{"ticket":1}]}`: "all conditions of a filter must hold",
 	} {
 		_, err := ParseFilter([]byte(filterJSON), now)
