@@ -2,6 +2,8 @@ package search
 
 import (
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
@@ -90,7 +92,7 @@ func parseExpression(scheme *analysis.Scheme, text string, matchAny bool) (root 
 // parseList reads all of p.items.
 func (p *expressionParser) parseList() *expression {
 	operands := make([]*expression, 0, 8)
-	for len(p.items) > 0 {
+	for p.items = slices.DeleteFunc(p.items, p.isIgnoredPunctuation); len(p.items) > 0; {
 		if operand := p.parseOperation(orOperator); operand != nil {
 			operands = append(operands, operand)
 		}
@@ -99,6 +101,11 @@ func (p *expressionParser) parseList() *expression {
 		operands = slices.DeleteFunc(operands, func(e *expression) bool { return e.isStopWord })
 	}
 	return joinOperands(listOperator, operands)
+}
+
+// isIgnoredPunctuation reports whether item is punctuation without a term. As an operand, it would use up the keyword in "a :) OR b".
+func (p *expressionParser) isIgnoredPunctuation(item queryItem) bool {
+	return item.isPlainWord() && strings.TrimLeftFunc(item.text, unicode.IsPunct) == "" && len(p.scheme.AnalyzeQuery(item.text, false).Alternatives) == 0
 }
 
 // parseOperation reads one operand, or several that the keyword of joiner separates.

@@ -87,6 +87,10 @@ func TestQuerySyntax(t *testing.T) {
 		{"laptop :)", false, "b"},
 		{"(laptop OR android", false, "ab"},
 		{":( vpn NOT (laptop OR android)?", false, "cd"},
+		{"vpn AND NOT（android OR laptop）", false, "cd"},
+		{"vpn AND NOT (android :) OR laptop)", false, "cd"},
+		{"vpn AND NOT (android :-( OR laptop)", false, "cd"},
+		{"laptop , OR - android", false, "ab"},
 		{"(token)vpn", false, ""},
 		{`"(" laptop OR android ")"`, false, "ab"},
 		{"laptop NOT", false, "b"},
@@ -114,7 +118,7 @@ func TestNestingHasALimit(t *testing.T) {
 
 func FuzzQuery(f *testing.F) {
 	for _, text := range []string{`reset "vpn token" -android`, `--a -"b"c"`, "-\u00a0\" -", `vpn*"the`, "東京 \xff",
-		"title:«vpn» OR -1 reset-v*", "NOT(vpn AND -(token OR *)), :) (re)set", "laptop OR NOT (reset tok*)"} {
+		"title:«vpn» OR -1 reset-v*", "NOT(vpn AND -(token OR *)), :) (re)set", "laptop OR NOT (reset tok*)", "vpn NOT（android :) OR laptop）"} {
 		f.Add(text, false)
 		f.Add(text, true)
 	}

@@ -11,10 +11,13 @@ import (
 const (
 	// quotationMarks each open and close a phrase, because languages disagree on their directions.
 	quotationMarks = `"“”„‟«»＂「」『』〝〞〟`
-	titleQualifier = "title:"
-	andKeyword     = "AND"
-	orKeyword      = "OR"
-	notKeyword     = "NOT"
+	// Chinese and Japanese keyboards type the full-width parentheses.
+	openingParentheses = "(（"
+	closingParentheses = ")）"
+	titleQualifier     = "title:"
+	andKeyword         = "AND"
+	orKeyword          = "OR"
+	notKeyword         = "NOT"
 	// maxGroupDepth limits the nesting of parentheses, and so the bitmaps that matching holds at once.
 	maxGroupDepth = 32
 	// MatchAllQuery is the query that matches every document.
@@ -41,13 +44,15 @@ func isKeyword(word string) bool {
 
 func isItemDelimiter(r rune) bool { return isQuotationMark(r) || unicode.IsSpace(r) }
 
+func isOpeningParenthesis(r rune) bool { return strings.ContainsRune(openingParentheses, r) }
+
 func isQuotationMark(r rune) bool {
 	return r == '"' || r >= utf8.RuneSelf && strings.ContainsRune(quotationMarks, r)
 }
 
 // ValidateQuery returns an error if text nests its parentheses too deeply. No other text is an error.
 func ValidateQuery(text string) error {
-	if strings.Count(text, "(") <= maxGroupDepth {
+	if len(matchParentheses(text)) <= maxGroupDepth {
 		return nil
 	}
 	if _, depth := splitItems(text); depth > maxGroupDepth {
@@ -59,36 +64,51 @@ func ValidateQuery(text string) error {
 // itemScanner cuts a query into items.
 type itemScanner struct {
 	query string
-	// closingOffsets maps the offset of a '(' outside quotes to that of its ')'.
-	closingOffsets map[int]int
-	maxDepth       int
+	// pairs has the balanced parentheses outside quotes, by the offset of the opening one.
+	pairs    map[int]parenthesisPair
+	maxDepth int
 }
+
+// parenthesisPair has the offsets of the text between two parentheses, and of what follows the closing one.
+type parenthesisPair struct{ contentStart, contentEnd, end int }
 
 // splitItems cuts text at whitespace, quotes and the parentheses of groups. A quote opens a phrase wherever it stands,
 // and an unclosed phrase ends with text. Groups deeper than maxGroupDepth are empty.
 func splitItems(text string) (items []queryItem, depth int) {
-	scanner := itemScanner{query: text}
-	if strings.Contains(text, "(") {
-		scanner.closingOffsets = matchParentheses(text)
-	}
+	scanner := itemScanner{query: text, pairs: matchParentheses(text)}
 	items = scanner.scanItems(0, len(text), 0)
 	return items, scanner.maxDepth
 }
 
-func matchParentheses(text string) map[int]int {
-	closingOffsets, isQuoted := map[int]int{}, false
+func matchParentheses(text string) (pairs map[int]parenthesisPair) {
+	if !strings.Contains(text, "(") && !strings.Contains(text, "（") {
+		return nil
+	}
+	pairs, isQuoted := map[int]parenthesisPair{}, false
 	var openOffsets []int
 	for offset, r := range text {
 		switch last := len(openOffsets) - 1; {
 		case isQuotationMark(r):
 			isQuoted = !isQuoted
-		case r == '(' && !isQuoted:
+		case isQuoted || startsEmoticon(text[:offset]):
+		case isOpeningParenthesis(r):
 			openOffsets = append(openOffsets, offset)
-		case r == ')' && !isQuoted && last >= 0:
-			closingOffsets[openOffsets[last]], openOffsets = offset, openOffsets[:last]
+		case strings.ContainsRune(closingParentheses, r) && last >= 0:
+			start := openOffsets[last]
+			_, size := utf8.DecodeRuneInString(text[start:])
+			pairs[start], openOffsets = parenthesisPair{start + size, offset, offset + utf8.RuneLen(r)}, openOffsets[:last]
 		}
 	}
-	return closingOffsets
+	return pairs
+}
+
+// startsEmoticon reports whether the last word of text is one that a parenthesis turns into an emoticon, such as :-(.
+func startsEmoticon(text string) bool {
+	if text = strings.TrimSuffix(text, "-"); !strings.HasSuffix(text, ":") && !strings.HasSuffix(text, ";") {
+		return false
+	}
+	previous, size := utf8.DecodeLastRuneInString(text[:len(text)-1])
+	return size == 0 || unicode.IsSpace(previous)
 }
 
 // scanItems returns the items of s.query[start:end], which is inside depth groups.
@@ -110,30 +130,40 @@ func (s *itemScanner) scanItems(start, end, depth int) (items []queryItem) {
 			_, size = utf8.DecodeRuneInString(text)
 			text, item.isQuoted = text[size:], true
 		} else if rest, isGroup := s.cutGroup(offset, end); isGroup {
-			item.members, item.isGroup, text = s.scanItems(offset+1, s.closingOffsets[offset], depth+1), true, rest
+			pair := s.pairs[offset]
+			item.members, item.isGroup, text = s.scanItems(pair.contentStart, pair.contentEnd, depth+1), true, rest
+		} else if keyword := s.findKeywordBeforeGroup(offset, end); keyword != "" && item.isPlainWord() {
+			item.text, text = keyword, text[len(keyword):]
 		} else {
 			word, _ := cutBefore(text, isItemDelimiter)
-			if keyword, _, _ := strings.Cut(word, "("); isKeyword(keyword) && item.isPlainWord() {
-				if _, isGroup := s.cutGroup(offset+len(keyword), end); isGroup {
-					word = keyword
-				}
-			}
 			item.text, item.isPrefix, text = strings.TrimRight(word, "*"), strings.HasSuffix(word, "*"), text[len(word):]
 		}
 		items = append(items, item)
 	}
 }
 
+// findKeywordBeforeGroup returns the keyword at offset if a group follows it without a space, as in "NOT(a b)".
+func (s *itemScanner) findKeywordBeforeGroup(offset, end int) string {
+	for _, keyword := range [...]string{andKeyword, orKeyword, notKeyword} {
+		if strings.HasPrefix(s.query[offset:end], keyword) {
+			if _, isGroup := s.cutGroup(offset+len(keyword), end); isGroup {
+				return keyword
+			}
+		}
+	}
+	return ""
+}
+
 // cutGroup returns what follows the group at offset and any punctuation after it, up to end. Parentheses that are
 // unbalanced or part of a word, as in "(re)install", are no group.
 func (s *itemScanner) cutGroup(offset, end int) (rest string, isGroup bool) {
-	closingOffset, isClosed := s.closingOffsets[offset]
+	pair, isClosed := s.pairs[offset]
 	if !isClosed {
 		return "", false
 	}
-	suffix, rest := cutBefore(s.query[closingOffset+1:end], func(r rune) bool { return r == '(' || isItemDelimiter(r) })
+	suffix, rest := cutBefore(s.query[pair.end:end], func(r rune) bool { return isOpeningParenthesis(r) || isItemDelimiter(r) })
 	if isKeyword(suffix) {
-		return s.query[closingOffset+1 : end], true
+		return s.query[pair.end:end], true
 	}
 	return rest, !strings.ContainsFunc(suffix, func(r rune) bool { return r == '*' || unicode.IsLetter(r) || unicode.IsNumber(r) })
 }

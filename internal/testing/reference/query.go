@@ -121,7 +121,7 @@ func splitSequence(whole analysis.Sequence) (parts []analysis.Sequence) {
 
 func parseQuery(scheme *analysis.Scheme, text string, matchAny bool) query {
 	builder := treeBuilder{scheme: scheme, matchAny: matchAny}
-	q := query{matchAny: matchAny, items: builder.buildNode(parseSyntax(text), false, false)}
+	q := query{matchAny: matchAny, items: builder.buildNode(parseSyntax(scheme, text), false, false)}
 	if len(q.items) == 1 && q.items[0].operator == listOperator && !q.items[0].isNegated {
 		q.items = q.items[0].children
 	}
