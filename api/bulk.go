@@ -54,11 +54,20 @@ type BulkItem struct {
 	Line   int `json:"line"`
 	Status int `json:"status"`
 	WriteResult
+	// GrantAwaits is set for an edit that got 409, unless it is outdated or repeats a repaired mistake.
+	GrantAwaits *AwaitedEdit `json:"grant_awaits,omitempty"`
 	// SupersededByLaterLine means that the router repeated the line after a node's failure, and that its
 	// ACL or membership then lost to a later line of the same request. It does not count as superseded.
 	SupersededByLaterLine bool   `json:"superseded_by_later_line,omitzero"`
 	Code                  string `json:"code,omitempty"`
 	Detail                string `json:"detail,omitempty"`
+}
+
+// AwaitedEdit has the fields of an OpAwaitText that hides a document until its refused edit has been corrected.
+type AwaitedEdit struct {
+	Version                  int64 `json:"version,omitzero"`
+	AwaitedAttributesVersion int64 `json:"awaited_attributes_version,omitzero"`
+	Epoch                    int64 `json:"epoch,omitzero"`
 }
 
 // GetError returns the item's failure as an *Error, or nil.

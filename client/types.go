@@ -11,6 +11,7 @@ type (
 	Attributes              = api.Attributes
 	BeginRepairRequest      = api.BeginRepairRequest
 	BulkItem                = api.BulkItem
+	AwaitedEdit             = api.AwaitedEdit
 	BulkResponse            = api.BulkResponse
 	CallProfile             = api.CallProfile
 	ChangesResponse         = api.ChangesResponse

@@ -41,7 +41,7 @@ func (i *bulkItem) formatOutcome() api.BulkItem {
 	outcome := api.BulkItem{Line: i.Number, Status: http.StatusOK, WriteResult: i.Result, SupersededByLaterLine: i.IsSupersededByLaterLine}
 	if i.Err != nil {
 		status, public := classifyError(i.Err)
-		outcome.Status, outcome.Code, outcome.Detail = status, string(public.Code), public.Detail
+		outcome.Status, outcome.Code, outcome.Detail, outcome.GrantAwaits = status, string(public.Code), public.Detail, i.GrantAwaits
 	}
 	return outcome
 }

@@ -182,6 +182,9 @@ func (w *batchWriter) setOutcomes(lines []requestLine, items []client.BulkItem) 
 			if sent.outcome = item; sent.refusedEdit != nil {
 				sent.outcome.ACLResult = sent.refusedEdit.getACLResult(item.ACLResult)
 			}
+			if item.GrantAwaits != nil && sent.isInvalidEdit() {
+				sent.refusedEdit = sent.getInvalidEdit().buildRefusedEdit()
+			}
 		}
 	}
 	return err

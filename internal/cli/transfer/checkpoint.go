@@ -33,6 +33,8 @@ type checkpoint struct {
 	OptionsChecksum string `json:"options_xxh3"`
 	// RefusedBytes is the size of the file of refused lines for the prefix.
 	RefusedBytes int64 `json:"refused_bytes"`
+	// InvalidEdits are those of the prefix, which later grants must await. It ends with the first beyond maxInvalidEditCount.
+	InvalidEdits []invalidEdit `json:"invalid_edits,omitempty"`
 }
 
 // lineDigest hashes the lines of records.

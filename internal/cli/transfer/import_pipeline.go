@@ -35,7 +35,7 @@ func (m *importer) newPipeline() *batchPipeline {
 	return &batchPipeline{
 		slots: semaphore.NewWeighted(int64(concurrency)), memory: semaphore.NewWeighted(maxMemoryBytes), maxMemoryBytes: maxMemoryBytes,
 		limiter: newConcurrencyLimiter(m.api, concurrency), retryLimiter: newConcurrencyLimiter(m.api, concurrency),
-		invalidEdits: &invalidEdits{index: newEditIndex(nil)}, started: make(chan *batch, maxUncommittedBatches),
+		invalidEdits: newInvalidEdits(m.committed.InvalidEdits), started: make(chan *batch, maxUncommittedBatches),
 	}
 }
 
@@ -128,8 +128,12 @@ func (m *importer) commitBatch(next *batch) error {
 	summary := m.committed.Summary
 	summary.addWrittenCounts(next.summary)
 	for i := range next.records {
-		if err := m.refuseRecord(&summary, &next.records[i]); err != nil {
+		refused := &next.records[i]
+		if err := m.refuseRecord(&summary, refused); err != nil {
 			return err
+		}
+		if refused.isInvalidEdit() && len(m.committed.InvalidEdits) <= maxInvalidEditCount {
+			m.committed.InvalidEdits = append(m.committed.InvalidEdits, refused.getInvalidEdit())
 		}
 	}
 	m.committed.Summary, m.committed.Checksum = summary, next.checksum

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func formatDocuments(start, end int) string {
@@ -93,4 +95,36 @@ func TestBackupIsRefusedWithTheNameOfRestore(t *testing.T) {
 	}
 	const line = `{"op":"put","org":"acme","id":"1","attributes":{"position":3}}`
 	requireLines(t, newImportOptions(t, FormatNDJSON), line, line)
+}
+
+func TestGrantOfAResumedImportAwaitsTheRefusedEditsBeforeTheCheckpoint(t *testing.T) {
+	const input = `{"id":"invalid","version":2}
+{"id":"conflicting","version":2}
+{"op":"add_member","group":"agents","principal":"user:eve","version":1}`
+	options, otherItem := newImportOptions(t, FormatNDJSON), overloadedItem
+	options.Resume, options.batchRecordLimit, options.Concurrency = true, 2, 1
+	fakeclock.RunTest(t, func(t *testing.T) {
+		var otherLines []string
+		api := lineTransport(func(line []byte) string {
+			switch text := strings.TrimSpace(string(line)); {
+			case !strings.Contains(text, `"put"`):
+				otherLines = append(otherLines, text)
+				return otherItem
+			case strings.Contains(text, "invalid"):
+				return `{"status":400}`
+			default:
+				return `{"status":409,"grant_awaits":{"version":3,"epoch":1}}`
+			}
+		}).newClient()
+		_, err := importReader(t.Context(), api, strings.NewReader(input), options)
+		require.ErrorContains(t, err, "overloaded")
+
+		otherLines, otherItem = nil, appliedItem
+		summary, err := importReader(t.Context(), api, strings.NewReader(input), options)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, summary.ResumedCount)
+		require.Equal(t, []string{
+			`{"op":"await_text","org":"acme","version":2,"id":"invalid"}`, `{"op":"await_text","org":"acme","version":3,"epoch":1,"id":"conflicting"}`,
+		}, otherLines[:len(otherLines)-1])
+	})
 }

@@ -18,20 +18,51 @@ type invalidEdits struct {
 	count int
 }
 
-// isInvalidEdit is false if the record has no valid document or version.
+// isInvalidEdit is also true for a conflicting edit. It is false if the record has no valid document or version.
 func (r *record) isInvalidEdit() bool {
-	return (r.outcome.Status == http.StatusBadRequest || r.outcome.Status == http.StatusRequestEntityTooLarge) && r.isEdit() && r.id != "" && r.version > 0
+	isInvalid := r.outcome.Status == http.StatusBadRequest || r.outcome.Status == http.StatusRequestEntityTooLarge || r.outcome.GrantAwaits != nil
+	return isInvalid && r.isEdit() && r.id != "" && r.version > 0
+}
+
+// invalidEdit is what a checkpoint keeps of such an edit.
+type invalidEdit struct {
+	Op          string              `json:"op"`
+	Org         string              `json:"org"`
+	ID          string              `json:"id"`
+	Version     int64               `json:"version"`
+	GrantAwaits *client.AwaitedEdit `json:"grant_awaits,omitempty"`
+}
+
+// getInvalidEdit requires isInvalidEdit.
+func (r *record) getInvalidEdit() invalidEdit {
+	return invalidEdit{r.op, r.org, r.id, r.version, r.outcome.GrantAwaits}
+}
+
+func (e invalidEdit) buildRefusedEdit() *refusedEdit {
+	return &refusedEdit{recordKey: newRecordKey(e.Op, e.Org, e.ID, e.Version, false), conflict: e.GrantAwaits}
+}
+
+func newInvalidEdits(resumed []invalidEdit) *invalidEdits {
+	edits := &invalidEdits{index: newEditIndex(nil)}
+	for _, edit := range resumed {
+		edits.addEdit(edit)
+	}
+	return edits
+}
+
+func (e *invalidEdits) addEdit(edit invalidEdit) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.count++; e.count <= maxInvalidEditCount {
+		e.index.addEdit(edit.buildRefusedEdit())
+	}
 }
 
 func (e *invalidEdits) addRecords(records []record) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
 	for i := range records {
 		if next := &records[i]; next.isInvalidEdit() && !next.isInInvalidEdits {
 			next.isInInvalidEdits = true
-			if e.count++; e.count <= maxInvalidEditCount {
-				e.index.addEdit(&refusedEdit{recordKey: next.recordKey})
-			}
+			e.addEdit(next.getInvalidEdit())
 		}
 	}
 }

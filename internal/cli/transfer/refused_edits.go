@@ -16,6 +16,8 @@ type refusedEdit struct {
 	recordKey
 	// line is nil if the edit is invalid.
 	line []byte
+	// conflict is set if the edit got 409. The document may have its version already, so a grant awaits this instead.
+	conflict *client.AwaitedEdit
 	// aclOutcome is set once the put's ACL has an outcome, and awaitOutcome once an await_text line for the edit has.
 	aclOutcome, awaitOutcome atomic.Pointer[client.BulkItem]
 }
@@ -97,7 +99,10 @@ func (e *refusedEdit) listPrerequisites(needsACL, mustHide bool) (lines []reques
 		appendLine(&aclLine{Op: client.OpSetACL, Org: put.Org, ID: put.ID, AwaitedVersion: put.Version, Others: put.ACL}, &e.aclOutcome)
 	}
 	if versions := (awaitedVersions{}).addEdit(e.recordKey); mustHide && e.awaitOutcome.Load() == nil {
-		appendLine(&client.Operation{Op: client.OpAwaitText, Org: e.org, ID: e.id, Version: versions.text, AwaitedAttributesVersion: versions.attributes}, &e.awaitOutcome)
+		awaited := cmp.Or(e.conflict, &client.AwaitedEdit{Version: versions.text, AwaitedAttributesVersion: versions.attributes})
+		appendLine(&client.Operation{
+			Op: client.OpAwaitText, Org: e.org, ID: e.id, Version: awaited.Version, AwaitedAttributesVersion: awaited.AwaitedAttributesVersion, Epoch: awaited.Epoch,
+		}, &e.awaitOutcome)
 	}
 	return lines
 }
@@ -136,7 +141,8 @@ func (x editIndex) takePrerequisites(next recordKey) (lines []requestLine) {
 		editsByHash, hash = x.byOrg, next.orgHash
 	}
 	for _, edit := range editsByHash[hash] {
-		lines = append(lines, edit.listPrerequisites(!x.hasListedACL[edit], next.isMembershipChange())...)
+		mustHide := next.isMembershipChange() || next.op == client.OpSetACL && edit.conflict != nil
+		lines = append(lines, edit.listPrerequisites(!x.hasListedACL[edit], mustHide)...)
 		x.hasListedACL[edit] = true
 	}
 	delete(editsByHash, hash)

@@ -29,7 +29,8 @@ type Line struct {
 	Err error
 	// RepairToken is set for the first step of a repair.
 	RepairToken uint64
-	// IsSupersededByLaterLine is as in api.BulkItem.
+	// GrantAwaits and IsSupersededByLaterLine are as in api.BulkItem.
+	GrantAwaits             *api.AwaitedEdit
 	IsSupersededByLaterLine bool
 
 	// isRepeated means that an attempt with an unknown outcome preceded Result or Err.

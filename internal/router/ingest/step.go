@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -36,6 +37,9 @@ func (s *step) setResult(partition keyspace.PartitionID, result *pb.WriteResult)
 	switch {
 	case !s.isSubstitute:
 		s.line.Result, s.line.RepairToken = formatted, result.RepairToken
+		if refused := result.RefusedVersions; refused != nil {
+			s.line.GrantAwaits = &api.AwaitedEdit{Version: refused.AwaitedVersion, AwaitedAttributesVersion: refused.AwaitedAttributesVersion, Epoch: int64(result.Epoch)}
+		}
 		s.setError(err)
 	case s.operation.Kind == kindSetACL:
 		// The line keeps its refusal. If the ACL has a conflict, the retry of the whole put reports it.

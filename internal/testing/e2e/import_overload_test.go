@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
@@ -95,12 +96,46 @@ func TestImportOrdersPermissionChangesAroundARefusedEdit(t *testing.T) {
 			}
 			proxy.acceptsEdit.CompareAndSwap(false, isDone)
 		}
-		importThroughTransport(f, proxy, org, test.input+lastLine)
+		require.Empty(t, importThroughTransport(f, proxy, org, test.input+lastLine).FirstRefusals, org)
 		require.Equal(t, test.finalBody, readBody(), org)
 	}
 }
 
-func importThroughTransport(f *fixture, transport http.RoundTripper, org, input string) {
+func TestGrantInALaterBatchOfAnImportAwaitsAConflictingEdit(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
+	// This line is too long to share a batch.
+	filler := `{"op":"delete","id":"filler","version":1` + strings.Repeat(" ", 2<<20) + "}\n"
+	for editName, edit := range map[string]string{
+		"text":       `{"op":"put","id":"t-1","version":1,"body":"redacted"}`,
+		"acl":        `{"op":"put","id":"t-1","version":2,"body":"redacted","acl":{"version":1}}`,
+		"attributes": `{"op":"set_attributes","id":"t-1","version":1,"attributes":{"redacted":true}}`,
+		"fenced":     `{"op":"put","id":"t-1","version":3,"body":"redacted"}`,
+	} {
+		for grantName, grant := range map[string]string{
+			"acl":    `{"op":"set_acl","id":"t-1","version":2,"allow":["user:eve"]}`,
+			"member": `{"op":"add_member","group":"agents","principal":"user:eve","version":1}`,
+		} {
+			org := editName + "-" + grantName
+			_, err := f.api.PutDocument(f.ctx, org, "t-1", client.Document{Version: 3, Body: "mistake", ACL: &client.ACL{Version: 1, Allow: []string{"group:agents"}}})
+			require.NoError(t, err)
+			repair, err := f.api.BeginRepair(f.ctx, org, client.BeginRepairRequest{Register: client.Register{Kind: client.RegisterContent, ID: "t-1"}, StuckVersion: 3})
+			require.NoError(t, err)
+			_, err = f.api.CompleteRepair(f.ctx, repair.RepairToken, client.Operation{Op: client.OpPut, Org: org, ID: "t-1", Version: 1, Body: "password"})
+			require.NoError(t, err)
+
+			require.EqualValues(t, 1, importThroughTransport(f, http.DefaultTransport, org, edit+"\n"+filler+grant).RefusedCount, org)
+			_, err = f.api.GetDocumentAsUser(f.ctx, org, "t-1", "eve")
+			assert.True(t, client.HasCode(err, client.CodeNotFound), "%s: the read by eve returned the error %v, expected not_found", org, err)
+
+			_, err = f.api.PutDocument(f.ctx, org, "t-1", client.Document{Version: 4, Body: "redacted"})
+			require.NoError(t, err)
+			_, err = f.api.GetDocumentAsUser(f.ctx, org, "t-1", "eve")
+			require.NoError(t, err, org)
+		}
+	}
+}
+
+func importThroughTransport(f *fixture, transport http.RoundTripper, org, input string) transfer.ImportSummary {
 	api := client.New(f.GetRouterURLs(), f.Token, client.WithHTTPClient(&http.Client{Transport: transport}), client.WithoutRetries())
 	defer api.Close()
 	path := filepath.Join(f.t.TempDir(), org)
@@ -108,5 +143,5 @@ func importThroughTransport(f *fixture, transport http.RoundTripper, org, input 
 		SourceOptions: transfer.SourceOptions{Org: org}, Concurrency: 8, CheckpointPath: path + ".checkpoint", RefusedPath: path + ".refused",
 	})
 	require.NoError(f.t, err, org)
-	require.Empty(f.t, summary.FirstRefusals, org)
+	return summary
 }
