@@ -26,7 +26,7 @@ func main() {
 	connection, _ := net.Pipe()
 	isRelayed := fault.WrapConnection("address", connection) != connection
 	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
-		fmt.Printf("planted=%t offset=%s relayed=%t\n",
-			fault.IsPlanted(fault.SkipGate), time.Until(fault.GetWallTime()).Round(time.Hour), isRelayed)
+		fmt.Printf("injected=%t offset=%s relayed=%t\n",
+			fault.IsInjected(fault.SkipGate), time.Until(fault.GetWallTime()).Round(time.Hour), isRelayed)
 	}
 }
