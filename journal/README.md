@@ -22,6 +22,7 @@ are those of the commit and machine that an entry describes.
 | [Rebuild roofline](rebuild-roofline.md) | Where does a rebuild's time go, and why are its targets missed? |
 | [Cutover](cutover.md) | How do the gate, the route and the rollback work? |
 | [Staged rollout](staged-rollout.md) | Who decides an organization's generation, and what does a rollback undo? |
+| [Required preconditions](required-preconditions.md) | How can a late control request never undo a later one? |
 | [Catalog and read barrier](catalog-and-read-barrier.md) | Why can a generation that is behind never leak or resurrect a document? |
 
 ## Text and the index
@@ -34,6 +35,7 @@ are those of the commit and machine that an entry describes.
 | [Stored impacts](impacts.md) | Why was the engine slow on large organizations, and what did a new format gain and cost? |
 | [Position lists](position-lists.md) | How did the index get a fifth smaller, what did phrases, prefixes and lists gain, and why are paragraphs still slow? |
 | [Query syntax](query-syntax.md) | Why is a query clauses of sequences, how is a prefix scored, and why do scores have their own logarithm? |
+| [Boolean queries and timestamps](boolean-queries.md) | How are `NOT`, parentheses and relative times evaluated? |
 | [Query engine](query-engine.md) | What made queries faster on large organizations, and where is Lucene faster? |
 | [Helpdesk search](helpdesk-search.md) | How do prefixes, totals, sorting, HTML, erasure and repair fit in? |
 | [Cold reads](cold-reads.md) | How do queries stay fast when the indexes are six times the page cache? |
@@ -51,6 +53,7 @@ are those of the commit and machine that an entry describes.
 | [Compared values](compared-values.md) | Which values may one process compare with those of another? |
 | [Messages, wake-ups and syncs](messaging.md) | Why did moving messages take half of the live load's CPU time? |
 | [Overload](overload.md) | What is refused, so that revocations are not? |
+| [Awaited text](awaited-text.md) | How does a revocation get past a refused edit? |
 | [Isolation](isolation.md) | What do four floods, or one impaired node, cost the other organizations? |
 | [Slow clients](slow-clients.md) | How does a router keep stalled uploads and floods from locking others out? |
 
@@ -59,15 +62,20 @@ are those of the commit and machine that an entry describes.
 | Entry | Question |
 | --- | --- |
 | [Change log](change-log.md) | How do many Raft groups share one write-ahead log? |
+| [Structure of the change log](change-log-structure.md) | How were `Group` and `Host` split? |
 | [Log width](log-width.md) | One log or many? |
 | [Old disks](old-disks.md) | How does a node prove that its disk is current? |
 | [Partial failures](partial-failures.md) | How does a partition serve past a broken link, or one full or slow disk? |
 | [Divergence](divergence.md) | How do replicas notice that they differ? |
+| [Two histories](two-histories.md) | How do nodes detect that restored disks have started a second history? |
+| [Periodic audit](periodic-audit.md) | How is a register found that has changed without a record? |
 | [Document bodies](document-bodies.md) | Where are texts stored? |
 | [Write path](write-path.md) | Where does the time of an edit or a bulk load go? |
 | [Catalog memory](catalog-memory.md) | How much heap does a document take? |
 | [Repairs](repairs.md) | How does a lowered version survive replay, and how do attribute updates commute? |
+| [Register epochs](register-epochs.md) | How does one merge function decide every write and repair? |
 | [Erasure](erasure.md) | How does erased data leave every file without stalling apply? |
+| [Missed erasures](missed-erasures.md) | How is data erased from copies that the log does not reach? |
 
 ## Cluster and operations
 
@@ -78,9 +86,18 @@ are those of the commit and machine that an entry describes.
 | [Coordination](coordination.md) | What do idle groups, the map and the controller cost with many nodes? |
 | [Failover](failover.md) | What do queries see when a node is killed, paused, slowed or restarted? |
 | [Access](access.md) | How is a token revoked on stateless routers? |
+| [Token checks](token-checks.md) | How is a revoked token refused without trusting a clock? |
+| [Cluster ID](cluster-id.md) | How does a process without data know its cluster? |
+| [Cluster version](cluster-version.md) | What must a release hold so that the next can run beside it? |
 | [Mistakes of clients and operators](client-mistakes.md) | Which inputs left access in place, and how does a client leave a paused router? |
 | [API types and the PostgreSQL example](integration.md) | Where is a field declared, and which version is safe for a database? |
+| [Backlogs in the PostgreSQL feeder](feeder-backlogs.md) | How does a backlog pass a slow link without delaying live edits? |
+| [The repair command](repair-command.md) | How does one command read the source between the two steps of a repair? |
 | [Import and export](import-export.md) | How does an export end under load, and an import resume? |
+| [Import order](import-order.md) | In which order are an import's batches sent under overload? |
+| [CSV headers](csv-one-header.md) | Why does each CSV file have exactly one header? |
+| [Cuts](cuts.md) | How does a backup capture one instant of a split organization, and detect a lost history? |
+| [Restores](restores.md) | Why does a restore replace state, and never merge? |
 | [Deployment](deployment.md) | What of the container file and the systemd units has run? |
 
 ## Testing and reviews
@@ -96,7 +113,7 @@ are those of the commit and machine that an entry describes.
 | [Protocol model](protocol-model.md) | Do the barrier, the gate and the route hold in every interleaving? |
 | [End-to-end tests](end-to-end-tests.md) | Can the tests on real processes fail, and what do they cost? |
 | [Review of the safety-critical code](library-review.md) | Which defects did reading find? |
-| [Review of the design](design-review.md) | What was written twice, dead or misplaced, and why were the tests slow? |
+| [Review of the design](design-review.md) | What was written twice, dead or misplaced, why were the tests slow, and how were the largest types split? |
 | [Second review](second-review.md) | What did an independent review of the changes since 0.1.0 find? |
 
 ## Measuring

@@ -49,3 +49,44 @@ The long tests were those whose open-loop traffic overloads half of the machine:
 These tests now take a lock that excludes the clusters of other packages, on machines with one slot only. Two tests that mostly wait take no slot. No limit,
 seed, schedule or rate changed. The run before the change was abandoned after 11 minutes, with `e2e` still to come. With the lock the suite passed in 14.3 minutes, with
 compiled packages cached, before the resize benchmark got both cores. Running two `e2e` clusters at once was not tried.
+
+## The largest types, after a47f7d4
+
+A later review, also by a model, found that short files hid very large types. The goal was that no hand-written type has over 80 methods.
+These are counts by `go/types`, without tests, package `pb` or the tag `faults`. A type's columns are its fields, methods and mutexes.
+
+| Measure | a47f7d4 | 4bec216 |
+| --- | --- | --- |
+| `changelog.Group` | 45/202/3, in 30 files | 37/63/1, in 18 files |
+| `changelog.Host` | 35/81/4 | 34/62/2 |
+| `router.server` | 18/120/0 | 21/73/0 |
+| Other functions that take the `server` | 3 | 15 |
+| `store.Store` | 22/65/3 | 16/57/1 |
+| `client.Client` | 6/68/0 | 4/75/0 |
+| `search.searcher` | 30/73/0 | 30/75/0 |
+| `replica.replica` | 14/52/1 | 18/72/1 |
+| Types of over 80 methods | 3 | 0 |
+| Duration constants | 329 | 350 |
+| Other numeric constants | 1,079 | 1,142 |
+| Functions of over 80 lines | 2 of 5,314 | 3 of 5,999 |
+| Packages | 64 | 89 |
+| Lines | 95,361 | 107,310 |
+
+The review had counted 266 duration and 660 numeric constants in a47f7d4, by a method that it did not record. The table counts every named constant of the module,
+also local ones and enumerations, in the same way for both commits.
+
+The goal is met, but the code and its constants have grown, and `replica.replica` has gained 20 methods. Some of the router's handlers are functions that take the `server`.
+With those, 88 functions can reach all its fields, against 123 before. It still has the audit log and the report of lost cluster maps.
+
+[The change log](change-log-structure.md) has its own entry. The router and the client were split as follows. The options were compared by reasoning, and no speed was measured.
+
+| Part | Became | Rejected |
+| --- | --- | --- |
+| Following splits | `routing.Table` | A part of the searcher. Writes, erasures, the feed and restores need it too. |
+| A search's calls and retries | `searcher.Searcher` | A part of `coordinator`. That does no I/O, so that a model can run it through every interleaving. |
+| Cursors | `cursor.Pager` and `Codec` | A part of the searcher. A handler authorizes a request between decoding its cursor and searching. |
+| Document reads, erasure, sampling and mirroring | One type each, in `router` | A package each. They have two or three methods. |
+| The client's probes and choice of a router (it had reached 84 methods) | `router` and `routerList` | A client for each area of the API, which would break its users' code. |
+
+Renaming by regular expression made two mistakes that `go vet` could not see: it changed a message of `recover`, and it missed a program in `testdata`. Both are fixed.
+`deadcode -test` finds no unreachable function. Outside generated code, the repeated lines that a detector found in the changed packages were import blocks, struct tags, lists of constants and the error handling of short functions.
