@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
@@ -94,5 +95,12 @@ func TestRequestWhosePermissionChangesWereNotReadCountsInItsOwnClass(t *testing.
 		require.NoError(t, f.server.metrics.failures.WithLabelValues(string(classRefusedEdit), "429").Write(&metric))
 		require.Equal(t, expectedCount, metric.Counter.GetValue())
 		f.server.limiters[classRefusedEdit] = f.server.limiters[classBulk]
+	}
+}
+
+func TestEditDeadlineGrowsWithTheBulkBody(t *testing.T) {
+	startTime := time.Unix(0, 0)
+	for bodyBytes, expected := range map[int]time.Duration{0: 30 * time.Second, 64 << 20: 158 * time.Second} {
+		require.Equal(t, expected, getBulkTimeouts(startTime, bodyBytes).EditDeadline.Sub(startTime))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,4 +95,17 @@ func TestDraftIsRepeatedOnlyWhileItHalvesTheRemainder(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 3, transport.advanceCount, "two drafts and the final advance")
 	})
+}
+
+func TestExportRetriesItsFirstRequest(t *testing.T) {
+	var requestCount atomic.Int64
+	api := startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) <= 2 {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		serveCut(writer, request)
+	})
+	summary, err := Export(t.Context(), api, io.Discard, ExportOptions{})
+	require.NoError(t, err)
+	require.Equal(t, "1.c", summary.Position)
 }

@@ -274,3 +274,13 @@ func TestStatusCountsInheritedDocumentsUntilTheyAreMerged(t *testing.T) {
 		require.Eventually(t, func() bool { return g.GetStatus().SegmentDocumentCount == liveCount }, time.Minute, time.Millisecond)
 	}
 }
+
+func TestSplitReportsTheVotersAndLearnersOfItsRecord(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	parent := n.loadParent(1)
+	n.applyRecord(parent, &pb.Record{Split: &pb.Split{ChildId: uint32(splitChildID), ChildRange: childKeys.Encode(), Voters: []uint64{7}, Learners: []uint64{8}}})
+	splits, err := parent.TakeSplits()
+	require.NoError(t, err)
+	require.Len(t, splits, 1)
+	require.Equal(t, [][]uint64{{7}, {8}}, [][]uint64{splits[0].Voters, splits[0].Learners})
+}

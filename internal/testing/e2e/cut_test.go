@@ -173,3 +173,13 @@ func TestDocumentReadSucceedsWhileAccessAlternates(t *testing.T) {
 	}
 	require.NoError(t, readers.Wait())
 }
+
+func TestIncrementIsRefusedAfterAFeedPosition(t *testing.T) {
+	f := startOneNodeFixture(t)
+	written, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) {
+		return f.api.PutDocument(f.ctx, "acme", "ticket", client.Document{Version: 1})
+	})
+	require.NoError(t, err)
+	_, err = transfer.Export(f.ctx, f.api, io.Discard, transfer.ExportOptions{After: written.Position})
+	require.ErrorContains(t, err, "take a full backup")
+}
