@@ -26,15 +26,19 @@ func TestOneSeedOfTheClusterInTheCredentialsSuffices(t *testing.T) {
 			seeds = append(seeds, network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, pollHoldingNode{node}) }))
 		}
 		var dialCount atomic.Int64
-		watcher := NewWatcher(network.NewPartitionedPool(func(string) bool {
+		var isOwnSeedReachable atomic.Bool
+		watcher := NewWatcher(network.NewPartitionedPool(func(address string) bool {
 			dialCount.Add(1)
-			return false
+			return address == seeds[len(seeds)-1] && !isOwnSeedReachable.Load()
 		}), seeds, slog.New(slog.DiscardHandler))
 		go watcher.Run(t.Context())
 		time.Sleep(time.Minute)
 		require.Zero(t, dialCount.Load())
 
 		require.NoError(t, network.GetCredentials().RecordClusterID(ownID))
+		time.Sleep(time.Minute)
+		require.Nil(t, watcher.GetMap(), "only the other cluster has answered")
+		isOwnSeedReachable.Store(true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		first, err := watcher.WaitForMap(ctx, 0)
