@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/load/admission"
 )
 
@@ -94,6 +96,9 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 		bodyBytes, x.prepaidBytes = bulkExpansion*bodyBytes, (bulkExpansion-1)*bodyBytes
 	} else if x.class == classPermission && bodyBytes > maxSmallBodyBytes {
 		x.class = classPermissionBulk
+	}
+	if fault.IsPlanted(fault.RefuseEdits) && (x.class == classEdit || x.class == classBulk) {
+		return apierror.New(apierror.Overloaded, "the fault plan refuses edits")
 	}
 	x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes)
 	return err

@@ -35,3 +35,6 @@ const (
 
 // StallSplits ends every split before the map has it, as the death of the controller would.
 const StallSplits Bug = "stall-splits"
+
+// RefuseEdits makes a router refuse its classes of puts and bulk requests, as if they were full.
+const RefuseEdits Bug = "refuse-edits"

@@ -1,0 +1,140 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+const (
+	applied, duplicate, superseded = client.ResultApplied, client.ResultDuplicate, client.ResultSuperseded
+	conflict, fenced               = client.CodeVersionConflict, client.CodeVersionFenced
+)
+
+// value is one write of a register. The zero value is no write.
+type value struct {
+	version   int64
+	isPresent bool
+	// A document has a title and one attribute.
+	title, status string
+	// These are sorted principals, separated by spaces.
+	allow, deny string
+}
+
+func (v value) hasEqualLists(other value) bool { return v.allow == other.allow && v.deny == other.deny }
+
+func compareValues(stored, incoming value) string {
+	switch {
+	case incoming == stored:
+		return duplicate
+	case incoming.version > stored.version, incoming.version == stored.version && !incoming.isPresent:
+		return applied
+	case incoming.version < stored.version, !stored.isPresent:
+		return superseded
+	default:
+		return conflict
+	}
+}
+
+func isRefusal(outcome string) bool { return outcome == conflict || outcome == fenced }
+
+// registerModel can be copied, since discarded is replaced and never modified.
+type registerModel struct {
+	value
+	epoch          int64
+	token          string
+	isRepairing    bool
+	refusedVersion int64
+	discarded      []value
+
+	// Only a content register has the fields below. update is zero unless it is newer than value.
+	update                         value
+	awaitedText, awaitedAttributes int64
+}
+
+func (r *registerModel) isClosed() bool { return r.isRepairing || r.refusedVersion != 0 }
+
+func (r *registerModel) isAwaiting() bool {
+	return r.isPresent && (r.version < r.awaitedText || r.getAttributes().version < r.awaitedAttributes)
+}
+
+func (r *registerModel) getAttributes() value {
+	if r.update.isPresent {
+		return r.update
+	}
+	return value{version: r.version, isPresent: r.isPresent, status: r.status}
+}
+
+func (r *registerModel) listFences() (versions []int64) {
+	for _, mistake := range r.discarded {
+		versions = append(versions, mistake.version)
+	}
+	return versions
+}
+
+func (r *registerModel) hasFence(version int64) bool { return slices.Contains(r.listFences(), version) }
+
+// decideWrite returns the outcome of incoming, which competes with stored and names epoch.
+func (r *registerModel) decideWrite(stored, incoming value, epoch int64) string {
+	outcome := compareValues(stored, incoming)
+	if outcome == applied && r.hasFence(incoming.version) && epoch != r.epoch {
+		return fenced
+	}
+	return outcome
+}
+
+func (r *registerModel) storeValue(incoming value) {
+	r.value = incoming
+	if r.refusedVersion <= r.version {
+		r.refusedVersion = 0
+	}
+	if r.update.version <= r.version {
+		r.update = value{}
+	}
+}
+
+// writePermission writes a delete, an ACL or a membership.
+func (r *registerModel) writePermission(incoming value, epoch int64) string {
+	outcome := r.decideWrite(r.value, incoming, epoch)
+	if outcome == applied {
+		r.storeValue(incoming)
+	} else if outcome == fenced && !slices.Contains(r.discarded, incoming) {
+		r.refusedVersion = max(r.refusedVersion, incoming.version)
+	}
+	return outcome
+}
+
+// editVersions are the versions of a put and of an attribute update, or 0.
+type editVersions struct{ text, attributes int64 }
+
+func (r *registerModel) awaitEdits(edits editVersions) {
+	r.awaitedText, r.awaitedAttributes = max(r.awaitedText, edits.text), max(r.awaitedAttributes, edits.attributes)
+}
+
+// getRetryVersion returns the version that a grant awaits after edit, which competes with stored, has got 409.
+func (r *registerModel) getRetryVersion(stored, edit value) int64 {
+	if slices.Contains(r.discarded, edit) {
+		return 0
+	}
+	return map[string]int64{applied: edit.version, conflict: edit.version + 1}[compareValues(stored, edit)]
+}
+
+// getHighestValue returns what a repair would have to discard. An awaited version has no content.
+func (r *registerModel) getHighestValue() value {
+	highest := r.value
+	for _, other := range []value{r.update, {version: max(r.awaitedText, r.awaitedAttributes), isPresent: true}} {
+		if other.version > highest.version {
+			highest = other
+		}
+	}
+	return highest
+}
+
+// beginRepair discards nothing if stuck is zero.
+func (r *registerModel) beginRepair(stuck value, token string) {
+	r.epoch, r.token, r.isRepairing = r.epoch+1, token, true
+	r.refusedVersion, r.awaitedText, r.awaitedAttributes = 0, 0, 0
+	if stuck.version != 0 {
+		r.value, r.update, r.discarded = value{}, value{}, append(slices.Clip(r.discarded), stuck)
+	}
+}
