@@ -97,7 +97,7 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 	} else if x.class == classPermission && bodyBytes > maxSmallBodyBytes {
 		x.class = classPermissionBulk
 	}
-	if fault.IsPlanted(fault.RefuseEdits) && (x.class == classEdit || x.class == classBulk) {
+	if fault.IsInjected(fault.RefuseEdits) && (x.class == classEdit || x.class == classBulk) {
 		return apierror.New(apierror.Overloaded, "the fault plan refuses edits")
 	}
 	x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes)

@@ -125,14 +125,16 @@ func (o *organization) advanceRepair(c *cluster) error {
 }
 
 func (o *organization) runStep(c *cluster) error {
-	switch choice := o.random.IntN(20); {
+	switch choice := o.random.IntN(22); {
 	case choice == 0 && len(o.completions) > 0:
 		return o.completeRepair(c, drawElement(o.random, o.completions...))
-	case choice <= 5:
+	case choice == 1:
+		return o.beginRepair(c, drawElement(o.random, listRegisterNames()...), value{})
+	case choice <= 7:
 		return o.advanceRepair(c)
 	default:
 		lines := o.source.drawRequest()
-		if choice == 6 {
+		if choice == 8 {
 			o.setEpochs(lines)
 		}
 		_, err := o.sendLines(c, drawElement(o.random, c.healthyRouter, c.healthyRouter, c.healthyRouter, c.overloadedRouter), lines)

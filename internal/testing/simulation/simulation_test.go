@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	liveOrgCount    = 12
+	liveOrgCount    = 8
 	promotionCount  = 2
 	backupsPerChain = 4
 	stepsPerRound   = 10

@@ -47,7 +47,7 @@ func (s *sourceSystem) drawACL(version int64) *client.ACL {
 func (s *sourceSystem) drawLine(name client.Register, getVersion func(current int64) int64) client.Operation {
 	line := client.Operation{Org: s.org, ID: name.ID, Group: name.Group, Principal: name.Principal, Version: getVersion(s.state[name].getAttributes().version)}
 	attributes := client.Attributes{"status": fmt.Sprint("s", s.random.IntN(1000))}
-	switch choice := s.random.IntN(8); {
+	switch choice := s.random.IntN(10); {
 	case name.Kind == client.RegisterMembership:
 		line.Op = drawElement(s.random, client.OpAddMember, client.OpRemoveMember)
 	case name.Kind == client.RegisterACL:
@@ -56,11 +56,11 @@ func (s *sourceSystem) drawLine(name client.Register, getVersion func(current in
 		line.AwaitedVersion = drawElement(s.random, 0, s.state[getContentName(name.ID)].version)
 	case choice == 0:
 		line.Op = client.OpDelete
-	case choice <= 2 && s.state[name].isPresent:
+	case choice <= 4 && s.state[name].isPresent:
 		line.Op, line.Attributes = client.OpSetAttributes, attributes
 	default:
 		line.Op, line.Attributes, line.Title = client.OpPut, attributes, fmt.Sprintf("ticket %s %d", drawElement(s.random, topics...), s.random.IntN(1000))
-		if choice >= 5 {
+		if choice >= 7 {
 			line.ACL = s.drawACL(getVersion(s.state[getACLName(name.ID)].version))
 		}
 	}
