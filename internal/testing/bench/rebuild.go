@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -174,20 +173,37 @@ func (r *rebuildRun) killNode() error {
 
 // waitUntilReplicasAnswer returns how long after the call every replica could answer. The gate has
 // verified the generation on every replica that it could reach, so if all are healthy at the first
-// look, the wait is zero.
+// look, the wait is zero. After replicaTimeout it records why the run has no rate, and lets the job continue.
 func (r *rebuildRun) waitUntilReplicasAnswer(ctx context.Context) (time.Duration, error) {
-	hasUnhealthyReplica := func(partition client.Partition) bool {
-		return slices.ContainsFunc(partition.Replicas, func(replica client.Replica) bool { return !replica.Healthy && replica.Address != r.killedAddress })
-	}
 	start := time.Now()
+	var healthErr error
 	for waited := time.Duration(0); waited < replicaTimeout; waited = time.Since(start) {
-		cluster, err := r.client.GetCluster(ctx)
-		if err == nil && !slices.ContainsFunc(cluster.Partitions, hasUnhealthyReplica) {
+		if healthErr = r.checkReplicasHealthy(ctx); healthErr == nil {
 			return waited, nil
 		}
 		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return 0, err
 		}
 	}
-	return 0, fmt.Errorf("a replica was not healthy %s after cutover", replicaTimeout)
+	r.result.NoRateReasons = append(r.result.NoRateReasons, fmt.Sprintf("%s after cutover: %v", replicaTimeout, healthErr))
+	return replicaTimeout, nil
+}
+
+func (r *rebuildRun) checkReplicasHealthy(ctx context.Context) error {
+	cluster, err := r.client.GetCluster(ctx)
+	if err != nil {
+		return err
+	}
+	countsByState := map[string]int{}
+	for _, partition := range cluster.Partitions {
+		for _, replica := range partition.Replicas {
+			if !replica.Healthy && replica.Address != r.killedAddress {
+				countsByState[replica.State]++
+			}
+		}
+	}
+	if len(countsByState) > 0 {
+		return fmt.Errorf("unhealthy replicas by state: %v", countsByState)
+	}
+	return nil
 }
