@@ -29,7 +29,8 @@ The drop dialog fixed `force=true` when it opened, and read the sequence only on
 meanwhile become the rollback target. Pause and resume sent no ID, so they could act on a successor with the same name.
 
 Sending the sequence of the last poll was the first idea. But the route and the generations are polled separately, so a dialog that opens within a second of the
-operator's own change would be refused. Instead each displayed fact is a precondition (`if_epoch`, `if_id`), and a dialog reads its sequence when it opens.
+operator's own change would be refused. Instead each displayed fact is a precondition (`if_epoch`, `if_id`), and a dialog read its sequence when it opened.
+That left [two gaps](bugs/console_change_within_an_epoch.md), so the sequence now comes from the polls after all.
 
 No command shows a view and then waits for a confirmation. `rebuild --cutover`, the only one that switches long after it starts, already sent all three preconditions.
 

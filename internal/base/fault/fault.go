@@ -38,3 +38,6 @@ const StallSplits Bug = "stall-splits"
 
 // RefuseEdits makes a router refuse its classes of puts and bulk requests, as if they were full.
 const RefuseEdits Bug = "refuse-edits"
+
+// StallVerifications holds a replica's part of every gate until the fault is cleared or the gate is canceled.
+const StallVerifications Bug = "stall-verifications"

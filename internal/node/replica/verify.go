@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
@@ -21,6 +22,13 @@ const (
 
 // Verify implements pb.DataServer.
 func (s *Service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, error) {
+	if fault.IsInjected(fault.StallVerifications) {
+		s.config.Logger.Info("a stalled verification has started")
+		for fault.IsInjected(fault.StallVerifications) && ctx.Err() == nil {
+			time.Sleep(verifyPollInterval)
+		}
+		s.config.Logger.Info("a stalled verification has ended")
+	}
 	return serveRequest(s, request.PartitionId, func(r *replica, _ *changelog.Group) (*pb.VerifyResponse, error) {
 		response, current, err := r.waitForWatermarks(ctx, request)
 		if err != nil || request.VerificationId == 0 {

@@ -28,7 +28,7 @@ const registryTimeout = 1400 * time.Millisecond
 var rootClaims = &pb.TokenClaims{Id: access.RootTokenID, Role: pb.Role_ROLE_ADMIN}
 
 var (
-	errUnconfirmedRegistry = apierror.New(apierror.Unavailable, "the router reaches no partition, so it cannot confirm that the token is not revoked")
+	errUnconfirmedRegistry = apierror.New(apierror.Unavailable, "the router reaches no partition that has a majority, so it cannot confirm that the token is not revoked; only the root token can read the cluster status")
 	errNoPartition         = apierror.New(apierror.Unavailable, "the router reaches no partition that has a majority")
 )
 

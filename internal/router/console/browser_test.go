@@ -89,10 +89,21 @@ func (b *browser) waitForText(selector, text string) {
 	b.waitUntil(fmt.Sprintf("document.querySelector(%q)?.innerText.includes(%q)", selector, text))
 }
 
+func (b *browser) getText(selector string) string {
+	b.t.Helper()
+	return runAction(b, chromedp.Evaluate[string](fmt.Sprintf("document.querySelector(%q).textContent", selector)))
+}
+
+// clickElement waits until the element is enabled and not covered. It checks that and clicks in one task,
+// because a poll or the staleness banner can move the element at any time.
 func (b *browser) clickElement(selector string) {
 	b.t.Helper()
-	b.waitUntil(fmt.Sprintf("document.querySelector(%[1]q)?.checkVisibility() && !document.querySelector(%[1]q).disabled", selector))
-	runAction(b, chromedp.Click(chromedp.CSS(selector)))
+	b.waitUntil(fmt.Sprintf(`((element) => {
+		if (!element?.checkVisibility() || element.disabled) return false;
+		element.scrollIntoView({block: "center"});
+		const {x, y, width, height} = element.getBoundingClientRect();
+		return element.contains(document.elementFromPoint(x + width / 2, y + height / 2)) && (element.click(), true);
+	})(document.querySelector(%q))`, selector))
 }
 
 func (b *browser) typeText(selector, text string) {

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -41,6 +42,13 @@ func (f *proxyFixture) overrideResponse(segment string, status int, body string)
 	}))
 }
 
+// failPolls returns once a poll of segment has failed. The page then keeps its view until the override is deleted.
+func (f *proxyFixture) failPolls(segment string) {
+	detail := rand.Text()
+	f.overrideResponse(segment, http.StatusBadGateway, fmt.Sprintf(`{"status": 502, "detail": %q}`, detail))
+	f.waitForText("#connection", detail)
+}
+
 func (f *proxyFixture) buildGeneration(name string) {
 	_, err := f.api.CreateGeneration(f.t.Context(), client.CreateGenerationRequest{Name: name, Scheme: []byte(analysis.BenchmarkSchemeJSON)})
 	require.NoError(f.t, err)
@@ -74,8 +82,16 @@ func (f *proxyFixture) submitSearch(query, filter string) {
 
 // startProxyFixture returns a console that shows g1 as active and g2 as ready.
 func startProxyFixture(t *testing.T) *proxyFixture {
+	f := startProxiedConsole(t, localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 1})
+	f.putTicket(1)
+	f.buildGeneration("g2")
+	return f
+}
+
+// startProxiedConsole returns a console that is signed in to an empty cluster.
+func startProxiedConsole(t *testing.T, config localcluster.Config) *proxyFixture {
 	f := &proxyFixture{operatorFixture: &operatorFixture{browser: startBrowser(t)}}
-	f.cluster = testcluster.Start(t, localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 1})
+	f.cluster = testcluster.Start(t, config)
 	f.api = client.New(f.cluster.GetRouterURLs(), f.cluster.Token)
 	t.Cleanup(f.api.Close)
 	routerURL, err := url.Parse(f.cluster.GetRouterURLs()[0])
@@ -90,19 +106,14 @@ func startProxyFixture(t *testing.T) *proxyFixture {
 	t.Cleanup(proxy.Close)
 	t.Cleanup(proxy.CloseClientConnections)
 	f.url = proxy.URL
-	f.putTicket(1)
 	f.loadPage()
 	f.signIn(f.cluster.Token)
-	f.buildGeneration("g2")
 	return f
 }
 
 func TestConsoleShowsTrueState(t *testing.T) {
 	f := startProxyFixture(t)
-	for _, step := range []struct {
-		name  string
-		check func()
-	}{
+	f.runSteps(t, []step{
 		{"typed large number", f.checkTypedLargeNumber},
 		{"typed decimal", f.checkTypedDecimal},
 		{"restored cluster", f.checkRestoredCluster},
@@ -117,7 +128,17 @@ func TestConsoleShowsTrueState(t *testing.T) {
 		{"failed loads", f.checkFailedLoads},
 		{"silent leader", f.checkSilentLeader},
 		{"undone rollouts", f.checkUndoneRollouts},
-	} {
+	})
+}
+
+type step struct {
+	name  string
+	check func()
+}
+
+// runSteps runs each step as a subtest, on a newly loaded page that shows g2 as ready.
+func (f *proxyFixture) runSteps(t *testing.T, steps []step) {
+	for _, step := range steps {
 		t.Run(step.name, func(t *testing.T) {
 			f.t = t
 			f.overrides.Clear()

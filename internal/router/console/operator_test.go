@@ -31,6 +31,11 @@ func (f *operatorFixture) loadPage() {
 	runAction(f.browser, chromedp.Navigate(f.cluster.GetRouterURLs()[0]+"/console/"))
 }
 
+func (f *operatorFixture) loadPageWithToken(token string) {
+	f.waitUntil(fmt.Sprintf(`sessionStorage["genswitch-token"] = %q`, token))
+	f.loadPage()
+}
+
 func (f *operatorFixture) signIn(token string) {
 	f.typeText("#token", token)
 	f.clickElement("#sign-in button")
@@ -152,16 +157,28 @@ func (f *operatorFixture) checkRollbackAndReusedName() {
 }
 
 func (f *operatorFixture) checkOutage() {
+	token, err := f.api.CreateToken(f.t.Context(), client.CreateTokenRequest{Role: client.RoleAdmin})
+	require.NoError(f.t, err)
 	require.NoError(f.t, f.cluster.Nodes[2].Kill())
 	f.waitForText("#health", "degraded, but all searches are served")
 	require.NoError(f.t, f.cluster.Nodes[1].Kill())
-	f.loadPage()
+	const cause = "The control group has lost its majority: 1 of 3 replicas can vote"
+	for _, text := range []string{cause, f.cluster.Nodes[1].Address + " is unreachable", f.cluster.Nodes[2].Address + " is unreachable"} {
+		f.waitForText("#connection", text)
+	}
+
+	// The router cannot check a revocable token without a majority, so it refuses the cluster status too.
+	f.loadPageWithToken(token.Token)
+	f.waitForText("#connection", "no partition that has a majority")
+	f.waitForText("#connection", "only the root token")
+
+	f.loadPageWithToken(f.cluster.Token)
+	f.waitForText("#connection", cause)
 	f.waitForText("#health", "2 of 2 partitions serve no searches")
 	f.waitForText("#connection", "route unknown")
 	f.waitUntil(`!document.querySelector("#route-bar").checkVisibility()`)
 	f.saveScreenshot("no majority")
 	require.NoError(f.t, f.cluster.Routers[0].Kill())
-	// The warning grows now and moves the button, so a click by coordinates could miss it.
-	f.waitUntil(`compare.checkVisibility() && !compare.disabled && (compare.click(), true)`)
+	f.clickElement("#compare")
 	f.waitForText("#comparison", "use the console of another router")
 }

@@ -3,7 +3,6 @@ package console
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -39,25 +38,8 @@ func (f *proxyFixture) freezeResponse(segment string) {
 	require.Eventually(f.t, func() bool { return frozen.Load() != nil }, browserTimeout, 20*time.Millisecond)
 }
 
-// openDialog returns once the page has handled the responses to the requests that the click has started.
-func (f *proxyFixture) openDialog(selector string) {
-	f.waitUntil(fmt.Sprintf(`document.querySelector(%[1]q)?.checkVisibility() && !document.querySelector(%[1]q).disabled`, selector))
-	f.waitUntil(fmt.Sprintf(`((sendRequest) => {
-		window.pendingCount = 0;
-		window.fetch = async (...input) => {
-			pendingCount++;
-			const response = await sendRequest(...input), text = await response.text();
-			setTimeout(() => pendingCount--);
-			return Object.assign(response, {text: () => text});
-		};
-		document.querySelector(%q).click();
-		return window.fetch = sendRequest;
-	})(fetch)`, selector))
-	f.waitUntil("pendingCount === 0")
-}
-
 func (f *proxyFixture) openDropDialog() {
-	f.openDialog(newCard + ".drop")
+	f.clickElement(newCard + ".drop")
 	f.typeText("#typed-name", "g2")
 }
 
@@ -101,7 +83,7 @@ func TestConsoleNeverActsOnAnOutdatedView(t *testing.T) {
 	f.overrides.Clear()
 
 	t.Log("the target of an open rollback dialog changes")
-	f.openDialog("#roll-back")
+	f.clickElement("#roll-back")
 	f.cutOver("g1")
 	f.cutOver("g3")
 	f.expectRefusal(conflictText)
@@ -109,7 +91,7 @@ func TestConsoleNeverActsOnAnOutdatedView(t *testing.T) {
 	t.Log("a rollback succeeds without a new epoch while a cutover dialog is open")
 	f.cutOver("g2", "acme")
 	f.rollBack("g2")
-	f.openDialog(newCard + ".cut-over")
+	f.clickElement(newCard + ".cut-over")
 	f.rollBack("g2")
 	f.expectRefusal(conflictText)
 
@@ -129,4 +111,54 @@ func TestConsoleNeverActsOnAnOutdatedView(t *testing.T) {
 	successor, err := f.api.GetGeneration(t.Context(), "g2")
 	require.NoError(t, err)
 	require.False(t, successor.Paused)
+}
+
+// TestConsoleDetectsChangesWithinAnEpoch covers the changes that neither if_epoch nor if_id shows.
+func TestConsoleDetectsChangesWithinAnEpoch(t *testing.T) {
+	f := startProxyFixture(t)
+	f.runSteps(t, []step{
+		{"resume before the drop dialog opens on an outdated card", func() {
+			f.setPaused(true)
+			f.waitForText(newCard+".state", "paused")
+			f.failPolls("generations")
+			f.setPaused(false)
+			f.waitForRoutePoll()
+			f.openDropDialog()
+			f.expectRefusal(conflictText)
+		}},
+		{"pause and resume after the drop dialog has opened without the route", func() {
+			f.failPolls("route")
+			f.openDropDialog()
+			f.setPaused(true)
+			f.setPaused(false)
+			f.overrides.Clear()
+			f.expectRefusal(conflictText)
+		}},
+		{"drop after the create dialog has opened without the route", func() {
+			f.failPolls("route")
+			f.clickElement("#create")
+			f.setValue("#generation-name", "g2")
+			require.NoError(f.t, f.api.DropGeneration(f.t.Context(), "g2", false))
+			f.overrides.Clear()
+			f.clickElement("#dialog-confirm")
+			f.waitForText("#dialog-error", conflictText)
+			f.createGeneration()
+		}},
+	})
+}
+
+func (f *proxyFixture) setPaused(isPaused bool) {
+	send := f.api.ResumeGeneration
+	if isPaused {
+		send = f.api.PauseGeneration
+	}
+	_, err := send(f.t.Context(), "g2")
+	require.NoError(f.t, err)
+}
+
+// waitForRoutePoll returns once the page shows a route that was read after the call.
+func (f *proxyFixture) waitForRoutePoll() {
+	f.failPolls("route")
+	f.overrides.Delete("route")
+	f.waitUntil(`!document.querySelector("[data-poll=route].stale")`)
 }

@@ -1,14 +1,15 @@
 // Calls of the HTTP API, and the types of its responses. openapi.json describes them in full.
 
 /**
+ * @typedef {{sequence: bigint}} View The page adds sequence, which counts at least the changes that the response shows.
  * @typedef {{generation: string, percent: number, orgs: string[]}} Rollout
  * @typedef {{active: string, previous: ?string, epoch: number, pending_partitions: number[], rollout?: Rollout,
- *   rollback_target?: string, rolled_back?: boolean, rollback_target_rejected?: boolean}} Route
+ *   rollback_target?: string, rolled_back?: boolean, rollback_target_rejected?: boolean} & View} Route
  * @typedef {{name: string, passed: boolean, detail: string, measured: ?number, threshold: number, unit: string}} Check
  * @typedef {{documents_done: number, documents_total: number, bytes_done: number, bytes_total: number, eta_seconds: ?number}} Progress
  * @typedef {{analyzer: {tokenizer: string, filters: string[]}, chunker: {type: string, size?: number}, scorer: {type: string}}} Scheme
  * @typedef {{id: number, name: string, scheme: Scheme, state: string, paused: boolean, snapshot_position: string, lag_seconds: number,
- *   progress: Progress, disk_bytes: number}} Generation
+ *   progress: Progress, disk_bytes: number} & View} Generation
  */
 
 const TOKEN_KEY = "genswitch-token";
@@ -69,8 +70,8 @@ async function abortIfUnresponsive(request) {
  * @param {string} method
  * @param {string[]} segments The path after /v1, without percent-encoding.
  * @param {object} [body]
- * @param {{parameters?: Record<string, string>, signal?: AbortSignal, onResponse?: (response: Response) => void, sequence?: string}} [options]
- *   A change needs sequence. It then takes effect at most once, and not after a conflicting change that followed readSequence.
+ * @param {{parameters?: Record<string, string>, signal?: AbortSignal, onResponse?: (response: Response) => void, sequence?: bigint}} [options]
+ *   A change needs sequence. It then takes effect at most once, and not after a conflicting change that followed sequence.
  * @returns {Promise<any>} The JSON of the response, or null if it has none.
  */
 export async function callApi(method, segments, body, {parameters, signal, onResponse, sequence} = {}) {
@@ -86,7 +87,7 @@ export async function callApi(method, segments, body, {parameters, signal, onRes
   try {
     const headers = new Headers({Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json"});
     if (sequence !== undefined) {
-      headers.set("Genswitch-Sequence", sequence);
+      headers.set("Genswitch-Sequence", `${sequence}`);
       headers.set("Genswitch-Request-Id", crypto.getRandomValues(new Uint32Array(4)).join("-"));
     }
     const response = await fetch(`../v1/${segments.map(encodeURIComponent).join("/")}${parameters ? `?${new URLSearchParams(parameters)}` : ""}`, {
@@ -110,16 +111,23 @@ export async function callApi(method, segments, body, {parameters, signal, onRes
   throw new ApiError(problem);
 }
 
+/** @returns {Promise<Route>} */
+export async function readRoute() {
+  let sequence = 0n;
+  const route = await callApi("GET", ["route"], undefined, {onResponse: ({headers}) => { sequence = BigInt(headers.get("Genswitch-Sequence") ?? 0); }});
+  return {...route, sequence};
+}
+
+/** @returns {Promise<bigint>} The sequence for a response that has just arrived. After a failure it is 0, with which every conflicting change counts. */
+export function readSequence() {
+  return readRoute().then(({sequence}) => sequence, () => 0n);
+}
+
 /**
- * @param {AbortSignal} [signal]
- * @returns {Promise<string>} The sequence for a change that counts as issued now.
+ * @param {Generation} generation
+ * @param {Route} route
+ * @returns {bigint} The sequence for a change that is based on both. With the lesser, a change that only one shows yet would be a conflict.
  */
-export async function readSequence(signal) {
-  let sequence = "";
-  const timeout = AbortSignal.timeout(PROBE_INTERVAL_MILLISECONDS + PROBE_TIMEOUT_MILLISECONDS);
-  await callApi("GET", ["route"], undefined, {
-    signal: AbortSignal.any([timeout, ...signal ? [signal] : []]),
-    onResponse: ({headers}) => { sequence = headers.get("Genswitch-Sequence") ?? ""; },
-  });
-  return sequence;
+export function getViewSequence(generation, route) {
+  return generation.sequence > route.sequence ? generation.sequence : route.sequence;
 }

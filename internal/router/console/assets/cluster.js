@@ -1,6 +1,6 @@
 // Nodes and partitions.
 
-import {createBadge, createElement, createTable, findElement} from "./dom.js";
+import {createBadge, createElement, createTable, createWrappingText, findElement} from "./dom.js";
 
 /**
  * @typedef {{address: string, healthy: boolean, replica_count: number, leader_count: number, zone?: string, draining?: boolean}} NodeStatus
@@ -28,7 +28,7 @@ function sortUnhealthyFirst(items) {
 function buildGroupRow(label, {leader, replicas}) {
   const badges = replicas.map(({address, state, healthy}) =>
     Object.assign(createBadge(healthy ? state : `${address} ${state}`, healthy ? "good" : "bad"), {title: address}));
-  return [label, leader || createBadge("none", "bad"), createElement("span", {}, ...badges)];
+  return [label, leader ? createWrappingText(leader) : createBadge("none", "bad"), createElement("span", {className: "replicas"}, ...badges)];
 }
 
 /**
@@ -41,12 +41,24 @@ function hasMajority({replicas}) {
 
 /**
  * @param {ClusterStatus} cluster
+ * @returns {string} Why the route and the generations cannot be read, or "" if the control group has a majority.
+ */
+export function describeLostMajority({control}) {
+  if (hasMajority(control)) return "";
+  const {replicas} = control;
+  const causes = replicas.filter(({state}) => !VOTING_STATES.includes(state)).map(({address, state}) => `${address} is ${state}`);
+  return `The control group has lost its majority: ${replicas.length - causes.length} of ${replicas.length} replicas can vote (${causes.join(", ")}). ` +
+    'Restart or reconnect those nodes. If their disks are lost, "genswitch cluster" shows how to recover.';
+}
+
+/**
+ * @param {ClusterStatus} cluster
  * @returns {HTMLElement}
  */
 function describeHealth({healthy, control, partitions}) {
   const unavailableCount = partitions.filter((partition) => !hasMajority(partition)).length;
   const controlNote = hasMajority(control) ? "" : "; no switch is possible";
-  if (unavailableCount > 0) return createBadge(`outage: ${unavailableCount} of ${partitions.length} partitions serve no searches${controlNote}`, "bad");
+  if (unavailableCount > 0) return createBadge(`outage: ${unavailableCount} of ${partitions.length} partitions serve no searches, since they lack a majority${controlNote}`, "bad");
   // An idle partition replaces a silent leader only at its next request.
   const leaderlessCount = partitions.filter(({leader}) => leader === "").length;
   if (leaderlessCount > 0) return createBadge(`degraded: ${leaderlessCount} of ${partitions.length} partitions have yet to elect a leader${controlNote}`, "warning");
@@ -58,9 +70,9 @@ export function renderCluster(cluster) {
   const {nodes, control, partitions} = cluster;
   findElement("#health").replaceChildren(describeHealth(cluster));
   findElement("#nodes").replaceChildren(createTable(["Address", "State", "Zone", "Replicas", "Leaders"], sortUnhealthyFirst(nodes).map((node) => [
-    node.address,
+    createWrappingText(node.address),
     node.healthy ? createBadge(node.draining ? "draining" : "healthy", node.draining ? "warning" : "good") : createBadge("unreachable", "bad"),
-    node.zone ?? "–", node.replica_count, node.leader_count,
+    createWrappingText(node.zone ?? "–"), node.replica_count, node.leader_count,
   ])));
   findElement("#partition-summary").textContent = `${partitions.filter(hasMajority).length} of ${partitions.length} with a majority, ` +
     `${partitions.filter((partition) => partition.healthy).length} with all replicas healthy` +

@@ -1,12 +1,12 @@
-// The changes that need confirmation. Each carries the epoch and the generation ID that the operator saw, and counts
-// as issued when its dialog opened. So it is refused if someone else has made a conflicting change since.
+// The changes that need confirmation. Each carries the epoch, the generation ID and the sequence of the view from
+// which its dialog opened. So it is refused if someone else has made a conflicting change since.
 
-import {ApiError, callApi, readSequence} from "./api.js";
+import {ApiError, callApi, getViewSequence, readSequence} from "./api.js";
 import {createBadge, createElement, createNote, findElement, formatDuration, runAction} from "./dom.js";
+import {readJsonObject, readText} from "./fields.js";
+import {trackRequest} from "./interruption.js";
 
 /** @typedef {import("./api.js").Route} Route */
-
-const INTERRUPTED_CHANGE_KEY = "genswitch-interrupted-change";
 
 let presetError = "";
 /** @type {{name: string, summary: string, scheme: object}[]} */
@@ -17,25 +17,13 @@ const presets = await fetch("presets.json")
     return [];
   });
 
-/** Shows the dialog's request that was running when this page was last unloaded. */
-export function reportInterruptedChange() {
-  const title = sessionStorage.getItem(INTERRUPTED_CHANGE_KEY);
-  sessionStorage.removeItem(INTERRUPTED_CHANGE_KEY);
-  Object.assign(findElement("#interruption"), {
-    hidden: title === null,
-    textContent: title && `"${title}" was interrupted by leaving the page, which cancels a running gate. Check below whether it was applied.`,
-  });
-}
-
-/** @returns {typeof callApi} callApi for changes that count as issued now. */
-function createChangeSender() {
-  /** @type {string | undefined} */
-  let sequence;
-  // After a failure, the change repeats the read and reports its error.
-  readSequence().then((value) => { sequence ??= value; }, () => {});
+/**
+ * @param {bigint} sequence
+ * @returns {typeof callApi} callApi for changes that count as issued at sequence.
+ */
+function createChangeSender(sequence) {
   return async (method, segments, body, options) => {
     try {
-      sequence ??= await readSequence(options?.signal);
       return await callApi(method, segments, body, {...options, sequence});
     } catch (error) {
       if (!(error instanceof ApiError) || error.status > 0 && error.status < 500) throw error;
@@ -53,7 +41,8 @@ function createChangeSender() {
  * @returns {Promise<void>}
  */
 async function switchRoute(sendChange, segments, body, signal) {
-  document.dispatchEvent(new CustomEvent("route-change", {detail: await sendChange("POST", segments, body, {signal})}));
+  const route = await sendChange("POST", segments, body, {signal});
+  document.dispatchEvent(new CustomEvent("route-change", {detail: {...route, sequence: await readSequence()}}));
 }
 
 /**
@@ -79,31 +68,32 @@ async function findUnknownOrgs(orgs, signal) {
  * @param {string} title
  * @param {"primary" | "danger"} tone
  * @param {string} confirmText
+ * @param {bigint} sequence
  * @param {Node[]} body
  * @param {(signal: AbortSignal, sendChange: typeof callApi) => Promise<unknown>} action
  */
-function openDialog(title, tone, confirmText, body, action) {
+function openDialog(title, tone, confirmText, sequence, body, action) {
   const dialog = findElement("dialog");
-  const sendChange = createChangeSender();
+  const sendChange = createChangeSender(sequence);
   const confirm = Object.assign(findElement("#dialog-confirm"), {textContent: confirmText, className: tone});
   const cancel = findElement("#dialog-cancel");
   findElement("#dialog-title").textContent = title;
   findElement("#dialog-body").replaceChildren(...body);
   findElement("#dialog-error").replaceChildren();
-  findElement("#interruption").hidden = true;
+  findElement("#interruption").replaceChildren();
   /** @type {AbortController | undefined} Set while action runs. */
   let request;
   // The dialog stays open during a request, to show its outcome. A browser closes it on a repeated Escape regardless of oncancel.
   cancel.onclick = () => request ? request.abort() : dialog.close();
   dialog.oncancel = () => !request;
   dialog.onclose = () => request && dialog.showModal();
-  window.onbeforeunload = () => { if (request) sessionStorage.setItem(INTERRUPTED_CHANGE_KEY, title); };
   findElement("form", dialog).onsubmit = async (/** @type {Event} */ event) => {
     event.preventDefault();
     const {signal} = request = new AbortController();
     cancel.textContent = "Stop waiting";
     await runAction(confirm, findElement("#dialog-error"), async () => {
-      await action(signal, sendChange).finally(() => { request = undefined; });
+      const interruption = `"${title}" was interrupted by leaving the page, which cancels a running gate. Check below whether it was applied.`;
+      await trackRequest(action(signal, sendChange), interruption).finally(() => { request = undefined; });
       dialog.close();
       return [];
     });
@@ -113,8 +103,11 @@ function openDialog(title, tone, confirmText, body, action) {
   dialog.showModal();
 }
 
-/** @param {string[]} existingNames */
-export function openCreateDialog(existingNames) {
+/**
+ * @param {string[]} existingNames
+ * @param {bigint} sequence
+ */
+export function openCreateDialog(existingNames, sequence) {
   const lastNumber = Math.max(1, ...existingNames.map((existing) => Number(/^g(\d+)$/.exec(existing)?.[1] ?? 0)));
   const name = createElement("input", {id: "generation-name", value: `g${lastNumber + 1}`, required: true});
   const scheme = createElement("textarea", {id: "scheme", rows: 18, spellcheck: false, required: true});
@@ -122,13 +115,13 @@ export function openCreateDialog(existingNames) {
   preset.onchange = () => { scheme.value = JSON.stringify(presets[preset.selectedIndex].scheme, null, 2); };
   preset.value = "technical";
   if (!presetError) preset.onchange();
-  openDialog("New generation", "primary", "Start the build", [
+  openDialog("New generation", "primary", "Start the build", sequence, [
     createElement("label", {}, "Name", name),
     presetError ? createElement("p", {className: "error"}, presetError) : createElement("label", {}, "Preset", preset),
     createElement("label", {}, "Scheme (JSON)", scheme),
     createNote("The build runs beside live traffic, and changes no answer until a cutover."),
   ], async (signal, sendChange) => {
-    const body = {name: name.value.trim(), scheme: JSON.parse(scheme.value)};
+    const body = {name: readText(name, "name"), scheme: readJsonObject(scheme, "scheme")};
     let isCreated = false;
     await sendChange("POST", ["generations"], body, {signal, onResponse: ({status}) => { isCreated = status === 201; }});
     if (!isCreated) throw new Error(`${body.name} already exists with this scheme, so no build was started. Choose another name.`);
@@ -139,7 +132,8 @@ export function openCreateDialog(existingNames) {
  * @param {import("./api.js").Generation} generation
  * @param {Route} route
  */
-export function openCutoverDialog({id, name}, route) {
+export function openCutoverDialog(generation, route) {
+  const {id, name} = generation;
   const movedPercent = route.rollout?.percent ?? 0;
   const percent = createElement("input", {
     id: "percent", type: "number", min: Math.max(movedPercent, 0.01), max: 100, step: 0.01, required: true,
@@ -168,10 +162,11 @@ export function openCutoverDialog({id, name}, route) {
     renderOrgs([]);
   };
   scope.onchange();
-  openDialog(`Cut over to ${name}`, "primary", "Run the gate and switch", [
+  openDialog(`Cut over to ${name}`, "primary", "Run the gate and switch", getViewSequence(generation, route), [
     createElement("label", {}, "Move", scope), percentLabel, orgsLabel, orgList, unknownLabel,
     createNote(`Nothing changes unless the gate passes. Organizations already moved stay on ${name}. One rollback returns them all to ${route.active}.`),
   ], async (signal, sendChange) => {
+    if (!orgs.disabled) readText(orgs, "organization list");
     const names = listOrgs();
     const body = {if_epoch: route.epoch, if_id: id, percent: percent.disabled ? undefined : percent.valueAsNumber, orgs: orgs.disabled ? undefined : names};
     const unknownOrgs = allowsUnknown.checked ? [] : await findUnknownOrgs(names, signal);
@@ -191,7 +186,7 @@ export function openRollbackDialog(route, generations) {
   const [from, target] = route.rollout ? [route.rollout.generation, route.active] : [route.active, route.rollback_target];
   const lag = generations.find(({name}) => name === target)?.lag_seconds;
   const lagNote = lag === undefined ? "whose lag is unknown" : `whose last reported lag is ${formatDuration(lag)}`;
-  openDialog(`Roll back from ${from}`, "danger", `Switch to ${target}`, [
+  openDialog(`Roll back from ${from}`, "danger", `Switch to ${target}`, route.sequence, [
     createElement("p", {}, `Every organization that ${from} answers switches to ${target}, ${lagNote}. ${from} is kept.`),
     createElement("p", {className: "error"}, route.rolled_back ? `${route.previous} has already been rolled back. This is a further switch.` : ""),
   ], (signal, sendChange) => switchRoute(sendChange, ["rollback"], {from, if_epoch: route.epoch}, signal));
@@ -201,14 +196,20 @@ export function openRollbackDialog(route, generations) {
  * @param {import("./api.js").Generation} generation
  * @param {Route} route
  */
-export function openDropDialog({id, name}, route) {
+export function openDropDialog(generation, route) {
+  const {id, name} = generation;
   const isRollbackTarget = route.rollback_target === name;
   const typedName = createElement("input", {id: "typed-name", required: true, autocomplete: "off"});
   typedName.oninput = () => typedName.setCustomValidity(typedName.value === name ? "" : `Type ${name}.`);
-  openDialog(`Drop ${name}`, "danger", `Drop ${name}`, [
+  openDialog(`Drop ${name}`, "danger", `Drop ${name}`, getViewSequence(generation, route), [
     createElement("p", {}, `This deletes the index of ${name}. Documents are kept, but only a rebuild brings the index back.`),
     createElement("p", {className: "error"}, isRollbackTarget && !route.rollback_target_rejected ? `${name} is the rollback target: no rollback from ${route.active} will be possible.` : ""),
     createElement("label", {}, `Type ${name} to confirm`, typedName),
-  ], (signal, sendChange) => sendChange("DELETE", ["generations", name], undefined,
-    {parameters: {force: `${isRollbackTarget}`, if_id: `${id}`, if_epoch: `${route.epoch}`}, signal}));
+  ], async (signal, sendChange) => {
+    // The card can be older than the route's sequence, and no precondition covers paused.
+    const current = await callApi("GET", ["generations", name], undefined, {signal});
+    if (current.id === id && current.paused !== generation.paused) throw new ApiError({status: 409, code: "epoch_conflict", detail: ""});
+    await sendChange("DELETE", ["generations", name], undefined,
+      {parameters: {force: `${isRollbackTarget}`, if_id: `${id}`, if_epoch: `${route.epoch}`}, signal});
+  });
 }

@@ -4,6 +4,9 @@ import {ApiError} from "./api.js";
 
 /** @typedef {Node | string} Content */
 
+/** Invalid input whose message is already beside its field. */
+export class FieldError extends Error {}
+
 /** @type {WeakMap<HTMLElement, Promise<Content[]>>} The result that each output element is to show. */
 const latestResults = new WeakMap();
 
@@ -43,6 +46,14 @@ export function createBadge(text, tone) {
  */
 export function createNote(text) {
   return createElement("p", {className: "muted"}, text);
+}
+
+/**
+ * @param {string} text Of any length. Other words in a table do not wrap, so that numbers stay whole.
+ * @returns {HTMLElement}
+ */
+export function createWrappingText(text) {
+  return createElement("span", {className: "wrapping"}, text);
 }
 
 /**
@@ -93,7 +104,7 @@ export function createErrorReport(error) {
 export async function runAction(button, output, action) {
   button.disabled = true;
   output.replaceChildren(createNote("Working…"));
-  const result = action().catch((error) => [createErrorReport(error)]);
+  const result = action().catch((error) => error instanceof FieldError ? [] : [createErrorReport(error)]);
   latestResults.set(output, result);
   const content = await result;
   if (latestResults.get(output) === result) output.replaceChildren(...content);

@@ -1,9 +1,10 @@
 // The route, and a card for each generation. Cards are updated in place, so that polling does not disturb focus.
 
-import {callApi, readSequence} from "./api.js";
+import {callApi, getViewSequence} from "./api.js";
 import {createChart} from "./chart.js";
 import {openCreateDialog, openCutoverDialog, openDropDialog, openRollbackDialog} from "./dialogs.js";
 import {createBadge, createCheckTable, createNote, findElement, formatDuration, formatShare, formatTime, runAction} from "./dom.js";
+import {trackRequest} from "./interruption.js";
 
 /**
  * @typedef {import("./api.js").Generation} Generation
@@ -65,7 +66,7 @@ export function renderGenerations(generations) {
   }
   Object.assign(findElement("#create"), {
     disabled: false,
-    onclick: () => openCreateDialog(generations.map((generation) => generation.name)),
+    onclick: () => openCreateDialog(generations.map((generation) => generation.name), generations[0].sequence),
   });
 }
 
@@ -138,11 +139,12 @@ function updateActions(element, generation, route) {
   Object.assign(findElement(".drop", element), {hidden: isActive || isRolledOut, onclick: () => openDropDialog(generation, route)});
   Object.assign(pause, {hidden: isActive || isRolledOut || isRollbackTarget, textContent: paused ? "Resume" : "Pause"});
   pause.onclick = () => runAction(pause, output, async () => {
-    await callApi("POST", ["generations", name, paused ? "resume" : "pause"], undefined, {parameters: {if_id: `${id}`}, sequence: await readSequence()});
+    await callApi("POST", ["generations", name, paused ? "resume" : "pause"], undefined, {parameters: {if_id: `${id}`}, sequence: getViewSequence(generation, route)});
+    document.dispatchEvent(new Event("cluster-change"));
     return [];
   });
   verify.onclick = () => runAction(verify, output, async () => {
-    const {checks} = await callApi("POST", ["generations", name, "verify"]);
+    const {checks} = await trackRequest(callApi("POST", ["generations", name, "verify"]), `The gate of ${name} was canceled by leaving the page.`);
     return [createCheckTable(checks), createNote(`Checked at ${formatTime(Date.now())}. Every cutover checks again.`)];
   });
 }

@@ -1,10 +1,11 @@
 // Signing in, and the polling that keeps the page current.
 
-import {ApiError, callApi, getToken, setToken} from "./api.js";
-import {renderCluster} from "./cluster.js";
-import {reportInterruptedChange} from "./dialogs.js";
-import {createBadge, findElement, formatTime} from "./dom.js";
+import {ApiError, callApi, getToken, readRoute, readSequence, setToken} from "./api.js";
+import {describeLostMajority, renderCluster} from "./cluster.js";
+import {createBadge, FieldError, findElement, formatTime} from "./dom.js";
+import {readToken} from "./fields.js";
 import {renderGenerations, renderRoute} from "./generations.js";
+import {reportInterruption} from "./interruption.js";
 import {registerSearchHandlers, updateGenerationChoices} from "./search.js";
 
 /** @typedef {{name: string, refresh: () => Promise<void>, intervalMilliseconds: number, successTime?: number, error?: string}} Poll */
@@ -23,6 +24,8 @@ const polls = [
 let route;
 /** @type {import("./api.js").Generation[]} */
 let generations = [];
+/** @type {import("./cluster.js").ClusterStatus | undefined} */
+let cluster;
 
 /** @param {string} reason Shown after the reload, which also removes the documents from the page. */
 function signOut(reason) {
@@ -43,7 +46,7 @@ function adoptRoute(received) {
 /** @returns {Promise<void>} */
 async function refreshRoute() {
   const earlierRoute = route;
-  const received = await callApi("GET", ["route"]);
+  const received = await readRoute();
   // Unless a switch has overtaken this poll, a lower epoch is that of a restored cluster.
   if (route === earlierRoute) route = undefined;
   adoptRoute(received);
@@ -51,14 +54,26 @@ async function refreshRoute() {
 
 /** @returns {Promise<void>} */
 async function refreshGenerations() {
-  ({generations} = await callApi("GET", ["generations"]));
+  const received = await callApi("GET", ["generations"]);
+  const sequence = await readSequence();
+  generations = received.generations.map((/** @type {object} */ generation) => ({...generation, sequence}));
   renderGenerations(generations);
   if (route) adoptRoute(route);
 }
 
 /** @returns {Promise<void>} */
 async function refreshCluster() {
-  renderCluster(await callApi("GET", ["cluster"]));
+  renderCluster(cluster = await callApi("GET", ["cluster"]));
+}
+
+/**
+ * @param {Poll[]} stalePolls
+ * @returns {string}
+ */
+function describeStalenessCause(stalePolls) {
+  const isClusterCurrent = !stalePolls.some(({name}) => name === "cluster");
+  return cluster && isClusterCurrent && describeLostMajority(cluster) ||
+    stalePolls.find(({error}) => error)?.error || `Waiting for the router at ${location.host}.`;
 }
 
 /**
@@ -72,7 +87,7 @@ function renderStaleness(startTime) {
   for (const panel of document.querySelectorAll("[data-poll]")) panel.classList.toggle("stale", staleNames.includes(panel.getAttribute("data-poll") ?? ""));
   if (staleNames.includes("cluster")) findElement("#health").replaceChildren(createBadge("health unknown", ""));
   const ages = stalePolls.map(({name, successTime}) => `${name} ${successTime ? `as of ${formatTime(successTime)}` : "unknown"}`);
-  const cause = stalePolls.find(({error}) => error)?.error ?? `Waiting for the router at ${location.host}.`;
+  const cause = describeStalenessCause(stalePolls);
   const [banner, text] = [findElement("#connection"), ages.length === 0 ? "" : `This page is not current: ${ages.join(", ")}. ${cause}`];
   // A screen reader announces each change of an alert.
   if (banner.textContent !== text) banner.textContent = text;
@@ -103,7 +118,7 @@ function startConsole() {
   findElement("main").hidden = false;
   Object.assign(findElement("#sign-out"), {hidden: false, onclick: () => signOut("")});
   registerSearchHandlers();
-  reportInterruptedChange();
+  reportInterruption();
   document.addEventListener("route-change", (/** @type {any} */ event) => adoptRoute(event.detail));
   document.addEventListener("token-refusal", (/** @type {any} */ event) =>
     signOut(`The last request was refused: ${event.detail}. Sign in with a valid admin token.`), {once: true});
@@ -119,15 +134,16 @@ function startConsole() {
 async function signIn(event) {
   event.preventDefault();
   const button = Object.assign(findElement("#sign-in button"), {disabled: true});
-  setToken(findElement("#token").value.trim());
   try {
+    setToken(readToken(findElement("#token")));
     await refreshCluster();
     findElement("#token").value = "";
     startConsole();
   } catch (error) {
     setToken(null);
     const isRefused = error instanceof ApiError && (error.status === 401 || error.status === 403);
-    findElement("#sign-in-error").textContent = isRefused ? "That is not an admin token of this cluster." : /** @type {Error} */ (error).message;
+    findElement("#sign-in-error").textContent = error instanceof FieldError ? ""
+      : isRefused ? "That is not an admin token of this cluster." : /** @type {Error} */ (error).message;
   }
   button.disabled = false;
 }

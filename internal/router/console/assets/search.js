@@ -1,7 +1,8 @@
 // One query, or the router's recent queries, on two generations.
 
-import {callApi, parseJson} from "./api.js";
-import {clearOutput, createBadge, createElement, createErrorReport, createNote, createTable, findElement, formatShare, runAction} from "./dom.js";
+import {callApi} from "./api.js";
+import {clearOutput, createBadge, createElement, createErrorReport, createNote, createTable, createWrappingText, findElement, formatShare, runAction} from "./dom.js";
+import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
 
 /**
  * @typedef {{org: string, user: string, query: string, operator?: string, filter?: object, sort?: {attribute: string}, min_matching_words?: number}} Query
@@ -61,8 +62,11 @@ export function registerSearchHandlers() {
 
 /** @returns {Query} */
 function readQueryForm() {
-  const [org, user, query, operator, filterText] = QUERY_FIELDS.map((field) => findElement(`#${field}`).value.trim());
-  return {org, user, query, operator, filter: filterText ? parseJson(filterText) : undefined};
+  const [org, user, query, operator, filter] = QUERY_FIELDS.map((field) => findElement(`#${field}`));
+  return {
+    org: readText(org, "organization"), user: readText(user, "user"), query: query.value.trim(), operator: operator.value,
+    filter: filter.value.trim() ? readJsonObject(filter, "filter") : undefined,
+  };
 }
 
 /**
@@ -148,7 +152,7 @@ async function explainHit({org, user, query, operator}, generation, hit) {
   const explanation = await callApi("POST", ["orgs", org, "documents", hit.id, "explain"], {user, query, operator, generation});
   /** @type {(label: string, field: {length: number, terms: TermScore[]}) => (string | number)[][]} */
   const listRows = (label, {length, terms}) => terms.filter(({tf}) => tf > 0)
-    .map(({term, tf, df, idf, score}) => [term, label, length, tf, ...df > 0 ? [df, idf.toFixed(3)] : ["–", "–"], score.toFixed(3)]);
+    .map(({term, tf, df, idf, score}) => [createWrappingText(term), label, length, tf, ...df > 0 ? [df, idf.toFixed(3)] : ["–", "–"], score.toFixed(3)]);
   const cause = JSON.stringify(explanation.version) !== JSON.stringify(hit.version) ? "The document has"
     : Math.abs(explanation.score - hit.score) >= SCORE_TOLERANCE ? "The term statistics have" : "";
   const notice = cause && createElement("p", {className: "error"},
@@ -168,9 +172,10 @@ function createQueryLink(query) {
     const values = {operator: "and", ...query, filter: JSON.stringify(query.filter) ?? ""};
     // An input element deletes line breaks, which would join words.
     for (const field of QUERY_FIELDS) findElement(`#${field}`).value = values[field].replace(/[\r\n]+/g, " ");
+    clearFieldErrors(findElement("#search"));
     showResults(() => query);
   };
-  return createElement("button", {className: "link", dir: "auto", onclick}, query.query.slice(0, 80));
+  return createElement("button", {className: "link wrapping", dir: "auto", onclick}, query.query.replace(/^(.{80}).+/su, "$1…"));
 }
 
 /** @returns {Promise<Node[]>} */
@@ -192,9 +197,9 @@ async function compareRecentQueries() {
   ].map(([value, label]) => createElement("div", {}, createElement("strong", {}, String(value)), createNote(label)));
   const tables = report.changed_queries.length === 0 ? [] : [
     createTable(["Most changed queries", "Organization", "Hits", "Overlap"], report.changed_queries.map((/** @type {any} */ change) =>
-      [createQueryLink(change), change.org, `${change.baseline_ids.length} → ${change.candidate_ids.length}`, formatShare(change.overlap)])),
+      [createQueryLink(change), createWrappingText(change.org), `${change.baseline_ids.length}\u00a0→\u00a0${change.candidate_ids.length}`, formatShare(change.overlap)])),
     createTable(["Most changed organizations", "Queries", "Newly empty", "Overlap"], report.changed_orgs.map((/** @type {any} */ org) =>
-      [org.org, org.query_count, org.newly_empty_count, formatShare(org.overlap)])),
+      [createWrappingText(org.org), org.query_count, org.newly_empty_count, formatShare(org.overlap)])),
   ];
   return [
     createElement("h3", {}, `${baseline} → ${candidate}`),
