@@ -41,3 +41,6 @@ const RefuseEdits Bug = "refuse-edits"
 
 // StallVerifications holds a replica's part of every gate until the fault is cleared or the gate is canceled.
 const StallVerifications Bug = "stall-verifications"
+
+// StallOddPartitionScans is StallScan for the partitions with an odd ID, which holds a build partway.
+const StallOddPartitionScans Bug = "stall-odd-partition-scans"

@@ -21,10 +21,11 @@ import (
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
-// TestLongBuildShowsProgressRateAndRemainingTime stalls each partition's only replica, and releases them in turn.
+// TestLongBuildShowsProgressRateAndRemainingTime stalls the scans of two partitions, and releases them in turn.
+// It has one node, because a new control leader would have no estimate until the build advances again.
 func TestLongBuildShowsProgressRateAndRemainingTime(t *testing.T) {
 	const documentCount, documentBytes, elapsedMilliseconds = 40, 1000, 4
-	f := startProxiedConsole(t, localcluster.Config{NodeCount: 2, RouterCount: 1, PartitionCount: 2, InitArguments: []string{"--replicas", "1"}})
+	f := startProxiedConsole(t, localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 2})
 	var operations []client.Operation
 	for i := range documentCount {
 		operations = append(operations, client.Operation{Op: client.OpPut, Org: fmt.Sprint("org", i), ID: "t", Version: 1,
@@ -32,9 +33,8 @@ func TestLongBuildShowsProgressRateAndRemainingTime(t *testing.T) {
 	}
 	_, err := f.api.WriteBulk(t.Context(), operations)
 	require.NoError(t, err)
-	for _, node := range f.cluster.Nodes {
-		require.NoError(t, node.SetFaults(fault.Plan{Bugs: []fault.Bug{fault.StallScan, fault.StallReplay}}))
-	}
+	node := f.cluster.Nodes[0]
+	require.NoError(t, node.SetFaults(fault.Plan{Bugs: []fault.Bug{fault.StallScan}}))
 	// The page's clock advances only when the test sets it, so that the rate is exact.
 	f.waitUntil(`Date.now = () => 1e6`)
 	f.createGeneration()
@@ -43,7 +43,7 @@ func TestLongBuildShowsProgressRateAndRemainingTime(t *testing.T) {
 	require.Equal(t, "0%", f.getText(newCard+"figcaption strong"))
 
 	f.failPolls("generations")
-	require.NoError(t, f.cluster.Nodes[0].SetFaults(fault.Plan{}))
+	require.NoError(t, node.SetFaults(fault.Plan{Bugs: []fault.Bug{fault.StallOddPartitionScans}}))
 	body, progress := f.waitForPartialBuild(documentCount)
 	f.waitUntil(fmt.Sprintf(`Date.now = () => 1e6 + %d`, elapsedMilliseconds))
 	f.answerOnePoll("generations", body)
@@ -73,7 +73,7 @@ func TestLongBuildShowsProgressRateAndRemainingTime(t *testing.T) {
 	f.waitForText(newCard+".state", "paused")
 	require.Regexp(t, `^\d+ of \d+ documents · [\d.]+ MB of index on disk$`, f.getText(newCard+".counts"))
 	f.clickElement(newCard + ".pause")
-	require.NoError(t, f.cluster.Nodes[1].SetFaults(fault.Plan{}))
+	require.NoError(t, node.SetFaults(fault.Plan{}))
 	f.waitForText(newCard+".state", "ready")
 	require.Equal(t, "100%", f.getText(newCard+"figcaption strong"))
 	require.Regexp(t, `^[\d.]+ MB of index on disk$`, f.getText(newCard+".counts"))

@@ -67,7 +67,8 @@ func (g *Generation) isStalledByFault(class jobClass) bool {
 		return class == roundClass && fault.IsInjected(fault.StallActiveReplay)
 	}
 	isScan := class == backgroundClass || class == claimClass
-	return isScan && fault.IsInjected(fault.StallScan) || class == roundClass && fault.IsInjected(fault.StallReplay)
+	stallsScan := fault.IsInjected(fault.StallScan) || fault.IsInjected(fault.StallOddPartitionScans) && g.partition%2 == 1
+	return isScan && stallsScan || class == roundClass && fault.IsInjected(fault.StallReplay)
 }
 
 // resumeJobs submits the parked jobs that are no longer blocked.
