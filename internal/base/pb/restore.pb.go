@@ -342,7 +342,7 @@ type RestoreProgress struct {
 	Streams      []*RestoreStream `protobuf:"bytes,4,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The organizations that it erases.
 	StagedErasures []string `protobuf:"bytes,5,rep,name=staged_erasures,json=stagedErasures,proto3" json:"staged_erasures,omitempty"`
-	// After a split, both counts stay with the parent.
+	// After a split, the parent has both counts if it still overlaps the scope, and otherwise the child.
 	ReceivedLineCount uint64 `protobuf:"varint,6,opt,name=received_line_count,json=receivedLineCount,proto3" json:"received_line_count,omitempty"`
 	AppliedLineCount  uint64 `protobuf:"varint,7,opt,name=applied_line_count,json=appliedLineCount,proto3" json:"applied_line_count,omitempty"`
 	// The store key from which the deletion of the scope's registers continues.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,6 +18,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/restore"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -115,7 +117,7 @@ func (d *restoreDriver) drawOrg() string { return fmt.Sprint("org", d.random.Int
 
 // drawLine draws versions in no order, as repairs cause.
 func (d *restoreDriver) drawLine(nameCount int) *pb.Operation {
-	line := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, Org: d.drawOrg(), Id: fmt.Sprint(d.random.IntN(nameCount))}
+	line := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, Org: cmp.Or(d.restore.Org, d.drawOrg()), Id: fmt.Sprint(d.random.IntN(nameCount))}
 	switch version, choice := 1+d.random.Int64N(1000), d.random.IntN(40*nameCount); {
 	case choice == 0:
 		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: line.Org}
@@ -220,11 +222,15 @@ func (d *restoreDriver) requireState(expected restoredState) {
 }
 
 func TestRestoreHoldsItsLastCompleteBackupUnderSplitsSnapshotsAndLateRecords(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(36) {
+		var org string
+		if seed >= 24 {
+			org = fmt.Sprint("org", seed%3)
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			d, committed := newRestoreDriver(t, seed, 0), restoredState{}
 			d.injectsFaults = true
-			d.createRestore("first", "")
+			d.createRestore("first", org)
 			for uploadCount := 0; uploadCount < 5 || d.restore.BackupCount == 0; uploadCount++ {
 				// A large upload takes several steps to apply or delete.
 				lineCount := 60
@@ -245,7 +251,7 @@ func TestRestoreHoldsItsLastCompleteBackupUnderSplitsSnapshotsAndLateRecords(t *
 					// Only the erasures survive.
 					maps.DeleteFunc(committed, func(_ registerName, version int64) bool { return version != 0 })
 					d.requireState(committed)
-					d.createRestore(fmt.Sprint("after upload ", uploadCount), "")
+					d.createRestore(fmt.Sprint("after upload ", uploadCount), org)
 				}
 			}
 			d.restore.Upload = nil
@@ -256,6 +262,45 @@ func TestRestoreHoldsItsLastCompleteBackupUnderSplitsSnapshotsAndLateRecords(t *
 			}
 			d.requireState(committed)
 			require.False(t, slices.ContainsFunc(d.partitions, func(r *replica) bool { return r.state.Load().closedScopes.Contains("org0") }))
+		})
+	}
+}
+
+func TestSplitKeepsLineCountsInPartitionsOfRestoredOrg(t *testing.T) {
+	const org, lineCount = "org0", 12
+	orgKeys := keyspace.GetOrgRange(org)
+	for name, splitKey := range map[string]keyspace.Key{
+		"before the organization": orgKeys.First.GetPrevious(),
+		"at its first key":        orgKeys.First,
+		"within its range":        {OrgHash: orgKeys.First.OrgHash, DocumentHash: 1 << 63},
+		"after the organization":  {OrgHash: orgKeys.First.OrgHash + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newRestoreDriver(t, 1, 0)
+			d.createRestore("first", org)
+			expected := d.uploadLines(restoredState{}, lineCount)
+			d.commitUpload(lineCount)
+			expected = d.uploadLines(expected, lineCount)
+
+			childKeys := keyspace.Range{First: splitKey, Last: keyspace.FullRange.Last}
+			d.appendRecord(d.partitions[0], &pb.Record{Split: &pb.Split{ChildId: 2, ChildRange: childKeys.Encode()}})
+			d.partitions = append(d.partitions, d.openReplica(2))
+			var receivedLineCount, appliedLineCount uint64
+			for _, r := range d.partitions {
+				// The controller calls only the partitions that overlap the scope.
+				if r.state.Load().keys.Overlaps(orgKeys) {
+					reply, err := restore.InspectScope(d.store.Reader, r.id, org)
+					require.NoError(t, err)
+					receivedLineCount += reply.Progress.ReceivedLineCount
+					appliedLineCount += reply.Progress.AppliedLineCount
+				}
+			}
+			require.Equal(t, []uint64{lineCount, lineCount}, []uint64{receivedLineCount, appliedLineCount})
+
+			d.commitUpload(lineCount)
+			require.Equal(t, d.restore.LineCount, d.runPhase(pb.RestorePhase_RESTORE_PHASE_ACTIVATING))
+			d.endRestore()
+			d.requireState(expected)
 		})
 	}
 }

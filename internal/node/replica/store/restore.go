@@ -16,11 +16,16 @@ type RestoreScope struct {
 	Org string
 }
 
-// inheritRestores returns the restores of a split's child. The counts stay with the parent, so their sums do not change.
-func inheritRestores(parent []*pb.RestoreProgress) (child []*pb.RestoreProgress) {
+// splitRestores returns the restores of a split's child. The controller sums line counts over the partitions that overlap a
+// restore's scope, so the counts move from parent to child if remainder, the parent's new range, is outside that scope.
+func splitRestores(parent []*pb.RestoreProgress, remainder keyspace.Range) (child []*pb.RestoreProgress) {
 	for _, progress := range parent {
 		inherited := progress.CloneVT()
-		inherited.ReceivedLineCount, inherited.AppliedLineCount = 0, 0
+		if remainder.Overlaps(keyspace.GetScopeRange(progress.Org)) {
+			inherited.ReceivedLineCount, inherited.AppliedLineCount = 0, 0
+		} else {
+			progress.ReceivedLineCount, progress.AppliedLineCount = 0, 0
+		}
 		child = append(child, inherited)
 	}
 	return child

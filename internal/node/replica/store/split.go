@@ -30,14 +30,14 @@ func FindAncestor(ancestors []*pb.Ancestor, timestamp uint64) keyspace.Partition
 // updates parent, and returns the child's state. Without keepsChild, that range is deleted instead.
 func (b *Batch) CommitSplit(parent *pb.StoredPartition, configuration *pb.Configuration, split *pb.Split, keepsChild bool) (*pb.StoredPartition, error) {
 	childID := keyspace.PartitionID(split.ChildId)
+	remainder, _ := keyspace.DecodeRange(parent.Range).CutSuffix(keyspace.DecodeRange(split.ChildRange))
 	child := &pb.StoredPartition{
 		AppliedIndex: 1, Clock: split.Clock, Range: split.ChildRange, Digest: parent.Digest, IsDiverged: parent.IsDiverged,
 		RedactedIndex:        min(parent.RedactedIndex, 1),
 		Ancestors:            append(slices.Clone(parent.Ancestors), &pb.Ancestor{PartitionId: uint32(b.partition), Clock: split.Clock}),
 		HasDigestedRegisters: parent.HasDigestedRegisters,
-		Restores:             inheritRestores(parent.Restores),
+		Restores:             splitRestores(parent.Restores, remainder),
 	}
-	remainder, _ := keyspace.DecodeRange(parent.Range).CutSuffix(keyspace.DecodeRange(split.ChildRange))
 	parent.Range, parent.Clock, parent.Splits = remainder.Encode(), split.Clock, append(parent.Splits, split)
 	if err := b.splitErasures(keyspace.DecodeKey(split.ChildRange.First)); err != nil {
 		return nil, err
