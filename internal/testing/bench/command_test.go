@@ -96,7 +96,10 @@ func runBenchmark(t *testing.T, arguments string) *bench.Result {
 
 func TestBenchmarkMeasuresEveryGuardAndResource(t *testing.T) {
 	testcluster.RunInParallel(t)
-	result := runBenchmark(t, "--cores=2 --warm-up=1s --serve=1s --restart")
+	result := runBenchmark(t, "--cores=2 --warm-up=1s --serve=1s --restart --explain-tail")
+	if tail := result.Tail; tail == nil || tail.MeanLatencyMS < tail.MinLatencyMS || len(tail.ByMachine) == 0 {
+		t.Errorf("slowest queries %+v, expected waits that add up to their latency", tail)
+	}
 	if result.Restart == nil || result.Restart.Healthy == 0 || len(result.Job.RouterWaits) != 3 || len(result.LiveHeapBytes) == 0 {
 		t.Errorf("restart %+v, router waits %v and live heap %v are incomplete", result.Restart, result.Job.RouterWaits, result.LiveHeapBytes)
 	}
@@ -182,12 +185,10 @@ func TestUnevenProfileDelaysConnectionsAndStallsMachines(t *testing.T) {
 		t.Skip("the profile requires Linux")
 	}
 	testcluster.RunInParallel(t)
-	result := runBenchmark(t, "--profile=uneven --explain-tail --nodes=3 --routers=3 --partitions=3 --organizations=5 --cores=3 --traffic-cores=1 --warm-up=1s --serve=500ms")
+	// Open-loop traffic would overload machines of one stalled core, and starve the parallel runs that share those cores.
+	result := runBenchmark(t, "--profile=uneven --no-traffic --nodes=3 --routers=3 --partitions=3 --organizations=5 --cores=3")
 	if delays := result.NetworkDelays; delays == nil || delays.P50 < time.Millisecond {
 		t.Errorf("one-way delays %+v, expected a median of at least 1 ms", delays)
-	}
-	if tail := result.Tail; tail == nil || tail.MeanLatencyMS < tail.MinLatencyMS || len(tail.ByMachine) == 0 {
-		t.Errorf("slowest queries %+v, expected waits that add up to their latency", tail)
 	}
 	if len(result.SlowPeriods) < 2 || result.SlowPeriods[0].Stalled == 0 {
 		t.Errorf("slow periods %+v, expected stalls of two machines", result.SlowPeriods)
