@@ -115,6 +115,7 @@ are those of the commit and machine that an entry describes.
 | [Review of the safety-critical code](library-review.md) | Which defects did reading find? |
 | [Review of the design](design-review.md) | What was written twice, dead or misplaced, why were the tests slow, and how were the largest types split? |
 | [Second review](second-review.md) | What did an independent review of the changes since 0.1.0 find? |
+| [Mixed histories](mixed-histories.md) | How is a mix of repairs, backups, restores, splits and overload checked? |
 
 ## Measuring
 

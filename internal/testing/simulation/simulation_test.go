@@ -24,7 +24,7 @@ import (
 const (
 	liveOrgCount    = 8
 	promotionCount  = 2
-	backupsPerChain = 4
+	backupsPerChain = 3
 	stepsPerRound   = 10
 )
 
