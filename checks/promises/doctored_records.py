@@ -84,6 +84,24 @@ def make_page_record() -> Record:
         "get": ("get", {"org": "p", "id": "a", "user": "u", "is_readable": True}, 200, puts["a"])})
 
 
+def make_bulk_record() -> Record:
+    """Returns two equal bulk requests for new ACLs. The router has repeated the second during a fault."""
+    def make_bulk(superseded_count: int, *items: Json) -> tuple[str, Json, int, Json]:
+        return "bulk", {"lines": [{"op": "set_acl", "version": version} for version in (2, 3, 1)]}, 200, {
+            "superseded_acl_count": superseded_count,
+            "items": [{"line": index + 1, "status": 200, "result": "superseded", "version": 3} | item
+                      for index, item in enumerate(items)]}
+
+    record = arrange_steps({"bulk": make_bulk(1, {"result": "applied", "version": 2}, {"result": "applied"}, {}),
+                            "repeated bulk": make_bulk(1, {"superseded_by_later_line": True}, {"result": "duplicate"}, {})})
+    record["fault"] = record["repeated bulk"] | {"kind": "fault", "request": {"name": "kill_node"}, "response": {"exited": []}}
+    return record
+
+
+def edit_item(name: str, index: int, **fields: object) -> Callable[[Record], None]:
+    return lambda record: record[name]["response"]["items"][index].update(fields)
+
+
 def edit_response(name: str, **fields: object) -> Callable[[Record], None]:
     return lambda record: record[name]["response"].update(fields)
 
@@ -142,10 +160,20 @@ PAGE_EDITS: list[tuple[str, Callable[[Record], None]]] = [
     ("no earlier route", edit_response("page 2", generation="g2")),
     ("racing: a readable document is found", lambda record: record["get"].update(status=404))]
 
+BULK_EDITS: list[tuple[str, Callable[[Record], None]]] = [
+    ("bulk lines apply in order", edit_item("bulk", 2, result="applied", version=1)),
+    ("bulk lines apply in order", edit_item("bulk", 2, version=2)),
+    ("bulk lines apply in order", edit_item("bulk", 0, result="duplicate")),
+    ("bulk lines apply in order", edit_item("repeated bulk", 1, result="applied")),
+    ("bulk marks lines that lost to a later one", edit_item("bulk", 2, superseded_by_later_line=True)),
+    ("bulk marks lines that lost to a later one", edit_item("repeated bulk", 0, superseded_by_later_line=False)),
+    ("bulk counts superseded permissions", edit_response("bulk", superseded_acl_count=0)),
+    ("bulk counts superseded permissions", edit_response("repeated bulk", superseded_acl_count=2))]
+
 
 def check_doctored_records() -> Verdict:
     verdict = Verdict()
-    for make_passing_record, edits in [(make_record, EDITS), (make_page_record, PAGE_EDITS)]:
+    for make_passing_record, edits in [(make_record, EDITS), (make_page_record, PAGE_EDITS), (make_bulk_record, BULK_EDITS)]:
         violations = PageChecker(list(make_passing_record().values())).check_events().violations
         verdict.add_check("the unedited record passes", not violations, violations)
         for promise, apply_edit in edits:

@@ -14,7 +14,7 @@ MAX_CONTENT_STATES = 8
 RECOVERY_SECONDS = 1
 VISIBILITY_SECONDS = 5
 ALLOWED_STATUSES = {"write": {200}, "get": {200, 404}, "search": {200}, "page": {200}, "feed": {200}, "route": {200},
-                    "admin": {200, 201, 202, 409}}
+                    "bulk": {200}, "admin": {200, 201, 202, 409}}
 
 
 class RecordChecker:
@@ -114,6 +114,34 @@ class RecordChecker:
                 result != "applied" or lower_bound < rank)
             self.verdict.add_check("highest version wins", is_valid, key, lower_bound, event)
             register.raise_lower_bound(min(held, default=rank), event["end"])
+
+    def check_bulk(self, event: Json) -> None:
+        """Checks the only request of a register. After a fault, the router can have applied some lines already."""
+        lines, response = event["request"]["lines"], event["response"]
+        versions = [line["version"] for line in lines]
+        count_name = {"set_acl": "superseded_acl_count", "add_member": "superseded_membership_count"}.get(lines[0]["op"])
+        held_version = superseded_count = 0
+        for index, (version, item) in enumerate(zip(versions, response["items"], strict=True)):
+            if item["status"] != 200:
+                continue
+            # No earlier attempt included a line that is reported as applied, or a line after that.
+            repeated_items = itertools.takewhile(lambda other: other.get("result") != "applied", response["items"][index:])
+            repeated_count = len(list(repeated_items)) if self.overlaps_fault(event) else 0
+            outcomes = {("applied" if version > prior else "duplicate" if version == prior else "superseded", max(version, prior))
+                        for prior in itertools.accumulate(versions[:index + repeated_count], max, initial=held_version)}
+            self.verdict.add_check("bulk lines apply in order", item["line"] == index + 1
+                                   and (item["result"], item["version"]) in outcomes, index, event)
+            held_version = item["version"]
+            has_lost = count_name is not None and item["result"] == "superseded"
+            if item.get("superseded_by_later_line"):
+                is_valid = has_lost and held_version in versions[index + 1:]
+            else:
+                is_valid = not has_lost or version < max(versions[:index + 1])
+                superseded_count += has_lost
+            self.verdict.add_check("bulk marks lines that lost to a later one", is_valid, index, event)
+        for name in ("superseded_acl_count", "superseded_membership_count"):
+            self.verdict.add_check("bulk counts superseded permissions",
+                                   response.get(name, 0) == (superseded_count if name == count_name else 0), event)
 
     def check_value(self, key: RegisterKey, rank: Rank, event: Json) -> bool:
         """Checks that the register can have held rank during event, and notes that it was shown."""

@@ -78,7 +78,7 @@ class Workload:
 
     def list_schedules(self) -> list[Schedule]:
         return [(self.write_and_read, 0.025, 200), (self.read_randomly, 0.01, 300), (self.import_documents, 4, 2),
-                (self.read_feed_page, 0.2, 1)]
+                (self.read_feed_page, 0.2, 1), (self.write_new_register, 0.1, 50)]
 
     def schedule_action(self, action: Callable[[random.Random], object], interval_seconds: float, concurrency: int) -> None:
         """Starts actions open-loop, so that requests keep arriving while earlier ones wait for a failed node."""
@@ -121,7 +121,9 @@ class Workload:
 
     def attempt_lines(self, client: Client, lines: list[Json]) -> list[int]:
         """Sends lines once, and returns the status of each."""
-        response = client.send_write(lines[0]) if len(lines) == 1 else client.send_bulk(lines)
+        return self.record_writes(lines, client.send_write(lines[0]) if len(lines) == 1 else client.send_bulk(lines))
+
+    def record_writes(self, lines: list[Json], response: Response) -> list[int]:
         items = response.body.get("items") or [response.body | {"status": response.status}] * len(lines)
         for line, item in zip(lines, items, strict=True):
             self.record_response("write", line, Response(item["status"], item, response.start, response.end))
@@ -152,6 +154,15 @@ class Workload:
             make_put("imported", f"d{index}", self.choose_version(generator, "content", "imported", f"d{index}"))
             for index in range(ORGS["imported"][0])])
         self.send_search(generator, "imported", make_search_request(generator))
+
+    def write_new_register(self, generator: random.Random) -> None:
+        """Sends one bulk request with distinct versions of a register that no other request writes."""
+        name = f"n{generator.getrandbits(64):x}"
+        line = generator.choice([{"op": "delete", "id": name}, {"op": "set_acl", "id": name},
+                                 {"op": "add_member", "group": name, "principal": "user:u"}])
+        lines = [line | {"org": "bulk-order", "version": version} for version in generator.sample(range(1, 5), 4)]
+        response = generator.choice(self.clients).send_bulk(lines)
+        self.record_writes(lines, self.record_response("bulk", {"lines": lines}, response))
 
     def write_and_read(self, generator: random.Random) -> None:
         lines = [self.make_write(generator) for _ in range(generator.choice([1] * 9 + [6]))]
