@@ -250,11 +250,7 @@ func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 	line.Version = version(operation.Version)
 	switch operation.Kind {
 	case kindPut:
-		if line.putJSON, err = formatPut(operation); operation.Acl != nil {
-			// A closed ACL has version 0.
-			line.ACL = cmp.Or(line.ACL, &aclJSON{Allow: &principalList{}, Deny: &principalList{}})
-			line.ACL.Epoch, line.ACL.ExactText = operation.AclEpoch, operation.ExactText
-		}
+		line.putJSON, err = formatPut(operation)
 	case kindSetAttributes:
 		line.Attributes = new(attribute.Encoded(operation.Content.GetAttributes()))
 	case kindSetACL:
@@ -267,6 +263,11 @@ func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 		line.ID = nil
 	case kindAddMember, kindRemoveMember, kindResetMember:
 		line.ID, line.Group, line.Principal = nil, line.ID, new(operation.Principal)
+	}
+	if operation.Acl != nil && operation.Kind != kindSetACL {
+		// A closed ACL has version 0.
+		line.ACL = cmp.Or(formatACL(operation.Acl), &aclJSON{Allow: &principalList{}, Deny: &principalList{}})
+		line.ACL.Epoch, line.ACL.ExactText = operation.AclEpoch, operation.ExactText
 	}
 	line.Epoch = operation.Epoch
 	return line, err

@@ -58,3 +58,21 @@ func TestFeedReportsClosedAndRepairedRegisters(t *testing.T) {
 	org.writeOperations(setVersion(putWithACL, 6))
 	requireChanges("set_acl 1/5")
 }
+
+// The ACL shares its position with the closed content, so no later page has it.
+func TestFeedHasACLOfPutToClosedContent(t *testing.T) {
+	const stuckVersion = 1000
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	org := f.newOrganization("acme")
+	put := client.Operation{Op: client.OpPut, Org: org.name, ID: "t-1"}
+	org.writeOperations(setVersion(put, stuckVersion))
+	f.beginRepair(stuckVersion, put)
+	_, after := followFeed(f, org.name, "")
+
+	put.Version, put.ACL = 1, &client.ACL{Version: 2, Allow: []string{"everyone"}, Deny: []string{"user:ann"}}
+	org.writeOperations(put)
+	changes, _ := followFeed(f, org.name, after)
+	require.Len(t, changes, 1)
+	require.Equal(t, client.OpResetContent, changes[0].Op)
+	require.Equal(t, put.ACL, changes[0].ACL)
+}

@@ -134,6 +134,15 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 	switch {
 	case (isContent || isUpdate) && document.IsContentClosed():
 		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_RESET_CONTENT, int64(change.Epoch)
+		// The ACL of a put shares this position, and so has no change of its own.
+		if document.AclTimestamp == timestamp {
+			if change.Acl, change.AclEpoch = (&pb.ACL{}), document.AclRepair.GetEpoch(); !withholdsACL {
+				if err := admit(document.GetACLBytes()); err != nil {
+					return nil, err
+				}
+				change.Acl, err = r.ReadACL(document)
+			}
+		}
 	case isContent && document.IsLive():
 		if err := admit(document.GetPutBytes()); err != nil {
 			return nil, err
