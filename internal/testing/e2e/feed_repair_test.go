@@ -59,8 +59,8 @@ func TestFeedReportsClosedAndRepairedRegisters(t *testing.T) {
 	requireChanges("set_acl 1/5")
 }
 
-// The ACL shares its position with the closed content, so no later page has it.
-func TestFeedHasACLOfPutToClosedContent(t *testing.T) {
+// The completion of the repair moves neither register, so no later page has them.
+func TestFeedHasACLAndAttributesOfClosedContent(t *testing.T) {
 	const stuckVersion = 1000
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	org := f.newOrganization("acme")
@@ -70,9 +70,12 @@ func TestFeedHasACLOfPutToClosedContent(t *testing.T) {
 	_, after := followFeed(f, org.name, "")
 
 	put.Version, put.ACL = 1, &client.ACL{Version: 2, Allow: []string{"everyone"}, Deny: []string{"user:ann"}}
-	org.writeOperations(put)
+	update := client.Operation{Op: client.OpSetAttributes, Org: org.name, ID: put.ID, Version: 3, Attributes: client.Attributes{"status": "open"}}
+	org.writeOperations(put, update)
 	changes, _ := followFeed(f, org.name, after)
-	require.Len(t, changes, 1)
+	require.Len(t, changes, 2)
 	require.Equal(t, client.OpResetContent, changes[0].Op)
 	require.Equal(t, put.ACL, changes[0].ACL)
+	require.Equal(t, update.Op, changes[1].Op)
+	require.Equal(t, update.Attributes, changes[1].Attributes)
 }

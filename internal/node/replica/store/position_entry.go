@@ -132,7 +132,7 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 	withholdsACL := document.IsACLClosed() || document.IsLive() && awaited.ExactTextVersion != 0 && document.Version > awaited.ExactTextVersion
 	isACL := document.AclTimestamp == timestamp || awaited.ExactTextVersion != 0 && document.Acl.GetVersion() != 0
 	switch {
-	case (isContent || isUpdate) && document.IsContentClosed():
+	case isContent && document.IsContentClosed():
 		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_RESET_CONTENT, int64(change.Epoch)
 		// The ACL of a put shares this position, and so has no change of its own.
 		if document.AclTimestamp == timestamp {
