@@ -155,3 +155,54 @@ from before the fencing of old copies (e49a349), the return to a former host sho
 erased text was still in all three logs after 90 s. Both pass on eda6741. The reference follows the new query syntax from docs/api.md alone.
 Four expectations changed with the documented API: `e-mail` needs adjacent tokens, `"acl": null` and IDs with a prefix are refused, and half
 of a surrogate pair is accepted in a text.
+
+## Repairs, cuts and restores
+
+A model that wrote none of the server extended a third checker, which shares no code with this repository and is not part of it. It runs nodes
+and routers as processes, cuts single links with nftables, and records every exchange. Besides the promises above, it checks these:
+
+| Promise | Check |
+| --- | --- |
+| A closed register grants nothing, the mistake is fenced, and a late begin is refused | Repairs race with writes. Some pause between their steps, and some `genswitch repair` commands are killed there and repeated. |
+| An awaiting document is hidden, and an answer that omits it is stale | Grants follow an invalid edit, or name the version that they await. |
+| A control change needs a precondition, and a late one undoes nothing | After a rollback, cutover or resume, a request that would undo it is sent with the earlier sequence. |
+| A router serves one cluster | The standby has the primary's certificates, and its routers list the primary's nodes first. |
+| A backup is a cut | For each export and organization, one instant must fit every register. Exports run throughout the faults. |
+| A target is closed, and then has its last complete backup | A standby follows the chain under its own faults and splits, and `restore` is killed at random. After its promotion, its export and its answers are compared with the backup. |
+| Ordinary faults cause no second history, divergence or failed audit | Audits run every 10 s, and all logs are searched. |
+
+Faults are kills, pauses, cut and lossy links, reboots, empty, copied and old disks (one at a time), drains and moves. The machine was shared, and often saturated.
+
+| Server | Seed and emphasis | Events | Faults | Backups | Result |
+| --- | --- | --- | --- | --- | --- |
+| deb4667 | 1, without the new checks | 48,890 | 29 | 0 | Passed |
+| 85e16f6 | 2, all faults | 42,812 | 28 | 64 | **Finding 1** |
+| 85e16f6 | 3, old disks, moves and splits | 67,235 | 146 | 134 | **Finding 1** |
+| 85e16f6 | 4, disk faults | 67,576 | 84 | 130 | **Finding 1** |
+| 85e16f6 | 5, long cuts of three nodes | 88,034 | 26 | 187 | **Finding 1** |
+| 5959a8e with the fix of 1 | 6, stopped workers | 88,155 | 40 | 191 | Passed |
+| The same | 7, all faults | 47,723 | 29 | 82 | **Finding 2** |
+| The same | 8, a lagging voter beside a dead one, and `restore --org` | 68,111 | 46 | 161 | **Findings 3 and 4,** and a page of the feed that looks like 2 |
+
+1. The feed [omitted the ACL of a put to closed content](bugs/feed_omits_acl_of_put_to_closed_content.md). Fixed.
+2. It also omitted an attribute update of closed content. Fixed.
+3. A split of another organization moved all keys of a `restore --org` to the child, and left its line counts with the parent. The standby then reported
+   lost lines and refused the increment. 37dac0e fixed that independently.
+4. **Open:** the feed of a restored cluster omits an attribute update that arrived before an older put. One line of the backup installs both at one position,
+   and a position yields one change. A fix gives that line two positions, which changes how records apply.
+
+The checker was wrong too, and the same records were checked again after each correction. It expected a backup to keep an attribute update below the text's version,
+took content for discarded before the begin was acknowledged, ignored `acl_result` in a 429 when counting, and accepted only `epoch_conflict` as the refusal of a late cutover.
+It also expected reads without `user` to return a closed register's value; docs/repair.md now says that they do not.
+
+**Confirming every answer by a quorum cost no availability that these runs could show.** Three nodes had one fault at a time for 80 s, with both binaries running side by side.
+Each cell is a47f7d4, then 5959a8e with the first fix, over about 30,000 searches and writes:
+
+| Seed | 503 or no response | Over 1 s | p99 (ms) | Slowest (ms) |
+| --- | --- | --- | --- | --- |
+| 21 | 4, 4 | 88, 102 | 66, 69 | 1,500, 1,809 |
+| 22 | 1, 1 | 137, 123 | 330, 204 | 4,018, 3,412 |
+| 23 | 5, 4 | 67, 47 | 68, 67 | 1,864, 1,447 |
+
+`checks/promises` had judged each bulk line alone. It now also checks their order, `superseded_by_later_line` and the counts, with 8 more doctored records.
+On 85e16f6 it passed conformance (3,456 checks) and seed 301 of `mixed` (459,007) and `fanout` (628,617).
