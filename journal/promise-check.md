@@ -183,6 +183,9 @@ Faults are kills, pauses, cut and lossy links, reboots, empty, copied and old di
 | 5959a8e with the fix of 1 | 6, stopped workers | 88,155 | 40 | 191 | Passed |
 | The same | 7, all faults | 47,723 | 29 | 82 | **Finding 2** |
 | The same | 8, a lagging voter beside a dead one, and `restore --org` | 68,111 | 46 | 161 | **Findings 3 and 4,** and a page of the feed that looks like 2 |
+| 622dd56 with the fixes of 1 and 2 | 8, as above | 75,770 | 45 | 157 | **Finding 4** only |
+| The same | 10, all faults | 59,782 | 43 | 106 | **Finding 4** only |
+| The same | 11, old and copied disks, moves and splits | 48,856 | 106 | 83 | Passed |
 
 1. The feed [omitted the ACL of a put to closed content](bugs/feed_omits_acl_of_put_to_closed_content.md). Fixed.
 2. It also omitted an attribute update of closed content. Fixed.
