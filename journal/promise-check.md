@@ -186,6 +186,9 @@ Faults are kills, pauses, cut and lossy links, reboots, empty, copied and old di
 | 622dd56 with the fixes of 1 and 2 | 8, as above | 75,770 | 45 | 157 | **Finding 4** only |
 | The same | 10, all faults | 59,782 | 43 | 106 | **Finding 4** only |
 | The same | 11, old and copied disks, moves and splits | 48,856 | 106 | 83 | Passed |
+| 1497efe | 12, all faults | 60,370 | 50 | 116 | **Finding 4** only |
+| 1497efe | 13, disk faults and `restore --org` | 66,383 | 73 | 139 | **Finding 4** only |
+| 1497efe | 14, old disks, moves and splits | 65,908 | 140 | 131 | **Finding 4** only |
 
 1. The feed [omitted the ACL of a put to closed content](bugs/feed_omits_acl_of_put_to_closed_content.md). Fixed.
 2. It also omitted an attribute update of closed content. Fixed.
