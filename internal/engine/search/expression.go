@@ -22,6 +22,9 @@ const (
 
 var operatorKeywords = [...]string{orOperator: orKeyword, andOperator: andKeyword}
 
+// absentTerm is in no document, since it is not UTF-8.
+const absentTerm = "\xff*"
+
 // expression is a node of a query's syntax tree. A leaf has a term, and any other node has two operands or more.
 type expression struct {
 	operator  operator
@@ -31,6 +34,8 @@ type expression struct {
 	// The remaining fields are those of a leaf.
 	text                              analysis.QueryText
 	isQuoted, isTitleOnly, isStopWord bool
+	// isStar marks "*", which is the negation of absentTerm.
+	isStar bool
 	// splitsWord makes each token of the word an alternative of its own.
 	splitsWord   bool
 	alternatives []sequence // set by Query.addLeaf
@@ -38,6 +43,9 @@ type expression struct {
 
 // joinOperands returns nil if there are no operands.
 func joinOperands(joiner operator, operands []*expression) *expression {
+	if joiner != orOperator && slices.ContainsFunc(operands, func(e *expression) bool { return !e.matchesAll() }) {
+		operands = slices.DeleteFunc(operands, (*expression).matchesAll)
+	}
 	switch len(operands) {
 	case 0:
 		return nil
@@ -47,6 +55,8 @@ func joinOperands(joiner operator, operands []*expression) *expression {
 		return &expression{operator: joiner, operands: slices.Clone(operands)}
 	}
 }
+
+func (e *expression) matchesAll() bool { return e.isStar && e.isNegated }
 
 // visitLeaves tells visit whether an odd number of negations applies to each leaf. isExcluded says that of e's parent.
 func (e *expression) visitLeaves(isExcluded bool, visit func(leaf *expression, isExcluded bool)) {
@@ -85,7 +95,9 @@ type expressionParser struct {
 func parseExpression(scheme *analysis.Scheme, text string, matchAny bool) (root *expression, canMatch bool) {
 	p := expressionParser{scheme: scheme, matchAny: matchAny}
 	p.items, _ = splitItems(text)
-	root = p.parseList()
+	if root = p.parseList(); root != nil && root.matchesAll() {
+		root = nil
+	}
 	return root, p.startsFromAll && !p.hasIncludedText || root != nil && root.hasIncludedLeaf()
 }
 
@@ -153,12 +165,17 @@ func (p *expressionParser) parseOperand() (operand *expression) {
 }
 
 func (p *expressionParser) parseLeaf(item *queryItem) *expression {
+	isStar := item.isPrefix && item.text == "" && !p.isTitleOnly
 	switch {
 	case p.isExcluded:
-	case item.isPrefix && item.text == "" && !p.isTitleOnly:
+	case isStar:
 		p.startsFromAll = true
 	default:
 		p.hasIncludedText = true
+	}
+	if isStar && !item.isExcluded {
+		text := analysis.QueryText{Alternatives: []analysis.Sequence{{Terms: []analysis.QueryTerm{{Text: absentTerm}}}}}
+		return &expression{operator: noOperator, text: text, isStar: true, isNegated: true, isQuoted: true}
 	}
 	text := p.scheme.AnalyzeQuery(item.text, item.isPrefix)
 	if len(text.Alternatives) == 0 {

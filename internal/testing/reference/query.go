@@ -16,10 +16,10 @@ type sequence struct {
 
 // A node is a word or a phrase, which matches where any of its sequences does, or else an operation on its children.
 type node struct {
-	operator                        string // "AND", "OR", listOperator, or empty
-	children                        []node
-	sequences                       []sequence
-	isNegated, isPhrase, isStopWord bool
+	operator                                string // "AND", "OR", listOperator, or empty
+	children                                []node
+	sequences                               []sequence
+	isNegated, isPhrase, isStopWord, isStar bool
 }
 
 // listOperator joins the items that stand side by side.
@@ -53,6 +53,9 @@ func (b *treeBuilder) buildNode(s syntax, isTitleOnly, isExcluded bool) []node {
 	if s.operator == listOperator && !b.matchAny && hasOtherItem {
 		nodes = slices.DeleteFunc(nodes, func(n node) bool { return n.isStopWord })
 	}
+	if s.operator != "OR" && !containsAll(nodes, node.matchesAll) {
+		nodes = slices.DeleteFunc(nodes, node.matchesAll)
+	}
 	if len(nodes) > 1 {
 		nodes = []node{{operator: s.operator, children: nodes}}
 	}
@@ -69,6 +72,11 @@ func (b *treeBuilder) buildLeaf(s syntax, isTitleOnly, isExcluded bool) []node {
 	}
 	isStar := isPrefix && text == "" && !isTitleOnly
 	b.hasStarOrNot, b.hasTextToFind = b.hasStarOrNot || isStar && !isExcluded, b.hasTextToFind || !isStar && !isExcluded
+	if isStar && !s.hasHyphen {
+		// Every document lacks a term that is not UTF-8.
+		absent := sequence{Sequence: analysis.Sequence{Terms: []analysis.QueryTerm{{Text: "\xfe*"}}}}
+		return []node{{sequences: []sequence{absent}, isStar: true, isNegated: true, isPhrase: true}}
+	}
 	analyzed := b.scheme.AnalyzeQuery(text, isPrefix)
 	leaf := node{isPhrase: s.isQuoted, isStopWord: analyzed.IsOptional && !s.isQuoted && !isTitleOnly && !s.hasHyphen}
 	for _, alternative := range analyzed.Alternatives {
@@ -79,6 +87,8 @@ func (b *treeBuilder) buildLeaf(s syntax, isTitleOnly, isExcluded bool) []node {
 	}
 	return []node{leaf}
 }
+
+func (n node) matchesAll() bool { return n.isStar && n.isNegated }
 
 // isWord reports whether n consists of words alone, so that the operator "or" does not require it.
 func (n node) isWord() bool {
