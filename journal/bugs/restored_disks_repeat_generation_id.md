@@ -16,6 +16,10 @@ index is reused. Comparing UUIDs only when a configuration is applied was the fi
 Searches name a generation by its ID, so a split organization's page could still combine a partition that had the lost generation with one that had its successor.
 That was shown on the coordinator alone, not on processes. The answers of both rounds now carry the UUID, and a mismatch is 503.
 
-**Limit** A client's `if_id` for the lost generation matches its successor.
+**Second fix** A client's `if_id` still matched the successor. The root cause was that ordinary recoveries put IDs ahead of the clock: each skipped 65,536 of them, and an ID was a millisecond.
+An ID is now a microsecond, so a recovery skips 66 ms, and it advances the IDs to the clock instead of to its recovery number. IDs stay below 2^53 until the year 2255.
+A range of 2^32 with a gap of 2^36 was considered, but a second recovery from older disks would not skip the first one's IDs.
 
-**Tests** `TestRepeatedGenerationIDDoesNotReuseTheLostIndex`, `TestRestoredConfigurationRepeatsTheIDButNotTheUUID`, `TestPageNeverMixesGenerationsThatShareAnID`.
+**Limit** An ID can still repeat, once in 65,536 cases, if disks are restored while the controller's clock is behind an ID that they hold. The UUID then protects indexes and searches.
+
+**Tests** `TestRestoredDisksRepeatNoGenerationIDAfterRecoveries`, `TestRepeatedGenerationIDDoesNotReuseTheLostIndex`, `TestRestoredConfigurationRepeatsTheIDButNotTheUUID`, `TestPageNeverMixesGenerationsThatShareAnID`.

@@ -193,11 +193,11 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, s
 // chooseGenerationID returns an ID above lastID that depends on the time. Restored disks would repeat a counter,
 // and a client's if_id would then match another generation. Replicas also compare the UUID.
 func chooseGenerationID(lastID uint64) uint64 {
-	milliseconds := uint64(fault.GetWallTime().UnixMilli())
-	if milliseconds > lastID {
-		return milliseconds
+	microseconds := uint64(fault.GetWallTime().UnixMicro())
+	if microseconds > lastID {
+		return microseconds
 	}
-	return lastID + 1 + milliseconds%RecoveryGap
+	return lastID + 1 + microseconds%RecoveryGap
 }
 
 // checkUnused refuses the generations that answer organizations, and the rollback target unless force is set.

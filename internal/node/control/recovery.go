@@ -85,9 +85,11 @@ func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 func skipLostCounters(next *pb.ClusterMap, recoveryNumber uint64) {
 	configuration := next.Configuration
 	next.Commands = &pb.CommandHistory{Sequence: next.Commands.GetSequence()}
-	for _, counter := range []*uint64{&next.Version, &next.Commands.Sequence, &configuration.Revision, &configuration.LastGenerationId, &configuration.Route.Epoch} {
+	for _, counter := range []*uint64{&next.Version, &next.Commands.Sequence, &configuration.Revision, &configuration.Route.Epoch} {
 		*counter = max(*counter+RecoveryGap, recoveryNumber)
 	}
+	// Recovery numbers can run ahead of the clock, and restored disks could repeat a generation ID that did.
+	configuration.LastGenerationId = chooseGenerationID(configuration.LastGenerationId + RecoveryGap)
 	// A recovery can repeat its request many times, which must not exhaust the partition IDs.
 	if configuration.RecoveryNumber < recoveryNumber {
 		configuration.RecoveryNumber = recoveryNumber
