@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"cmp"
+
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -8,9 +10,18 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// feedLineJSON is a line of FeedVersion. Its further fields told how to merge it with other writes, which a restore never does.
+// feedLineJSON is a line of FeedVersion, which an earlier release's export has copied from the feed of any release.
 type feedLineJSON struct {
 	lineJSON
+	FeedACL *struct {
+		aclJSON
+		Epoch uint64 `json:"epoch"`
+	} `json:"acl"`
+	Epoch                    uint64 `json:"epoch"`
+	AwaitedVersion           int64  `json:"awaited_version"`
+	AwaitedAttributesVersion int64  `json:"awaited_attributes_version"`
+
+	// The remaining fields told how to merge the line with other writes, which a restore never does.
 	Position        jsontext.Value `json:"position"`
 	FeedRepair      jsontext.Value `json:"repair"`
 	ACLRepair       jsontext.Value `json:"acl_repair"`
@@ -38,10 +49,30 @@ func ParseFeedLine(data []byte) (*pb.Operation, error) {
 	case "reset_member":
 		// Unlike an empty content or ACL, an empty membership could lift a deny. It is closed until its next write.
 		line.Op, line.Version, line.Repair = opRemoveMember, 0, &repairJSON{RefusedVersion: 1}
+	case "await_text":
+		line.Op, line.Version, line.AwaitedVersion = opSetBounds, 0, line.Version
 	}
+	line.convertFeedFields()
 	operation, err := line.buildOperation()
 	if err == nil && keepsAttributeUpdate {
 		operation.State.Attributes = nil
 	}
 	return operation, err
+}
+
+// convertFeedFields moves the epochs and the awaited versions to where a backup's line has them.
+func (l *feedLineJSON) convertFeedFields() {
+	if bounds := (boundsJSON{AwaitedVersion: l.AwaitedVersion, AwaitedAttributesVersion: l.AwaitedAttributesVersion}); bounds != (boundsJSON{}) {
+		l.Bounds = &bounds
+	}
+	// The other lines repeat the epoch of the content.
+	if l.Epoch != 0 && l.Op != opSetAttributes && l.Op != opSetBounds {
+		l.Repair = cmp.Or(l.Repair, &repairJSON{})
+		l.Repair.Epoch = l.Epoch
+	}
+	if l.FeedACL != nil {
+		if l.ACL = &l.FeedACL.aclJSON; l.FeedACL.Epoch != 0 {
+			l.ACL.Repair = &repairJSON{Epoch: l.FeedACL.Epoch}
+		}
+	}
 }

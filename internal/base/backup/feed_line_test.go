@@ -1,0 +1,26 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// An earlier release's export copies the lines of this release's feed.
+func TestFeedLineKeepsEpochsAndAwaitedVersions(t *testing.T) {
+	const names = `{"org":"acme","id":"t-1",`
+	for feedFields, expectedFields := range map[string]string{
+		`"op":"await_text","version":8,"awaited_attributes_version":9`:        `"op":"set_bounds","bounds":{"awaited_version":8,"awaited_attributes_version":9}`,
+		`"op":"set_acl","version":2,"allow":["user:ann"],"awaited_version":8`: `"op":"set_acl","version":2,"allow":["user:ann"],"bounds":{"awaited_version":8}`,
+		`"op":"set_acl","version":2,"epoch":3`:                                `"op":"set_acl","version":2,"repair_state":{"epoch":3}`,
+		`"op":"set_attributes","version":2,"epoch":3`:                         `"op":"set_attributes","version":2`,
+		`"op":"reset_content","version":3,"epoch":3,"acl":{"version":5,"deny":["user:bo"],"epoch":1}`: `"op":"delete","repair_state":{"epoch":3},` +
+			`"acl":{"version":5,"deny":["user:bo"],"repair_state":{"epoch":1}}`,
+	} {
+		expected, err := ParseLine([]byte(names + expectedFields + "}"))
+		require.NoError(t, err)
+		actual, err := ParseFeedLine([]byte(names + feedFields + "}"))
+		require.NoError(t, err)
+		require.True(t, expected.EqualVT(actual), "%s: got %v, expected %v", feedFields, actual, expected)
+	}
+}
