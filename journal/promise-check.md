@@ -194,8 +194,8 @@ Faults are kills, pauses, cut and lossy links, reboots, empty, copied and old di
 2. It also omitted an attribute update of closed content. Fixed.
 3. A split of another organization moved all keys of a `restore --org` to the child, and left its line counts with the parent. The standby then reported
    lost lines and refused the increment. 37dac0e fixed that independently.
-4. **Open:** the feed of a restored cluster omits an attribute update that arrived before an older put. One line of the backup installs both at one position,
-   and a position yields one change. A fix gives that line two positions, which changes how records apply.
+4. The feed of a restored cluster omitted an attribute update that arrived before an older put. One line of the backup installs both at one position,
+   and a position yields one change. Fixed: that line takes two positions.
 
 The checker was wrong too, and the same records were checked again after each correction. It expected a backup to keep an attribute update below the text's version,
 took content for discarded before the begin was acknowledged, ignored `acl_result` in a 429 when counting, and accepted only `epoch_conflict` as the refusal of a late cutover.

@@ -139,13 +139,22 @@ func (s *State) mergeAttributes(incoming *write) pb.Outcome {
 	return s.Attributes.applyWrite(incoming, outcome, false)
 }
 
+// CountPositions returns the number of timestamps that an operation with installed, which may be nil, uses. A position
+// is one change of the feed, so an attribute update cannot share that of the content.
+func CountPositions(installed *pb.RegisterState) uint64 {
+	if installed.GetContent() != nil && installed.GetAttributes().GetVersion() != 0 {
+		return 2
+	}
+	return 1
+}
+
 // installRegisters overwrites the registers that installed has, whatever their versions and epochs.
 func (s *State) installRegisters(installed *pb.RegisterState, timestamp uint64) {
 	if content := installed.GetContent(); content != nil {
 		s.Content = Register{newContentValue(content.Version, content.Content), content.Repair, timestamp}
 	}
 	if update := installed.GetAttributes(); update != nil {
-		s.Attributes = Register{NewAttributesValue(update.Version, update.Attributes), nil, timestamp}
+		s.Attributes = Register{NewAttributesValue(update.Version, update.Attributes), nil, timestamp + 1 - CountPositions(installed)}
 	}
 	if acl := installed.GetAcl(); acl != nil {
 		s.ACL = Register{NewACLValue(acl.Acl), acl.Repair, timestamp}

@@ -93,3 +93,16 @@ func TestFirstNewRecordReleasesWhatAnOldHistoryKept(t *testing.T) {
 	require.NoError(t, writer.SweepTexts(time.Now().Add(time.Hour)))
 	require.Zero(t, writer.CountTextAndACLRows(t))
 }
+
+func TestFeedHasAttributeUpdateThatWasInstalledWithContent(t *testing.T) {
+	writer := storetest.OpenWriter(t, vfs.NewMem())
+	writer.ApplyOperation(&pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, Org: "acme", Id: "t-1", State: &pb.RegisterState{
+		Content:    &pb.ContentState{Version: 1, Content: storetest.NewPut("acme", "t-1", 1, "ticket", nil).Content},
+		Attributes: &pb.AttributesState{Version: 2},
+	}})
+	var versions []int64
+	for _, change := range exportChanges(t, writer) {
+		versions = append(versions, change.Version)
+	}
+	require.ElementsMatch(t, []int64{1, 2}, versions)
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/register"
 	"github.com/genswitch/genswitch/internal/node/replica/store/legacy"
 )
 
@@ -15,7 +16,7 @@ import (
 // CountPositions returns the number of timestamps that operation may use.
 func (b *Batch) CountPositions(operation *pb.Operation) keyspace.Timestamp {
 	if b.RecordVersion > legacy.MaxRecordVersion {
-		return 1
+		return keyspace.Timestamp(register.CountPositions(operation.State))
 	}
 	return legacy.CountPositions(operation, b.RecordVersion)
 }
