@@ -202,8 +202,15 @@ func TestDamagedEntryStopsHostAndFailsOpen(t *testing.T) {
 func TestOverloadRefusesClassesInOrder(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, 1, 1, func(config *Config) { config.GroupBacklogBytes = 10 << 10 })
-	c.appendValues(1, 1, 0)
 	group, machine := c.findReplica(nodeA, 1)
+	// appendValues repeats a proposal that has timed out, and both are then applied.
+	appendOneValue := func() {
+		c.waitUntil("the value is acknowledged", func() bool {
+			_, err := group.Propose(t.Context(), encodeValue(0, 0), ClassEdit)
+			return err == nil
+		})
+	}
+	appendOneValue()
 	machine.applyGate.Lock()
 	// With a canceled context, an admitted proposal returns Unavailable at once.
 	canceled, cancel := context.WithCancel(context.Background())
@@ -223,7 +230,8 @@ func TestOverloadRefusesClassesInOrder(t *testing.T) {
 	if expected := []int{10, 20, 10}; !slices.Equal(counts, expected) || !apierror.HasCode(err, apierror.Overloaded) {
 		t.Errorf("admitted %v and then returned %v, expected %v and Overloaded", counts, err, expected)
 	}
-	if values := c.requireValues(1, c.appendValues(1, 1, 0), nodeA); len(values) != 42 {
+	appendOneValue()
+	if values := c.requireValues(1, nil, nodeA); len(values) != 42 {
 		t.Errorf("applied %d values, expected the 42 admitted ones", len(values))
 	}
 }
