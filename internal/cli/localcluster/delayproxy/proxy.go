@@ -5,13 +5,14 @@ package delayproxy
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 )
 
 // One direction of a connection holds at most maxQueuedChunks reads of maxChunkBytes. Then its sender blocks.
@@ -19,6 +20,8 @@ const (
 	maxChunkBytes   = 32 << 10
 	maxQueuedChunks = 128
 )
+
+const acceptRetryDelay = 5 * time.Millisecond
 
 // Network is a set of proxies with the same delay.
 type Network struct {
@@ -32,19 +35,17 @@ func NewNetwork(roundTripTime time.Duration) *Network {
 }
 
 // StartProxy forwards each TCP connection of listener to targetAddress. stop closes listener and all its
-// connections, and returns the error, if any, that ended the accept loop earlier.
+// connections.
 func (n *Network) StartProxy(listener net.Listener, targetAddress string) (stop func() error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
-	var acceptErr error
 	tasks.Go(func() {
-		for {
+		for ctx.Err() == nil {
 			connection, err := listener.Accept()
 			if err != nil {
-				if ctx.Err() == nil {
-					acceptErr = err
-				}
-				return
+				// After EMFILE, the connection stays in the listener's backlog until a descriptor is free.
+				ctxtime.TrySleep(ctx, acceptRetryDelay)
+				continue
 			}
 			tasks.Go(func() { n.forwardConnection(ctx, connection, targetAddress) })
 		}
@@ -53,7 +54,7 @@ func (n *Network) StartProxy(listener net.Listener, targetAddress string) (stop 
 		cancel()
 		err := listener.Close()
 		tasks.Wait()
-		return errors.Join(acceptErr, err)
+		return err
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,13 +18,27 @@ const testRoundTripTime = 6 * time.Millisecond
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// connectThroughProxy returns both ends of a connection.
+// exhaustedListener fails its first Accept, as at the limit of file descriptors.
+type exhaustedListener struct {
+	net.Listener
+	hasFailed bool
+}
+
+func (l *exhaustedListener) Accept() (net.Conn, error) {
+	if !l.hasFailed {
+		l.hasFailed = true
+		return nil, syscall.EMFILE
+	}
+	return l.Listener.Accept()
+}
+
+// connectThroughProxy returns both ends of a connection, which the proxy accepts at its second attempt.
 func connectThroughProxy(t *testing.T, network *Network) (client, server net.Conn, stop func() error) {
 	target, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	stop = sync.OnceValue(network.StartProxy(listener, target.Addr().String()))
+	stop = sync.OnceValue(network.StartProxy(&exhaustedListener{Listener: listener}, target.Addr().String()))
 	client, err = net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	server, err = target.Accept()
