@@ -1,6 +1,6 @@
 # shellcheck shell=bash
-# Ports and address lists that the other scripts share.
-: "${NODE_PORT:=7710}" "${ROUTER_PORT:=7700}"
+# Ports and functions that the other scripts share.
+: "${NODE_PORT:=7710}" "${ROUTER_PORT:=7700}" "${MONITOR_PORT:=7720}" "${GENERATOR_PORT:=7730}"
 
 format_list() {
   local format=$1 list
@@ -23,4 +23,10 @@ read_client_arguments() {
   flags=("${@:2}")
   GENSWITCH_TOKEN=$(cat "$credentials/admin-token")
   export GENSWITCH_TOKEN
+}
+
+# Takes "BINARY LISTEN_HOST LOG_DIRECTORY [FLAG...]". A monitor that is already running keeps its port, and the new one exits.
+start_monitor() {
+  nohup "$1" bench monitor --listen "$2:$MONITOR_PORT" "${@:4}" >>"$3/monitor.log" 2>&1 &
+  echo $! >>"$3/monitor.pid"
 }

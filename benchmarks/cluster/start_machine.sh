@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Starts one node and one router in the background. Run it on each machine, and again after a crash.
+# Starts a node, a router and a monitor in the background. Run it on each machine, and again after a crash.
 set -euo pipefail
 if [ $# -lt 6 ]; then
   echo "usage: $0 BINARY CREDENTIALS DATA_DIRECTORY LOG_DIRECTORY THIS_HOST JOIN_HOST..." >&2
@@ -10,6 +10,7 @@ shift 5
 source "$(dirname "$0")/addresses.sh"
 listen_host=${LISTEN_HOST:-$host}
 join=$(format_node_addresses "$@")
+mkdir -p "$(dirname "$data_directory")" "$log_directory"
 
 nohup "$binary" node --data-dir "$data_directory" --listen "$listen_host:$NODE_PORT" --advertise "$host:$NODE_PORT" \
   --zone "${ZONE:-}" ${NODE_PPROF_ADDRESS:+"--pprof-listen=$NODE_PPROF_ADDRESS"} ${NODE_METRICS_ADDRESS:+"--metrics-listen=$NODE_METRICS_ADDRESS"} \
@@ -18,3 +19,5 @@ echo $! >"$log_directory/node.pid"
 nohup "$binary" router --listen "$listen_host:$ROUTER_PORT" --allow-plain-http ${ROUTER_PPROF_ADDRESS:+"--pprof-listen=$ROUTER_PPROF_ADDRESS"} \
   --join "$join" --credentials "$credentials" >>"$log_directory/router.log" 2>&1 &
 echo $! >"$log_directory/router.pid"
+start_monitor "$binary" "$listen_host" "$log_directory" --probe-dir "$(dirname "$data_directory")" \
+  --node-pid-file "$log_directory/node.pid" --router-pid-file "$log_directory/router.pid"

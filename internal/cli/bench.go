@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,7 +19,7 @@ import (
 func newBenchCommand() *cobra.Command {
 	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchLatenciesCommand(), newBenchWritesCommand(), newBenchGrowCommand(),
 		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchScriptCommand(), newBenchResizeCommand(), newBenchCoordinationCommand(),
-		newBenchCostsCommand(), newBenchGeneratorCommand())
+		newBenchCostsCommand(), newBenchGeneratorCommand(), newBenchMonitorCommand())
 }
 
 // registerRunFlags adds the flags that bench and demo share.
@@ -42,6 +43,7 @@ type benchFlags struct {
 	schemeSource string
 	overrides    bench.Profile // a zero field keeps the profile's value
 	connection   connectionFlags
+	output       printer
 }
 
 // benchResult is the outcome of a subcommand of "bench".
@@ -73,10 +75,22 @@ and by the cluster's cores. A run that breaks a guard has none.
 
 Progress goes to standard error. The exit code is 1 if the run fails or a promise is violated, but
 not if only a latency guard breaks. With --url or --data-dir, the run uses an existing cluster,
-which must be new, and leaves its data there.`,
+which must be new, and leaves its data there. A run that fails or is interrupted after the load
+still checks the answers so far, and prints their figures.`,
 	}
 	var f benchFlags
-	f.attachRun(command, "small", func(ctx context.Context) (benchResult, error) { return bench.RunRebuild(ctx, f.config) })
+	f.attachRun(command, "small", func(ctx context.Context) (benchResult, error) {
+		if f.config.AfterDropDuration < 0 {
+			return nil, newUsageError("--after-drop %s: expected a positive duration", f.config.AfterDropDuration)
+		}
+		result, err := bench.RunRebuild(ctx, f.config)
+		if result != nil && err != nil {
+			err = errors.Join(err, printBenchResult(&f.output, result, f.config.Seed))
+		}
+		return result, err
+	})
+	command.Flags().DurationVar(&f.config.AfterDropDuration, "after-drop", 0, "at the end, drop the first generation and continue the traffic for this long")
+	command.Flags().Var((*addressListFlag)(&f.config.MonitorAddresses), "monitors", `processes of "bench monitor", one on each machine of an existing cluster`)
 	command.Flags().BoolVar(&f.config.NoTraffic, "no-traffic", false, "rebuild an idle cluster, to measure MB per CPU-second")
 	command.Flags().BoolVar(&f.config.RestartsNode, "restart", false, "after the main job, kill one node and time its restart")
 	command.Flags().BoolVar(&f.config.ExplainsTail, "explain-tail", false, "profile every query, and report the stages and machines that the slowest 1% waited for")
@@ -100,7 +114,7 @@ func (f *benchFlags) registerScaleFlags(command *cobra.Command) {
 
 // attachRun gives command the flags that all benchmarks share, and makes it print the result of run.
 func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, run func(context.Context) (benchResult, error)) {
-	output := new(printer)
+	output := &f.output
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := f.completeConfig(command); err != nil {
@@ -187,6 +201,9 @@ func selectExistingCluster(command *cobra.Command, connection connectionFlags, c
 	if connection == (connectionFlags{}) {
 		if len(config.GeneratorAddresses) > 0 {
 			return newUsageError("--generators requires --url or --data-dir")
+		}
+		if len(config.MonitorAddresses) > 0 {
+			return newUsageError("--monitors requires --url or --data-dir")
 		}
 		return nil
 	}

@@ -123,20 +123,22 @@ func TestBenchmarkMeasuresEveryGuardAndResource(t *testing.T) {
 func TestBenchmarkUsesAnExistingClusterOnlyOnce(t *testing.T) {
 	testcluster.RunInParallel(t)
 	cluster := testcluster.Start(t, localcluster.Config{PartitionCount: 2})
-	arguments := fmt.Sprintf("--no-traffic --cores=3 --url=%s --token=%s", cluster.GetRouterURLs()[0], cluster.Token)
+	arguments := fmt.Sprintf("--no-traffic --cores=3 --after-drop=1ms --url=%s --token=%s", cluster.GetRouterURLs()[0], cluster.Token)
 	result := runBenchmark(t, arguments)
 	if profile := result.Profile; result.RebuildRate != nil || result.Resources != nil || profile.CoreCount != 3 || profile.PartitionCount != 2 {
 		t.Errorf("unexpected result: %+v", result)
 	}
 	command, _ := newRunCommand(t, "bench rebuild "+arguments)
-	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "expected a new cluster") {
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "has 1 generations, expected a new cluster") {
 		t.Errorf("a second run returned %v:\n%s", err, output)
 	}
 }
 
-func TestInterruptDeletesTheDataAndStopsTheProcesses(t *testing.T) {
+func TestInterruptPrintsTheResultAndDeletesTheDataAndStopsTheProcesses(t *testing.T) {
 	testcluster.RunInParallel(t)
 	command, assertCleanedUp := newRunCommand(t, "bench rebuild --cores=1 --warm-up=1h")
+	var output strings.Builder
+	command.Stdout = &output
 	pipe, err := command.StderrPipe()
 	if err := errors.Join(err, command.Start()); err != nil {
 		t.Fatal(err)
@@ -149,6 +151,9 @@ func TestInterruptDeletesTheDataAndStopsTheProcesses(t *testing.T) {
 	}
 	if err := command.Wait(); err == nil || !strings.Contains(progress.String(), "Starting traffic") || strings.Count(progress.String(), "pid") != 5 {
 		t.Errorf("the interrupted run returned %v:\n%s", err, &progress)
+	}
+	if !strings.Contains(output.String(), "the run ended early") {
+		t.Errorf("the interrupted run printed no partial result:\n%s", &output)
 	}
 	assertCleanedUp(progress.String())
 }

@@ -147,7 +147,7 @@ type Config struct {
 	// Binary is the genswitch executable to measure. The default is the running one.
 	Binary string
 	// RouterURLs and Token, if set, select an existing cluster, which must be new and have
-	// Profile.CoreCount cores. Its resources are not measured, and its data is not deleted.
+	// Profile.CoreCount cores. Its data is not deleted.
 	RouterURLs []string
 	Token      string
 	// PeerProcessIDs, if set, says that RouterURLs lead to a gateway to another product, whose
@@ -156,8 +156,12 @@ type Config struct {
 	PeerProcessIDs []int
 	// GeneratorAddresses lists processes of `bench generator` that share the load and the traffic.
 	GeneratorAddresses []string
+	// MonitorAddresses lists processes of `bench monitor`, one on each machine of an existing cluster and of the generators.
+	MonitorAddresses []string
 	// NodeArguments are extra flags for every node.
 	NodeArguments []string
+	// AfterDropDuration, if not 0, ends the main job with a drop of the first generation, and that much further traffic.
+	AfterDropDuration time.Duration
 	// RestartsNode kills and restarts one node of a local cluster between the main job and the audit.
 	RestartsNode bool
 	// KillsNode kills one node of a local cluster, for good, when half of the build is done.

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
@@ -33,7 +31,9 @@ func readCostCounters(ctx context.Context, processes []*localcluster.Process) (c
 		return nil, err
 	}
 	for _, process := range processes {
-		if err := errors.Join(totals.addMetrics(ctx, process.MetricsAddress), totals.addReadsAndWrites(table.listTree(process.GetPID()))); err != nil {
+		transfers, err := table.readTreeIO(process.GetPID())
+		totals[costReadsAndWrites] += float64(transfers.SyscR + transfers.SyscW)
+		if err := errors.Join(err, totals.addMetrics(ctx, process.MetricsAddress)); err != nil {
 			return nil, fmt.Errorf("read the counters of %s: %w", process.Name, err)
 		}
 	}
@@ -66,22 +66,6 @@ func (c counters) addMetrics(ctx context.Context, address string) error {
 		}
 	}
 	return err
-}
-
-// addReadsAndWrites takes a process and its descendants. One of those that has exited counts toward its parent.
-func (c counters) addReadsAndWrites(pids []int) error {
-	for i, pid := range pids {
-		var usage procfs.ProcIO
-		process, err := procfs.NewProc(pid)
-		if err == nil {
-			usage, err = process.IO()
-		}
-		if err != nil && i == 0 {
-			return err
-		}
-		c[costReadsAndWrites] += float64(usage.SyscR + usage.SyscW)
-	}
-	return nil
 }
 
 const systemCallEvent = "raw_syscalls:sys_enter"

@@ -38,12 +38,13 @@ type environment struct {
 	singleAttemptClient *client.Client
 	machineNames        *machineNames // nil for an existing cluster
 	stopStalls          func() []SlowPeriod
+	cores               coreAssignment
 }
 
 // runInEnvironment calls run with a started environment, and releases that afterwards, whatever
 // the outcome. The exit of a process cancels the context of run.
 func runInEnvironment(ctx context.Context, config Config, cores coreAssignment, run func(context.Context, *environment) error) (err error) {
-	e := &environment{config: config, progress: &progressPrinter{output: config.Progress, startTime: time.Now()}}
+	e := &environment{config: config, cores: cores, progress: &progressPrinter{output: config.Progress, startTime: time.Now()}}
 	if e.directory, err = os.MkdirTemp(config.TemporaryDirectory, "genswitch-"); err != nil {
 		return err
 	}

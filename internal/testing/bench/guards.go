@@ -48,13 +48,16 @@ func (r *Result) evaluateGuards() []Guard {
 	if r.HasTraffic {
 		guards = append(guards, r.buildTrafficGuards()...)
 	}
-	load, rollback := r.Load.Revocations, r.Job.Rollback
+	load, rollback, rollbackCount := r.Load.Revocations, r.Job.Rollback, 1
+	if rollback == 0 {
+		rollbackCount = 0 // The run ended before it.
+	}
 	if len(r.Job.RouterWaits) > 1 {
 		rollback += r.Job.RouterWaits[1] // The rollback is the second switch.
 	}
 	guards = append(guards,
 		newDurationGuard("load_revocation_p99", "Revocation p99 during the bulk load", load.P99, load.Count, revocationLatencyLimit, revocationLatencyTarget),
-		newDurationGuard("rollback", "Rollback", rollback, 1, 30*time.Second, time.Second))
+		newDurationGuard("rollback", "Rollback", rollback, rollbackCount, 30*time.Second, time.Second))
 	return judgeGuards(guards)
 }
 

@@ -80,3 +80,20 @@ func (t processTable) readTreeCPUTime(pid int) (time.Duration, error) {
 		}
 	}
 }
+
+// readTreeIO returns the transfers of pid and its descendants. One of those that has exited counts toward its parent.
+func (t processTable) readTreeIO(pid int) (total procfs.ProcIO, err error) {
+	for _, member := range t.listTree(pid) {
+		var usage procfs.ProcIO
+		process, err := procfs.NewProc(member)
+		if err == nil {
+			usage, err = process.IO()
+		}
+		if err != nil && member == pid {
+			return total, err
+		}
+		total.SyscR, total.SyscW = total.SyscR+usage.SyscR, total.SyscW+usage.SyscW
+		total.ReadBytes, total.WriteBytes = total.ReadBytes+usage.ReadBytes, total.WriteBytes+usage.WriteBytes
+	}
+	return total, nil
+}

@@ -20,6 +20,14 @@ type progressPrinter struct {
 
 	mutex  sync.Mutex
 	status string // of the current step
+	// formatUsage, if set, returns the end of each status line.
+	formatUsage func() string
+}
+
+func (p *progressPrinter) setUsageFormatter(formatUsage func() string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.formatUsage = formatUsage
 }
 
 // printStep announces a step and clears the status of the previous one.
@@ -43,6 +51,9 @@ func (p *progressPrinter) printStatus(suffix string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if line := strings.TrimSpace(p.status + suffix); line != "" {
+		if p.formatUsage != nil {
+			line += p.formatUsage()
+		}
 		p.printLine("  " + line)
 	}
 }

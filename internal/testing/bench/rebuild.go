@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -13,11 +14,16 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
-// replicaTimeout bounds the wait after cutover for every replica to be able to answer.
-const replicaTimeout = time.Minute
+const (
+	// replicaTimeout bounds the wait after cutover for every replica to be able to answer.
+	replicaTimeout = time.Minute
+	// stableMapDuration exceeds the interval of the controller's surveys, so a split that is due would have begun.
+	stableMapDuration = 2 * time.Second
+)
 
 // RunRebuild measures the main job. To keep the load generator off the cluster's cores, it
-// permanently restricts the calling process to the others.
+// permanently restricts the calling process to the others. If the run fails or ctx ends after the
+// load, it returns both an error and the result so far, with the recorded answers checked.
 func RunRebuild(ctx context.Context, config Config) (*Result, error) {
 	result := &Result{Profile: config.Profile, Seed: config.Seed, Corpus: cmp.Or(config.CorpusPath, "synthetic"), HasTraffic: !config.NoTraffic}
 	cores, err := config.planCores()
@@ -33,20 +39,27 @@ func RunRebuild(ctx context.Context, config Config) (*Result, error) {
 	err = runPinned(ctx, config, cores, func(ctx context.Context, e *environment) error {
 		run := &rebuildRun{environment: e, result: result, monitor: e.startResourceMonitor()}
 		defer run.monitor.stop()
-		return run.measureRebuild(ctx)
+		run.machines = e.startMachineRecorder(run.monitor)
+		defer run.machines.stopSampling()
+		err := run.measureRebuild(ctx)
+		if err != nil && result.ReplicaCount > 0 && e.workload != nil {
+			err = errors.Join(err, run.keepPartialResult(context.WithoutCancel(ctx)))
+		}
+		return err
 	})
-	if err != nil {
+	if result.Report == nil {
 		return nil, err
 	}
 	result.computeVerdict()
-	return result, nil
+	return result, err
 }
 
 // rebuildRun fills in a Result.
 type rebuildRun struct {
 	*environment
-	result  *Result
-	monitor *resourceMonitor
+	result   *Result
+	monitor  *resourceMonitor
+	machines *machineRecorder
 	// killedAddress is set once Config.KillsNode has acted.
 	killedAddress string
 
@@ -59,10 +72,11 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 		return err
 	}
 	r.takeNetworkDelays() // The figures leave out the bulk load.
-	if err := r.measureMainJob(ctx, traffic); err != nil {
+	err = r.measureMainJob(ctx, traffic)
+	r.result.NetworkDelays, r.result.SlowPeriods, r.result.Tail = r.takeNetworkDelays(), r.stopStalls(), r.workload.ExplainTail()
+	if r.result.Machines = r.machines.collectPhases(); err != nil {
 		return err
 	}
-	r.result.NetworkDelays, r.result.SlowPeriods, r.result.Tail = r.takeNetworkDelays(), r.stopStalls(), r.workload.ExplainTail()
 	if r.result.Resources, err = r.monitor.collectResources(r.loadCPU, r.rebuildCPU); err != nil {
 		return fmt.Errorf("measure resources: %w", err)
 	}
@@ -80,6 +94,12 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 	return err
 }
 
+func (r *rebuildRun) keepPartialResult(ctx context.Context) (err error) {
+	r.result.NoRateReasons = append(r.result.NoRateReasons, "the run ended early, and nothing was read back")
+	r.result.Report, err = r.checkRecordedAnswers(ctx)
+	return err
+}
+
 func (r *rebuildRun) takeNetworkDelays() *delayproxy.Delays {
 	if r.cluster == nil || r.cluster.Network == nil {
 		return nil
@@ -94,13 +114,14 @@ func (r *rebuildRun) measureLoad(ctx context.Context, revocationsPerSecond float
 		return err
 	}
 	r.result.Load = loaded
-	r.waitUntilIdle(ctx, "load")
-	r.loadCPU = r.monitor.readCPUUsage().subtract(startCPU)
-
-	cluster, err := r.client.GetCluster(ctx)
+	r.workload.MarkPhase("after_load")
+	loadEndTime := time.Now()
+	cluster, err := r.waitUntilSettled(ctx)
 	if err != nil {
 		return fmt.Errorf("describe the cluster: %w", err)
 	}
+	r.loadCPU, r.result.Load.SettleDuration = r.monitor.readCPUUsage().subtract(startCPU), time.Since(loadEndTime)
+
 	source, profile := r.workload.GetSource(), &r.result.Profile
 	profile.DocumentCount, profile.OrgCount = source.GetDocumentCount(), len(source.GetOrgs())
 	profile.NodeCount, profile.PartitionCount = len(cluster.Nodes), len(cluster.Partitions)
@@ -111,10 +132,29 @@ func (r *rebuildRun) measureLoad(ctx context.Context, revocationsPerSecond float
 	return nil
 }
 
-// waitUntilIdle keeps the background work of one step out of the figures of the next.
-func (r *rebuildRun) waitUntilIdle(ctx context.Context, step string) {
-	if !r.monitor.waitUntilIdle(ctx) {
-		r.result.addNote("the cluster was still busy %s after the %s", idleTimeout, step)
+// waitUntilSettled keeps the splits, moves and merges that follow the load out of the figures of the main job.
+func (r *rebuildRun) waitUntilSettled(ctx context.Context) (*client.Cluster, error) {
+	r.progress.printStep("Waiting for splits, moves and merges")
+	start, changeTime, mapVersion := time.Now(), time.Now(), uint64(0)
+	for {
+		cluster, err := r.client.GetCluster(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if cluster.MapVersion != mapVersion || cluster.MoveCount > 0 {
+			changeTime, mapVersion = time.Now(), cluster.MapVersion
+			r.progress.printStatus(fmt.Sprintf("%d partitions, %d moves", len(cluster.Partitions), cluster.MoveCount))
+		}
+		if time.Since(changeTime) >= stableMapDuration && r.machines.isClusterIdle() {
+			return cluster, nil
+		}
+		if time.Since(start) > idleTimeout {
+			r.result.addNote("the cluster was still busy %s after the load, with %d moves", idleTimeout, cluster.MoveCount)
+			return cluster, nil
+		}
+		if err := ctxtime.Sleep(ctx, idleSampleInterval); err != nil {
+			return nil, err
+		}
 	}
 }
 
@@ -135,8 +175,8 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 			probe.Go(probeRouters)
 			r.result.Job.ReplicaWait, replicaErr = r.waitUntilReplicasAnswer(ctx)
 			probe.Wait()
-			if r.config.NoTraffic {
-				r.waitUntilIdle(ctx, "cutover")
+			if r.config.NoTraffic && !r.monitor.waitUntilIdle(ctx) {
+				r.result.addNote("the cluster was still busy %s after the cutover", idleTimeout)
 			}
 			r.rebuildCPU = r.monitor.readCPUUsage().subtract(r.buildStartCPU)
 		}
@@ -157,7 +197,15 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 	figures := &r.result.Job
 	figures.SnapshotBytes, figures.Build, figures.Cutover = timings.SnapshotBytes, timings.Build, timings.Cutover
 	figures.CreateToCutover, figures.Rollback, figures.SecondCutover = timings.Rebuild, timings.Rollback, timings.SecondCutover
-	return cmp.Or(err, killErr, replicaErr, routerErr)
+	if err := cmp.Or(err, killErr, replicaErr, routerErr); err != nil || r.config.AfterDropDuration == 0 {
+		return err
+	}
+	r.progress.printStep("Dropping %s", initialGeneration)
+	r.workload.MarkPhase(afterDropPhase)
+	if err := r.workload.DropGeneration(ctx, initialGeneration); err != nil {
+		return err
+	}
+	return ctxtime.Sleep(ctx, r.config.AfterDropDuration)
 }
 
 func (r *rebuildRun) killNode() error {

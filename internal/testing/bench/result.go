@@ -23,6 +23,8 @@ type LoadFigures struct {
 	Duration           time.Duration     `json:"duration_ns"`
 	MegabytesPerSecond float64           `json:"mb_per_second"`
 	Revocations        RevocationFigures `json:"revocations"`
+	// SettleDuration runs from the end of the indexing until splits, moves and merges have ended. Only RunRebuild waits for that.
+	SettleDuration time.Duration `json:"settle_ns,omitempty"`
 }
 
 // JobFigures are the timings of the main job.
@@ -74,6 +76,8 @@ type Result struct {
 	SlowPeriods   []SlowPeriod       `json:"slow_periods,omitempty"`
 	// Tail is nil without Config.ExplainsTail.
 	Tail *tail.Report `json:"slowest_queries,omitempty"`
+	// Machines is empty for an existing cluster without Config.MonitorAddresses, and without procfs.
+	Machines []MachinePhase `json:"machines,omitempty"`
 	// Resources is nil for an existing cluster, and without procfs.
 	Resources *Resources `json:"resources,omitempty"`
 	// LiveHeapBytes is the live heap of all nodes after the main job, by package. It is nil for an existing cluster.

@@ -16,6 +16,7 @@ import (
 const (
 	bytesPerMegabyte = 1e6
 	warmUpPhase      = "warm_up"
+	afterDropPhase   = "after_drop"
 	// minLoadParallelism bulk requests are in flight, or one for each core if that is more.
 	minLoadParallelism = 8
 	pollInterval       = 100 * time.Millisecond
@@ -55,7 +56,7 @@ func (e *environment) loadCorpus(ctx context.Context) (workload.LoadProgress, er
 func (e *environment) loadWithRevocations(ctx context.Context, revocationsPerSecond float64) (LoadFigures, error) {
 	stopProbe := startRevocationProbe(ctx, e.client, revocationsPerSecond)
 	loaded, err := e.loadCorpus(ctx)
-	return LoadFigures{loaded.TextBytes, loaded.Elapsed, getMegabyteRate(loaded.TextBytes, loaded.Elapsed), stopProbe()}, err
+	return LoadFigures{TextBytes: loaded.TextBytes, Duration: loaded.Elapsed, MegabytesPerSecond: getMegabyteRate(loaded.TextBytes, loaded.Elapsed), Revocations: stopProbe()}, err
 }
 
 // waitUntilIndexed returns once the generation with a name has indexed the acknowledged writes.
@@ -85,11 +86,16 @@ func (e *environment) startTraffic(ctx context.Context, traffic workload.Traffic
 func (e *environment) startReportedTraffic(traffic workload.Traffic) (stop func()) {
 	e.progress.printStep("Starting traffic: %.0f queries, %.0f edits and %.1f permission changes a second",
 		traffic.QueriesPerSecond, traffic.EditsPerSecond, traffic.PermissionChangesPerSecond)
+	previous := e.workload.GetCounters()
 	stopTraffic := e.workload.StartTraffic(traffic)
 	stopPrinting := callPeriodically(progressInterval, func() {
 		c := e.workload.GetCounters()
-		e.progress.printStatus(fmt.Sprintf("%d queries, %d edits, %d permission changes; %d stale, %d refused, %d failed, %d slow queries",
-			c.Queries, c.Edits, c.PermissionChanges, c.Stale, c.Refused, c.Failed, c.SlowQueries))
+		formatPercentile := func(percent int64) string {
+			return formatDuration(c.QueryLatencies.FindPercentileSince(&previous.QueryLatencies, percent))
+		}
+		e.progress.printStatus(fmt.Sprintf("p50 %s, p99 %s; %d queries, %d edits, %d permission changes; %d stale, %d refused, %d failed, %d slow queries",
+			formatPercentile(50), formatPercentile(99), c.Queries, c.Edits, c.PermissionChanges, c.Stale, c.Refused, c.Failed, c.SlowQueries))
+		previous = c
 	})
 	return func() {
 		stopTraffic()
@@ -142,6 +148,11 @@ func (e *environment) checkHistory(ctx context.Context) (*history.Report, error)
 			return nil, fmt.Errorf("audit: %w", err)
 		}
 	}
+	return e.checkRecordedAnswers(ctx)
+}
+
+// checkRecordedAnswers closes the workload. It sends no request to the cluster.
+func (e *environment) checkRecordedAnswers(ctx context.Context) (*history.Report, error) {
 	finished := e.workload
 	e.workload = nil
 	e.progress.printStep("Checking every answer against the promises")

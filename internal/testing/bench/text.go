@@ -20,7 +20,7 @@ func (r *Result) WriteText(w io.Writer) error {
 		return err
 	}
 	sections := []string{r.formatPhases(), r.Tail.FormatTables(), r.formatSetup(), r.formatResources(),
-		formatLiveHeap(r.LiveHeapBytes, r.Profile.DocumentCount*r.ReplicaCount), formatGuards(r.Guards), r.formatRates()}
+		formatLiveHeap(r.LiveHeapBytes, r.Profile.DocumentCount*r.ReplicaCount), formatMachines(r.Machines), formatGuards(r.Guards), r.formatRates()}
 	sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
 	return writeTables(w, "\n"+strings.Join(sections, "\n"))
 }
@@ -80,7 +80,8 @@ func (r *Result) formatSetup() string {
 	p, job := r.Profile, r.Job
 	text := fmt.Sprintf("Profile\t%s: %d documents, %d organizations, corpus %s, seed %d\n", p.Name, p.DocumentCount, p.OrgCount, r.Corpus, r.Seed) +
 		fmt.Sprintf("Cluster\t%d nodes, %d routers, %d partitions of %d replicas, %d cores\n", p.NodeCount, p.RouterCount, p.PartitionCount, r.ReplicaCount, p.CoreCount) +
-		fmt.Sprintf("Load\t%s in %s: %.1f MB/s\n", formatMegabytes(r.Load.TextBytes), formatDuration(r.Load.Duration), r.Load.MegabytesPerSecond) +
+		fmt.Sprintf("Load\t%s in %s: %.1f MB/s, then %s until the cluster was idle\n",
+			formatMegabytes(r.Load.TextBytes), formatDuration(r.Load.Duration), r.Load.MegabytesPerSecond, formatDuration(r.Load.SettleDuration)) +
 		fmt.Sprintf("Rebuild\t%s in %s: build %s, gate and cutover %s, then %s until replicas and latency were in order\n",
 			formatMegabytes(job.SnapshotBytes), formatDuration(job.Rebuild), formatDuration(job.Build), formatDuration(job.Cutover),
 			formatDuration(job.Rebuild-job.CreateToCutover)) +
@@ -153,13 +154,17 @@ func formatGuards(guards []Guard) string {
 }
 
 func (r *Result) formatRates() string {
-	var text string
+	text := fmt.Sprintf("Load: %.0f MB/s into %d partitions; build %s, gate and cutover %s\n",
+		r.Load.MegabytesPerSecond, r.Profile.PartitionCount, formatDuration(r.Job.Build), formatDuration(r.Job.Cutover))
+	if r.HasTraffic {
+		text += formatServingCores(r.Machines, r.Profile.CoreCount)
+	}
 	if r.Resources != nil {
 		scope := "with no traffic"
 		if r.HasTraffic {
 			scope = "including the live traffic"
 		}
-		text = fmt.Sprintf("Rebuild cost: %.1f MB per CPU-second, all replicas, %s\n", r.CPURate, scope)
+		text += fmt.Sprintf("Rebuild cost: %.1f MB per CPU-second, all replicas, %s\n", r.CPURate, scope)
 	}
 	if r.RebuildRate != nil {
 		return text + fmt.Sprintf("Rebuild rate: %.2f MB/s per core\n", *r.RebuildRate)

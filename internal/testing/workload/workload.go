@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
@@ -44,17 +43,6 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// QueryLatencyLimit is the promised p99 of queries.
-const QueryLatencyLimit = 150 * time.Millisecond
-
-// Counters are running totals of the scheduled traffic.
-type Counters struct {
-	Queries, Edits, PermissionChanges int64
-	Stale, Refused, Failed            int64
-	// SlowQueries took longer than QueryLatencyLimit from their scheduled time.
-	SlowQueries int64
-}
-
 // Workload is the client side of one run.
 type Workload struct {
 	logger            *slog.Logger
@@ -73,6 +61,7 @@ type Workload struct {
 
 	mutex      sync.Mutex
 	counters   Counters
+	phaseName  string
 	samples    *sampleSet // nil outside MeasureTraffic
 	openFaults map[*history.Fault]IntervalID
 }
@@ -169,46 +158,19 @@ func (w *Workload) GetSource() corpus.Source { return w.source }
 // GetTime returns the present on the clock of the history.
 func (w *Workload) GetTime() history.Time { return w.recorder.GetTime() }
 
-// GetCounters returns the totals so far.
-func (w *Workload) GetCounters() Counters {
-	others := notifyFollowers[Counters](&w.followers, "GetCounters", Empty{})
-	w.mutex.Lock()
-	total := w.counters
-	w.mutex.Unlock()
-	for _, c := range others {
-		total = Counters{
-			total.Queries + c.Queries, total.Edits + c.Edits, total.PermissionChanges + c.PermissionChanges,
-			total.Stale + c.Stale, total.Refused + c.Refused, total.Failed + c.Failed, total.SlowQueries + c.SlowQueries,
-		}
-	}
-	return total
-}
-
-// countCall adds a completed call to *total, a field of w.counters, if it was scheduled.
-func (w *Workload) countCall(total *int64, call *history.Call, isStale bool) {
-	if call.Scheduled == 0 {
-		return
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	*total++
-	w.addSampleLocked(total, call, isStale)
-	if total == &w.counters.Queries && call.End-call.Scheduled > QueryLatencyLimit {
-		w.counters.SlowQueries++
-	}
-	switch {
-	case isStale:
-		w.counters.Stale++
-	case call.Outcome == history.OutcomeRefused:
-		w.counters.Refused++
-	case call.Outcome != history.OutcomeOK:
-		w.counters.Failed++
-	}
-}
-
 // MarkPhase starts a period for which the checker reports separate figures.
 func (w *Workload) MarkPhase(name string) {
 	w.recorder.AddRecord(history.Record{Phase: &history.Phase{Start: w.recorder.GetTime(), Name: name}})
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.phaseName = name
+}
+
+// GetPhaseName returns the argument of the last MarkPhase, or "" before the first.
+func (w *Workload) GetPhaseName() string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.phaseName
 }
 
 // BeginFault opens a period in which slow and stale answers are excused. Call it before injecting
