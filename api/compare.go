@@ -2,7 +2,10 @@ package api
 
 import "encoding/json"
 
-// ComparedQuery is one query of a comparison. Its fields are those of SearchRequest.
+// MaxComparedQueries limits the queries of one comparison.
+const MaxComparedQueries = 10_000
+
+// ComparedQuery is one query of a comparison. Its fields but Judgments are those of SearchRequest.
 type ComparedQuery struct {
 	Org              string          `json:"org"`
 	User             string          `json:"user"`
@@ -11,6 +14,8 @@ type ComparedQuery struct {
 	Filter           json.RawMessage `json:"filter,omitempty"`
 	Sort             *Sort           `json:"sort,omitempty"`
 	MinMatchingWords int             `json:"min_matching_words,omitzero"`
+	// Judgments has grades by document ID. A document is relevant if its grade is above 0.
+	Judgments map[string]int `json:"judgments,omitempty"`
 }
 
 // CompareRequest names two ready or active generations.
@@ -36,6 +41,34 @@ type Comparison struct {
 	NoLongerEmptyCount int           `json:"no_longer_empty_count"`
 	ChangedQueries     []QueryChange `json:"changed_queries"`
 	ChangedOrgs        []OrgChange   `json:"changed_orgs"`
+	// Relevance is nil unless a query has a relevant document.
+	Relevance *Relevance `json:"relevance,omitzero"`
+}
+
+// Relevance has the means over the queries that have a relevant document.
+type Relevance struct {
+	// QueryCount does not include SkippedCount.
+	QueryCount   int               `json:"query_count"`
+	SkippedCount int               `json:"skipped_count"`
+	Baseline     RelevanceMeasures `json:"baseline"`
+	Candidate    RelevanceMeasures `json:"candidate"`
+	// Losses has the 20 queries whose nDCG fell most.
+	Losses []RelevanceLoss `json:"losses"`
+}
+
+// RelevanceMeasures rate the first 10 hits, from 0 to 1.
+type RelevanceMeasures struct {
+	// NDCGAt10 is the sum of grade / log2(rank + 1), over that of the best possible hits.
+	NDCGAt10 float64 `json:"ndcg_at_10"`
+	// RecallAt10 is the share of the relevant documents that are hits.
+	RecallAt10 float64 `json:"recall_at_10"`
+}
+
+// RelevanceLoss is a query that the candidate answers worse than the baseline.
+type RelevanceLoss struct {
+	Query     ComparedQuery     `json:"query"`
+	Baseline  RelevanceMeasures `json:"baseline"`
+	Candidate RelevanceMeasures `json:"candidate"`
 }
 
 // GenerationSummary describes the answers of one generation in a comparison.

@@ -19,6 +19,9 @@ type (
 	Chunk                   = api.Chunk
 	Cluster                 = api.Cluster
 	CompareRequest          = api.CompareRequest
+	Relevance               = api.Relevance
+	RelevanceMeasures       = api.RelevanceMeasures
+	RelevanceLoss           = api.RelevanceLoss
 	ComparedQuery           = api.ComparedQuery
 	Comparison              = api.Comparison
 	Condition               = api.Condition

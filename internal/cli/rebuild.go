@@ -25,6 +25,7 @@ type rebuildResult struct {
 	Generation *client.Generation   `json:"generation"`
 	Gate       *client.Verification `json:"gate"`
 	Route      *client.Route        `json:"route"`
+	Comparison *client.Comparison   `json:"comparison,omitzero"`
 }
 
 // plannedCutover is the switch that --cutover asks for.
@@ -38,6 +39,8 @@ func newRebuildCommand() *cobra.Command {
 	var cutsOver bool
 	var gateTimeout time.Duration
 	var stage stageFlags
+	// --org selects a stage.
+	files := queryFlags{prefix: "query-"}
 	command := &cobra.Command{
 		Use:   "rebuild --scheme FILE",
 		Short: "Build a generation under a scheme, run the gate, and optionally cut over",
@@ -53,6 +56,7 @@ has this scheme, so the command is safe to repeat.`,
 	command.Flags().BoolVar(&cutsOver, "cutover", false, "switch to the generation if it passes the gate")
 	command.Flags().DurationVar(&gateTimeout, "gate-timeout", time.Minute, "how long to repeat the gate while a replica is still building or lagging")
 	stage.registerFlags(command)
+	files.registerFlags(command)
 	markFlagsRequired(command, "scheme")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
 		cutover, err := stage.buildRequest(command)
@@ -63,6 +67,13 @@ has this scheme, so the command is safe to repeat.`,
 			return newUsageError("--percent and --org require --cutover")
 		}
 		scheme, err := loadScheme(schemeSource, command.InOrStdin())
+		if err != nil {
+			return err
+		}
+		if files.queriesPath != "" && files.judgmentsPath == "" {
+			return newUsageError("--queries requires --judgments")
+		}
+		queries, err := files.readQueries(command.InOrStdin())
 		if err != nil {
 			return err
 		}
@@ -94,6 +105,14 @@ has this scheme, so the command is safe to repeat.`,
 		}
 		if result.Route, err = call.client.GetRoute(ctx); err != nil {
 			return err
+		}
+		if queries != nil {
+			comparison := client.CompareRequest{Baseline: result.Route.Active, Candidate: result.Generation.Name, Queries: queries}
+			if result.Comparison, err = call.client.CompareGenerations(ctx, comparison); err != nil {
+				return err
+			} else if err := files.checkRelevance(result.Comparison); err != nil {
+				return errors.Join(call.printResult(result, formatRelevance(result.Comparison)), err)
+			}
 		}
 		if err := runGate(ctx, call, &result, request, gateTimeout); err != nil {
 			return err
@@ -199,7 +218,7 @@ func attemptCutover(ctx context.Context, call clientCall, result *rebuildResult,
 
 func reportRebuild(call clientCall, result rebuildResult) error {
 	name, route := result.Generation.Name, result.Route
-	rows := slices.Concat(table{nil}, formatChecks(result.Gate.Checks), table{nil}, formatRoute(route))
+	rows := slices.Concat(formatRelevance(result.Comparison), table{nil}, formatChecks(result.Gate.Checks), table{nil}, formatRoute(route))
 	switch {
 	case !result.Gate.Passed:
 		return errors.Join(call.printResult(result, rows), newGateError(name))

@@ -129,3 +129,28 @@ func TestRebuildAnnouncesItsCutoverBeforeItsFirstMessage(t *testing.T) {
 	errorOutput := observingWriter(func(text string) { require.True(t, isAnnounced.Load(), text) })
 	require.Equal(t, exitSuccess, Run(t.Context(), strings.Fields("rebuild --scheme english --cutover"), strings.NewReader(""), io.Discard, errorOutput))
 }
+
+func TestMinNDCGIsAConditionOfTheCutover(t *testing.T) {
+	for relevance, expectedCode := range map[string]int{
+		`{"query_count": 1, "candidate": {"ndcg_at_10": 0.6}}`:                   exitSuccess,
+		`{"query_count": 1, "candidate": {"ndcg_at_10": 0.59}}`:                  exitFailure,
+		`{"query_count": 1, "skipped_count": 1, "candidate": {"ndcg_at_10": 1}}`: exitFailure,
+	} {
+		var hasCutOver atomic.Bool
+		comparisons := make(chan []byte, 1)
+		startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body)
+			if strings.HasSuffix(request.URL.Path, "/cutover") {
+				hasCutOver.Store(true)
+			} else if request.URL.Path == "/v1/compare" {
+				comparisons <- body
+			}
+			_, _ = fmt.Fprintf(writer, `{"id": 2, "name": "g2", "state": "ready", "active": "g1", "passed": true, "relevance": %s}`, relevance)
+		})
+		code, _, errorOutput := runArguments(t, "rebuild --scheme english --cutover --judgments - --query-org acme --query-user ann --min-ndcg 0.6",
+			`{"query": "vpn", "judgments": {"t-1": 2}}`+"\n"+`{"query": "unjudged"}`)
+		require.Equal(t, expectedCode, code, errorOutput)
+		require.Equal(t, expectedCode == exitSuccess, hasCutOver.Load())
+		require.JSONEq(t, `{"baseline": "g1", "candidate": "g2", "queries": [{"org": "acme", "user": "ann", "query": "vpn", "judgments": {"t-1": 2}}]}`, string(<-comparisons))
+	}
+}

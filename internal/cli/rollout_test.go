@@ -122,14 +122,15 @@ func TestProgressShowsRateAndTimeLeft(t *testing.T) {
 
 func TestQueryFileAndTerminalEscapes(t *testing.T) {
 	const text = "\ufeffvpn reset\r\n\r\n" + `{"org": "b", "query": "\u001b[2J", "filter": {"a": 1}}`
-	queries, err := readQueries("-", strings.NewReader(text), client.ComparedQuery{Org: "a", User: "u"})
+	files := queryFlags{queriesPath: "-", defaults: client.ComparedQuery{Org: "a", User: "u"}}
+	queries, err := files.readQueries(strings.NewReader(text))
 	if err != nil || len(queries) != 2 || queries[0].Query != "vpn reset" || queries[1].Org != "b" || queries[1].User != "u" || string(queries[1].Filter) != `{"a": 1}` {
 		t.Fatalf("queries are %+v with error %v", queries, err)
 	}
 	if cell := formatCell(queries[1].Query); cell != `\x1b[2J` {
 		t.Errorf("cell is %q, expected the escape character spelled out", cell)
 	}
-	if _, err := readQueries("-", strings.NewReader("\nvpn"), client.ComparedQuery{}); err == nil || !strings.Contains(err.Error(), "line 2") {
+	if _, err := (&queryFlags{queriesPath: "-"}).readQueries(strings.NewReader("\nvpn")); err == nil || !strings.Contains(err.Error(), "line 2") {
 		t.Errorf("error is %v, expected it to name line 2", err)
 	}
 }

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	maxComparedQueries  = 10_000
 	maxCompareBodyBytes = 16 << 20
 	// compareParallelism bounds the load that a comparison adds to live traffic.
 	compareParallelism = 4
@@ -45,8 +44,8 @@ func (l *comparedQueryList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		return newInvalidError("queries must be an array")
 	}
 	for *l = (comparedQueryList{}); decoder.PeekKind() != ']'; {
-		if len(*l) == maxComparedQueries {
-			return newInvalidError("queries exceeds the limit of %d elements", maxComparedQueries)
+		if len(*l) == api.MaxComparedQueries {
+			return newInvalidError("queries exceeds the limit of %d elements", api.MaxComparedQueries)
 		}
 		*l = append(*l, api.ComparedQuery{})
 		if err := json.UnmarshalDecode(decoder, &(*l)[len(*l)-1]); err != nil {

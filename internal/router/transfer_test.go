@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -86,6 +87,6 @@ func TestEvictedUploadGetsARefusal(t *testing.T) {
 
 func TestCompareStopsDecodingAtItsLimit(t *testing.T) {
 	f := startFixture(t, &fakeNode{})
-	f.expectProblem("POST /v1/compare", strings.NewReader(`{"queries":[`+strings.Repeat("{},", maxComparedQueries+1)+"invalid"), 400, "limit of 10000")
+	f.expectProblem("POST /v1/compare", strings.NewReader(`{"queries":[`+strings.Repeat("{},", api.MaxComparedQueries+1)+"invalid"), 400, "limit of 10000")
 	f.expectProblem("POST /v1/compare", strings.NewReader(`{"queries":[{"orgs":1}]}`), 400, `unknown field "queries.0.orgs"`)
 }

@@ -47,7 +47,7 @@ func BuildReport(baselineName, candidateName string, results []Result) *api.Comp
 	report := &api.Comparison{
 		Baseline:   summarizeGeneration(baselineName, compared, func(result *Result) *Answer { return &result.Baseline }),
 		Candidate:  summarizeGeneration(candidateName, compared, func(result *Result) *Answer { return &result.Candidate }),
-		QueryCount: len(compared), SkippedCount: len(results) - len(compared),
+		QueryCount: len(compared), SkippedCount: len(results) - len(compared), Relevance: summarizeRelevance(results),
 	}
 	var changes []api.QueryChange
 	for _, result := range compared {
@@ -62,6 +62,7 @@ func BuildReport(baselineName, candidateName string, results []Result) *api.Comp
 		case before[0] != after[0]:
 			report.TopHitChangedCount++
 		}
+		result.Query.Judgments = nil
 		changes = append(changes, api.QueryChange{ComparedQuery: result.Query, Overlap: computeOverlap(before, after), BaselineIDs: before, CandidateIDs: after})
 	}
 	if len(changes) > 0 {

@@ -67,6 +67,15 @@ func TestRolloutInBrowser(t *testing.T) {
 	b.clickElement(newCard + ".verify")
 	b.waitForText(newCard+".gate", "2 documents match")
 
+	chooseQueryFile := func(text string) {
+		b.waitUntil(fmt.Sprintf(`((input, files) => (files.items.add(new File([%q], "judged.ndjson")), input.files = files.files,
+			input.dispatchEvent(new Event("change"))))(document.querySelector("#query-file"), new DataTransfer())`, text))
+	}
+	chooseQueryFile("\n1 0 t/0 1")
+	b.waitForText("#comparison", "Line 2 of judged.ndjson")
+	chooseQueryFile(`{"org": "acme", "user": "u", "query": "resetting", "judgments": {"t/1": 1}}` + "\r\n")
+	b.waitForText("#comparison .figures > :last-child", "1.000")
+
 	b.clickElement("#compare")
 	b.waitForText("#comparison .link", "resets <b>")
 	b.clickElement("#comparison .link")

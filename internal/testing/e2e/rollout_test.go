@@ -106,4 +106,10 @@ func TestExplainAndCompareAgreeWithSearch(t *testing.T) {
 	if comparison.NoLongerEmptyCount != 1 || len(comparison.ChangedQueries[0].CandidateIDs) != 10 {
 		t.Errorf("comparison is %+v, expected one query that gained 10 hits", comparison)
 	}
+
+	queries[0].Judgments = map[string]int{comparison.ChangedQueries[0].CandidateIDs[2]: 1}
+	comparison, err = f.api.CompareGenerations(f.ctx, client.CompareRequest{Baseline: newGeneration, Candidate: oldGeneration, Queries: queries})
+	require.NoError(t, err)
+	require.Equal(t, client.RelevanceMeasures{NDCGAt10: 0.5, RecallAt10: 1}, comparison.Relevance.Baseline)
+	require.Len(t, comparison.Relevance.Losses, 1)
 }

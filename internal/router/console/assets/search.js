@@ -1,6 +1,6 @@
 // One query, or the router's recent queries, on two generations.
 
-import {callApi} from "./api.js";
+import {callApi, parseJson} from "./api.js";
 import {clearOutput, createBadge, createElement, createErrorReport, createNote, createTable, createWrappingText, findElement, formatShare, runAction} from "./dom.js";
 import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
 
@@ -12,6 +12,7 @@ import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
  */
 
 const QUERY_FIELDS = /** @type {const} */ (["org", "user", "query", "operator", "filter"]);
+const MAX_QUERY_FILE_BYTES = 16 << 20;
 /** Half of the last digit that is shown. */
 const SCORE_TOLERANCE = 0.0005;
 
@@ -58,6 +59,13 @@ export function registerSearchHandlers() {
   };
   findElement("#baseline").onchange = findElement("#candidate").onchange = clearComparison;
   findElement("#compare").onclick = () => runAction(findElement("#compare"), findElement("#comparison"), compareRecentQueries);
+  const fileInput = findElement("#query-file");
+  findElement("#compare-file").onclick = () => fileInput.click();
+  fileInput.onchange = () => {
+    const [file] = fileInput.files;
+    fileInput.value = ""; // Choosing the same file again is then a change.
+    runAction(findElement("#compare-file"), findElement("#comparison"), async () => compareQueries(getSelectedGenerations(), await readQueryFile(file)));
+  };
 }
 
 /** @returns {Query} */
@@ -180,13 +188,40 @@ function createQueryLink(query) {
 
 /** @returns {Promise<Node[]>} */
 async function compareRecentQueries() {
-  const [baseline, candidate] = getSelectedGenerations();
+  const names = getSelectedGenerations();
   const {queries} = await callApi("GET", ["queries", "recent"]);
-  if (queries.length === 0) return [createNote("This router has answered no query in the last hour. Use the search box, or the command line with a file of queries.")];
+  if (queries.length === 0) return [createNote("This router has answered no query in the last hour. Use the search box, or a file of queries.")];
+  return compareQueries(names, queries);
+}
+
+/**
+ * @param {File} file
+ * @returns {Promise<Query[]>}
+ */
+async function readQueryFile(file) {
+  if (file.size > MAX_QUERY_FILE_BYTES) throw new Error(`${file.name} exceeds the limit of ${MAX_QUERY_FILE_BYTES >> 20} MiB.`);
+  return (await file.text()).split(/\r\n?|\n/).flatMap((line, index) => {
+    try {
+      return line.trim() ? [parseJson(line)] : [];
+    } catch {
+      throw new Error(`Line ${index + 1} of ${file.name} is not JSON in UTF-8. The command "generation compare" also reads text and TREC qrels.`);
+    }
+  });
+}
+
+/**
+ * @param {string[]} names The baseline and the candidate.
+ * @param {Query[]} queries
+ * @returns {Promise<Node[]>}
+ */
+async function compareQueries([baseline, candidate], queries) {
   checkGenerationsAreKnown();
   const report = await callApi("POST", ["compare"], {baseline, candidate, queries});
   /** @type {(field: string) => string} */
   const formatChange = (field) => [report.baseline, report.candidate].map((side) => Number(side[field].toFixed(1))).join(" → ");
+  /** @type {(pair: any, field: string) => string} */
+  const formatMeasures = (pair, field) => [pair.baseline, pair.candidate].map((side) => side[field].toFixed(3)).join("\u00a0→\u00a0");
+  const {relevance} = report;
   const figures = [
     [report.query_count, `queries, ${report.skipped_count} skipped`],
     [report.overlap_at_10 === null ? "–" : formatShare(report.overlap_at_10), "overlap at 10"],
@@ -194,6 +229,7 @@ async function compareRecentQueries() {
     [report.top_hit_changed_count, "top hits changed"],
     [formatChange("p50_ms"), "ms at p50"],
     [formatChange("p99_ms"), "ms at p99"],
+    ...relevance ? [[formatMeasures(relevance, "ndcg_at_10"), "nDCG at 10"], [formatMeasures(relevance, "recall_at_10"), "recall at 10"]] : [],
   ].map(([value, label]) => createElement("div", {}, createElement("strong", {}, String(value)), createNote(label)));
   const tables = report.changed_queries.length === 0 ? [] : [
     createTable(["Most changed queries", "Organization", "Hits", "Overlap"], report.changed_queries.map((/** @type {any} */ change) =>
@@ -201,6 +237,10 @@ async function compareRecentQueries() {
     createTable(["Most changed organizations", "Queries", "Newly empty", "Overlap"], report.changed_orgs.map((/** @type {any} */ org) =>
       [createWrappingText(org.org), org.query_count, org.newly_empty_count, formatShare(org.overlap)])),
   ];
+  if (relevance?.losses.length > 0) {
+    tables.push(createTable(["Queries that lost most", "Organization", "nDCG"], relevance.losses.map((/** @type {any} */ loss) =>
+      [createQueryLink(loss.query), createWrappingText(loss.query.org), formatMeasures(loss, "ndcg_at_10")])));
+  }
   return [
     createElement("h3", {}, `${baseline} → ${candidate}`),
     createElement("div", {className: "figures"}, ...figures),
