@@ -28,13 +28,16 @@ type importFlags struct {
 
 func newImportCommand() *cobra.Command {
 	var f importFlags
+	var openSearch openSearchFlags
 	command := &cobra.Command{
 		Use:   "import FILE...",
-		Short: "Write documents from NDJSON or CSV files; FILE - is standard input",
+		Short: "Write documents from NDJSON or CSV files, or from OpenSearch; FILE - is standard input",
 		Example: "  genswitch import tickets.csv --org acme --allow group:agents\n" +
-			"  genswitch import may.csv june.csv.gz members.ndjson --org acme --resume",
-		Args: cobra.MinimumNArgs(1),
+			"  genswitch import may.csv june.csv.gz members.ndjson --org acme --resume\n" +
+			"  genswitch import --from-opensearch http://localhost:9200 --index tickets --org acme --field teams=allow:group",
+		Args: cobra.ArbitraryArgs,
 	}
+	openSearch.registerFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&f.options.Org, "org", "", "`ORG` of the records that name none")
 	flags.Int64Var(&f.options.Version, "version", 1, "version of the documents that have none")
@@ -54,7 +57,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&f.options.CheckpointPath, "checkpoint", "", "`PATH` of the checkpoint (default ./FILE.checkpoint)")
 	flags.StringVar(&f.options.RefusedPath, "refused", "", "`PATH` of the refused lines (default ./FILE.refused.ndjson)")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
-		if err := f.completeOptions(); err != nil {
+		if err := cmp.Or(openSearch.completeOptions(&f.options, len(call.arguments)), f.completeOptions()); err != nil {
 			return err
 		}
 		var files importFiles
@@ -169,9 +172,11 @@ func (f *importFiles) closeFiles() {
 
 // completeStatePaths derives the default paths from the first input's path and suffix.
 func completeStatePaths(options *transfer.ImportOptions, paths []string, suffix string) error {
-	name := filepath.Base(paths[0]) + suffix
-	if paths[0] == standardStreamPath {
-		name = "stdin" + suffix
+	name := "stdin" + suffix
+	if options.Index != nil {
+		name = filepath.Base(options.Index.Name) + suffix
+	} else if paths[0] != standardStreamPath {
+		name = filepath.Base(paths[0]) + suffix
 	}
 	options.CheckpointPath, options.RefusedPath = cmp.Or(options.CheckpointPath, name+".checkpoint"), cmp.Or(options.RefusedPath, name+".refused.ndjson")
 	if options.CheckpointPath == options.RefusedPath {
@@ -230,6 +235,7 @@ func runImport(ctx context.Context, call clientCall, files importFiles, options 
 		err = fmt.Errorf("%w\n%d records are done, %d of them refused; the same command with %s continues after them", err, summary.RecordCount, summary.RefusedCount, resumeFlags)
 	}
 	printImportWarnings(call, summary)
+	printMappingWarnings(call, options.Mapping, summary)
 	if err != nil {
 		return classifyImportError(err, summary)
 	}

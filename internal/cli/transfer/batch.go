@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli/transfer/opensearch"
 )
 
 // A batch ends at either limit.
@@ -22,6 +23,8 @@ type batch struct {
 	byteCount int
 	// checksum is that of all records up to the batch's last.
 	checksum string
+	// indexCursor is that of the last record.
+	indexCursor opensearch.Cursor
 	// summary counts the records that are no longer in records.
 	summary ImportSummary
 	// result receives the error that ended the batch's requests, or nil. Until then, its batchWriter owns the other fields.

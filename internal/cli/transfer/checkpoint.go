@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/base/statefile"
+	"github.com/genswitch/genswitch/internal/cli/transfer/opensearch"
 )
 
 const checkpointMagic statefile.Magic = "GSIC"
@@ -29,6 +30,8 @@ type checkpoint struct {
 	Summary   ImportSummary `json:"summary"`
 	// Checksum covers the records of the prefix as they were sent.
 	Checksum string `json:"xxh3"`
+	// IndexCursor follows the prefix, if the import reads an index.
+	IndexCursor opensearch.Cursor `json:"index_cursor,omitzero"`
 	// OptionsChecksum covers the options, which may affect only later records. An older checkpoint has none.
 	OptionsChecksum string `json:"options_xxh3"`
 	// RefusedBytes is the size of the file of refused lines for the prefix.
@@ -74,9 +77,9 @@ func readCheckpoint(path string, empty checkpoint) (saved checkpoint, err error)
 // bindOptions fails if the checkpoint was saved with other options.
 func (c *checkpoint) bindOptions(options *SourceOptions) error {
 	var digest lineDigest
-	digest.addLine(fmt.Appendf(nil, "%q %v %q %d %q %q %t %q %d %q",
+	digest.addLine(fmt.Appendf(nil, "%q %v %q %d %q %q %t %q %d %q %v",
 		options.Format, options.Encoding, options.Org, options.Version, options.Allow, options.Delimiter, options.Unquoted, options.Columns,
-		options.SkipLineCount, options.DecimalSeparator))
+		options.SkipLineCount, options.DecimalSeparator, options.Mapping))
 	if c.OptionsChecksum != "" && c.OptionsChecksum != digest.formatChecksum() {
 		return errors.New("the options differ from those of the checkpoint; run without --resume to start again")
 	}

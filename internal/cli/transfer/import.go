@@ -12,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/statefile"
+	"github.com/genswitch/genswitch/internal/cli/transfer/opensearch"
 )
 
 const checkpointInterval = time.Second
@@ -19,6 +20,8 @@ const checkpointInterval = time.Second
 // ImportOptions configure Import.
 type ImportOptions struct {
 	SourceOptions
+	// Index, if not nil, is read instead of any input.
+	Index *opensearch.Index
 	// Concurrency is the number of bulk requests in flight, at least 1.
 	Concurrency int
 	// CheckpointPath exists while an import is incomplete, and RefusedPath if it refused a line.

@@ -20,6 +20,17 @@ type readResult struct {
 // readInput sends the records after resumed to results, and returns the error that follows them. It adds the
 // skipped records to digest before it sends anything.
 func (m *importer) readInput(ctx context.Context, resumed checkpoint, digest *lineDigest, results chan<- readResult) error {
+	sendRecord := func(next record) error {
+		select {
+		case results <- readResult{record: next}:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if m.options.Index != nil {
+		return cmp.Or(m.readIndex(ctx, resumed, sendRecord), io.EOF)
+	}
 	errOtherPrefix := fmt.Errorf("the first %d records or the options differ from those of the checkpoint; run without --resume to start again", resumed.Summary.RecordCount)
 	skipCount := resumed.Summary.RecordCount
 	for next, err := range m.iterateRecords() {
@@ -33,10 +44,8 @@ func (m *importer) readInput(ctx context.Context, resumed checkpoint, digest *li
 			}
 			continue
 		}
-		select {
-		case results <- readResult{record: next}:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := sendRecord(next); err != nil {
+			return err
 		}
 	}
 	if skipCount > 0 {
@@ -64,7 +73,7 @@ func (m *importer) formBatches(ctx context.Context, resumed checkpoint, startBat
 			return ctx.Err()
 		}
 		if len(current.records) > 0 && (isDue || next.err != nil || !current.canAppend(&next.record, cmp.Or(m.options.batchRecordLimit, maxBatchRecords))) {
-			current.checksum = digest.formatChecksum()
+			current.checksum, current.indexCursor = digest.formatChecksum(), current.records[len(current.records)-1].indexCursor
 			if err := startBatch(current); err != nil {
 				return err
 			}

@@ -136,7 +136,7 @@ func (m *importer) commitBatch(next *batch) error {
 			m.committed.InvalidEdits = append(m.committed.InvalidEdits, refused.getInvalidEdit())
 		}
 	}
-	m.committed.Summary, m.committed.Checksum = summary, next.checksum
+	m.committed.Summary, m.committed.Checksum, m.committed.IndexCursor = summary, next.checksum, next.indexCursor
 	if time.Since(m.checkpointTime) >= checkpointInterval {
 		if err := m.saveCheckpoint(); err != nil {
 			return err

@@ -20,6 +20,8 @@ type ImportSummary struct {
 	NoReadersCount int64 `json:"no_readers_count"`
 	// ResumedCount is the number of records that were skipped because of the checkpoint.
 	ResumedCount int64 `json:"resumed_count"`
+	// HitPathCounts counts the written hits of OpenSearch that have a value at each path.
+	HitPathCounts map[string]int64 `json:"hit_path_counts,omitempty"`
 	// MayHaveWritten is false only if the cluster has certainly applied no record, within the prefix or after it.
 	MayHaveWritten bool `json:"-"`
 	// FirstRefusals are the first refused lines, without their text.
@@ -36,6 +38,9 @@ func (s *ImportSummary) countRefusal(refusal Refusal) {
 
 func (s *ImportSummary) countWrittenRecord(written *record) {
 	s.RecordCount++
+	for _, path := range written.hitPaths {
+		s.countHitPath(path, 1)
+	}
 	outcome := &written.outcome
 	switch {
 	case outcome.Result == client.ResultSuperseded:
@@ -65,4 +70,7 @@ func (s *ImportSummary) addWrittenCounts(other ImportSummary) {
 	s.SupersededACLCount += other.SupersededACLCount
 	s.NoACLCount += other.NoACLCount
 	s.NoReadersCount += other.NoReadersCount
+	for path, count := range other.HitPathCounts {
+		s.countHitPath(path, count)
+	}
 }

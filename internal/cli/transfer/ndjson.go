@@ -74,7 +74,7 @@ func (s *ndjsonSource) readRecord() (record, error) {
 	}
 	s.hasRecord = true
 	result := record{lineNumber: s.lineNumber, text: text}
-	err = cmp.Or(s.options.validateText(text), s.convertLine(&result))
+	err = cmp.Or(s.options.validateText(text), s.convertLine(text, &result))
 	if _, isBackup := err.(backupError); isBackup {
 		return record{}, newLineError(s.lineNumber, err)
 	} else if err != nil {
@@ -121,10 +121,12 @@ func (l *inputLine) rejectBackupLine() error {
 	return nil
 }
 
-func (s *ndjsonSource) convertLine(result *record) (err error) {
+func (s *ndjsonSource) convertLine(text []byte, result *record) (err error) {
 	var line inputLine
-	if err := json.Unmarshal(result.text, &line, verbatimStrings); err != nil {
+	if err := json.Unmarshal(text, &line, verbatimStrings); err != nil {
 		return fmt.Errorf("expected one JSON object: %.300s", err)
+	} else if line.findOtherField(func(name string) bool { return name == hitSourceField }) != "" {
+		return s.convertHit(result)
 	}
 	if line.ID = quoteInteger(line.ID); line.Version.Kind() == '0' {
 		line.Version = jsontext.Value(trimZeroFraction(string(line.Version)))
@@ -164,7 +166,9 @@ func (s *ndjsonSource) completeDocument(line *inputLine, result *record) (err er
 	if isAbsent(line.Version) {
 		line.Version = formatVersion(s.options.Version)
 	}
-	if name := line.findOtherField(func(string) bool { return true }); name != "" {
+	if name := line.findOtherField(func(string) bool { return true }); name == `"took"` || name == `"hits"` {
+		return errors.New("the line is a response of OpenSearch; extract its hits with jq -c '.hits.hits[]'")
+	} else if name != "" {
 		return errors.New("unknown field " + name)
 	}
 	hasLists := !isAbsent(line.Allow) || !isAbsent(line.Deny)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/cli/transfer/opensearch"
 )
 
 // recordKey is what decides the order of a record's line among others.
@@ -49,6 +50,9 @@ type record struct {
 	text []byte
 	// line is the bulk line without a terminator, or nil if the record is invalid.
 	line []byte
+	// hitPaths are those at which a hit has a value, and indexCursor follows a hit of a running cluster.
+	hitPaths    []string
+	indexCursor opensearch.Cursor
 	// hasNoReaders marks a plain document with an empty allow list.
 	hasNoReaders bool
 	// isACLOptional means that the cluster has refused the edit, and has written its ACL if that revokes access.

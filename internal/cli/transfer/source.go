@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/transform"
+
+	"github.com/genswitch/genswitch/internal/cli/transfer/opensearch"
 )
 
 const (
@@ -52,6 +54,8 @@ type SourceOptions struct {
 	DecimalSeparator byte
 	// PrincipalsAsText accepts a cell such as user:ann in a CSV file whose readers are Allow.
 	PrincipalsAsText bool
+	// Mapping converts the hits of OpenSearch.
+	Mapping opensearch.Mapping
 }
 
 // source yields records, and then io.EOF. Any other error ends the import.

@@ -1,0 +1,145 @@
+package opensearch
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const (
+	// MaxPathCount is the number of unmapped paths that are reported.
+	MaxPathCount = 1000
+	maxPathBytes = 1024
+	// maxValueCount limits the mapped values of one hit.
+	maxValueCount = 100_000
+)
+
+var lenientStrings = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true))
+
+type hitJSON struct {
+	ID      jsontext.Value `json:"_id"`
+	Index   jsontext.Value `json:"_index"`
+	Routing jsontext.Value `json:"_routing"`
+	Version jsontext.Value `json:"_version"`
+	Source  jsontext.Value `json:"_source"`
+}
+
+// flatHit has the strings, numbers and booleans of a hit by their dotted paths. An array adds nothing to a path.
+type flatHit struct {
+	mapping Mapping
+	// values has nil for an unmapped path.
+	values     map[string][]jsontext.Value
+	isInArray  map[string]bool
+	valueCount int
+}
+
+func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray bool) error {
+	kind, isMapped := decoder.PeekKind(), h.mapping.paths[path]
+	switch {
+	case len(path) > maxPathBytes || h.valueCount > maxValueCount:
+		return fmt.Errorf("%.80q exceeds the limit of %d bytes in a path, or of %d mapped values", path, maxPathBytes, maxValueCount)
+	case kind == '{' && isMapped && slices.Contains(h.mapping.listPaths(fieldIgnored), path):
+		return decoder.SkipValue()
+	case kind == '{' && isMapped:
+		return fmt.Errorf("%s is an object; map one of its fields, as in %[1]s.name", path)
+	case kind == '{' || kind == '[':
+		return h.addElements(decoder, path, isInArray)
+	}
+	value, err := decoder.ReadValue()
+	if kind != 'n' && isMapped {
+		h.values[path], h.isInArray[path] = append(h.values[path], value.Clone()), h.isInArray[path] || isInArray
+		h.valueCount++
+	} else if kind != 'n' && len(h.values) < MaxPathCount {
+		h.values[path] = nil
+	}
+	return err
+}
+
+// addElements reads an object or an array.
+func (h *flatHit) addElements(decoder *jsontext.Decoder, path string, isInArray bool) error {
+	isArray := decoder.PeekKind() == '['
+	_, err := decoder.ReadToken()
+	for err == nil && decoder.PeekKind() != '}' && decoder.PeekKind() != ']' {
+		var name jsontext.Token
+		if isArray {
+			err = h.addValue(decoder, path, true)
+		} else if name, err = decoder.ReadToken(); err == nil {
+			err = h.addValue(decoder, strings.TrimPrefix(path+"."+name.String(), "."), isInArray)
+		}
+	}
+	if err == nil {
+		_, err = decoder.ReadToken()
+	}
+	return err
+}
+
+// ConvertHit returns the plain document for the JSON of a hit, and the paths at which the hit has a value.
+func (m Mapping) ConvertHit(text []byte) (document []byte, paths []string, _ error) {
+	var hit hitJSON
+	if err := json.Unmarshal(text, &hit, lenientStrings); err != nil {
+		return nil, nil, err
+	} else if hit.Source.Kind() != '{' {
+		return nil, nil, errors.New("the hit has no _source object; an index that does not store it cannot be imported")
+	}
+	flat := flatHit{mapping: m, values: map[string][]jsontext.Value{}, isInArray: map[string]bool{}}
+	if err := flat.addElements(jsontext.NewDecoder(bytes.NewBuffer(hit.Source), lenientStrings), "", false); err != nil {
+		return nil, nil, err
+	}
+	for path, value := range map[string]jsontext.Value{"_id": hit.ID, "_index": hit.Index, "_routing": hit.Routing, "_version": hit.Version} {
+		if m.paths[path] && len(value) > 0 {
+			flat.values[path] = []jsontext.Value{value}
+		}
+	}
+	fields, err := flat.buildFields()
+	if err != nil {
+		return nil, nil, err
+	}
+	document, err = json.Marshal(fields, lenientStrings, json.Deterministic(true))
+	return document, slices.Collect(maps.Keys(flat.values)), err
+}
+
+func (h *flatHit) buildFields() (map[string]any, error) {
+	fields, attributes, texts := map[string]any{}, map[string]any{}, map[string][]string{}
+	for _, next := range h.mapping.rules {
+		switch values := h.values[next.path]; next.field {
+		case fieldIgnored:
+		case fieldID, fieldOrg, fieldVersion:
+			if len(values) != 1 {
+				return nil, fmt.Errorf("%s has %d values, expected one for the %s", next.path, len(values), next.field)
+			}
+			fields[next.field] = values[0]
+		case fieldAttributes:
+			if len(values) > 1 || h.isInArray[next.path] {
+				attributes[next.argument] = values
+			} else if len(values) == 1 {
+				attributes[next.argument] = values[0]
+			}
+		default:
+			// The entry exists even without a value, so a mapped allow list is then empty, and not absent.
+			list := texts[next.field]
+			for _, value := range values {
+				if value.Kind() == '"' {
+					// The only possible error is half of a surrogate pair, which becomes U+FFFD.
+					value, _ = jsontext.AppendUnquote(nil, value)
+				}
+				list = append(list, next.argument+string(value))
+			}
+			texts[next.field] = list
+		}
+	}
+	for field, list := range texts {
+		if fields[field] = list; field == fieldTitle || field == fieldBody {
+			fields[field] = strings.Join(list, "\n\n")
+		}
+	}
+	if len(attributes) > 0 {
+		fields[fieldAttributes] = attributes
+	}
+	return fields, nil
+}

@@ -1,0 +1,57 @@
+package opensearch
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func convertSource(t *testing.T, rules, source string) (string, []string, error) {
+	mapping, err := ParseMapping(strings.Fields(rules))
+	require.NoError(t, err)
+	document, paths, err := mapping.ConvertHit([]byte(`{"_index": "acme", "_id": "1", "_version": 4, "_source": ` + source + "}"))
+	return string(document), paths, err
+}
+
+func TestHitBecomesDocument(t *testing.T) {
+	document, paths, err := convertSource(t,
+		"_index=org _version=version text=body comments.text=body tags=attributes.tags size=attributes.size absent=attributes.absent "+
+			"teams=allow:group requester.id=allow:user blocked=deny vector=-",
+		`{"title": "VPN", "text": "caf\u00e9", "comments": [{"text": "a", "author": 1}, {"text": null}, {"text": ["b"]}], "tags": ["x"], "size": 12345678901234567891,
+		"teams": [7, "sales"], "requester.id": 9, "blocked": "user:bo", "vector": {"values": [1]}}`)
+	require.NoError(t, err)
+	require.Equal(t, `{"allow":["group:7","group:sales","user:9"],"attributes":{"size":12345678901234567891,"tags":["x"]},"body":"café\n\na\n\nb",`+
+		`"deny":["user:bo"],"id":"1","org":"acme","title":"VPN","version":4}`, document)
+	require.Contains(t, paths, "comments.author")
+	require.NotContains(t, paths, "vector.values")
+}
+
+func TestMappedAllowListWithoutValuesIsEmpty(t *testing.T) {
+	for _, source := range []string{`{}`, `{"teams": null}`, `{"teams": []}`} {
+		document, _, err := convertSource(t, "teams=allow:group", source)
+		require.NoError(t, err)
+		require.Contains(t, document, `"allow":[]`)
+	}
+}
+
+func TestUnmappableHitNamesTheCause(t *testing.T) {
+	for source, expected := range map[string]string{
+		`{"tenant": "a", "blocked": [{"id": 1}]}`: "blocked is an object",
+		`{"tenant": ["a", "b"]}`:                  "tenant has 2 values",
+		`{}`:                                      "tenant has 0 values",
+		`null`:                                    "no _source",
+		strings.Repeat(`{"a":`, 600) + "1" + strings.Repeat("}", 600):   "exceeds the limit",
+		`{"blocked": [` + strings.Repeat("1,", maxValueCount+1) + "1]}": "exceeds the limit",
+	} {
+		_, _, err := convertSource(t, "tenant=org blocked=deny:user", source)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestInvalidRuleIsRefused(t *testing.T) {
+	for _, text := range []string{"a", "=body", "a=denny", "a=allow:team", "a=title:user", "a=attributes.", "a=attributes"} {
+		_, err := ParseMapping([]string{text})
+		require.ErrorContains(t, err, text)
+	}
+}
