@@ -17,3 +17,13 @@ Still untested: the real base images, a running container, and the units' sandbo
 A container often restarts at another address. A node registered its address by calling the control group at the addresses in the map, so a sole node called its own old
 address for ever. A node that leads the control group, or is its only member, now calls its new address. `TestNodeRestartsAtNewAddress` failed before with one node,
 and passed with three.
+
+## The Helm chart
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How a node learns its zone | A StatefulSet for each zone works on any Kubernetes, but all three would update at once and take a majority down. An init container that reads the machine's labels needs a cluster role and a second image. | One StatefulSet, and the pod's own zone label, which needs Kubernetes 1.35. |
+| When a node is available | An open port lets an update continue while replicas still catch up. A readiness probe on the whole cluster would make every node unready when one fails, and survey all nodes from each. | A startup probe with the runbook's check, so it runs only after a start. `node check` is that check without a router, a token or the API's certificate. |
+| Who runs `init` | A hook or a Job would also initialize empty disks after a loss, and needs the right to write the Secret. | The operator, once. |
+
+The manifests were validated by kube-apiserver 1.34.3, the newest that was at hand, with no kubelet. The test first shows that it refuses a misspelled field and a privileged container.

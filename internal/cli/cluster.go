@@ -27,11 +27,15 @@ func newClusterCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := call.printResult(cluster, formatCluster(cluster)); err != nil || cluster.Healthy || !requireHealthy {
-			return err
-		}
-		return errors.New("the cluster is not fully healthy")
+		return printCluster(call.printer, cluster, requireHealthy)
 	})
+}
+
+func printCluster(output *printer, cluster *client.Cluster, requireHealthy bool) error {
+	if err := output.printResult(cluster, formatCluster(cluster)); err != nil || cluster.Healthy || !requireHealthy {
+		return err
+	}
+	return errors.New("the cluster is not fully healthy")
 }
 
 func formatCluster(cluster *client.Cluster) table {

@@ -20,11 +20,11 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/bench"
 )
 
-// startOpenSearch returns the URL of a new cluster, from the installation of benchmarks/peers/install.sh.
+// startOpenSearch returns the URL of a new cluster, from the installation of .ci/install_tools.
 func startOpenSearch(t *testing.T) *url.URL {
-	prefix := os.Getenv("GENSWITCH_TEST_OPENSEARCH")
+	prefix := os.Getenv("GENSWITCH_TEST_TOOLS")
 	if prefix == "" {
-		t.Skip("GENSWITCH_TEST_OPENSEARCH names no installation")
+		t.Skip("GENSWITCH_TEST_TOOLS names no installation")
 	}
 	ports, err := localcluster.ReservePorts(2)
 	require.NoError(t, err)

@@ -79,7 +79,7 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().IntVar(&snapshotMiBPerSecond, "snapshot-mib-per-second", 0, "limit on the snapshots that the node sends to new replicas (default 128)")
 	command.Flags().DurationVar(&auditInterval, "audit-interval", replica.DefaultAuditInterval, "time between two comparisons of the replicas of each partition that the node leads")
 	markFlagsRequired(command, "data-dir")
-	command.AddCommand(newNodeDrainCommand())
+	command.AddCommand(newNodeDrainCommand(), newNodeCheckCommand())
 	return command
 }
 

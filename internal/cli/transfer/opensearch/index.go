@@ -86,8 +86,7 @@ func (x *Index) checkFieldsExist(ctx context.Context, paths []string) error {
 }
 
 func (x *Index) readShard(ctx context.Context, cursor Cursor, visit func(hit []byte, next Cursor) error) error {
-	// The text after the bar keeps the requests on one copy of the shard.
-	parameters := url.Values{"preference": {"_shards:" + strconv.Itoa(cursor.Shard) + "|genswitch"}, "allow_partial_search_results": {"false"}}
+	parameters := url.Values{"preference": {"_shards:" + strconv.Itoa(cursor.Shard)}, "allow_partial_search_results": {"false"}}
 	for hitCount := maxPageHitCount; ; {
 		var page struct {
 			Hits struct {
