@@ -25,12 +25,13 @@ type RegisterState struct {
 	Version int64 `json:"version"`
 	// Epoch is the number of repairs that have begun.
 	Epoch int64 `json:"epoch"`
-	// Closed means that the register gives nobody access, because a repair is unfinished or a fence has refused a revocation.
+	// Closed means that the register gives nobody access, because a repair is unfinished or a revocation has been refused.
 	Closed bool `json:"closed"`
 	// RepairToken is set while a repair is unfinished.
 	RepairToken string `json:"repair_token,omitempty"`
-	// FencedVersions are the stuck versions of past repairs. A write with one of them must name Epoch.
-	FencedVersions []int64 `json:"fenced_versions,omitempty"`
+	// FencedVersions and MinFencedVersions have the StuckVersion and the MinStuckVersion of each past repair. A write in such a range must name Epoch.
+	FencedVersions    []int64 `json:"fenced_versions,omitempty"`
+	MinFencedVersions []int64 `json:"min_fenced_versions,omitempty"`
 	// Awaiting means that no user can read the document, because the version of its text is below AwaitedVersion or above
 	// a nonzero MaxTextVersion, or that of its attributes is below AwaitedAttributesVersion. Only RegisterContent has these four.
 	Awaiting                 bool  `json:"awaiting,omitzero"`
@@ -43,7 +44,9 @@ type RegisterState struct {
 type BeginRepairRequest struct {
 	Register
 	StuckVersion int64 `json:"stuck_version"`
-	IfEpoch      int64 `json:"if_epoch"`
+	// MinStuckVersion is the lowest version that the source may have sent by mistake. It is required unless StuckVersion is 0.
+	MinStuckVersion int64 `json:"min_stuck_version"`
+	IfEpoch         int64 `json:"if_epoch"`
 }
 
 // CompleteRepairRequest opens a closed register. Write must be read from the source system after RepairToken was received.

@@ -55,7 +55,7 @@ def check_cursor_across_switches_and_restarts(session: Session) -> None:
     page = session.search_documents("paged", **request)
     session.expect_response("POST", "/v1/rollback", {"from": "g2"})
     session.expect_response("POST", "/v1/orgs/paged/split", {"partitions": 3})
-    begun = session.expect_response("POST", "/v1/orgs/paged/repairs", {"register": "acl", "id": revoked_id, "stuck_version": STUCK_VERSION, "if_epoch": 0})
+    begun = session.expect_response("POST", "/v1/orgs/paged/repairs", {"register": "acl", "id": revoked_id, "stuck_version": STUCK_VERSION, "min_stuck_version": STUCK_VERSION, "if_epoch": 0})
     session.expect_response("POST", "/v1/orgs/paged/repairs/complete", {
         "repair_token": begun["repair_token"], "write": {"op": "set_acl", "org": "paged", "id": revoked_id, "version": 2, "allow": []}})
     del scores[revoked_id]
@@ -77,7 +77,7 @@ def check_backups_around_repairs(session: Session) -> None:
                                    ("content", {"id": "edited"}, {"op": "put", "version": 8, "body": "other"}),
                                    ("acl", {"id": "revoked"}, {"op": "set_acl", "version": 8, "allow": ["user:ceo"]}),
                                    ("membership", {"group": "agents", "principal": "user:u"}, {"op": "remove_member", "version": 8})]:
-        begun = session.expect_response("POST", "/v1/orgs/repaired/repairs", names | {"register": register, "stuck_version": STUCK_VERSION, "if_epoch": 0})
+        begun = session.expect_response("POST", "/v1/orgs/repaired/repairs", names | {"register": register, "stuck_version": STUCK_VERSION, "min_stuck_version": STUCK_VERSION, "if_epoch": 0})
         session.expect_response("POST", "/v1/orgs/repaired/repairs/complete", {"repair_token": begun["repair_token"], "write": names | value}, result="applied")
     session.expect_response("POST", "/v1/orgs/repaired/split", {"partitions": 4})
     increment_path, later_path = export_backup(session, "increment", full_path), export_backup(session, "later")

@@ -177,7 +177,7 @@ def check_repair(session: Session) -> None:
     path, put = f"{org_path}/documents/d", {"op": "put", "org": "stuck", "id": "d", "version": 8}
     session.put_document("stuck", "d", "word", version=900)
     expect("POST", f"{org_path}/repair", {"stuck_version": 900, "write": put}, 400)
-    begun = expect("POST", f"{org_path}/repairs", {"register": "content", "id": "d", "stuck_version": 900, "if_epoch": 0}, epoch=1)
+    begun = expect("POST", f"{org_path}/repairs", {"register": "content", "id": "d", "stuck_version": 900, "min_stuck_version": 900, "if_epoch": 0}, epoch=1)
     expect("PUT", path, {"version": 7, "body": "word"}, result="applied", closed=True)
     session.expect_hits("stuck", "word", "")
     expect("GET", f"{org_path}/register?register=content&id=d", closed=True, repair_token=begun["repair_token"], fenced_versions=[900])

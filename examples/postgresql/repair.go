@@ -76,7 +76,8 @@ func beginRepairIfStuck(ctx context.Context, database outbox, search *client.Cli
 	if stuckVersion <= issuedVersion {
 		return state, nil
 	}
-	return search.BeginRepair(ctx, key[1], client.BeginRepairRequest{Register: register, StuckVersion: stuckVersion, IfEpoch: state.Epoch})
+	// The database can reach any lower version, so only this one is fenced.
+	return search.BeginRepair(ctx, key[1], client.BeginRepairRequest{Register: register, StuckVersion: stuckVersion, MinStuckVersion: stuckVersion, IfEpoch: state.Epoch})
 }
 
 func completeRepair(ctx context.Context, search *client.Client, state *client.RegisterState, current change) (err error) {

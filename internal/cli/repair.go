@@ -15,7 +15,7 @@ import (
 
 func newRepairCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "repair ORG (--document ID | --group NAME --principal P) --stuck-version N -- COMMAND...",
+		Use:   "repair ORG (--document ID | --group NAME --principal P) --stuck-version N --min-stuck-version M -- COMMAND...",
 		Short: "Replace a value that is stuck at a mistaken version",
 		Long: `Discard a document's content and ACL, or a membership, where they have the stuck version. Then run COMMAND,
 which prints the source system's current value as bulk lines, and write that. In between, the register is closed
@@ -23,8 +23,9 @@ and gives nobody access.
 
 COMMAND runs only after the repair has begun, because a value that was read earlier could undo a revocation.
 For a document it prints a put or a delete, a set_acl, or both. To finish an interrupted repair, run it again.
+Afterwards, a write with a version from M to N is refused, so that no repeated mistake wins again.
 With --list, show the registers that are closed, and the documents that await a refused edit.`,
-		Example: `  genswitch repair acme --document t-17 --stuck-version 1767225600000 -- ./print-ticket t-17
+		Example: `  genswitch repair acme --document t-17 --stuck-version 1767225600000 --min-stuck-version 1000000000 -- ./print-ticket t-17
   genswitch repair acme --list`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -33,13 +34,14 @@ With --list, show the registers that are closed, and the documents that await a 
 	command.Flags().StringVar(&target.Group, "group", "", "the `NAME` of the membership's group, without group:")
 	command.Flags().StringVar(&target.Principal, "principal", "", "the `MEMBER`, such as user:ann")
 	stuckVersions := command.Flags().Int64Slice("stuck-version", nil, "the mistaken `VERSION`; repeat it if content and ACL have different ones")
+	minVersions := command.Flags().Int64Slice("min-stuck-version", nil, "the lowest `VERSION` that may be a mistake, once for each --stuck-version")
 	isListing := command.Flags().Bool("list", false, "only list the unfinished repairs")
 	command.MarkFlagsOneRequired("document", "group", "list")
 	command.MarkFlagsMutuallyExclusive("document", "group", "list")
 	command.MarkFlagsMutuallyExclusive("stuck-version", "list")
 	command.MarkFlagsRequiredTogether("group", "principal")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
-		r := &repair{api: call.client, org: call.arguments[0], target: target, stuckVersions: *stuckVersions, tokens: map[string]string{}}
+		r := &repair{api: call.client, org: call.arguments[0], target: target, stuckVersions: *stuckVersions, minVersions: *minVersions, tokens: map[string]string{}}
 		if *isListing && len(call.arguments) == 1 {
 			return r.printList(ctx, call.printer)
 		}
@@ -50,8 +52,9 @@ With --list, show the registers that are closed, and the documents that await a 
 		if _, err := exec.LookPath(source[0]); err != nil {
 			return newUsageError("COMMAND: %w", err)
 		}
-		if slices.ContainsFunc(r.stuckVersions, func(version int64) bool { return version < 1 }) {
-			return newUsageError("--stuck-version is %v, expected positive versions", r.stuckVersions)
+		if !slices.EqualFunc(r.minVersions, r.stuckVersions, func(minVersion, stuckVersion int64) bool { return 1 <= minVersion && minVersion <= stuckVersion }) {
+			return newUsageError("--min-stuck-version is %v, expected for each --stuck-version %v the lowest positive version that the source "+
+				"may have sent by mistake, which is the stuck version if there was only one", r.minVersions, r.stuckVersions)
 		}
 		states, err := r.runSteps(ctx, func() ([]byte, error) { return readSource(ctx, command, source) })
 		if err != nil && len(r.tokens) > 0 {
@@ -74,8 +77,9 @@ type repair struct {
 	api *client.Client
 	org string
 	// target has no Kind.
-	target        client.Register
-	stuckVersions []int64
+	target client.Register
+	// minVersions has the start of the fence for each of stuckVersions.
+	stuckVersions, minVersions []int64
 	// tokens has the token of each unfinished repair, by the kind of its register.
 	tokens map[string]string
 }
@@ -128,8 +132,8 @@ func (r *repair) beginRepairs(ctx context.Context) ([]client.RegisterState, erro
 		states, err := r.getStates(ctx)
 		hasBegun := false
 		for _, state := range states {
-			if version, isNeeded := r.findStuckVersion(state); isNeeded {
-				begun, err := r.api.BeginRepair(ctx, r.org, client.BeginRepairRequest{Register: state.Register, StuckVersion: version, IfEpoch: state.Epoch})
+			if request, isNeeded := r.buildRequest(state); isNeeded {
+				begun, err := r.api.BeginRepair(ctx, r.org, request)
 				if err != nil {
 					return nil, err
 				}
@@ -145,14 +149,20 @@ func (r *repair) beginRepairs(ctx context.Context) ([]client.RegisterState, erro
 	}
 }
 
-// findStuckVersion returns version 0 for a register that a fence has closed. Its repair discards nothing.
-func (r *repair) findStuckVersion(state client.RegisterState) (version int64, needsRepair bool) {
-	for _, version := range []int64{state.Version, state.AwaitedVersion, state.AwaitedAttributesVersion} {
-		if slices.Contains(r.stuckVersions, version) {
-			return version, true
+// buildRequest names no version for a register that a refused revocation has closed. Its repair discards nothing.
+func (r *repair) buildRequest(state client.RegisterState) (request client.BeginRepairRequest, isNeeded bool) {
+	request = client.BeginRepairRequest{Register: state.Register, IfEpoch: state.Epoch}
+	versions, minFencedVersions := []int64{state.Version, state.AwaitedVersion, state.AwaitedAttributesVersion}, map[int64]int64{}
+	for index, minVersion := range state.MinFencedVersions {
+		minFencedVersions[state.FencedVersions[index]] = minVersion
+	}
+	for _, version := range slices.Concat(versions, state.FencedVersions) {
+		if index := slices.Index(r.stuckVersions, version); index >= 0 && (slices.Contains(versions, version) || minFencedVersions[version] != r.minVersions[index]) {
+			request.StuckVersion, request.MinStuckVersion = version, r.minVersions[index]
+			return request, true
 		}
 	}
-	return 0, state.Closed && state.RepairToken == ""
+	return request, state.Closed && state.RepairToken == ""
 }
 
 // checkRepaired lets a second run succeed.

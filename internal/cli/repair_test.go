@@ -14,7 +14,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 )
 
-const repairCommandLine = "repair acme --document d --stuck-version 99 -- cat"
+const repairCommandLine = "repair acme --document d --stuck-version 99 --min-stuck-version 90 -- cat"
 
 // startClosedDocument serves a document whose registers of closedKinds have an unfinished repair. It returns the writes that it receives.
 func startClosedDocument(t *testing.T, closedKinds ...string) chan string {

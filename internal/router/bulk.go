@@ -131,6 +131,7 @@ func (b *bulkRequest) writeWindow(ctx context.Context) error {
 	b.admitEdits(ctx, lines)
 	b.releaseBulkTicket(lines)
 	startTime := time.Now()
+	b.writes.HasLaterLines = len(rest) > 0
 	b.writes.WriteLines(ctx, lines)
 	if slices.ContainsFunc(lines, func(line *ingest.Line) bool { return apierror.HasCode(line.Err, apierror.Unavailable) }) {
 		// Unavailable partitions cost the request one timeout in all.

@@ -2,18 +2,14 @@ package router
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"sync"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/document"
-	"github.com/genswitch/genswitch/internal/base/identifier"
-	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/router/ingest"
 )
 
@@ -64,6 +60,7 @@ func parseBlock(x *exchange, block []byte, precedingCount int) []bulkItem {
 	for text := range bytes.Lines(block) {
 		if number++; !isBlank(text) {
 			items = append(items, parseItem(x, text, number))
+			x.filter.setContentHash(&items[len(items)-1].Line)
 		}
 	}
 	return items
@@ -73,8 +70,10 @@ func parseItem(x *exchange, text []byte, number int) bulkItem {
 	operation, err := parseLine(text)
 	item := bulkItem{Line: ingest.Line{Number: number, Err: err}}
 	if err != nil {
-		if edit := identifyEdit(text); edit != nil && x.authorizeLine(edit) == nil {
-			item.Operation = edit
+		if invalid := identifyInvalidLine(text); invalid != nil && x.authorizeLine(invalid) == nil {
+			if item.Operation = invalid; document.IsEdit(invalid) {
+				item.ContentHash = document.HashEditJSON(text)
+			}
 		}
 		return item
 	}
@@ -85,24 +84,6 @@ func parseItem(x *exchange, text []byte, number int) bulkItem {
 		item.Operation, item.kind = operation, operation.Kind
 	}
 	return item
-}
-
-// identifyEdit returns the document and the version of an invalid put or attribute update, or nil if those are invalid too.
-func identifyEdit(text []byte) *pb.Operation {
-	var edit struct {
-		Op      string  `json:"op"`
-		Org     string  `json:"org"`
-		ID      string  `json:"id"`
-		Version version `json:"version"`
-	}
-	if len(text) >= minLineBytes {
-		_ = json.Unmarshal(text, &edit, jsontext.AllowInvalidUTF8(true)) // The members before an error are set.
-	}
-	operation := &pb.Operation{Kind: pb.OperationKind(slices.Index(operationNames, edit.Op)), Org: edit.Org, Id: edit.ID, Version: int64(edit.Version)}
-	if !document.IsEdit(operation) || cmp.Or(identifier.Validate("org", edit.Org), identifier.Validate("id", edit.ID), requireVersion("version", edit.Version)) != nil {
-		return nil
-	}
-	return operation
 }
 
 // lineSummary is what admission needs of a line, which may be invalid or incomplete.

@@ -3,6 +3,9 @@ package router
 import (
 	"bytes"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/router/ingest"
 )
 
 // contentFields are the members of a put or an attribute update that its permission change does not need.
@@ -16,6 +19,8 @@ const maxFieldNameBytes = 16
 type contentFilter struct {
 	// isLineDelimited means that a newline ends an object, even an invalid one.
 	isLineDelimited bool
+	// hasher, if set, gets the stream before its content is removed.
+	hasher *contentHasher
 
 	depth                 int
 	isInString, isEscaped bool
@@ -29,8 +34,22 @@ func (f *contentFilter) isInsideContent() bool {
 	return f.isContentMember && (f.isInString || f.depth > 1)
 }
 
+// setContentHash replaces the emptied content of an edit by the hash of the original. f is nil if the body was not filtered.
+func (f *contentFilter) setContentHash(line *ingest.Line) {
+	if f != nil && document.IsEdit(line.Operation) {
+		line.Operation.Content, line.ContentHash = nil, f.hasher.getHash(line.Number)
+	}
+}
+
 // removeContent filters the next part of the stream in place, and returns what remains of it.
 func (f *contentFilter) removeContent(data []byte) []byte {
+	if f.hasher != nil {
+		for part := range bytes.Lines(data) {
+			if f.hasher.extendLine(part); f.isLineDelimited && bytes.HasSuffix(part, newline) {
+				f.hasher.endLine()
+			}
+		}
+	}
 	kept := data[:0]
 	for i := 0; i < len(data); i++ {
 		wasInside := f.isInsideContent()
@@ -51,7 +70,7 @@ func (f *contentFilter) removeContent(data []byte) []byte {
 func (f *contentFilter) consumeByte(next byte) {
 	switch {
 	case next == '\n' && f.isLineDelimited:
-		*f = contentFilter{isLineDelimited: true, lastString: f.lastString[:0]}
+		*f = contentFilter{isLineDelimited: true, hasher: f.hasher, lastString: f.lastString[:0]}
 	case f.isInString:
 		f.isInString, f.isEscaped = f.isEscaped || next != '"', !f.isEscaped && next == '\\'
 		if f.isInString && len(f.lastString) < maxFieldNameBytes {

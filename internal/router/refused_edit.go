@@ -17,7 +17,7 @@ func (x *exchange) mayHaveRevocation(err error) bool {
 // fail with refusal, and writes its permission changes.
 func (s *server) runWithoutEdits(x *exchange, refusal error) (result response, err error) {
 	x.reportRefusal()
-	x.editRefusal, x.filter = refusal, &contentFilter{isLineDelimited: x.class == classBulk}
+	x.editRefusal, x.filter = refusal, &contentFilter{isLineDelimited: x.class == classBulk, hasher: &contentHasher{memory: s.partialLineMemory}}
 	if err := s.receiveFilteredBody(x); err != nil {
 		x.class = classRefusedEdit
 		return response{}, err
@@ -26,6 +26,7 @@ func (s *server) runWithoutEdits(x *exchange, refusal error) (result response, e
 }
 
 func (s *server) receiveFilteredBody(x *exchange) error {
+	defer x.filter.hasher.endLine()
 	received := x.filter.removeContent(x.body)
 	ticket, err := s.limiters[classRefusedEdit].Acquire(x.request.Context(), x.org, int64(len(received))+2*filteredBodyBytes)
 	if x.releaseTicket(); err != nil {

@@ -50,7 +50,11 @@ func startRecordingFixture(t *testing.T) (f *fixture, takeOperations func() []st
 			if o := request.Operations[i]; slices.Contains(request.OptionalIndexes, uint32(i)) && o.Acl.Version == 1 {
 				result.Outcome = pb.Outcome_OUTCOME_OMITTED
 			} else {
-				applied = append(applied, fmt.Sprintf("%s %s %d, awaiting %d and %d", operationNames[o.Kind], o.Id, result.Version, o.AwaitedVersion, o.AwaitedAttributesVersion))
+				awaited := map[bool]int64{}
+				for _, edit := range o.RefusedEdits {
+					awaited[edit.IsAttributeUpdate] = edit.Version
+				}
+				applied = append(applied, fmt.Sprintf("%s %s %d, awaiting %d and %d", operationNames[o.Kind], o.Id, result.Version, awaited[false], awaited[true]))
 			}
 		}
 		return reply, err
@@ -101,7 +105,7 @@ func TestGrantAwaitsTheFailedEditBeforeIt(t *testing.T) {
 	const invalidPut = `{"op":"put","org":"o","id":"d","unknown":1,"version":7}` + "\n"
 	put, update, acl, window := formatBulkLine("put", 7), formatBulkLine("set_attributes", 8), formatBulkLine("set_acl", 3), strings.Repeat("1\n", maxWindowLines)
 	update = strings.Replace(update, "}", `,"attributes":{"a":1}}`, 1)
-	awaitingACL, hiddenText := []string{"set_acl d 3, awaiting 7 and 0"}, []string{"await_text d 7, awaiting 0 and 0", "add_member g 1, awaiting 0 and 0"}
+	awaitingACL, hiddenText := []string{"set_acl d 3, awaiting 7 and 0"}, []string{"await_text d 0, awaiting 7 and 0", "add_member g 1, awaiting 0 and 0"}
 	for body, expected := range map[string][]string{
 		put + acl:                                awaitingACL,
 		put + window + acl:                       awaitingACL,

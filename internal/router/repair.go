@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/router/ingest"
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
@@ -55,6 +56,7 @@ func formatRegisterStatus(status *pb.RegisterStatus) api.RegisterState {
 	}
 	for _, fence := range status.GetRepair().GetFences() {
 		state.FencedVersions = append(state.FencedVersions, fence.Version)
+		state.MinFencedVersions = append(state.MinFencedVersions, cmp.Or(fence.MinVersion, fence.Version))
 	}
 	return state
 }
@@ -107,8 +109,9 @@ func (s *server) handleListRepairs(ctx context.Context, x *exchange) (response, 
 
 type beginRepairJSON struct {
 	api.Register
-	StuckVersion *versionOrZero `json:"stuck_version"`
-	IfEpoch      *uint64        `json:"if_epoch"`
+	StuckVersion    *versionOrZero `json:"stuck_version"`
+	MinStuckVersion versionOrZero  `json:"min_stuck_version"`
+	IfEpoch         *uint64        `json:"if_epoch"`
 }
 
 func (s *server) handleBeginRepair(ctx context.Context, x *exchange) (response, error) {
@@ -123,11 +126,19 @@ func (s *server) handleBeginRepair(ctx context.Context, x *exchange) (response, 
 	if body.StuckVersion == nil || body.IfEpoch == nil {
 		return response{}, newInvalidError("stuck_version and if_epoch are required: GET /v1/orgs/{org}/register returns the register's version and epoch")
 	}
+	if stuck := *body.StuckVersion; body.MinStuckVersion < min(stuck, 1) || body.MinStuckVersion > stuck {
+		return response{}, newInvalidError("min_stuck_version is %d, expected the lowest version that the source may have sent by mistake, "+
+			"which is stuck_version %d if there was only one", body.MinStuckVersion, stuck)
+	}
 	operation := &pb.Operation{
 		Kind: beginKinds[name.Kind], Org: x.org, Id: name.Id, Principal: name.Principal, StuckVersion: int64(*body.StuckVersion), Epoch: *body.IfEpoch,
+		MinStuckVersion: int64(body.MinStuckVersion),
 	}
-	x.auditFields = []any{"register", name.Kind, "id", name.Id, "principal", name.Principal, "stuck_version", operation.StuckVersion, "if_epoch", operation.Epoch}
-	line := s.writer.WriteSingle(ctx, operation, nil)
+	x.auditFields = []any{
+		"register", name.Kind, "id", name.Id, "principal", name.Principal, "stuck_version", operation.StuckVersion,
+		"min_stuck_version", operation.MinStuckVersion, "if_epoch", operation.Epoch,
+	}
+	line := s.writer.WriteSingle(ctx, &ingest.Line{Operation: operation}, nil)
 	return response{body: &api.RegisterState{
 		Register: body.Register, Version: line.Result.Version, Epoch: int64(operation.Epoch + 1), Closed: true, RepairToken: formatRepairToken(line.RepairToken),
 	}}, line.Err

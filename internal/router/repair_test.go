@@ -12,7 +12,7 @@ import (
 
 func TestRepairWithoutTextHasThePriorityOfAPermissionChange(t *testing.T) {
 	f := startFixture(t, &fakeNode{onWrite: refuseAllButPermissions})
-	_, err := f.client.BeginRepair(t.Context(), "o", client.BeginRepairRequest{Register: client.Register{Kind: client.RegisterContent, ID: "d"}, StuckVersion: 9})
+	_, err := f.client.BeginRepair(t.Context(), "o", client.BeginRepairRequest{Register: client.Register{Kind: client.RegisterContent, ID: "d"}, StuckVersion: 9, MinStuckVersion: 9})
 	require.NoError(t, err)
 	for _, write := range []client.Operation{
 		{Op: client.OpDelete, ID: "d"}, {Op: client.OpSetACL, ID: "d"}, {Op: client.OpRemoveMember, Group: "g", Principal: "user:u"}, {Op: client.OpPut, ID: "d"},
@@ -46,6 +46,8 @@ func TestInvalidRepairsAndBoundsNameTheirField(t *testing.T) {
 		{begin, `{"register":"acl","id":"d","stuck_version":9}`, "if_epoch"},
 		{begin, `{"register":"acl","id":"d","if_epoch":0}`, "stuck_version"},
 		{begin, `{"register":"acl","id":"d","stuck_version":-1,"if_epoch":0}`, "stuck_version"},
+		{begin, `{"register":"acl","id":"d","stuck_version":9,"if_epoch":0}`, "min_stuck_version is 0"},
+		{begin, `{"register":"acl","id":"d","stuck_version":9,"min_stuck_version":10,"if_epoch":0}`, "min_stuck_version is 10"},
 		{begin, `{"register":"text","id":"d","stuck_version":9,"if_epoch":0}`, "register"},
 		{begin, `{"register":"acl","id":"d","principal":"user:u","stuck_version":9,"if_epoch":0}`, "only id"},
 		{begin, `{"register":"membership","group":"g","stuck_version":9,"if_epoch":0}`, "principal"},

@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -132,7 +134,9 @@ type server struct {
 	eraser       *eraser
 	sampler      *sampler
 	limiters     map[requestClass]*admission.Limiter
-	parseLimiter *admission.Limiter
+	// partialLineMemory is shared by all contentHashers.
+	partialLineMemory *semaphore.Weighted
+	parseLimiter      *admission.Limiter
 
 	largeRequests chan struct{}
 	stopWatcher   context.CancelFunc
@@ -147,6 +151,9 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 		metrics:      newRouterMetrics(config.Metrics),
 		pool:         transport.NewPool(config.Credentials),
 		limiters:     newLimiters(),
+
+		partialLineMemory: semaphore.NewWeighted(maxPartialLineBytes),
+
 		parseLimiter: newParseLimiter(),
 	}
 	s.handler = console.Mount(http.HandlerFunc(s.serveAPI))

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/router/ingest"
 )
 
 func (s *server) parsePut(ctx context.Context, x *exchange) (*pb.Operation, error) {
@@ -82,8 +83,9 @@ func (s *server) writeWithQueryVersion(ctx context.Context, x *exchange, operati
 
 // writeOperation returns a failed write as a response, since that can have the result of its ACL.
 func (s *server) writeOperation(ctx context.Context, x *exchange, operation *pb.Operation) (response, error) {
-	line := s.writer.WriteSingle(ctx, operation, x.editRefusal)
-	if line.Err == nil {
+	line := &ingest.Line{Number: 1, Operation: operation}
+	x.filter.setContentHash(line)
+	if s.writer.WriteSingle(ctx, line, x.editRefusal).Err == nil {
 		return response{body: &line.Result}, nil
 	}
 	failure := buildProblem(line.Err)

@@ -15,13 +15,4 @@ The checkpoint lists these edits.
 
 **Tests** `TestGrantOfAResumedImportAwaitsTheRefusedEditsBeforeTheCheckpoint`, and `TestGrantInALaterBatchOfAnImportAwaitsAConflictingEdit`, whose eight cases all failed before.
 
-## Open
-
-A *permission change* that gets 400 or 409 stops nothing (`membership_passes_invalid_acl`). The cluster holds exactly the acknowledged writes, and the sender is told, but the source never had that state.
-These options were compared by reasoning, and none was built:
-
-| Option | Cost |
-| --- | --- |
-| Fail the later membership lines of the organization | One typing error withholds every later revocation. Additions cannot be singled out, since one to a denied group revokes. A 409 is also known only once its record is applied. |
-| Await a higher version of the text | A corrected ACL would not show the document again. |
-| Close the register until a higher version, as after a fence's refusal | Probably the right rule, also for a refused `remove_member`. It needs a new operation, closed registers at epoch 0, and a line for the import. It cannot cover a line whose names are unreadable. |
+A refused *permission change* has [its own rule](../refused-lines.md).

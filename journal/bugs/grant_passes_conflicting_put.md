@@ -14,7 +14,7 @@ a marked edit, it raises the awaited version. Fences now hash the text and the a
 | A 409 fails the dependent lines | One bad put would refuse its organization's revocations. |
 | A 409 ends its record, and the router treats it as a 429 | A file of 250 conflicts would take 250 records and log 31,375 operations. |
 
-**Limits** The content of an edit that gets 429 is never read. If it reuses the stored version, it counts as written. If it has a fenced version, it is awaited even if it repeats the mistake.
+**Limits** An edit that got 429 was judged by its version alone, until it [carried a hash](../refused-lines.md).
 
 **Also fixed** A mistaken put that was repeated between the completions of content and ACL applied its ACL to the cleared register, and the document then awaited the mistake.
 

@@ -16,6 +16,6 @@ A register also [remembers the writes](small_mistake_replayed_without_position.m
 
 **Failed attempts** Applying every such delete on an upgraded target was considered. An old backup of a mistaken delete would then undo its repair.
 
-**With restores that never merge** `restore` refuses the first two cases. The third fails again (`k16_old_repair_leaves_no_fence`, an expected failure), because an old file installs no fence.
+**With restores that never merge** `restore` refuses the first two cases. The third failed again, because an old file installed no fence.
 The copy now behaves as its source did: 0.1.0 and a47f7d4 both apply a repeated mistake in the cluster that repaired it. A reset line of 0.1.0 does not name the stuck version, and the
-preceding backup may have a correct version instead, which a fence would then refuse. The lines of a47f7d4 do name it, so those files could install fences. That is not built.
+preceding backup may have a correct version instead, which a fence would then refuse. The lines of a47f7d4 do name it, so those files could install fences. [Both kinds now do](../fence-ranges.md).

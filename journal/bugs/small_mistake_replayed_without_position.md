@@ -25,5 +25,5 @@ A write at the register's very next version always applies: it is byte for byte 
 Both registers hold the range from 1,000 to 1,020 and three writes, so their repairs and feeds are equal. Only a history without a bound could separate all such pairs.
 
 **With repair epochs** The hashes and ranges above are gone, and a [fence](../register-epochs.md) holds only the stuck version. So the put at 1,010 still wins, and the two runs are still equal.
-The expected failure is now `lower_mistake_revives_deleted_document`, which needs no second cluster. a47f7d4 fails the same steps with its own repair call. A fence for a range that the caller names would
-refuse the put in both runs, until it names the epoch. That is not built.
+The expected failure became `lower_mistake_revives_deleted_document`, which needs no second cluster. a47f7d4 fails the same steps with its own repair call. A fence for a range that the caller names would
+refuse the put in both runs, until it names the epoch. [That is now the rule](../fence-ranges.md).

@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -17,18 +18,33 @@ type feedLineJSON struct {
 		aclJSON
 		Epoch uint64 `json:"epoch"`
 	} `json:"acl"`
-	Epoch                    uint64 `json:"epoch"`
-	AwaitedVersion           int64  `json:"awaited_version"`
-	AwaitedAttributesVersion int64  `json:"awaited_attributes_version"`
+	Epoch                    uint64            `json:"epoch"`
+	AwaitedVersion           int64             `json:"awaited_version"`
+	AwaitedAttributesVersion int64             `json:"awaited_attributes_version"`
+	FeedRepair               *legacyRepairJSON `json:"repair"`
+	ACLRepair                *legacyRepairJSON `json:"acl_repair"`
 
 	// The remaining fields told how to merge the line with other writes, which a restore never does.
 	Position        jsontext.Value `json:"position"`
-	FeedRepair      jsontext.Value `json:"repair"`
-	ACLRepair       jsontext.Value `json:"acl_repair"`
 	PastWrites      jsontext.Value `json:"past_writes"`
 	ACLPastWrites   jsontext.Value `json:"acl_past_writes"`
 	DeletedVersion  jsontext.Value `json:"deleted_version"`
 	EmptyACLVersion jsontext.Value `json:"empty_acl_version"`
+}
+
+// legacyRepairJSON is a pb.Repair.
+type legacyRepairJSON struct {
+	Count     int64                `json:"count"`
+	Intervals []*pb.RepairInterval `json:"intervals"`
+	Others    jsontext.Value       `json:",embed"`
+}
+
+// buildFences returns nil if r is.
+func (r *legacyRepairJSON) buildFences(version int64) *repairJSON {
+	if r == nil {
+		return nil
+	}
+	return formatRepair(document.ConvertLegacyRepair(&pb.Repair{Count: r.Count, Intervals: r.Intervals}, version))
 }
 
 // ParseFeedLine is ParseLine for a backup of FeedVersion.
@@ -54,13 +70,16 @@ func ParseFeedLine(data []byte) (*pb.Operation, error) {
 	}
 	line.convertFeedFields()
 	operation, err := line.buildOperation()
-	if err == nil && keepsAttributeUpdate {
+	if err != nil || operation.State == nil {
+		return operation, err
+	}
+	if operation.State.InfersFences = true; keepsAttributeUpdate {
 		operation.State.Attributes = nil
 	}
-	return operation, err
+	return operation, nil
 }
 
-// convertFeedFields moves the epochs and the awaited versions to where a backup's line has them.
+// convertFeedFields moves the epochs, the repairs and the awaited versions to where a backup's line has them.
 func (l *feedLineJSON) convertFeedFields() {
 	if bounds := (boundsJSON{AwaitedVersion: l.AwaitedVersion, AwaitedAttributesVersion: l.AwaitedAttributesVersion}); bounds != (boundsJSON{}) {
 		l.Bounds = &bounds
@@ -70,9 +89,14 @@ func (l *feedLineJSON) convertFeedFields() {
 		l.Repair = cmp.Or(l.Repair, &repairJSON{})
 		l.Repair.Epoch = l.Epoch
 	}
+	if l.Op != opSetAttributes {
+		l.Repair = cmp.Or(l.Repair, l.FeedRepair.buildFences(l.Version))
+	}
 	if l.FeedACL != nil {
 		if l.ACL = &l.FeedACL.aclJSON; l.FeedACL.Epoch != 0 {
 			l.ACL.Repair = &repairJSON{Epoch: l.FeedACL.Epoch}
+		} else {
+			l.ACL.Repair = l.ACLRepair.buildFences(l.ACL.Version)
 		}
 	}
 }

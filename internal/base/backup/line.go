@@ -64,6 +64,7 @@ type repairJSON struct {
 }
 
 type fenceJSON struct {
-	Version   int64  `json:"version"`
-	ValueHash uint64 `json:"value_hash,string"`
+	Version    int64  `json:"version"`
+	MinVersion int64  `json:"min_version,omitzero"`
+	ValueHash  uint64 `json:"value_hash,string"`
 }

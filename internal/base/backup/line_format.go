@@ -85,7 +85,7 @@ func formatRepair(state *pb.RepairState) *repairJSON {
 	}
 	repair := &repairJSON{Epoch: state.Epoch, Token: state.Token, IsRepairing: state.IsRepairing, RefusedVersion: state.RefusedVersion}
 	for _, fence := range state.Fences {
-		repair.Fences = append(repair.Fences, fenceJSON{fence.Version, fence.ValueHash})
+		repair.Fences = append(repair.Fences, fenceJSON{fence.Version, fence.MinVersion, fence.ValueHash})
 	}
 	return repair
 }

@@ -128,7 +128,7 @@ func (r *repairJSON) buildState() *pb.RepairState {
 	}
 	state := &pb.RepairState{Epoch: r.Epoch, Token: r.Token, IsRepairing: r.IsRepairing, RefusedVersion: r.RefusedVersion}
 	for _, fence := range r.Fences {
-		state.Fences = append(state.Fences, &pb.Fence{Version: fence.Version, ValueHash: fence.ValueHash})
+		state.Fences = append(state.Fences, &pb.Fence{Version: fence.Version, MinVersion: fence.MinVersion, ValueHash: fence.ValueHash})
 	}
 	return state
 }

@@ -23,7 +23,7 @@ func TestParseLineInvertsFormatLine(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	newRepair := func() *pb.RepairState {
 		return chooseValue(random, nil, &pb.RepairState{Epoch: 1, Token: math.MaxUint64},
-			&pb.RepairState{Epoch: 2, Token: 5, IsRepairing: true, RefusedVersion: 9, Fences: []*pb.Fence{{Version: math.MaxInt64, ValueHash: math.MaxUint64}, {Version: 9}}})
+			&pb.RepairState{Epoch: 2, Token: 5, IsRepairing: true, RefusedVersion: 9, Fences: []*pb.Fence{{Version: math.MaxInt64, ValueHash: math.MaxUint64}, {Version: 9, MinVersion: 7}}})
 	}
 	operations := []*pb.Operation{{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: "acme", Version: 1}}
 	for range 2000 {
@@ -54,7 +54,7 @@ func TestParseLineInvertsFormatLine(t *testing.T) {
 // A field that is added to one of these messages must be added to lineJSON too, or backups lose it.
 func TestLinesCoverEveryFieldOfRegisterState(t *testing.T) {
 	for name, fieldCount := range map[string]int{
-		"RegisterState": 5, "ContentState": 3, "AttributesState": 2, "ACLState": 2, "MembershipState": 3, "VersionBounds": 3, "RepairState": 5, "Fence": 2,
+		"RegisterState": 6, "ContentState": 3, "AttributesState": 2, "ACLState": 2, "MembershipState": 3, "VersionBounds": 3, "RepairState": 5, "Fence": 3,
 	} {
 		require.Equal(t, fieldCount, pb.File_record_proto.Messages().ByName(protoreflect.Name(name)).Fields().Len(), name)
 	}

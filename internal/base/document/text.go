@@ -62,9 +62,6 @@ func decompressFrames(frames, output []byte) ([]byte, error) {
 func EncodeContent(title, body, attributes []byte) *pb.Content {
 	text := make([]byte, 0, binary.MaxVarintLen32+len(title)+len(body)/2+32)
 	text = append(binary.AppendUvarint(text, uint64(len(title))), title...)
-	digest := sha256.New()
-	digest.Write(text)
-	digest.Write(body)
 	switch {
 	case len(body) == 0:
 	case len(body) <= maxRawBodyBytes:
@@ -80,9 +77,18 @@ func EncodeContent(title, body, attributes []byte) *pb.Content {
 	return &pb.Content{
 		Text:       text,
 		TextBytes:  uint32(len(title) + len(body)),
-		TextDigest: digest.Sum(nil)[:digestBytes],
+		TextDigest: DigestText(title, body),
 		Attributes: attributes,
 	}
+}
+
+// DigestText returns pb.Content.TextDigest.
+func DigestText(title, body []byte) []byte {
+	digest := sha256.New()
+	digest.Write(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32), uint64(len(title))))
+	digest.Write(title)
+	digest.Write(body)
+	return digest.Sum(nil)[:digestBytes]
 }
 
 // appendRawFrame appends a single-segment zstd frame with one uncompressed block (RFC 8878, 3.1.1).

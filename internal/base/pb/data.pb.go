@@ -39,8 +39,10 @@ const (
 	Outcome_OUTCOME_EPOCH_CONFLICT Outcome = 9
 	// The organization is being restored.
 	Outcome_OUTCOME_RESTORING Outcome = 41
-	// The leader has not proposed an operation of WriteRequest.optional_indexes.
+	// The operation is_invalid, or the leader has not proposed one of WriteRequest.optional_indexes.
 	Outcome_OUTCOME_OMITTED Outcome = 30
+	// Nothing has changed, because the effect depends on the unread content of one of Operation.refused_edits.
+	Outcome_OUTCOME_CONTENT_REQUIRED Outcome = 95
 )
 
 // Enum value maps for Outcome.
@@ -58,6 +60,7 @@ var (
 		9:  "OUTCOME_EPOCH_CONFLICT",
 		41: "OUTCOME_RESTORING",
 		30: "OUTCOME_OMITTED",
+		95: "OUTCOME_CONTENT_REQUIRED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":      0,
@@ -72,6 +75,7 @@ var (
 		"OUTCOME_EPOCH_CONFLICT":   9,
 		"OUTCOME_RESTORING":        41,
 		"OUTCOME_OMITTED":          30,
+		"OUTCOME_CONTENT_REQUIRED": 95,
 	}
 )
 
@@ -2474,7 +2478,7 @@ const file_data_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\"1\n" +
 	"\x12GetErasureResponse\x12\x1b\n" +
-	"\tis_erased\x18\x01 \x01(\bR\bisErased*\xb2\x02\n" +
+	"\tis_erased\x18\x01 \x01(\bR\bisErased*\xd0\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x15\n" +
@@ -2487,7 +2491,8 @@ const file_data_proto_rawDesc = "" +
 	"\x0eOUTCOME_FENCED\x10\b\x12\x1a\n" +
 	"\x16OUTCOME_EPOCH_CONFLICT\x10\t\x12\x15\n" +
 	"\x11OUTCOME_RESTORING\x10)\x12\x13\n" +
-	"\x0fOUTCOME_OMITTED\x10\x1e*\x98\x01\n" +
+	"\x0fOUTCOME_OMITTED\x10\x1e\x12\x1c\n" +
+	"\x18OUTCOME_CONTENT_REQUIRED\x10_*\x98\x01\n" +
 	"\x0eSnapshotAction\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_NONE\x10\x00\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_KEEP\x10\x01\x12\x18\n" +

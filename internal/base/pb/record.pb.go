@@ -302,13 +302,20 @@ type Operation struct {
 	// For PUT, SET_ATTRIBUTES and AWAIT_TEXT: a later operation of the request may give the document new readers. If this
 	// one is VERSION_CONFLICT or FENCED, the document's bounds then rise to WriteResult.refused_versions.
 	PrecedesGrant bool `protobuf:"varint,28,opt,name=precedes_grant,json=precedesGrant,proto3" json:"precedes_grant,omitempty"`
+	// For SET_ACL and AWAIT_TEXT: earlier edits of the document that were refused before they reached the log.
+	RefusedEdits []*RefusedEdit `protobuf:"bytes,95,rep,name=refused_edits,json=refusedEdits,proto3" json:"refused_edits,omitempty"`
+	// For an ACL: a later operation of the request relies on it. If it is VERSION_CONFLICT, its register closes.
+	ClosesAclOnConflict bool `protobuf:"varint,96,opt,name=closes_acl_on_conflict,json=closesAclOnConflict,proto3" json:"closes_acl_on_conflict,omitempty"`
+	// For DELETE, SET_ACL, ADD_MEMBER and REMOVE_MEMBER: the line is invalid, and is not written. If it would have changed
+	// its register, that closes. Version 0 stands for the register's next one.
+	IsInvalid bool `protobuf:"varint,97,opt,name=is_invalid,json=isInvalid,proto3" json:"is_invalid,omitempty"`
+	// For BEGIN_*_REPAIR: the lowest version to fence, or 0 for stuck_version. Before record version 4, the lowest one to discard.
+	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
 	// The next three fields are set in a change that is replayed from a feed: the repairs of its register,
 	// those of a put's ACL, and the timestamp of its position.
 	Repair        *Repair `protobuf:"bytes,10,opt,name=repair,proto3" json:"repair,omitempty"`
 	AclRepair     *Repair `protobuf:"bytes,11,opt,name=acl_repair,json=aclRepair,proto3" json:"acl_repair,omitempty"`
 	FeedTimestamp uint64  `protobuf:"fixed64,12,opt,name=feed_timestamp,json=feedTimestamp,proto3" json:"feed_timestamp,omitempty"`
-	// The lowest version that a repair may discard. 0 allows only a single write, at stuck_version.
-	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
 	// A feed of record version 2 has these instead of the next two: the highest delete and empty ACL among them.
 	DeletedVersion  int64 `protobuf:"varint,14,opt,name=deleted_version,json=deletedVersion,proto3" json:"deleted_version,omitempty"`
 	EmptyAclVersion int64 `protobuf:"varint,15,opt,name=empty_acl_version,json=emptyAclVersion,proto3" json:"empty_acl_version,omitempty"`
@@ -469,6 +476,34 @@ func (x *Operation) GetPrecedesGrant() bool {
 	return false
 }
 
+func (x *Operation) GetRefusedEdits() []*RefusedEdit {
+	if x != nil {
+		return x.RefusedEdits
+	}
+	return nil
+}
+
+func (x *Operation) GetClosesAclOnConflict() bool {
+	if x != nil {
+		return x.ClosesAclOnConflict
+	}
+	return false
+}
+
+func (x *Operation) GetIsInvalid() bool {
+	if x != nil {
+		return x.IsInvalid
+	}
+	return false
+}
+
+func (x *Operation) GetMinStuckVersion() int64 {
+	if x != nil {
+		return x.MinStuckVersion
+	}
+	return 0
+}
+
 func (x *Operation) GetRepair() *Repair {
 	if x != nil {
 		return x.Repair
@@ -486,13 +521,6 @@ func (x *Operation) GetAclRepair() *Repair {
 func (x *Operation) GetFeedTimestamp() uint64 {
 	if x != nil {
 		return x.FeedTimestamp
-	}
-	return 0
-}
-
-func (x *Operation) GetMinStuckVersion() int64 {
-	if x != nil {
-		return x.MinStuckVersion
 	}
 	return 0
 }
@@ -525,7 +553,69 @@ func (x *Operation) GetAclPastWrites() []*PastWrite {
 	return nil
 }
 
-// What repairs have left in a register. It is unset at epoch 0.
+// A put or an attribute update without its content.
+type RefusedEdit struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Version           int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	IsAttributeUpdate bool                   `protobuf:"varint,2,opt,name=is_attribute_update,json=isAttributeUpdate,proto3" json:"is_attribute_update,omitempty"`
+	// document.HashContent, or one of the constants beside it.
+	ContentHash   uint64 `protobuf:"fixed64,3,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedEdit) Reset() {
+	*x = RefusedEdit{}
+	mi := &file_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedEdit) ProtoMessage() {}
+
+func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedEdit.ProtoReflect.Descriptor instead.
+func (*RefusedEdit) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RefusedEdit) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RefusedEdit) GetIsAttributeUpdate() bool {
+	if x != nil {
+		return x.IsAttributeUpdate
+	}
+	return false
+}
+
+func (x *RefusedEdit) GetContentHash() uint64 {
+	if x != nil {
+		return x.ContentHash
+	}
+	return 0
+}
+
+// What repairs and refused revocations have left in a register. It is unset for an open register of epoch 0.
 type RepairState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of repairs that have begun.
@@ -536,7 +626,7 @@ type RepairState struct {
 	IsRepairing bool `protobuf:"varint,3,opt,name=is_repairing,json=isRepairing,proto3" json:"is_repairing,omitempty"`
 	// Oldest first.
 	Fences []*Fence `protobuf:"bytes,4,rep,name=fences,proto3" json:"fences,omitempty"`
-	// If nonzero, a fence has refused a possible revocation. The register is closed until it reaches this version.
+	// If nonzero, a possible revocation has been refused. The register is closed until it reaches this version.
 	RefusedVersion int64 `protobuf:"varint,5,opt,name=refused_version,json=refusedVersion,proto3" json:"refused_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -544,7 +634,7 @@ type RepairState struct {
 
 func (x *RepairState) Reset() {
 	*x = RepairState{}
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +646,7 @@ func (x *RepairState) String() string {
 func (*RepairState) ProtoMessage() {}
 
 func (x *RepairState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +659,7 @@ func (x *RepairState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairState.ProtoReflect.Descriptor instead.
 func (*RepairState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{3}
+	return file_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RepairState) GetEpoch() uint64 {
@@ -607,10 +697,12 @@ func (x *RepairState) GetRefusedVersion() int64 {
 	return 0
 }
 
-// A version that a repair has discarded.
+// The versions that a repair has discarded.
 type Fence struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// If nonzero, the fence covers all versions from this one to version.
+	MinVersion int64 `protobuf:"varint,3,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
 	// Distinguishes a repetition of the discarded write from a revocation that reuses its version.
 	ValueHash     uint64 `protobuf:"fixed64,2,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -619,7 +711,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +723,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,12 +736,19 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fence) GetVersion() int64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Fence) GetMinVersion() int64 {
+	if x != nil {
+		return x.MinVersion
 	}
 	return 0
 }
@@ -676,7 +775,7 @@ type VersionBounds struct {
 
 func (x *VersionBounds) Reset() {
 	*x = VersionBounds{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +787,7 @@ func (x *VersionBounds) String() string {
 func (*VersionBounds) ProtoMessage() {}
 
 func (x *VersionBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +800,7 @@ func (x *VersionBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionBounds.ProtoReflect.Descriptor instead.
 func (*VersionBounds) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionBounds) GetAwaitedVersion() int64 {
@@ -728,19 +827,21 @@ func (x *VersionBounds) GetExactTextVersion() int64 {
 // The whole state of a membership, or of some registers of a document, as a backup carries it and a restore installs
 // it. The enclosing Operation has the names. Each field that is set is installed independently of the others.
 type RegisterState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       *ContentState          `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Attributes    *AttributesState       `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Acl           *ACLState              `protobuf:"bytes,3,opt,name=acl,proto3" json:"acl,omitempty"`
-	Bounds        *VersionBounds         `protobuf:"bytes,4,opt,name=bounds,proto3" json:"bounds,omitempty"`
-	Membership    *MembershipState       `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Content    *ContentState          `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Attributes *AttributesState       `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Acl        *ACLState              `protobuf:"bytes,3,opt,name=acl,proto3" json:"acl,omitempty"`
+	Bounds     *VersionBounds         `protobuf:"bytes,4,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Membership *MembershipState       `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The backup is from a release without epochs, and may omit repairs. A version that this state lowers is then fenced.
+	InfersFences  bool `protobuf:"varint,95,opt,name=infers_fences,json=infersFences,proto3" json:"infers_fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterState) Reset() {
 	*x = RegisterState{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +853,7 @@ func (x *RegisterState) String() string {
 func (*RegisterState) ProtoMessage() {}
 
 func (x *RegisterState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +866,7 @@ func (x *RegisterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterState.ProtoReflect.Descriptor instead.
 func (*RegisterState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegisterState) GetContent() *ContentState {
@@ -803,6 +904,13 @@ func (x *RegisterState) GetMembership() *MembershipState {
 	return nil
 }
 
+func (x *RegisterState) GetInfersFences() bool {
+	if x != nil {
+		return x.InfersFences
+	}
+	return false
+}
+
 type ContentState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the register has no value.
@@ -817,7 +925,7 @@ type ContentState struct {
 
 func (x *ContentState) Reset() {
 	*x = ContentState{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +937,7 @@ func (x *ContentState) String() string {
 func (*ContentState) ProtoMessage() {}
 
 func (x *ContentState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +950,7 @@ func (x *ContentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentState.ProtoReflect.Descriptor instead.
 func (*ContentState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ContentState) GetVersion() int64 {
@@ -878,7 +986,7 @@ type AttributesState struct {
 
 func (x *AttributesState) Reset() {
 	*x = AttributesState{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +998,7 @@ func (x *AttributesState) String() string {
 func (*AttributesState) ProtoMessage() {}
 
 func (x *AttributesState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1011,7 @@ func (x *AttributesState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributesState.ProtoReflect.Descriptor instead.
 func (*AttributesState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AttributesState) GetVersion() int64 {
@@ -931,7 +1039,7 @@ type ACLState struct {
 
 func (x *ACLState) Reset() {
 	*x = ACLState{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1051,7 @@ func (x *ACLState) String() string {
 func (*ACLState) ProtoMessage() {}
 
 func (x *ACLState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1064,7 @@ func (x *ACLState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACLState.ProtoReflect.Descriptor instead.
 func (*ACLState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ACLState) GetAcl() *ACL {
@@ -985,7 +1093,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1105,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1118,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MembershipState) GetVersion() int64 {
@@ -1048,7 +1156,7 @@ type PastWrite struct {
 
 func (x *PastWrite) Reset() {
 	*x = PastWrite{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1168,7 @@ func (x *PastWrite) String() string {
 func (*PastWrite) ProtoMessage() {}
 
 func (x *PastWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1181,7 @@ func (x *PastWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWrite.ProtoReflect.Descriptor instead.
 func (*PastWrite) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PastWrite) GetVersion() int64 {
@@ -1124,7 +1232,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1244,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1257,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Repair) GetCount() int64 {
@@ -1209,7 +1317,7 @@ type RepairInterval struct {
 
 func (x *RepairInterval) Reset() {
 	*x = RepairInterval{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1329,7 @@ func (x *RepairInterval) String() string {
 func (*RepairInterval) ProtoMessage() {}
 
 func (x *RepairInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1342,7 @@ func (x *RepairInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairInterval.ProtoReflect.Descriptor instead.
 func (*RepairInterval) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RepairInterval) GetCount() int64 {
@@ -1288,7 +1396,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1408,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1421,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -1387,7 +1495,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1507,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1520,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -1464,7 +1572,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1584,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1597,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -1547,7 +1655,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1667,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1680,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -1656,7 +1764,7 @@ type MapOrigin struct {
 
 func (x *MapOrigin) Reset() {
 	*x = MapOrigin{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1776,7 @@ func (x *MapOrigin) String() string {
 func (*MapOrigin) ProtoMessage() {}
 
 func (x *MapOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1789,7 @@ func (x *MapOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOrigin.ProtoReflect.Descriptor instead.
 func (*MapOrigin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MapOrigin) GetVersion() uint64 {
@@ -1710,7 +1818,7 @@ type MapBranch struct {
 
 func (x *MapBranch) Reset() {
 	*x = MapBranch{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1830,7 @@ func (x *MapBranch) String() string {
 func (*MapBranch) ProtoMessage() {}
 
 func (x *MapBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1843,7 @@ func (x *MapBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapBranch.ProtoReflect.Descriptor instead.
 func (*MapBranch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MapBranch) GetFirstVersion() uint64 {
@@ -1764,7 +1872,7 @@ type RecentRevocations struct {
 
 func (x *RecentRevocations) Reset() {
 	*x = RecentRevocations{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1884,7 @@ func (x *RecentRevocations) String() string {
 func (*RecentRevocations) ProtoMessage() {}
 
 func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1897,7 @@ func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
 func (*RecentRevocations) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecentRevocations) GetBaseRevision() uint64 {
@@ -1816,7 +1924,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1936,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1949,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Revocation) GetTokenId() string {
@@ -1891,7 +1999,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2011,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2024,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Record) GetOutvotedNodeIds() []uint64 {
@@ -2031,7 +2139,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2151,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2164,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -2119,7 +2227,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2239,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2252,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -2174,7 +2282,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2294,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2307,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -2243,7 +2351,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\xfb\a\n" +
+	"listsBytes\"\x8f\t\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -2262,32 +2370,42 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"exact_text\x18\x1a \x01(\bR\texactText\x121\n" +
 	"\x05state\x18\x1b \x01(\v2\x1b.genswitch.v1.RegisterStateR\x05state\x12%\n" +
-	"\x0eprecedes_grant\x18\x1c \x01(\bR\rprecedesGrant\x12,\n" +
+	"\x0eprecedes_grant\x18\x1c \x01(\bR\rprecedesGrant\x12>\n" +
+	"\rrefused_edits\x18_ \x03(\v2\x19.genswitch.v1.RefusedEditR\frefusedEdits\x123\n" +
+	"\x16closes_acl_on_conflict\x18` \x01(\bR\x13closesAclOnConflict\x12\x1d\n" +
+	"\n" +
+	"is_invalid\x18a \x01(\bR\tisInvalid\x12*\n" +
+	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12,\n" +
 	"\x06repair\x18\n" +
 	" \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x123\n" +
 	"\n" +
 	"acl_repair\x18\v \x01(\v2\x14.genswitch.v1.RepairR\taclRepair\x12%\n" +
-	"\x0efeed_timestamp\x18\f \x01(\x06R\rfeedTimestamp\x12*\n" +
-	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12'\n" +
+	"\x0efeed_timestamp\x18\f \x01(\x06R\rfeedTimestamp\x12'\n" +
 	"\x0fdeleted_version\x18\x0e \x01(\x03R\x0edeletedVersion\x12*\n" +
 	"\x11empty_acl_version\x18\x0f \x01(\x03R\x0femptyAclVersion\x128\n" +
 	"\vpast_writes\x18\x10 \x03(\v2\x17.genswitch.v1.PastWriteR\n" +
 	"pastWrites\x12?\n" +
-	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"\xb2\x01\n" +
+	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"z\n" +
+	"\vRefusedEdit\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12.\n" +
+	"\x13is_attribute_update\x18\x02 \x01(\bR\x11isAttributeUpdate\x12!\n" +
+	"\fcontent_hash\x18\x03 \x01(\x06R\vcontentHash\"\xb2\x01\n" +
 	"\vRepairState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12!\n" +
 	"\fis_repairing\x18\x03 \x01(\bR\visRepairing\x12+\n" +
 	"\x06fences\x18\x04 \x03(\v2\x13.genswitch.v1.FenceR\x06fences\x12'\n" +
-	"\x0frefused_version\x18\x05 \x01(\x03R\x0erefusedVersion\"@\n" +
+	"\x0frefused_version\x18\x05 \x01(\x03R\x0erefusedVersion\"a\n" +
 	"\x05Fence\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1d\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1f\n" +
+	"\vmin_version\x18\x03 \x01(\x03R\n" +
+	"minVersion\x12\x1d\n" +
 	"\n" +
 	"value_hash\x18\x02 \x01(\x06R\tvalueHash\"\xa4\x01\n" +
 	"\rVersionBounds\x12'\n" +
 	"\x0fawaited_version\x18\x01 \x01(\x03R\x0eawaitedVersion\x12<\n" +
 	"\x1aawaited_attributes_version\x18\x02 \x01(\x03R\x18awaitedAttributesVersion\x12,\n" +
-	"\x12exact_text_version\x18\x03 \x01(\x03R\x10exactTextVersion\"\xa2\x02\n" +
+	"\x12exact_text_version\x18\x03 \x01(\x03R\x10exactTextVersion\"\xc7\x02\n" +
 	"\rRegisterState\x124\n" +
 	"\acontent\x18\x01 \x01(\v2\x1a.genswitch.v1.ContentStateR\acontent\x12=\n" +
 	"\n" +
@@ -2297,7 +2415,8 @@ const file_record_proto_rawDesc = "" +
 	"\x06bounds\x18\x04 \x01(\v2\x1b.genswitch.v1.VersionBoundsR\x06bounds\x12=\n" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x1d.genswitch.v1.MembershipStateR\n" +
-	"membership\"\x8c\x01\n" +
+	"membership\x12#\n" +
+	"\rinfers_fences\x18_ \x01(\bR\finfersFences\"\x8c\x01\n" +
 	"\fContentState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12/\n" +
 	"\acontent\x18\x02 \x01(\v2\x15.genswitch.v1.ContentR\acontent\x121\n" +
@@ -2445,82 +2564,84 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
 	(*Content)(nil),           // 1: genswitch.v1.Content
 	(*ACL)(nil),               // 2: genswitch.v1.ACL
 	(*Operation)(nil),         // 3: genswitch.v1.Operation
-	(*RepairState)(nil),       // 4: genswitch.v1.RepairState
-	(*Fence)(nil),             // 5: genswitch.v1.Fence
-	(*VersionBounds)(nil),     // 6: genswitch.v1.VersionBounds
-	(*RegisterState)(nil),     // 7: genswitch.v1.RegisterState
-	(*ContentState)(nil),      // 8: genswitch.v1.ContentState
-	(*AttributesState)(nil),   // 9: genswitch.v1.AttributesState
-	(*ACLState)(nil),          // 10: genswitch.v1.ACLState
-	(*MembershipState)(nil),   // 11: genswitch.v1.MembershipState
-	(*PastWrite)(nil),         // 12: genswitch.v1.PastWrite
-	(*Repair)(nil),            // 13: genswitch.v1.Repair
-	(*RepairInterval)(nil),    // 14: genswitch.v1.RepairInterval
-	(*Generation)(nil),        // 15: genswitch.v1.Generation
-	(*Route)(nil),             // 16: genswitch.v1.Route
-	(*Rollout)(nil),           // 17: genswitch.v1.Rollout
-	(*Configuration)(nil),     // 18: genswitch.v1.Configuration
-	(*MapOrigin)(nil),         // 19: genswitch.v1.MapOrigin
-	(*MapBranch)(nil),         // 20: genswitch.v1.MapBranch
-	(*RecentRevocations)(nil), // 21: genswitch.v1.RecentRevocations
-	(*Revocation)(nil),        // 22: genswitch.v1.Revocation
-	(*Record)(nil),            // 23: genswitch.v1.Record
-	(*Split)(nil),             // 24: genswitch.v1.Split
-	(*Ancestor)(nil),          // 25: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),       // 26: genswitch.v1.SplitLimits
-	(*KeyRange)(nil),          // 27: genswitch.v1.KeyRange
-	(*Restore)(nil),           // 28: genswitch.v1.Restore
-	(*CutRecord)(nil),         // 29: genswitch.v1.CutRecord
-	(*RestoreRecord)(nil),     // 30: genswitch.v1.RestoreRecord
+	(*RefusedEdit)(nil),       // 4: genswitch.v1.RefusedEdit
+	(*RepairState)(nil),       // 5: genswitch.v1.RepairState
+	(*Fence)(nil),             // 6: genswitch.v1.Fence
+	(*VersionBounds)(nil),     // 7: genswitch.v1.VersionBounds
+	(*RegisterState)(nil),     // 8: genswitch.v1.RegisterState
+	(*ContentState)(nil),      // 9: genswitch.v1.ContentState
+	(*AttributesState)(nil),   // 10: genswitch.v1.AttributesState
+	(*ACLState)(nil),          // 11: genswitch.v1.ACLState
+	(*MembershipState)(nil),   // 12: genswitch.v1.MembershipState
+	(*PastWrite)(nil),         // 13: genswitch.v1.PastWrite
+	(*Repair)(nil),            // 14: genswitch.v1.Repair
+	(*RepairInterval)(nil),    // 15: genswitch.v1.RepairInterval
+	(*Generation)(nil),        // 16: genswitch.v1.Generation
+	(*Route)(nil),             // 17: genswitch.v1.Route
+	(*Rollout)(nil),           // 18: genswitch.v1.Rollout
+	(*Configuration)(nil),     // 19: genswitch.v1.Configuration
+	(*MapOrigin)(nil),         // 20: genswitch.v1.MapOrigin
+	(*MapBranch)(nil),         // 21: genswitch.v1.MapBranch
+	(*RecentRevocations)(nil), // 22: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 23: genswitch.v1.Revocation
+	(*Record)(nil),            // 24: genswitch.v1.Record
+	(*Split)(nil),             // 25: genswitch.v1.Split
+	(*Ancestor)(nil),          // 26: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 27: genswitch.v1.SplitLimits
+	(*KeyRange)(nil),          // 28: genswitch.v1.KeyRange
+	(*Restore)(nil),           // 29: genswitch.v1.Restore
+	(*CutRecord)(nil),         // 30: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 31: genswitch.v1.RestoreRecord
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
 	1,  // 1: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	2,  // 2: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
-	27, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
-	7,  // 4: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
-	13, // 5: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
-	13, // 6: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
-	12, // 7: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
-	12, // 8: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
-	5,  // 9: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
-	8,  // 10: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
-	9,  // 11: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
-	10, // 12: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
-	6,  // 13: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
-	11, // 14: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
-	1,  // 15: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
-	4,  // 16: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
-	2,  // 17: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
-	4,  // 18: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
-	4,  // 19: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
-	14, // 20: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
-	17, // 21: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	15, // 22: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	16, // 23: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	28, // 24: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
-	21, // 25: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	19, // 26: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	20, // 27: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	22, // 28: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	3,  // 29: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	18, // 30: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	27, // 31: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	24, // 32: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	29, // 33: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
-	30, // 34: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	27, // 35: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	28, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
+	8,  // 4: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
+	4,  // 5: genswitch.v1.Operation.refused_edits:type_name -> genswitch.v1.RefusedEdit
+	14, // 6: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
+	14, // 7: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
+	13, // 8: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
+	13, // 9: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
+	6,  // 10: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
+	9,  // 11: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
+	10, // 12: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
+	11, // 13: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
+	7,  // 14: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
+	12, // 15: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
+	1,  // 16: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
+	5,  // 17: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
+	2,  // 18: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
+	5,  // 19: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
+	5,  // 20: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
+	15, // 21: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
+	18, // 22: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	16, // 23: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	17, // 24: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	29, // 25: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
+	22, // 26: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	20, // 27: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	21, // 28: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	23, // 29: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	3,  // 30: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	19, // 31: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	28, // 32: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	25, // 33: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	30, // 34: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	31, // 35: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	28, // 36: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2537,7 +2658,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,17 +20,17 @@ func describeRegister(kind, id, principal string, version int64, repair *pb.Repa
 }
 
 func describeContent(document store.Document) *pb.RegisterStatus {
-	status := describeRegister(api.RegisterContent, document.ID, "", document.GetVisibleVersion(), document.ContentRepair)
+	status := describeRegister(api.RegisterContent, document.ID, "", document.GetVisibleVersion(), document.GetContentRepairState())
 	status.Bounds, status.IsAwaiting = document.Bounds.CloneVT(), document.IsAwaiting()
 	return status
 }
 
 func describeACL(document store.Document) *pb.RegisterStatus {
-	return describeRegister(api.RegisterACL, document.ID, "", document.Acl.GetVersion(), document.AclRepair)
+	return describeRegister(api.RegisterACL, document.ID, "", document.Acl.GetVersion(), document.GetACLRepairState())
 }
 
 func describeMembership(membership store.Membership) *pb.RegisterStatus {
-	return describeRegister(api.RegisterMembership, membership.Group, membership.Principal, membership.Version, membership.Repair)
+	return describeRegister(api.RegisterMembership, membership.Group, membership.Principal, membership.Version, membership.GetRepairState())
 }
 
 // GetRegister implements pb.DataServer.

@@ -32,7 +32,8 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 			logged.Operations = append(logged.Operations, operation)
 		}
 	}
-	if len(logged.Operations) == 0 && len(omittedIndexes) > 0 {
+	// ORG_ERASED needs a record, even an empty one, since the erasure may not be confirmed yet.
+	if len(omittedIndexes) == len(results) && len(results) > 0 {
 		return &pb.WriteResponse{Results: results}, nil
 	}
 	response, err := s.writeAfterHolds(ctx, logged)

@@ -39,7 +39,7 @@ type failureTracker struct {
 	// mutex guards the fields below.
 	mutex        sync.Mutex
 	failures     map[failureScope]error
-	refusedEdits map[keyspace.Key]editVersions
+	refusedEdits map[keyspace.Key]refusedEdits
 }
 
 // addFailure requires mutex.
@@ -103,12 +103,15 @@ func (f *failureTracker) addResult(s *step, refused *pb.VersionBounds, err error
 	defer f.mutex.Unlock()
 	if refused != nil {
 		// PrecedesGrant does not cover a set_acl in a later call of WriteLines.
-		f.addRefusedEdit(s.key, editVersions{refused.AwaitedVersion, refused.AwaitedAttributesVersion})
+		f.addRefusedEdit(s.key, refusedEdit{refused.AwaitedVersion, document.InvalidContentHash, false})
+		f.addRefusedEdit(s.key, refusedEdit{refused.AwaitedAttributesVersion, document.InvalidContentHash, true})
 	}
 	if !isDecided(err) {
 		own, dependent := getOrderScopes(s)
-		f.addFailure(own, err)
-		f.addFailure(dependent, err)
+		// Overloaded is for one document, whose later ACLs get it too.
+		if f.addFailure(dependent, err); !apierror.HasCode(err, apierror.Overloaded) {
+			f.addFailure(own, err)
+		}
 	}
 }
 
@@ -150,17 +153,16 @@ func (f *failureTracker) precedesMembership(s *step) bool {
 
 // replaceEdit returns the substitutes for the failed edit of s. It requires mutex.
 func (f *failureTracker) replaceEdit(s step) []step {
-	f.addRefusedEdit(s.key, getEditVersions(s.operation))
+	f.addRefusedEdit(s.key, describeEdit(s.line))
 	return s.buildSubstitutes(f.refusedEdits[s.key], f.precedesMembership(&s))
 }
 
 // addRefusedEdit requires mutex.
-func (f *failureTracker) addRefusedEdit(key keyspace.Key, versions editVersions) {
+func (f *failureTracker) addRefusedEdit(key keyspace.Key, edit refusedEdit) {
 	if f.refusedEdits == nil {
-		f.refusedEdits = map[keyspace.Key]editVersions{}
+		f.refusedEdits = map[keyspace.Key]refusedEdits{}
 	}
-	previous := f.refusedEdits[key]
-	f.refusedEdits[key] = editVersions{max(previous.text, versions.text), max(previous.attributes, versions.attributes)}
+	f.refusedEdits[key] = f.refusedEdits[key].addEdit(edit)
 }
 
 // takeRecord returns the next record of steps, which is empty if all of them have failed.
@@ -172,6 +174,9 @@ func (f *failureTracker) takeRecord(steps []step) (record, rest []step) {
 		record = f.appendStep(record, steps[0])
 		for _, added := range record[previousCount:] {
 			byteCount += added.operation.SizeVT()
+		}
+		if slices.ContainsFunc(record[previousCount:], mayRequireContent) {
+			return record, steps[1:]
 		}
 	}
 	return record, steps

@@ -21,11 +21,12 @@ type Line struct {
 	// Number increases within a request, from 1.
 	Number    int
 	Operation *pb.Operation
+	// ContentHash is that of pb.RefusedEdit, for an edit whose Operation has no Content.
+	ContentHash uint64
 
 	// Result has at most ACLResult if Err is set.
 	Result api.WriteResult
-	// The caller sets Err for an invalid edit, whose Operation has only its kind, document and version. That is not
-	// written, but later grants await it like a refused one.
+	// The caller sets Err if Operation.IsInvalid. That line is not written, but no later one relies on the value that it was to replace.
 	Err error
 	// RepairToken is set for the first step of a repair.
 	RepairToken uint64
@@ -78,6 +79,8 @@ func describeRefusal(operation *pb.Operation, result *pb.WriteResult) error {
 	switch outcome := result.Outcome; {
 	case outcome == pb.Outcome_OUTCOME_RESTORING:
 		return apierror.NewRestoring(operation.Org)
+	case outcome == pb.Outcome_OUTCOME_CONTENT_REQUIRED:
+		return apierror.New(apierror.Overloaded, "a refused edit of document %q repeats a version, and the router had no memory to compare its content", operation.Id)
 	case outcome == pb.Outcome_OUTCOME_ORG_ERASED:
 		return apierror.New(apierror.OrgErased, "organization %q has been erased", operation.Org)
 	case outcome == pb.Outcome_OUTCOME_FENCED && isPutACL:

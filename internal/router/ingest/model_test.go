@@ -125,7 +125,9 @@ func (s *sourceSystem) sendRequest(writer *Writer, changes []*pb.Operation) []*L
 			request.AnnounceMembership(line.Operation.Org, line.Number)
 		}
 	}
+	request.HasLaterLines = firstCount < len(lines)
 	request.WriteLines(s.t.Context(), lines[:firstCount])
+	request.HasLaterLines = false
 	request.WriteLines(s.t.Context(), lines[firstCount:])
 	return lines
 }
@@ -155,16 +157,63 @@ func runSeeds(t *testing.T, faultLimit recordFault, run func(*sourceSystem, *sim
 	}
 }
 
-func TestUserNeverReadsContentThatTheSourceNeverAllowed(t *testing.T) {
+// requireNoLeak checks every state that cluster has while it applies changes.
+func (s *sourceSystem) requireNoLeak(cluster *simulatedCluster, changes []*pb.Operation) {
+	cluster.afterOperation = func() {
+		for _, id := range s.documents {
+			for _, content := range listContentVersions(cluster.registers, id) {
+				assert.False(s.t, cluster.registers.canRead(id) && !s.readable[content], "the user reads %+v during %v", content, changes)
+			}
+		}
+	}
+}
+
+// corruptChanges returns copies of changes, of which some are invalid, and some reuse the version that their register has in initial.
+func (s *sourceSystem) corruptChanges(changes []*pb.Operation, initial registerTable) (corrupted []*pb.Operation) {
+	isChanged := map[rowID]bool{}
+	for _, original := range changes {
+		change, id := original.CloneVT(), getRowID(original)
+		switch choice := s.random.IntN(4); {
+		case isChanged[id]:
+		case choice == 0 && change.Acl != nil:
+			change.Acl.Version = initial[id].ACL.Version
+		case choice == 1 && document.IsEdit(change):
+			change.Version, change.Content = initial[id].Content.Version, &pb.Content{Attributes: []byte("redacted")}
+		}
+		change.IsInvalid, isChanged[id] = s.random.IntN(4) == 0, true
+		corrupted = append(corrupted, change)
+	}
+	return corrupted
+}
+
+func TestNoLinePassesAnInvalidOrConflictingOne(t *testing.T) {
 	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
 		changes := source.drawChanges(changeKindCount)
-		cluster.afterOperation = func() {
-			for _, id := range source.documents {
-				for _, content := range listContentVersions(cluster.registers, id) {
-					assert.False(t, cluster.registers.canRead(id) && !source.readable[content], "the user reads %+v during %v", content, changes)
+		pending := source.corruptChanges(changes, cluster.registers)
+		source.requireNoLeak(cluster, pending)
+		// A retry has every failed line, since a router orders only the lines of one request.
+		for mustRetry := true; mustRetry; {
+			lines := source.sendRequest(cluster.newWriter(), pending)
+			pending, mustRetry = nil, false
+			for _, line := range lines {
+				if line.Err != nil {
+					pending, mustRetry = append(pending, line.Operation), mustRetry || getCode(line) == "overloaded" || getCode(line) == "unavailable"
 				}
 			}
 		}
+		for _, change := range changes {
+			cluster.registers.applyOperation(t, change)
+		}
+		for _, id := range source.documents {
+			assert.Equal(t, source.registers.canRead(id), cluster.registers.canRead(id), "%+v after the corrected lines %v", id, changes)
+		}
+	})
+}
+
+func TestUserNeverReadsContentThatTheSourceNeverAllowed(t *testing.T) {
+	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
+		changes := source.drawChanges(changeKindCount)
+		source.requireNoLeak(cluster, changes)
 		source.sendUntilApplied(cluster.newWriter(), changes)
 		for _, id := range source.documents {
 			assert.Equal(t, source.registers.canRead(id), cluster.registers.canRead(id), "%+v after %v", id, changes)

@@ -33,6 +33,9 @@ var errDeadline = apierror.New(apierror.Overloaded, "the line was not written wi
 
 // Request writes the lines of one HTTP request. Its methods must not be called concurrently.
 type Request struct {
+	// HasLaterLines means that a further call of WriteLines follows the next one.
+	HasLaterLines bool
+
 	writer *Writer
 	// bulk is nil for a single write, which its context bounds.
 	bulk     *BulkTimeouts
@@ -62,11 +65,11 @@ func (r *Request) WriteLines(ctx context.Context, lines []*Line) {
 	pending := make([]step, len(lines))
 	for i, line := range lines {
 		pending[i] = step{line: line, operation: line.Operation, key: keyspace.GetOperationKey(line.Operation)}
-		if i > 0 && isMembership(line.Operation) {
+		if i > 0 && isMembership(line.Operation) && !line.Operation.IsInvalid {
 			r.AnnounceMembership(line.Operation.Org, line.Number)
 		}
 	}
-	r.markGrantPredecessors(pending)
+	pending = r.markPredecessors(pending)
 	for len(pending) > 0 {
 		current, err := r.writer.config.WaitForMap(ctx)
 		if err != nil {
@@ -80,17 +83,36 @@ func (r *Request) WriteLines(ctx context.Context, lines []*Line) {
 	}
 }
 
-// markGrantPredecessors sets Operation.PrecedesGrant. A grant can share a record with an edit, so only the partition can
-// make it await one that gets 409.
-func (r *Request) markGrantPredecessors(steps []step) {
-	hasLaterACL := map[keyspace.Key]bool{}
-	for _, s := range slices.Backward(steps) {
-		if s.operation.Kind == kindSetACL {
-			hasLaterACL[s.key] = true
-		} else if document.IsEdit(s.operation) || s.operation.Kind == kindAwaitText {
-			s.operation.PrecedesGrant = hasLaterACL[s.key] || r.failures.precedesMembership(&s)
+// markPredecessors marks the operations on which a later line relies. That line can share their record, so only the partition
+// can act on a 409 in time. It returns steps without the invalid permission changes on which no line relies.
+func (r *Request) markPredecessors(steps []step) []step {
+	hasLaterACL, hasLaterEdit, hasLaterOrgLine := map[keyspace.Key]bool{}, map[keyspace.Key]bool{}, map[uint64]bool{}
+	for i, s := range slices.Backward(steps) {
+		operation, precedesMembership := s.operation, r.failures.precedesMembership(&s)
+		isEdit, hasDependent := document.IsEdit(operation), hasLaterACL[s.key] || precedesMembership
+		operation.PrecedesGrant = hasDependent && (isEdit || operation.Kind == kindAwaitText)
+		switch {
+		case isMembership(operation):
+			hasDependent = hasLaterOrgLine[s.key.OrgHash]
+		case operation.Acl == nil:
+			hasDependent = hasDependent || hasLaterEdit[s.key]
+		default:
+			hasDependent = hasLaterEdit[s.key] || precedesMembership
+			operation.ClosesAclOnConflict = hasDependent || r.HasLaterLines
+		}
+		switch {
+		case operation.IsInvalid && !isEdit && !hasDependent && !r.HasLaterLines:
+			steps[i].operation = nil
+		case operation.IsInvalid || i == 0:
+		case operation.Kind == kindSetACL:
+			hasLaterACL[s.key], hasLaterOrgLine[s.key.OrgHash] = true, true
+		case isEdit && operation.Acl == nil:
+			hasLaterEdit[s.key], hasLaterOrgLine[s.key.OrgHash] = true, true
+		case isEdit || isMembership(operation):
+			hasLaterOrgLine[s.key.OrgHash] = true
 		}
 	}
+	return slices.DeleteFunc(steps, func(s step) bool { return s.operation == nil })
 }
 
 // deferredSteps are unwritten because of a split. partition and err are set if they have met it themselves.

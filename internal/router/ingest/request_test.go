@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -30,6 +31,9 @@ func newAddition(org string, version int64) *pb.Operation {
 func newLines(operations ...*pb.Operation) (lines []*Line) {
 	for index, operation := range operations {
 		lines = append(lines, &Line{Number: index + 1, Operation: operation})
+		if operation.IsInvalid {
+			lines[index].Err = errInvalid
+		}
 	}
 	return lines
 }
@@ -168,7 +172,48 @@ func TestGrantAwaitsAConflictingPut(t *testing.T) {
 			codes := append(writeLines(t, request, lines[:firstWindowCount]), writeLines(t, request, lines[firstWindowCount:])...)
 			require.Equal(t, []string{"version_conflict", "version_conflict", "applied"}, codes)
 			cluster.registers.applyOperation(t, newPut(splitOrg, "d", 2, nil))
+			require.Equal(t, !isMembership(grant), cluster.registers.canRead(rowID{org: splitOrg, id: "d"}), "the refused ACL was to exclude the group")
+			cluster.registers.applyOperation(t, newSetACL(splitOrg, "d", 2, testUser))
 			require.True(t, cluster.registers.canRead(rowID{org: splitOrg, id: "d"}))
 		}
 	}
+}
+
+func TestRefusedRepetitionHidesNothingUnlessItsContentDiffers(t *testing.T) {
+	const storedVersion, mistakenVersion = 8, 900
+	id, storedHash := rowID{org: wholeOrg, id: "d"}, document.HashContent(nil, nil)
+	for _, test := range []struct {
+		version     int64
+		contentHash uint64
+		grantCode   string
+		isReadable  bool
+	}{
+		{storedVersion, storedHash, "applied", true}, {mistakenVersion, storedHash, "applied", true},
+		{storedVersion, storedHash + 1, "applied", false}, {mistakenVersion, storedHash + 1, "applied", false},
+		{storedVersion, document.UnreadContentHash, "overloaded", false}, {mistakenVersion, document.UnreadContentHash, "overloaded", false},
+		{storedVersion - 1, document.UnreadContentHash, "applied", true}, {storedVersion + 1, document.UnreadContentHash, "applied", false},
+	} {
+		for _, grant := range []*pb.Operation{newSetACL(wholeOrg, "d", 2, testUser), newAddition(wholeOrg, 1)} {
+			cluster, completion := newSimulatedCluster(t), newPut(wholeOrg, "d", storedVersion, nil)
+			completion.RepairToken = 1
+			cluster.registers.applyOperation(t, newPut(wholeOrg, "d", mistakenVersion, &pb.ACL{Version: 1, Allow: []string{"group:g"}}))
+			cluster.registers.applyOperation(t, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_BEGIN_CONTENT_REPAIR, Org: wholeOrg, Id: "d", StuckVersion: mistakenVersion})
+			cluster.registers.applyOperation(t, completion)
+			request, lines := startUnlimitedBulk(cluster.newWriter()), newLines(newPut(wholeOrg, "d", test.version, nil), newSetACL(wholeOrg, "other", 1), grant)
+			request.RefuseEdits(errOverloaded)
+			lines[0].Operation.Content, lines[0].ContentHash = nil, test.contentHash
+			require.Equal(t, []string{"overloaded", "applied", test.grantCode}, writeLines(t, request, lines), "%+v before %v", test, grant)
+			require.Equal(t, test.isReadable, cluster.registers.canRead(id), "%+v before %v", test, grant)
+		}
+	}
+}
+
+func TestInvalidPermissionChangeAloneWritesNothing(t *testing.T) {
+	cluster := newSimulatedCluster(t)
+	operations := []*pb.Operation{newSetACL(wholeOrg, "d", 2), newPut(wholeOrg, "e", 2, &pb.ACL{Version: 2}), newAddition(wholeOrg, 2)}
+	for _, operation := range operations {
+		operation.IsInvalid = true
+	}
+	writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...))
+	require.Zero(t, cluster.recordCount)
 }

@@ -25,6 +25,7 @@ const (
 
 var (
 	errOverloaded  = apierror.New(apierror.Overloaded, "simulated overload")
+	errInvalid     = apierror.New(apierror.InvalidRequest, "simulated typing error")
 	errUnavailable = apierror.New(apierror.Unavailable, "simulated crash")
 )
 
@@ -45,12 +46,16 @@ func (r registerTable) applyOperation(t *testing.T, operation *pb.Operation) (re
 }
 
 func (r registerTable) canRead(id rowID) bool {
-	isHeld := func(principal string) bool {
-		return principal == testUser || r[rowID{id.org, principal[len("group:"):], testUser}].Membership.IsPresent
+	state, membership := r[id], r[rowID{id.org, "g", testUser}].Membership
+	isAllowed := func(principal string) bool {
+		return principal == testUser || membership.IsPresent && !membership.IsClosed()
 	}
-	state := r[id]
-	return state.Content.IsPresent && state.Bounds.ContainsVersions(state.Content.Version, max(state.Content.Version, state.Attributes.Version)) &&
-		slices.ContainsFunc(state.ACL.ACL.GetAllow(), isHeld) && !slices.ContainsFunc(state.ACL.ACL.GetDeny(), isHeld)
+	isDenied := func(principal string) bool {
+		return principal == testUser || membership.IsPresent || membership.IsClosed()
+	}
+	return state.Content.IsPresent && !state.Content.IsClosed() && !state.ACL.IsClosed() &&
+		state.Bounds.ContainsVersions(state.Content.Version, max(state.Content.Version, state.Attributes.Version)) &&
+		slices.ContainsFunc(state.ACL.ACL.GetAllow(), isAllowed) && !slices.ContainsFunc(state.ACL.ACL.GetDeny(), isDenied)
 }
 
 type recordFault int

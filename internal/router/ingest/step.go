@@ -1,8 +1,6 @@
 package ingest
 
 import (
-	"cmp"
-
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -46,47 +44,4 @@ func (s *step) setResult(partition keyspace.PartitionID, result *pb.WriteResult)
 		s.line.Result.ACLResult, s.line.isRepeated = formatted.Result, s.mayBeApplied
 	}
 	return err
-}
-
-// editVersions are the highest versions of the refused puts and attribute updates of one document, or 0.
-type editVersions struct{ text, attributes int64 }
-
-func getEditVersions(edit *pb.Operation) editVersions {
-	if edit.Kind == kindPut {
-		return editVersions{text: edit.Version}
-	}
-	return editVersions{attributes: edit.Version}
-}
-
-// buildAwaitingACL returns the ACL of a put or a set_acl as a set_acl that awaits the refused edits of its document.
-func buildAwaitingACL(source *pb.Operation, refused editVersions) *pb.Operation {
-	epoch := source.Epoch
-	if source.Kind == kindPut {
-		epoch = source.AclEpoch
-	}
-	return &pb.Operation{
-		Kind: kindSetACL, Org: source.Org, Id: source.Id, Acl: source.Acl, Epoch: epoch, ExactText: source.ExactText,
-		AwaitedVersion:           cmp.Or(source.Version, max(source.AwaitedVersion, refused.text)),
-		AwaitedAttributesVersion: max(source.AwaitedAttributesVersion, refused.attributes),
-	}
-}
-
-// buildSubstitutes returns what replaces the refused edit of s. refused includes that edit. Before a membership change, even
-// an unchanged ACL can gain readers, so the document is then hidden until the edit has applied.
-func (s step) buildSubstitutes(refused editVersions, precedesMembership bool) (steps []step) {
-	edit := s.operation
-	s.isSubstitute = true
-	if edit.Acl != nil {
-		acl := s
-		acl.operation, acl.isOptional = buildAwaitingACL(edit, refused), !precedesMembership
-		steps = append(steps, acl)
-	}
-	if precedesMembership {
-		own := getEditVersions(edit)
-		s.operation = &pb.Operation{
-			Kind: kindAwaitText, Org: edit.Org, Id: edit.Id, Epoch: edit.Epoch, Version: own.text, AwaitedAttributesVersion: own.attributes, PrecedesGrant: true,
-		}
-		steps = append(steps, s)
-	}
-	return steps
 }

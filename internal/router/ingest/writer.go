@@ -46,9 +46,10 @@ func NewWriter(config Config) *Writer {
 	return w
 }
 
-// WriteSingle writes a request of one operation. editRefusal is nil, or the error with which the router has refused its edit.
-func (w *Writer) WriteSingle(ctx context.Context, operation *pb.Operation, editRefusal error) *Line {
-	line, request := &Line{Number: 1, Operation: operation}, &Request{writer: w}
+// WriteSingle writes a request of one line, and returns that. editRefusal is nil, or the error with which the router has refused its edit.
+func (w *Writer) WriteSingle(ctx context.Context, line *Line, editRefusal error) *Line {
+	request := &Request{writer: w}
+	line.Number = 1
 	if editRefusal != nil {
 		request.RefuseEdits(editRefusal)
 	}

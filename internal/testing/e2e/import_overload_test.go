@@ -118,7 +118,7 @@ func TestGrantInALaterBatchOfAnImportAwaitsAConflictingEdit(t *testing.T) {
 			org := editName + "-" + grantName
 			_, err := f.api.PutDocument(f.ctx, org, "t-1", client.Document{Version: 3, Body: "mistake", ACL: &client.ACL{Version: 1, Allow: []string{"group:agents"}}})
 			require.NoError(t, err)
-			repair, err := f.api.BeginRepair(f.ctx, org, client.BeginRepairRequest{Register: client.Register{Kind: client.RegisterContent, ID: "t-1"}, StuckVersion: 3})
+			repair, err := f.api.BeginRepair(f.ctx, org, client.BeginRepairRequest{Register: client.Register{Kind: client.RegisterContent, ID: "t-1"}, StuckVersion: 3, MinStuckVersion: 3})
 			require.NoError(t, err)
 			_, err = f.api.CompleteRepair(f.ctx, repair.RepairToken, client.Operation{Op: client.OpPut, Org: org, ID: "t-1", Version: 1, Body: "password"})
 			require.NoError(t, err)

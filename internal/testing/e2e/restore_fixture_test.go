@@ -180,7 +180,7 @@ func (f *fixture) requireClosed(org string) {
 		{http.MethodPost, "/v1/bulk", `{"op": "delete", "org": "` + org + `", "id": "t-00002", "version": 9999}`},
 		{http.MethodGet, orgPath + "/register?register=acl&id=t-00000"},
 		{http.MethodGet, orgPath + "/repairs"},
-		{http.MethodPost, orgPath + "/repairs", `{"register": "acl", "id": "t-00000", "stuck_version": 1, "if_epoch": 0}`},
+		{http.MethodPost, orgPath + "/repairs", `{"register": "acl", "id": "t-00000", "stuck_version": 1, "min_stuck_version": 1, "if_epoch": 0}`},
 		{http.MethodDelete, orgPath},
 	} {
 		var body string

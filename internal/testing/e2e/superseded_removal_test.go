@@ -41,7 +41,8 @@ func TestRepairRevivesNothingThatAnEarlierReleaseSuperseded(t *testing.T) {
 		require.Equal(t, http.StatusBadRequest, refused.Status)
 
 		removal := fmt.Sprintf(`{"op": %q, "version": 9}`, []string{client.OpDelete, client.OpSetACL}[index])
-		f.runRepair(0, archivedOrg, "--document", outdated.ID, "--stuck-version", fmt.Sprint(archivedStuckVersion), "--", "/bin/sh", "-c", `echo "$0"`, removal)
+		f.runRepair(0, archivedOrg, "--document", outdated.ID, "--stuck-version", fmt.Sprint(archivedStuckVersion), "--min-stuck-version", fmt.Sprint(archivedStuckVersion),
+			"--", "/bin/sh", "-c", `echo "$0"`, removal)
 		response, err := f.api.WriteBulk(f.ctx, []client.Operation{outdated})
 		require.NoError(t, err)
 		require.Equal(t, []any{client.ResultSuperseded, int64(9)}, []any{response.Items[0].Result, response.Items[0].Version})

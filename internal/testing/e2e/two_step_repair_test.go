@@ -34,7 +34,7 @@ func (f *fixture) beginRepair(stuckVersion int64, write client.Operation) string
 	f.t.Helper()
 	state, err := callUntilAnswered(f.ctx, func() (*client.RegisterState, error) { return f.api.GetRegister(f.ctx, write.Org, getRegister(write)) })
 	require.NoError(f.t, err)
-	request := client.BeginRepairRequest{Register: state.Register, StuckVersion: stuckVersion, IfEpoch: state.Epoch}
+	request := client.BeginRepairRequest{Register: state.Register, StuckVersion: stuckVersion, MinStuckVersion: stuckVersion, IfEpoch: state.Epoch}
 	state, err = callUntilAnswered(f.ctx, func() (*client.RegisterState, error) { return f.api.BeginRepair(f.ctx, write.Org, request) })
 	require.NoError(f.t, err)
 	return state.RepairToken
@@ -127,7 +127,8 @@ func TestRepairInTwoSteps(t *testing.T) {
 		put := org.newPut("d")
 		org.writeOperations(setVersion(put, 50))
 		for expectedCode, request := range map[string]client.BeginRepairRequest{
-			client.CodeVersionConflict: {Register: getRegister(put), StuckVersion: 49}, client.CodeEpochConflict: {Register: getRegister(put), StuckVersion: 50, IfEpoch: 1},
+			client.CodeVersionConflict: {Register: getRegister(put), StuckVersion: 49, MinStuckVersion: 49},
+			client.CodeEpochConflict:   {Register: getRegister(put), StuckVersion: 50, MinStuckVersion: 50, IfEpoch: 1},
 		} {
 			_, err := callUntilAnswered(org.ctx, func() (*client.RegisterState, error) { return org.api.BeginRepair(org.ctx, org.name, request) })
 			requireCode(t, err, expectedCode)
@@ -164,7 +165,7 @@ func TestRepairCommandClosesBothRegistersBeforeItReadsTheSourceAndCanBeRepeated(
 	mistake.ACL.Version = 800
 	org.writeOperations(mistake)
 	runRepair := func(expectedExitCode int, stuckVersions, script string) {
-		org.runRepair(expectedExitCode, "acme", "--document", "d", "--stuck-version", stuckVersions, "--", "/bin/sh", "-c", script)
+		org.runRepair(expectedExitCode, "acme", "--document", "d", "--stuck-version", stuckVersions, "--min-stuck-version", stuckVersions, "--", "/bin/sh", "-c", script)
 	}
 	runRepair(3, "700", "exit 1")
 	org.requireReaders("d", "ann", "eve")

@@ -45,7 +45,8 @@ func (c *cluster) compareRegister(org string, registers orgModel, name client.Re
 	}
 	model := registers[name]
 	expected := client.RegisterState{
-		Register: name, Version: model.getAttributes().version, Epoch: model.epoch, Closed: model.isClosed(), FencedVersions: model.listFences(),
+		Register: name, Version: model.getAttributes().version, Epoch: model.epoch, Closed: model.isClosed(),
+		FencedVersions: model.listFences(), MinFencedVersions: model.minFencedVersions,
 		Awaiting:       model.isAwaiting() && !model.isClosed() && !registers[getACLName(name.ID)].isClosed(),
 		AwaitedVersion: model.awaitedText, AwaitedAttributesVersion: model.awaitedAttributes,
 	}

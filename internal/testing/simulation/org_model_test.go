@@ -112,7 +112,7 @@ func (m orgModel) readDocument(id, user string) value {
 // outcome has the result or the error code of a line, and the result of a put's ACL.
 type outcome struct{ result, aclResult string }
 
-func (m orgModel) writeACL(id string, incoming value, epoch int64, awaited editVersions) string {
+func (m orgModel) writeACL(id string, incoming value, epoch int64, awaited, refused editVersions) string {
 	content, acl := m[getContentName(id)], m[getACLName(id)]
 	changesLists := !acl.hasEqualLists(incoming)
 	result := acl.writePermission(incoming, epoch)
@@ -123,8 +123,41 @@ func (m orgModel) writeACL(id string, incoming value, epoch int64, awaited editV
 	}
 	if changesLists && !isRefusal(result) {
 		content.awaitEdits(awaited)
+		content.awaitEdits(refused)
 	}
 	return result
+}
+
+func (m orgModel) writePutACL(put client.Operation, refused editVersions) string {
+	awaited := editVersions{text: put.Version}
+	if m[getACLName(put.ID)].isRepairing && slices.Contains(m[getContentName(put.ID)].discarded, getLineValue(put)) {
+		awaited.text = 0
+	}
+	return m.writeACL(put.ID, getACLValue(put.ACL), put.ACL.Epoch, awaited, refused)
+}
+
+// getRetryVersions returns what a grant awaits after the refusal of edits, which are of one document.
+func (m orgModel) getRetryVersions(edits ...client.Operation) (retry editVersions) {
+	for _, edit := range edits {
+		switch content := m[getRegisterName(edit)]; edit.Op {
+		case client.OpPut:
+			retry.text = max(retry.text, content.getRetryVersion(content.value, getLineValue(edit)))
+		case client.OpSetAttributes:
+			retry.attributes = max(retry.attributes, content.getRetryVersion(content.getAttributes(), getLineValue(edit)))
+		}
+	}
+	return retry
+}
+
+// closeConflictingACL is for a line that got version_conflict, and on whose ACL, if it has one, a later line relies.
+func (m orgModel) closeConflictingACL(line client.Operation) {
+	acl, incoming := m[getACLName(line.ID)], getLineValue(line)
+	if line.ACL != nil {
+		incoming = getACLValue(line.ACL)
+	}
+	if writesRegister(line, getACLName(line.ID)) {
+		acl.refusedVersion = max(acl.refusedVersion, acl.getRetryVersion(acl.value, incoming))
+	}
 }
 
 func (m orgModel) writePut(line client.Operation) outcome {
@@ -134,11 +167,7 @@ func (m orgModel) writePut(line client.Operation) outcome {
 		return outcome{result: conflict}
 	}
 	if line.ACL != nil {
-		awaited := editVersions{text: line.Version}
-		if m[getACLName(line.ID)].isRepairing && slices.Contains(content.discarded, incoming) {
-			awaited.text = 0
-		}
-		if decided.aclResult = m.writeACL(line.ID, getACLValue(line.ACL), line.ACL.Epoch, awaited); isRefusal(decided.aclResult) {
+		if decided.aclResult = m.writePutACL(line, editVersions{}); isRefusal(decided.aclResult) {
 			return outcome{result: decided.aclResult}
 		}
 	}
@@ -149,25 +178,22 @@ func (m orgModel) writePut(line client.Operation) outcome {
 }
 
 // writeLine applies a line that overload has not refused.
-func (m orgModel) writeLine(line client.Operation, precedesGrant bool) (decided outcome) {
+func (m orgModel) writeLine(line client.Operation, precedesGrant bool, refusedEdits ...client.Operation) (decided outcome) {
 	register, incoming := m[getRegisterName(line)], getLineValue(line)
-	var retry editVersions
 	switch line.Op {
 	case client.OpPut:
 		decided = m.writePut(line)
-		retry.text = register.getRetryVersion(register.value, incoming)
 	case client.OpSetAttributes:
 		if decided.result = register.decideWrite(register.getAttributes(), incoming, line.Epoch); decided.result == applied {
 			register.update = incoming
 		}
-		retry.attributes = register.getRetryVersion(register.getAttributes(), incoming)
 	case client.OpSetACL:
-		decided.result = m.writeACL(line.ID, incoming, line.Epoch, editVersions{line.AwaitedVersion, line.AwaitedAttributesVersion})
+		decided.result = m.writeACL(line.ID, incoming, line.Epoch, editVersions{line.AwaitedVersion, line.AwaitedAttributesVersion}, m.getRetryVersions(refusedEdits...))
 	default:
 		decided.result = register.writePermission(incoming, line.Epoch)
 	}
 	if precedesGrant && isRefusal(decided.result) {
-		register.awaitEdits(retry)
+		register.awaitEdits(m.getRetryVersions(line))
 	}
 	return decided
 }

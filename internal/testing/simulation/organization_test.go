@@ -84,6 +84,7 @@ func (o *organization) setEpochs(lines []client.Operation) {
 // beginRepair discards stuck, and then reads the source.
 func (o *organization) beginRepair(c *cluster, name client.Register, stuck value) error {
 	request := client.BeginRepairRequest{Register: name, StuckVersion: stuck.version, IfEpoch: o.model[name].epoch}
+	request.MinStuckVersion = min(stuck.version, mistakenVersion)
 	state, err := c.healthyRouter.BeginRepair(c.ctx, o.name, request)
 	o.recordEvent("begin", request, state)
 	if client.IsTransient(err) {
@@ -91,7 +92,7 @@ func (o *organization) beginRepair(c *cluster, name client.Register, stuck value
 	} else if err != nil {
 		return err
 	}
-	o.model[name].beginRepair(stuck, state.RepairToken)
+	o.model[name].beginRepair(stuck, request.MinStuckVersion, state.RepairToken)
 	o.completions = append(o.completions, completion{state.RepairToken, o.source.readRegister(name)})
 	return nil
 }

@@ -38,7 +38,7 @@ func compareValues(stored, incoming value) string {
 
 func isRefusal(outcome string) bool { return outcome == conflict || outcome == fenced }
 
-// registerModel can be copied, since discarded is replaced and never modified.
+// registerModel can be copied, since its slices are replaced and never modified.
 type registerModel struct {
 	value
 	epoch          int64
@@ -46,6 +46,8 @@ type registerModel struct {
 	isRepairing    bool
 	refusedVersion int64
 	discarded      []value
+	// minFencedVersions has the start of the fence for each of discarded.
+	minFencedVersions []int64
 
 	// Only a content register has the fields below. update is zero unless it is newer than value.
 	update                         value
@@ -72,7 +74,19 @@ func (r *registerModel) listFences() (versions []int64) {
 	return versions
 }
 
-func (r *registerModel) hasFence(version int64) bool { return slices.Contains(r.listFences(), version) }
+func (r *registerModel) hasFence(version int64) bool {
+	for index, mistake := range r.discarded {
+		if r.minFencedVersions[index] <= version && version <= mistake.version {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *registerModel) hasPayload(other value) bool {
+	other.version = r.version
+	return other == r.value
+}
 
 // decideWrite returns the outcome of incoming, which competes with stored and names epoch.
 func (r *registerModel) decideWrite(stored, incoming value, epoch int64) string {
@@ -98,7 +112,7 @@ func (r *registerModel) writePermission(incoming value, epoch int64) string {
 	outcome := r.decideWrite(r.value, incoming, epoch)
 	if outcome == applied {
 		r.storeValue(incoming)
-	} else if outcome == fenced && !slices.Contains(r.discarded, incoming) {
+	} else if isOverwritten := slices.Contains(r.discarded, value{version: incoming.version}) && r.hasPayload(incoming); outcome == fenced && !isOverwritten && !slices.Contains(r.discarded, incoming) {
 		r.refusedVersion = max(r.refusedVersion, incoming.version)
 	}
 	return outcome
@@ -111,7 +125,7 @@ func (r *registerModel) awaitEdits(edits editVersions) {
 	r.awaitedText, r.awaitedAttributes = max(r.awaitedText, edits.text), max(r.awaitedAttributes, edits.attributes)
 }
 
-// getRetryVersion returns the version that a grant awaits after edit, which competes with stored, has got 409.
+// getRetryVersion returns the version that a grant awaits after edit, which competes with stored, has been refused.
 func (r *registerModel) getRetryVersion(stored, edit value) int64 {
 	if slices.Contains(r.discarded, edit) {
 		return 0
@@ -131,10 +145,11 @@ func (r *registerModel) getHighestValue() value {
 }
 
 // beginRepair discards nothing if stuck is zero.
-func (r *registerModel) beginRepair(stuck value, token string) {
+func (r *registerModel) beginRepair(stuck value, minVersion int64, token string) {
 	r.epoch, r.token, r.isRepairing = r.epoch+1, token, true
 	r.refusedVersion, r.awaitedText, r.awaitedAttributes = 0, 0, 0
 	if stuck.version != 0 {
 		r.value, r.update, r.discarded = value{}, value{}, append(slices.Clip(r.discarded), stuck)
+		r.minFencedVersions = append(slices.Clip(r.minFencedVersions), minVersion)
 	}
 }

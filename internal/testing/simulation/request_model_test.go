@@ -12,33 +12,43 @@ import (
 // errAmbiguousState is no failure: the documentation allows more than one state after the response.
 var errAmbiguousState = errors.New("the response does not determine the state")
 
+func isEdit(line client.Operation) bool {
+	return line.Op == client.OpPut || line.Op == client.OpSetAttributes
+}
+
 func isRefusedEdit(line client.Operation, item client.BulkItem) bool {
-	return item.Code == client.CodeOverloaded && (line.Op == client.OpPut || line.Op == client.OpSetAttributes)
+	return item.Code == client.CodeOverloaded && isEdit(line)
+}
+
+// appendRefusedEdit raises the version of an edit whose retry will conflict with that of an earlier one.
+func appendRefusedEdit(edits []client.Operation, added client.Operation) []client.Operation {
+	if slices.ContainsFunc(edits, func(edit client.Operation) bool {
+		return edit.Op == added.Op && compareValues(getLineValue(edit), getLineValue(added)) == conflict
+	}) {
+		added.Version++
+	}
+	return append(edits, added)
 }
 
 // checkRequest applies lines and compares their outcomes with items. The cluster chooses which edits get 429, and
 // whether to write those of their ACLs that change nobody's access. The model decides everything else.
 func (m orgModel) checkRequest(lines []client.Operation, items []client.BulkItem) (mismatch error) {
-	refusedEdits := map[string]editVersions{}
+	refusedEdits := map[string][]client.Operation{}
 	for index, line := range lines {
-		item, refused := items[index], refusedEdits[line.ID]
+		item, lastResult := items[index], ""
 		precedesMembership := slices.ContainsFunc(lines[index+1:], isMembership)
 		precedesACL := slices.ContainsFunc(lines[index+1:], func(later client.Operation) bool { return getRegisterName(later) == getACLName(line.ID) })
 		expected := outcome{result: client.CodeOverloaded}
 		switch {
 		case isRefusedEdit(line, item):
-			if line.Op == client.OpPut {
-				refused.text = max(refused.text, line.Version)
-			} else {
-				refused.attributes = max(refused.attributes, line.Version)
-			}
-			refusedEdits[line.ID] = refused
+			refusedEdits[line.ID] = appendRefusedEdit(refusedEdits[line.ID], line)
+			refused := m.getRetryVersions(refusedEdits[line.ID]...)
 			if line.ACL != nil {
 				acl, incoming := m[getACLName(line.ID)], getACLValue(line.ACL)
 				changesAccess := m[getContentName(line.ID)].isPresent && incoming.version > acl.version && !acl.hasEqualLists(incoming)
 				if changesAccess || precedesMembership || item.ACLResult != "" {
-					if result := m.writeACL(line.ID, incoming, line.ACL.Epoch, editVersions{line.Version, refused.attributes}); !isRefusal(result) {
-						expected.aclResult = result
+					if lastResult = m.writePutACL(line, refused); !isRefusal(lastResult) {
+						expected.aclResult = lastResult
 					}
 				} else if acl.decideWrite(acl.value, incoming, line.ACL.Epoch) == fenced && !slices.Contains(acl.discarded, incoming) {
 					return errAmbiguousState // The ACL was omitted, or has closed its register.
@@ -50,8 +60,12 @@ func (m orgModel) checkRequest(lines []client.Operation, items []client.BulkItem
 		case client.IsTransient(item.GetError()):
 			return errAmbiguousState
 		default:
-			line.AwaitedVersion, line.AwaitedAttributesVersion = max(line.AwaitedVersion, refused.text), refused.attributes
-			expected = m.writeLine(line, precedesMembership || precedesACL)
+			expected = m.writeLine(line, precedesMembership || precedesACL, refusedEdits[line.ID]...)
+			lastResult = expected.result
+		}
+		precedesEdit := slices.ContainsFunc(lines[index+1:], func(later client.Operation) bool { return isEdit(later) && later.ID == line.ID && later.ACL == nil })
+		if lastResult == conflict && (precedesMembership || precedesEdit) {
+			m.closeConflictingACL(line)
 		}
 		actual := outcome{cmp.Or(item.Code, item.Result), item.ACLResult}
 		if expected.result == applied && actual.result == duplicate || expected.aclResult == applied && actual.aclResult == duplicate {

@@ -182,7 +182,7 @@ func (r *repairWriter) sendRefusedLine(ctx context.Context, line client.Operatio
 
 func (r *repairWriter) beginRepair(ctx context.Context, key client.Register) error {
 	register := r.registers.getRegister(key)
-	request := client.BeginRepairRequest{Register: key, StuckVersion: register.current.Version, IfEpoch: register.epoch}
+	request := client.BeginRepairRequest{Register: key, StuckVersion: register.current.Version, MinStuckVersion: register.current.Version, IfEpoch: register.epoch}
 	// Writes between the two steps are newer than the completion, and must win.
 	*register = registerModel{epoch: register.epoch + 1, discarded: register.current, completion: r.createWrite(key, drawChance(r.random, 0.25))}
 	return r.sendCall(ctx, fmt.Sprintf("the beginning of the repair %+v", request), func(ctx context.Context, router *client.Client) error {

@@ -1,6 +1,10 @@
 package register
 
-import "github.com/genswitch/genswitch/internal/base/pb"
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
 
 // Bounds is the content versions to which a document's permissions apply, as in pb.VersionBounds. An ACL can be
 // written while its put is refused, and the bounds then keep its new readers from the previous text.
@@ -45,22 +49,33 @@ func (s *State) raiseAwaitedVersions(textVersion, attributesVersion int64) {
 }
 
 func (s *State) awaitText(operation *pb.Operation) pb.Outcome {
+	refused, isDecided := s.getAwaitedVersions(operation.RefusedEdits...)
+	if !isDecided {
+		return contentRequired
+	}
 	previous := s.Bounds
 	s.raiseAwaitedVersions(operation.Version, operation.AwaitedAttributesVersion)
-	switch {
-	case s.Bounds == previous:
-		return duplicate
-	case s.Content.isFenced(operation.Version, operation.Epoch) || s.Content.isFenced(operation.AwaitedAttributesVersion, operation.Epoch):
+	if s.Bounds != previous && (s.Content.isFenced(operation.Version, operation.Epoch) || s.Content.isFenced(operation.AwaitedAttributesVersion, operation.Epoch)) {
 		s.Bounds = previous
 		return fenced
-	default:
-		return applied
 	}
+	if s.raiseAwaitedVersions(refused.AwaitedVersion, refused.AwaitedAttributesVersion); s.Bounds == previous {
+		return duplicate
+	}
+	return applied
 }
 
 // mergeACL merges the ACL of operation, which follows the put of textVersion unless that is 0.
 func (s *State) mergeACL(operation *pb.Operation, incoming *write, textVersion int64) pb.Outcome {
 	changesLists := !HaveEqualLists(s.ACL.ACL, incoming.ACL)
+	refused, isDecided := s.getAwaitedVersions(operation.RefusedEdits...)
+	if changesLists && !isDecided {
+		return contentRequired
+	}
+	// The ACL of a repeated mistake applies again once a repair has cleared its register.
+	if s.ACL.Repair.GetIsRepairing() && s.repeatsDiscardedPut(operation, textVersion) {
+		textVersion = s.omitDiscardedVersion(textVersion)
+	}
 	outcome := s.ACL.applyWrite(incoming, s.ACL.compareWrite(&incoming.Value), true)
 	if isRefusal(outcome) {
 		return outcome
@@ -71,7 +86,7 @@ func (s *State) mergeACL(operation *pb.Operation, incoming *write, textVersion i
 	}
 	// A superseded ACL counts too: if the stored one is a mistake, a repair will write these lists.
 	if changesLists {
-		s.raiseAwaitedVersions(textVersion, attributesVersion)
+		s.raiseAwaitedVersions(max(textVersion, refused.AwaitedVersion), max(attributesVersion, refused.AwaitedAttributesVersion))
 	}
 	switch bound := &s.Bounds.ExactTextVersion; {
 	case textVersion == 0:
@@ -85,10 +100,20 @@ func (s *State) mergeACL(operation *pb.Operation, incoming *write, textVersion i
 	return outcome
 }
 
+// repeatsDiscardedPut reports whether operation is a put of version that a repair has discarded, or stands for one.
+func (s *State) repeatsDiscardedPut(operation *pb.Operation, version int64) bool {
+	if operation.Content != nil {
+		return s.Content.hasDiscarded(version, hashValue(new(newContentValue(version, operation.Content))))
+	}
+	return slices.ContainsFunc(operation.RefusedEdits, func(edit *pb.RefusedEdit) bool {
+		return edit.Version == version && s.Content.hasDiscarded(version, edit.ContentHash)
+	})
+}
+
 // omitDiscardedVersion returns 0 for a version that a repair of the content has discarded, so that a repetition of the
 // mistake does not make the document await it.
 func (s *State) omitDiscardedVersion(version int64) int64 {
-	if version != s.Content.Version && s.Content.findFence(version) != nil {
+	if version != s.Content.Version && s.Content.hasFence(version) {
 		return 0
 	}
 	return version

@@ -23,6 +23,10 @@ type State struct {
 // Merge returns the state after operation, and modifies neither argument. Whatever changes gets timestamp, which must be
 // above those of state. The only error is an operation kind that names no change of a register.
 func Merge(state State, operation *pb.Operation, timestamp uint64) (State, *pb.WriteResult, error) {
+	if operation.IsInvalid {
+		isClosed := state.refuseInvalid(operation, timestamp).IsClosed()
+		return state, &pb.WriteResult{Outcome: omitted, IsClosed: isClosed}, nil
+	}
 	result, target, previousBounds := &pb.WriteResult{}, &state.Content, state.Bounds
 	incoming := write{epoch: operation.Epoch, repairToken: operation.RepairToken, timestamp: timestamp}
 	var isBegin bool
@@ -68,6 +72,9 @@ func Merge(state State, operation *pb.Operation, timestamp uint64) (State, *pb.W
 			state.raiseAwaitedVersions(refused.AwaitedVersion, refused.AwaitedAttributesVersion)
 		}
 	}
+	if result.Outcome == versionConflict && operation.ClosesAclOnConflict {
+		state.ACL.closeUntilReplaced(&write{Value: NewACLValue(operation.Acl), timestamp: timestamp})
+	}
 	if state.Bounds != previousBounds {
 		state.BoundsTimestamp = timestamp
 	}
@@ -102,12 +109,7 @@ func (s *State) mergeDocument(operation *pb.Operation, incoming *write) (outcome
 	}
 	if operation.Acl != nil {
 		acl := write{Value: NewACLValue(operation.Acl), epoch: operation.AclEpoch, timestamp: incoming.timestamp}
-		textVersion := incoming.Version
-		// The ACL of a repeated mistake applies again once a repair has cleared its register.
-		if s.ACL.Repair.GetIsRepairing() && s.Content.hasDiscarded(&incoming.Value) {
-			textVersion = s.omitDiscardedVersion(textVersion)
-		}
-		if aclOutcome = s.mergeACL(operation, &acl, textVersion); isRefusal(aclOutcome) {
+		if aclOutcome = s.mergeACL(operation, &acl, incoming.Version); isRefusal(aclOutcome) {
 			s.Content = previous
 			return aclOutcome, aclOutcome
 		}
@@ -146,23 +148,4 @@ func CountPositions(installed *pb.RegisterState) uint64 {
 		return 2
 	}
 	return 1
-}
-
-// installRegisters overwrites the registers that installed has, whatever their versions and epochs.
-func (s *State) installRegisters(installed *pb.RegisterState, timestamp uint64) {
-	if content := installed.GetContent(); content != nil {
-		s.Content = Register{newContentValue(content.Version, content.Content), content.Repair, timestamp}
-	}
-	if update := installed.GetAttributes(); update != nil {
-		s.Attributes = Register{NewAttributesValue(update.Version, update.Attributes), nil, timestamp + 1 - CountPositions(installed)}
-	}
-	if acl := installed.GetAcl(); acl != nil {
-		s.ACL = Register{NewACLValue(acl.Acl), acl.Repair, timestamp}
-	}
-	if bounds := installed.GetBounds(); bounds != nil {
-		s.Bounds = DecodeBounds(bounds)
-	}
-	if membership := installed.GetMembership(); membership != nil {
-		s.Membership = Register{Value{Version: membership.Version, IsPresent: membership.IsMember}, membership.Repair, timestamp}
-	}
 }

@@ -51,6 +51,25 @@ func setPrecedesGrant(operation *pb.Operation) *pb.Operation {
 	return operation
 }
 
+func setInvalid(operation *pb.Operation) *pb.Operation {
+	operation.IsInvalid = true
+	return operation
+}
+
+func setMinStuckVersion(operation *pb.Operation, version int64) *pb.Operation {
+	operation.MinStuckVersion = version
+	return operation
+}
+
+// newOldInstall returns the restore of a put from a backup without epochs, or of a reset if version is 0.
+func newOldInstall(version int64) *pb.Operation {
+	state := &pb.RegisterState{InfersFences: true, Content: &pb.ContentState{Version: version, Content: newPut(version).Content}}
+	if version == 0 {
+		state.Content.Content, state.Attributes = nil, &pb.AttributesState{}
+	}
+	return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, State: state}
+}
+
 // newRedaction returns a put whose text and attributes differ from those of newPut.
 func newRedaction(version int64) *pb.Operation {
 	return storetest.NewPut("", "", version, "redacted", nil)
@@ -142,6 +161,22 @@ func TestScenarios(t *testing.T) {
 			{content.NewBegin(0, 900), applied, hidden}, {acl.NewBegin(0, 800), applied, hidden}, {complete(newPut(8), 3), applied, hidden},
 			{newPutWithACL(900, 3, "user:a"), fenced, hidden}, {complete(newACL(4, "user:a", 0), 4), applied, readable},
 		},
+		"a fence covers its range, which a further repair can change": {
+			{newPut(1010), applied, readable}, {newPut(4000), applied, readable}, {setMinStuckVersion(content.NewBegin(0, 4000), 9), applied, hidden},
+			{complete(newPut(8), 3), applied, readable}, {newPut(9), fenced, readable}, {setMinStuckVersion(content.NewBegin(1, 4000), 9), versionConflict, readable},
+			{setMinStuckVersion(content.NewBegin(1, 4000), 1000), applied, hidden}, {complete(newPut(8), 7), duplicate, readable}, {newDelete(9), applied, hidden},
+			{newPut(1010), fenced, hidden}, {newPut(4000), fenced, hidden}, {newPut(999), applied, readable}, {setEpoch(newPut(1000), 2), applied, readable},
+		},
+		"an old backup fences the version that it lowers, and none that it keeps": {
+			{newOldInstall(900), applied, readable}, {newOldInstall(0), applied, hidden}, {newOldInstall(8), applied, readable},
+			{newOldInstall(0), applied, hidden}, {newOldInstall(8), applied, readable}, {newDelete(8), applied, hidden}, {newPut(900), fenced, hidden},
+			{setEpoch(newPut(900), 1), applied, readable},
+		},
+		"an invalid ACL closes its register until a newer one": {
+			{newPutWithACL(1, 5, "user:a"), applied, readable}, {setInvalid(newACL(4, "user:b", 0)), omitted, readable},
+			{setInvalid(newACL(5, "user:a", 0)), omitted, readable}, {setInvalid(newACL(5, "user:b", 0)), omitted, hidden}, {newACL(5, "user:a", 0), duplicate, hidden},
+			{newACL(6, "user:b", 0), applied, readable}, {setInvalid(newACL(0, "user:c", 0)), omitted, hidden}, {newACL(7, "user:c", 0), applied, readable},
+		},
 		"a put and an attribute update of one version conflict in either order": {
 			{newUpdate(2), applied, hidden}, {storetest.NewPut("", "", 2, "text", nil), versionConflict, hidden},
 			{storetest.NewPut("", "", 3, "text", nil), applied, readable}, {newUpdate(3), versionConflict, readable}, {newDelete(3), applied, hidden},
@@ -175,6 +210,10 @@ func TestResultsDescribeTheRegister(t *testing.T) {
 		{membership.NewBegin(0, 9), &pb.WriteResult{Outcome: duplicate, Timestamp: 6, Epoch: 1, IsClosed: true, RepairToken: 6}},
 		{storetest.NewCompletion(membership.NewWrite(6), 6), &pb.WriteResult{Outcome: applied, Version: 6, Timestamp: 8, Epoch: 1}},
 		{storetest.NewMembership("", "", "user:u", 9, true), &pb.WriteResult{Outcome: fenced, Version: 6, Timestamp: 9, Epoch: 1, IsClosed: true}},
+		{membership.NewBegin(1, 0), &pb.WriteResult{Outcome: applied, Version: 6, Timestamp: 10, Epoch: 2, IsClosed: true, RepairToken: 10}},
+		{storetest.NewCompletion(membership.NewWrite(7), 10), &pb.WriteResult{Outcome: applied, Version: 7, Timestamp: 11, Epoch: 2}},
+		// The discarded removal may have overwritten this addition, which now changes nothing.
+		{storetest.NewMembership("", "", "user:u", 9, true), &pb.WriteResult{Outcome: fenced, Version: 7, Timestamp: 11, Epoch: 2}},
 	} {
 		var result *pb.WriteResult
 		state, result = mergeOperation(state, step.operation, uint64(index+1))
@@ -209,7 +248,7 @@ func TestMergeIsIdempotentAndModifiesNoArgument(t *testing.T) {
 			state, outcomes[result.Outcome] = next, true
 		}
 	}
-	require.Len(t, outcomes, 6)
+	require.Len(t, outcomes, 7)
 }
 
 // A record that Merge rejects would stop every replica of its partition.

@@ -20,6 +20,8 @@ const (
 	versionConflict = pb.Outcome_OUTCOME_VERSION_CONFLICT
 	epochConflict   = pb.Outcome_OUTCOME_EPOCH_CONFLICT
 	fenced          = pb.Outcome_OUTCOME_FENCED
+	omitted         = pb.Outcome_OUTCOME_OMITTED
+	contentRequired = pb.Outcome_OUTCOME_CONTENT_REQUIRED
 )
 
 // Value is one write of a register. The fields of other kinds of register are zero.
@@ -76,7 +78,7 @@ func (v *Value) compareWrite(incoming *Value) pb.Outcome {
 // Register is a document's content, attribute update or ACL, or a membership.
 type Register struct {
 	Value
-	// Repair is nil at epoch 0. It is replaced, and never modified.
+	// Repair is nil for an open register of epoch 0. It is replaced, and never modified.
 	Repair *pb.RepairState
 	// Timestamp is that of the last change of Value or Repair.
 	Timestamp uint64
@@ -102,13 +104,15 @@ func (r *Register) applyWrite(incoming *write, outcome pb.Outcome, mayRevoke boo
 		return outcome
 	case outcome == applied && incoming.repairToken == 0 && r.isFenced(incoming.Version, incoming.epoch):
 		if mayRevoke {
-			r.recordRefusal(incoming)
+			r.closeUntilReplaced(incoming)
 		}
 		return fenced
 	case outcome == applied:
 		r.Value, r.Timestamp = incoming.Value, incoming.timestamp
 		if version := r.Repair.GetRefusedVersion(); version != 0 && version <= r.Version {
-			r.copyRepair(incoming.timestamp).RefusedVersion = 0
+			if r.copyRepair(incoming.timestamp).RefusedVersion = 0; r.Repair.Epoch == 0 {
+				r.Repair = nil
+			}
 		}
 	}
 	if incoming.repairToken != 0 && r.Repair.IsRepairing {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -23,10 +24,16 @@ func (r *Register) copyRepair(timestamp uint64) *pb.RepairState {
 	return r.Repair
 }
 
-// findFence returns nil if no repair has discarded version.
-func (r *Register) findFence(version int64) *pb.Fence {
-	for _, fence := range r.Repair.GetFences() {
-		if fence.Version == version {
+func (r *Register) hasFence(version int64) bool {
+	return slices.ContainsFunc(r.Repair.GetFences(), func(fence *pb.Fence) bool {
+		return cmp.Or(fence.MinVersion, fence.Version) <= version && version <= fence.Version
+	})
+}
+
+// findFence returns nil if none of fences ends at stuckVersion.
+func findFence(fences []*pb.Fence, stuckVersion int64) *pb.Fence {
+	for _, fence := range slices.Backward(fences) {
+		if fence.Version == stuckVersion {
 			return fence
 		}
 	}
@@ -35,7 +42,7 @@ func (r *Register) findFence(version int64) *pb.Fence {
 
 // isFenced reports whether a repair has discarded version, and the sender, who has named epoch, may not know that.
 func (r *Register) isFenced(version int64, epoch uint64) bool {
-	return epoch != r.Repair.GetEpoch() && r.findFence(version) != nil
+	return epoch != r.Repair.GetEpoch() && r.hasFence(version)
 }
 
 // hashValue hashes value without its version. The result is stored in pb.Fence.
@@ -43,7 +50,10 @@ func hashValue(value *Value) uint64 {
 	if !value.IsPresent {
 		return 0
 	}
-	hash := xxh3.HashSeed(value.Attributes, xxh3.Hash(value.TextDigest))
+	hash := document.HashContent(value.TextDigest, value.Attributes)
+	if value.ACL == nil {
+		return hash
+	}
 	for _, names := range [...][]string{value.ACL.GetAllow(), value.ACL.GetDeny()} {
 		for _, name := range names {
 			hash = xxh3.HashStringSeed(name, hash)
@@ -53,38 +63,44 @@ func hashValue(value *Value) uint64 {
 	return hash
 }
 
-// hasDiscarded reports whether a repair has discarded this very value.
-func (r *Register) hasDiscarded(value *Value) bool {
-	return slices.ContainsFunc(r.Repair.GetFences(), (&pb.Fence{Version: value.Version, ValueHash: hashValue(value)}).EqualVT)
+// hasDiscarded reports whether a repair has discarded this very write.
+func (r *Register) hasDiscarded(version int64, valueHash uint64) bool {
+	return slices.ContainsFunc(r.Repair.GetFences(), func(fence *pb.Fence) bool {
+		// A removal supersedes any other value of its version, so it may have overwritten this one. The present value revokes nothing.
+		return fence.Version == version && (fence.ValueHash == valueHash || fence.ValueHash == 0 && valueHash == hashValue(&r.Value))
+	})
 }
 
-// recordRefusal closes the register after its fence has refused a possible revocation. A repetition of a discarded write does
-// not close it, or a delayed attempt of the mistake would undo the repair.
-func (r *Register) recordRefusal(refused *write) {
-	if !r.hasDiscarded(&refused.Value) && refused.Version > r.Repair.RefusedVersion {
-		r.copyRepair(refused.timestamp).RefusedVersion = refused.Version
-	}
-}
-
-// beginRepair starts the next epoch. stuck is the value to discard, unless operation.StuckVersion is 0.
+// beginRepair starts the next epoch. It discards stuck if that has operation.StuckVersion, and otherwise only changes the range of that fence.
 func (r *Register) beginRepair(operation *pb.Operation, stuck Value, timestamp uint64) pb.Outcome {
-	discardsValue := operation.StuckVersion != 0
+	version, minVersion := operation.StuckVersion, operation.MinStuckVersion
+	if minVersion == version {
+		minVersion = 0
+	}
+	fence := findFence(r.Repair.GetFences(), version)
 	switch epoch := r.Repair.GetEpoch(); {
-	case operation.Epoch+1 == epoch && r.Repair.GetIsRepairing() && (!discardsValue || r.findFence(operation.StuckVersion) != nil):
+	case operation.Epoch+1 == epoch && r.Repair.GetIsRepairing() && (version == 0 || fence != nil && fence.MinVersion == minVersion):
 		return duplicate
 	case operation.Epoch != epoch:
 		return epochConflict
-	case discardsValue && operation.StuckVersion != stuck.Version:
+	case version != 0 && version != stuck.Version && (fence == nil || fence.MinVersion == minVersion):
 		return versionConflict
 	}
 	repair := r.copyRepair(timestamp)
 	// The completing write is read from the source after this point, so it includes a refused revocation.
 	repair.Epoch, repair.Token, repair.IsRepairing, repair.RefusedVersion = repair.Epoch+1, timestamp, true, 0
-	if discardsValue {
-		kept := repair.Fences[max(0, len(repair.Fences)+1-maxFenceCount):]
-		r.Value, repair.Fences = Value{}, append(kept, &pb.Fence{Version: stuck.Version, ValueHash: hashValue(&stuck)})
+	switch version {
+	case 0:
+	case stuck.Version:
+		r.Value, repair.Fences = Value{}, appendFence(repair.Fences, &pb.Fence{Version: version, MinVersion: minVersion, ValueHash: hashValue(&stuck)})
+	default:
+		findFence(repair.Fences, version).MinVersion = minVersion
 	}
 	return applied
+}
+
+func appendFence(fences []*pb.Fence, added *pb.Fence) []*pb.Fence {
+	return append(fences[max(0, len(fences)+1-maxFenceCount):], added)
 }
 
 // beginContentRepair also covers the attribute update and the bounds, since they hold versions of the content.
@@ -103,8 +119,8 @@ func (s *State) beginContentRepair(operation *pb.Operation, timestamp uint64) pb
 	}
 	// The completing write is at least as new as every correct version that is awaited now.
 	s.Bounds.AwaitedVersion, s.Bounds.AwaitedAttributesVersion = 0, 0
-	if version != 0 {
-		if s.Attributes = (Register{}); s.Bounds.ExactTextVersion == version {
+	if version != 0 && version == stuck.Version {
+		if s.Attributes = (Register{}); cmp.Or(operation.MinStuckVersion, version) <= s.Bounds.ExactTextVersion && s.Bounds.ExactTextVersion <= version {
 			s.Bounds.ExactTextVersion = 1
 		}
 	}

@@ -89,7 +89,11 @@ func (m *repairModel) visitSuccessors(state repairState, visit func(string, repa
 		visit("mistake", m.sendWrite(state, mistaken, 0))
 	}
 	if next := state; version > maxSourceVersion && epoch < maxEpoch {
-		next.registers, _ = mergeOperation(state.registers, m.NewBegin(epoch, version), epoch+1)
+		begin := m.NewBegin(epoch, version)
+		if m.variant != "fence without a range" {
+			begin.MinStuckVersion = maxSourceVersion + 1
+		}
+		next.registers, _ = mergeOperation(state.registers, begin, epoch+1)
 		if next.discardedVersions |= 1 << version; m.variant == "no fence" {
 			m.getRegister(&next).Repair.Fences = nil
 		}
@@ -106,14 +110,14 @@ func (m *repairModel) visitSuccessors(state repairState, visit func(string, repa
 
 func (m *repairModel) findViolation(state repairState) string {
 	switch r := m.getRegister(&state); {
-	case r.Repair.GetRefusedVersion() != 0:
-		return "a repeated mistake has closed the register"
+	case state.discardedVersions>>r.Repair.GetRefusedVersion()&1 != 0:
+		return "the repetition of a discarded write has closed the register"
 	case r.IsClosed() && (m.variant != "visible during the repair" || r.Version == 0):
 		return ""
 	case r.Version < state.acknowledgedVersion:
 		return fmt.Sprintf("version %d is visible after %d was acknowledged", r.Version, state.acknowledgedVersion)
-	case state.discardedVersions>>r.Version&1 != 0:
-		return fmt.Sprintf("the discarded version %d is visible", r.Version)
+	case r.Version > maxSourceVersion && state.discardedVersions>>r.Version != 0:
+		return fmt.Sprintf("the mistake %d is visible after the repair of that or a higher one", r.Version)
 	default:
 		return ""
 	}
@@ -121,7 +125,7 @@ func (m *repairModel) findViolation(state repairState) string {
 
 func TestRepairsAreSafeAndNoWeakerVariantIs(t *testing.T) {
 	for kind := range 3 {
-		for _, variant := range []string{"", "source is read before begin", "visible during the repair", "completion overwrites", "completion ignores the epoch", "no fence"} {
+		for _, variant := range []string{"", "source is read before begin", "visible during the repair", "completion overwrites", "completion ignores the epoch", "no fence", "fence without a range"} {
 			m := &repairModel{Register: storetest.Register{Kind: kind}, variant: variant}
 			for version := range m.writes {
 				m.writes[version] = m.NewWrite(int64(version))

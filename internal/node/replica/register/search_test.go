@@ -16,6 +16,7 @@ const (
 	versionConflict = pb.Outcome_OUTCOME_VERSION_CONFLICT
 	epochConflict   = pb.Outcome_OUTCOME_EPOCH_CONFLICT
 	fenced          = pb.Outcome_OUTCOME_FENCED
+	omitted         = pb.Outcome_OUTCOME_OMITTED
 )
 
 func mergeOperation(state register.State, operation *pb.Operation, timestamp uint64) (register.State, *pb.WriteResult) {

@@ -173,7 +173,8 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 		operation := operations[operationCount]
 		isPut, incomingBytes := operation.Kind == pb.OperationKind_OPERATION_KIND_PUT, int64(operation.Acl.SizeVT())
 		setsLiveness := isPut || operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE
-		mayHide := operation.Kind == pb.OperationKind_OPERATION_KIND_AWAIT_TEXT || operation.AwaitedVersion != 0 || operation.AwaitedAttributesVersion != 0
+		mayHide := operation.Kind == pb.OperationKind_OPERATION_KIND_AWAIT_TEXT || operation.AwaitedVersion != 0 || operation.AwaitedAttributesVersion != 0 ||
+			len(operation.RefusedEdits) > 0 || operation.IsInvalid
 		if !setsLiveness && !mayHide && incomingBytes <= maxEmbeddedACLBytes {
 			continue
 		}

@@ -48,7 +48,7 @@ func (b *Batch) applyToMembership(operation *pb.Operation, timestamp keyspace.Ti
 	if err != nil {
 		return nil, err
 	}
-	current := register.Register{Value: register.Value{Version: previous.Version, IsPresent: previous.Version != 0 && !previous.Removed}, Repair: previous.Repair, Timestamp: previous.Timestamp}
+	current := register.Register{Value: register.Value{Version: previous.Version, IsPresent: previous.Version != 0 && !previous.Removed}, Repair: previous.GetRepairState(), Timestamp: previous.Timestamp}
 	state, result, err := register.Merge(register.State{Membership: current}, operation, uint64(timestamp))
 	if merged := &state.Membership; merged.Timestamp != previous.Timestamp {
 		err = b.storeMembership(previous, &pb.StoredMembership{Version: merged.Version, Timestamp: merged.Timestamp, Removed: !merged.IsPresent, Repair: merged.Repair})

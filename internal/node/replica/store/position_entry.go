@@ -59,12 +59,12 @@ func (r Reader) buildState(registerKey []byte, timestamp uint64, admit func(byte
 	}
 	state := &pb.RegisterState{}
 	if m := entry.membership; m.StoredMembership != nil {
-		state.Membership = &pb.MembershipState{Version: m.Version, IsMember: !m.Removed, Repair: m.Repair}
+		state.Membership = &pb.MembershipState{Version: m.Version, IsMember: !m.Removed, Repair: m.GetRepairState()}
 		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, Org: m.Org, Id: m.Group, Principal: m.Principal, State: state}, nil
 	}
 	document, update, byteCount := entry.document, entry.document.getRegisters().Attributes, 0
 	if document.ContentTimestamp == timestamp {
-		state.Content = &pb.ContentState{Version: document.Version, Repair: document.ContentRepair}
+		state.Content = &pb.ContentState{Version: document.Version, Repair: document.GetContentRepairState()}
 		byteCount += int(document.TextBytes) + len(document.Attributes)
 	}
 	// A repair of the content removes the attribute update, and with it that register's position.
@@ -73,7 +73,7 @@ func (r Reader) buildState(registerKey []byte, timestamp uint64, admit func(byte
 		byteCount += len(update.Attributes)
 	}
 	if document.AclTimestamp == timestamp {
-		state.Acl = &pb.ACLState{Repair: document.AclRepair}
+		state.Acl = &pb.ACLState{Repair: document.GetACLRepairState()}
 		byteCount += document.GetACLBytes()
 	}
 	if document.BoundsTimestamp == timestamp {
@@ -90,7 +90,7 @@ func (r Reader) buildState(registerKey []byte, timestamp uint64, admit func(byte
 	return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, Org: document.Org, Id: document.ID, State: state}, err
 }
 
-// buildChange is buildState for the feed. A closed register is a reset, whose version is the epoch.
+// buildChange is buildState for the feed. A closed register is a reset, whose version is the epoch, or 1 at epoch 0.
 func (r Reader) buildChange(registerKey []byte, timestamp uint64, admit func(byteCount int) error) (*pb.Operation, error) {
 	switch entry, err := r.readPositionEntry(registerKey, timestamp); {
 	case err != nil || entry.erasure != nil:
@@ -110,7 +110,7 @@ func (m Membership) buildChange() *pb.Operation {
 		Principal: strings.Clone(m.Principal), Version: m.Version, Epoch: m.Repair.GetEpoch(),
 	}
 	if m.IsClosed() {
-		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_RESET_MEMBER, int64(change.Epoch)
+		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_RESET_MEMBER, max(int64(change.Epoch), 1)
 	} else if m.Removed {
 		change.Kind = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
 	}
@@ -133,7 +133,7 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 	isACL := document.AclTimestamp == timestamp || awaited.ExactTextVersion != 0 && document.Acl.GetVersion() != 0
 	switch {
 	case isContent && document.IsContentClosed():
-		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_RESET_CONTENT, int64(change.Epoch)
+		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_RESET_CONTENT, max(int64(change.Epoch), 1)
 		// The ACL of a put shares this position, and so has no change of its own.
 		if document.AclTimestamp == timestamp {
 			if change.Acl, change.AclEpoch = (&pb.ACL{}), document.AclRepair.GetEpoch(); !withholdsACL {

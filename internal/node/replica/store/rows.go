@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/register"
@@ -57,11 +60,21 @@ func (d Document) GetVisibleAttributes() []byte {
 	return d.Attributes
 }
 
+// GetContentRepairState includes the repairs of records before version 4.
+func (d Document) GetContentRepairState() *pb.RepairState {
+	return cmp.Or(d.ContentRepair, document.ConvertLegacyRepair(d.ContentHistory.GetRepair(), d.Version))
+}
+
+// GetACLRepairState is GetContentRepairState for the ACL.
+func (d Document) GetACLRepairState() *pb.RepairState {
+	return cmp.Or(d.AclRepair, document.ConvertLegacyRepair(d.AclHistory.GetRepair(), d.Acl.GetVersion()))
+}
+
 func (d Document) getRegisters() register.State {
 	content := register.Value{Version: d.Version, IsPresent: d.IsLive(), TextBytes: d.TextBytes, TextDigest: d.TextDigest, Attributes: d.Attributes}
 	state := register.State{
-		Content: register.Register{Value: content, Repair: d.ContentRepair, Timestamp: d.ContentTimestamp},
-		ACL:     register.Register{Value: register.NewACLValue(d.Acl), Repair: d.AclRepair, Timestamp: d.AclTimestamp},
+		Content: register.Register{Value: content, Repair: d.GetContentRepairState(), Timestamp: d.ContentTimestamp},
+		ACL:     register.Register{Value: register.NewACLValue(d.Acl), Repair: d.GetACLRepairState(), Timestamp: d.AclTimestamp},
 		Bounds:  register.DecodeBounds(d.Bounds), BoundsTimestamp: d.BoundsTimestamp,
 	}
 	if update := d.AttributeUpdate; d.hasAttributeUpdate() {
@@ -120,6 +133,11 @@ type Membership struct {
 
 // IsClosed reports whether the membership awaits a repair. Whatever its value, it then satisfies every deny and no allow.
 func (m Membership) IsClosed() bool { return register.IsClosed(m.Repair) }
+
+// GetRepairState includes the repairs of records before version 4.
+func (m Membership) GetRepairState() *pb.RepairState {
+	return cmp.Or(m.Repair, document.ConvertLegacyRepair(m.History.GetRepair(), m.Version))
+}
 
 // IsMember reports whether the membership satisfies an allow.
 func (m Membership) IsMember() bool { return !m.Removed && !m.IsClosed() }

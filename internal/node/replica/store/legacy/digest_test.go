@@ -178,3 +178,18 @@ func TestRecordsWithSeveralOperationsKeepTheirRows(t *testing.T) {
 	digest.Write(rows.Bytes())
 	require.Equal(t, "clock=62572 digest=ae9e0c8fde7ea82084a10bed9a6ef49e", fmt.Sprintf("clock=%d digest=%.16x", writer.State.Clock, digest.Sum(nil)))
 }
+
+func TestRepairOfAnOldRecordFencesItsMistake(t *testing.T) {
+	for kind := range 3 {
+		writer, target := storetest.OpenWriter(t, vfs.NewMem()), storetest.Register{Kind: kind, Org: "org", ID: "d"}
+		repair := target.NewWrite(7)
+		repair.Version, repair.StuckVersion = 7, hugeVersion+1
+		writer.RecordVersion = 3
+		writer.ApplyOperation(target.NewWrite(repair.StuckVersion))
+		writer.ApplyOperation(repair)
+		writer.RecordVersion = store.RecordFormatVersion
+		correct, _ := writer.ApplyOperation(target.NewWrite(8))
+		mistake, _ := writer.ApplyOperation(target.NewWrite(repair.StuckVersion))
+		require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_APPLIED, pb.Outcome_OUTCOME_FENCED}, []pb.Outcome{correct.Outcome, mistake.Outcome}, "kind %d", kind)
+	}
+}

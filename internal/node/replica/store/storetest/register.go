@@ -82,11 +82,15 @@ func (r Register) DrawOperation(random *rand.Rand, repair *pb.RepairState) *pb.O
 	operation := r.NewWrite(drawVersion())
 	switch choice := random.IntN(10); {
 	case choice < 2:
-		return r.NewBegin(repair.GetEpoch(), (7+random.Int64N(4))%10)
+		begin := r.NewBegin(repair.GetEpoch(), (7+random.Int64N(4))%10)
+		begin.MinStuckVersion = min(begin.StuckVersion, 6+random.Int64N(4))
+		return begin
 	case choice < 5:
 		operation.RepairToken = repair.GetToken() + random.Uint64N(8)/7
 	case choice == 5:
 		operation.Epoch = repair.GetEpoch()
+	case choice == 8 && operation.Content == nil:
+		operation.IsInvalid = true
 	case choice == 6 && r.Kind == ContentKind:
 		return NewAttributeUpdate(r.Org, r.ID, drawVersion())
 	case choice == 7 && r.Kind == ContentKind:

@@ -1,0 +1,48 @@
+package document
+
+import (
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/zeebo/xxh3"
+
+	"github.com/genswitch/genswitch/internal/base/attribute"
+)
+
+// These values of pb.RefusedEdit.ContentHash are no result of HashContent.
+const (
+	// UnreadContentHash stands for content that the router had no memory to read.
+	UnreadContentHash = iota
+	// InvalidContentHash stands for content that equals no stored one.
+	InvalidContentHash
+)
+
+// HashContent identifies the content of a put, or that of an attribute update if textDigest is empty. Fences and backups store the result.
+func HashContent(textDigest, attributes []byte) uint64 {
+	return max(xxh3.HashSeed(attributes, xxh3.Hash(textDigest)), InvalidContentHash+1)
+}
+
+// HashEditJSON is HashContent for the bulk line of an edit, or the body of a put. It ignores the other members, even invalid ones.
+func HashEditJSON(text []byte) uint64 {
+	var edit struct {
+		Op         string         `json:"op"`
+		Title      string         `json:"title"`
+		Body       string         `json:"body"`
+		Attributes jsontext.Value `json:"attributes"`
+	}
+	// Like the router, this option replaces a lone surrogate by U+FFFD.
+	options := jsontext.AllowInvalidUTF8(true)
+	var attributes attribute.Encoded
+	err := json.Unmarshal(text, &edit, options)
+	if err == nil && len(edit.Attributes) > 0 && edit.Attributes.Kind() != 'n' {
+		if err = edit.Attributes.Format(options); err == nil {
+			err = json.Unmarshal(edit.Attributes, &attributes)
+		}
+	}
+	if err != nil {
+		return InvalidContentHash
+	}
+	if edit.Op == "set_attributes" {
+		return HashContent(nil, attributes)
+	}
+	return HashContent(DigestText([]byte(edit.Title), []byte(edit.Body)), attributes)
+}

@@ -1,0 +1,77 @@
+package register
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// A refused write must not leave the value that it was to replace in effect for the writes that follow it. So its
+// register gives no access until it has reached the write's replacing version.
+
+func getNextVersion(version int64) int64 { return min(version, math.MaxInt64-1) + 1 }
+
+// getReplacingVersion returns the lowest version with which a refused write can replace stored, to which the fences of r apply.
+// It returns 0 if the write is not newer than stored, or repeats a mistake that a repair has discarded.
+func (r *Register) getReplacingVersion(stored Value, version int64, valueHash uint64) int64 {
+	switch {
+	case version < stored.Version || r.hasDiscarded(version, valueHash):
+		return 0
+	case version > stored.Version || stored.IsPresent && valueHash == 0:
+		return version
+	case stored.IsPresent && valueHash != hashValue(&stored):
+		return getNextVersion(version)
+	default:
+		return 0
+	}
+}
+
+// closeUntilReplaced is for a refused write that may revoke access.
+func (r *Register) closeUntilReplaced(refused *write) {
+	version := r.getReplacingVersion(r.Value, cmp.Or(refused.Version, getNextVersion(r.Version)), hashValue(&refused.Value))
+	if version > r.Repair.GetRefusedVersion() {
+		r.copyRepair(refused.timestamp).RefusedVersion = version
+	}
+}
+
+// refuseInvalid applies an operation that IsInvalid, and returns its register.
+func (s *State) refuseInvalid(operation *pb.Operation, timestamp uint64) *Register {
+	target, value := &s.Content, Value{Version: operation.Version, IsPresent: operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER}
+	if operation.Principal != "" {
+		target = &s.Membership
+	} else if operation.Acl != nil {
+		target, value = &s.ACL, Value{Version: operation.Acl.Version, IsPresent: true, ACL: operation.Acl}
+	}
+	target.closeUntilReplaced(&write{Value: value, timestamp: timestamp})
+	return target
+}
+
+// getAwaitedVersions returns what a grant must await after edits. isDecided is false if that depends on unread content.
+func (s *State) getAwaitedVersions(edits ...*pb.RefusedEdit) (awaited Bounds, isDecided bool) {
+	for _, edit := range edits {
+		stored, bound := s.Content.Value, &awaited.AwaitedVersion
+		if edit.IsAttributeUpdate {
+			stored, bound = s.getVisibleAttributes(), &awaited.AwaitedAttributesVersion
+		}
+		version := s.Content.getReplacingVersion(stored, edit.Version, max(edit.ContentHash, document.InvalidContentHash))
+		mayBeRepeated := version > edit.Version || version != 0 && findFence(s.Content.Repair.GetFences(), edit.Version) != nil
+		if mayBeRepeated && edit.ContentHash == document.UnreadContentHash {
+			return Bounds{}, false
+		}
+		*bound = max(*bound, version)
+	}
+	return awaited, true
+}
+
+// getRefusedVersions returns what a grant must await after a conflict or a fence has refused operation, whose content is incoming.
+func (s *State) getRefusedVersions(operation *pb.Operation, incoming *Value) (refused Bounds) {
+	if document.IsEdit(operation) {
+		isUpdate := operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES
+		refused, _ = s.getAwaitedVersions(&pb.RefusedEdit{Version: incoming.Version, IsAttributeUpdate: isUpdate, ContentHash: hashValue(incoming)})
+	} else if operation.Kind == pb.OperationKind_OPERATION_KIND_AWAIT_TEXT {
+		refused = Bounds{AwaitedVersion: operation.Version, AwaitedAttributesVersion: operation.AwaitedAttributesVersion}
+	}
+	return refused
+}

@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
+)
+
+// formatOrgLines returns bulk lines of the organization, each with one of fieldLists.
+func (o *organization) formatOrgLines(fieldLists ...string) string {
+	var lines strings.Builder
+	for _, fields := range fieldLists {
+		fmt.Fprintf(&lines, `{"org":%q,%s}`+"\n", o.name, fields)
+	}
+	return lines.String()
+}
+
+func (o *organization) writeOrgLines(fieldLists ...string) (statuses []int) {
+	o.t.Helper()
+	response, err := o.api.WriteBulkLines(o.ctx, []byte(o.formatOrgLines(fieldLists...)))
+	require.NoError(o.t, err)
+	for _, item := range response.Items {
+		statuses = append(statuses, item.Status)
+	}
+	return statuses
+}
+
+const (
+	secretFields      = `"op":"put","id":"t-1","version":1,"body":"secret","acl":{"version":1,"allow":["group:agents"]}`
+	addEveFields      = `"op":"add_member","group":"agents","principal":"user:eve","version":1`
+	allowEveFields    = `"op":"set_acl","id":"t-1","version":3,"allow":["user:eve"]`
+	allowLegalFields  = `"op":"set_acl","id":"t-1","version":3,"allow":["group:legal"]`
+	legalMemberFields = `"op":"add_member","group":"legal","principal":"user:eve","version":`
+	redactionFields   = `"op":"put","id":"t-1","body":"redacted","version":`
+)
+
+// refusedLineCases each have a line that fails, a grant that would let eve read t-1 without that line, and a line that does let her.
+var refusedLineCases = map[string]struct{ refused, grant, correction string }{
+	"invalid-acl":            {`"op":"set_acl","id":"t-1","version":2,"allow":["legal"]`, addEveFields, allowLegalFields},
+	"acl-without-version":    {`"op":"set_acl","id":"t-1","allow":[]`, addEveFields, allowLegalFields},
+	"conflicting-acl":        {`"op":"set_acl","id":"t-1","version":1`, addEveFields, allowLegalFields},
+	"conflicting-acl-of-put": {`"op":"put","id":"t-1","version":1,"body":"secret","acl":{"version":1}`, addEveFields, allowLegalFields},
+	"invalid-acl-of-put":     {`"op":"put","id":"t-1","version":1,"body":"secret","acl":{"version":2,"allow":"x"}`, addEveFields, allowLegalFields},
+	"invalid-delete":         {`"op":"delete","id":"t-1","version":2,"reason":"spam"`, allowEveFields, redactionFields + "3"},
+	"invalid-removal":        {`"op":"remove_member","group":"legal","principal":"user:eve","version":2,"id":"x"`, allowLegalFields, legalMemberFields + "3"},
+	"reuse-before-acl":       {redactionFields + `1,"unknown":true`, allowEveFields, redactionFields + "2"},
+	"reuse-before-member":    {redactionFields + `1,"title":7`, addEveFields, redactionFields + "2"},
+}
+
+func TestNoGrantPassesAnInvalidOrConflictingLine(t *testing.T) {
+	testcluster.RunInParallel(t)
+	f := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t))
+	for name, test := range refusedLineCases {
+		org := f.newOrganization(name)
+		require.Equal(t, []int{http.StatusOK, http.StatusOK}, org.writeOrgLines(secretFields, legalMemberFields+"1"))
+		statuses := org.writeOrgLines(test.refused, test.grant)
+		require.Contains(t, [][]int{{http.StatusBadRequest, http.StatusOK}, {http.StatusConflict, http.StatusOK}}, statuses, name)
+		t.Log(name)
+		org.requireReaders("t-1")
+		require.Equal(t, []int{http.StatusOK}, org.writeOrgLines(test.correction))
+		org.requireReaders("t-1", "eve")
+	}
+}
+
+func TestNoRepeatedMistakeUndoesARepair(t *testing.T) {
+	testcluster.RunInParallel(t)
+	org := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t)).newOrganization("acme")
+	runRepair := func(minVersion, line string, names ...string) {
+		arguments := []string{org.name, "--stuck-version", "4000", "--min-stuck-version", minVersion}
+		org.runRepair(0, append(append(arguments, names...), "--", "/bin/sh", "-c", `echo "$0"`, line)...)
+	}
+	const mistakenMember = `"group":"agents","principal":"user:eve","version":4000,"op":`
+	org.writeOrgLines(secretFields, mistakenMember+`"add_member"`, mistakenMember+`"remove_member"`)
+	runRepair("4000", `{"op":"add_member","version":8}`, "--group", "agents", "--principal", "user:eve")
+	require.Equal(t, []int{http.StatusConflict}, org.writeOrgLines(mistakenMember+`"add_member"`))
+	org.requireReaders("t-1", "eve")
+
+	org.writeOrgLines(redactionFields+"1010", redactionFields+"4000")
+	runRepair("9", `{"op":"put","version":8}`, "--document", "t-1")
+	require.Equal(t, []int{http.StatusConflict}, org.writeOrgLines(redactionFields+"9"), "the first range is too wide")
+	runRepair("1000", `{"op":"put","version":8}`, "--document", "t-1")
+	require.Equal(t, []int{http.StatusOK, http.StatusConflict}, org.writeOrgLines(`"op":"delete","id":"t-1","version":9`, redactionFields+"1010"))
+	org.requireReaders("t-1")
+}
+
+func TestRestoreFencesTheRepairOfAnEarlierRelease(t *testing.T) {
+	const backups = `{"genswitch_backup":1}
+{"op":"put","org":"acme","id":"t-1","version":1767225600000,"title":"","body":"ticket","attributes":{},"position":"18f9109adb62d97400000001"}
+{"genswitch_backup_end":1,"xxh3":"46ab896125e8be84","position":"18f9109adb62d974ffffffff"}
+{"genswitch_backup":1,"after":"18f9109adb62d974ffffffff"}
+{"op":"reset_content","org":"acme","id":"t-1","version":1,"position":"18f9109adde4b28900000001"}
+{"op":"delete","org":"acme","id":"t-1","version":9,"position":"18f9109ade20faac00000001"}
+{"genswitch_backup_end":2,"xxh3":"25c44fbd927caf5f","position":"18f9109ade20faacffffffff"}
+`
+	testcluster.RunInParallel(t)
+	org := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t)).newOrganization("acme")
+	org.runClientCommand(0, backups, "restore", "-", "--activate")
+	require.Equal(t, []int{http.StatusConflict}, org.writeOrgLines(`"op":"put","id":"t-1","version":1767225600000,"body":"ticket"`))
+	_, err := org.api.GetDocument(org.ctx, org.name, "t-1")
+	require.True(t, client.HasCode(err, client.CodeNotFound), "%v", err)
+}

@@ -1,0 +1,34 @@
+# What may follow a line that was refused?
+
+## The problem
+
+A grant awaited an edit that got 429 or 409. Three gaps remained, each shown on real processes or by a test:
+
+- An ACL that got 400 or 409 stopped nothing, so a later new member read the document that it was to take from the group.
+- An edit that got 400 or 429 was judged by its version alone. A redaction that reused the stored version counted as written, and a grant exposed the old text.
+- For the same reason, a repeated mistake that got 429 made its document await the mistaken version.
+
+## The rule
+
+A refused write has a *replacing version*: its own if that is newer than the stored one, the next one if it reuses the stored version with another value, and none if it is outdated,
+a duplicate or a discarded mistake. If a later line relies on the write, its register gives no access until it has that version. One function, `getReplacingVersion`, decides
+this for fences, conflicts, invalid lines and overload. An edit that never reaches the log sends a hash of its content instead.
+
+The options were compared by reasoning.
+
+| Question | Rejected | Why |
+| --- | --- | --- |
+| A refused permission change | Fail the later membership lines | One typing error withholds every later revocation. |
+| | Await a higher version of the text | A corrected ACL would not show the document again. |
+| | Always close its register | A file with one systematic error would hide every document, though nothing follows. |
+| An edit with the stored version | Hide the document until the edit is sent again, without a hash | It does not commute with the retry. A paused router that resumes afterwards hides a correct source's document until its next edit. |
+| Content that the router has refused | Hash it in constant memory | The stored digest starts with the title, which JSON may put after the body. |
+| | Buffer each line in its admission class | A flood of large puts would refuse revocations again. Long lines share 64 MiB instead. Without it, a line that repeats a version costs its dependents a retry. |
+
+## What the tests found
+
+`TestNoLinePassesAnInvalidOrConflictingOne` corrupts random lines of 3,000 histories, under overload, splits and lost replies.
+
+- **A wrong guess.** I first closed nothing if the refused ACL equalled the stored one. An earlier line's ACL was then applied by a retry, and exposed a later text.
+- **Retries need every failed line,** also the invalid ones, since a router orders only one request.
+- The fuzz test of the hash found that a lone surrogate in an attribute made valid content count as invalid, which would have hidden a document after a mere repetition.
