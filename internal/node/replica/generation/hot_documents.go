@@ -104,7 +104,7 @@ func (r *round) runHotTask(planned task) error {
 
 // planHotTask returns a task for the first of ordinals, and the others.
 func (o *orgIndex) planHotTask(view *catalog.View, ordinals []catalog.Ordinal) (planned task, remainder []catalog.Ordinal) {
-	planned.isHot = true
+	planned.isAwaited = true
 	for i, ordinal := range ordinals {
 		if ordinal >= view.GetOrdinalCount() {
 			continue

@@ -52,13 +52,13 @@ type task struct {
 	failureCount int
 	// timeoutCount is the number of those failures that were timeouts.
 	timeoutCount int
-	// isHot means that a query waits for the task, so it cannot queue for a worker.
-	isHot bool
+	// isAwaited means that a query may wait for the task, so it cannot queue for a worker.
+	isAwaited bool
 }
 
 // isSmall means that the task may run in this process.
 func (t task) isSmall() bool {
-	return t.bytes <= maxInlineRoundBytes && (t.isHot || !t.isBulk()) && t.failureCount == 0
+	return t.bytes <= maxInlineRoundBytes && (t.isAwaited || !t.isBulk()) && t.failureCount == 0
 }
 
 func (o *orgIndex) startRound() {

@@ -13,7 +13,7 @@ const (
 	maxBatchBytes     = 128 << 10
 	maxBatchAge       = 10 * time.Second
 	// batchBytesPerCore bounds all batches of a node, which the gate waits for.
-	batchBytesPerCore = 2 << 20
+	batchBytesPerCore = 8 << 20
 	// editOverheadBytes is the cost of an edit beyond its text.
 	editOverheadBytes = 1 << 10
 )
@@ -93,6 +93,7 @@ func (o *orgIndex) startBatchedRound() {
 // runBatchedTasks does not copy a batch from the leader, because replicas end their batches at different records.
 func (r *round) runBatchedTasks(tasks []task) {
 	if len(tasks) == 1 && tasks[0].textCount < alwaysBulkDocuments && tasks[0].bytes <= maxInlineRoundBytes {
+		tasks[0].isAwaited = true
 		r.runTask(tasks[0], r.view)
 	} else if !r.startCopy(tasks) {
 		r.runTasks(tasks)

@@ -3,6 +3,7 @@ package generation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,4 +111,18 @@ func TestEmptyOrganizationAnswersWithoutARound(t *testing.T) {
 	if view.Release(); err != nil || view.IsStale {
 		t.Errorf("IsStale=%t, error=%v, expected a fresh view", view.IsStale, err)
 	}
+}
+
+func TestQueryIndexesAFullBatchWithoutAWorker(t *testing.T) {
+	f := newFixture(t)
+	f.stopMaintenance()
+	f.buildSmallGeneration()
+	f.indexer.stopIdleWorkers(0)
+	body := strings.Repeat("x ", minBulkTaskBytes/minBulkTaskDocuments/2)
+	for i := range minBulkTaskDocuments {
+		_, updates := f.writer.ApplyOperation(storetest.NewPut(org, fmt.Sprint(i), 2, body, nil))
+		f.generation.NotifyEdit(f.catalog.ApplyUpdate(updates[0]), updates[0].Timestamp, len(body))
+	}
+	f.pinFreshView()
+	require.Empty(t, f.indexer.workers.items)
 }
