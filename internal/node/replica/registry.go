@@ -115,6 +115,21 @@ func (s *registry) mayMissErasure(operation *pb.Operation) bool {
 	})
 }
 
+// setTextHints passes the new locations of texts, which are in key order, to their catalogs.
+func (s *registry) setTextHints(texts []store.HintedText) {
+	span := keyspace.Range{First: texts[0].Key.Key, Last: texts[len(texts)-1].Key.Key}
+	for _, r := range s.getReplicas() {
+		if current := r.state.Load(); current != nil && current.keys.Overlaps(span) {
+			setHint := current.catalog.NewTextHintSetter()
+			for _, text := range texts {
+				if current.keys.Contains(text.Key.Key) {
+					setHint(text)
+				}
+			}
+		}
+	}
+}
+
 // addReplica requires rangeMutex.
 func (s *registry) addReplica(added *replica) {
 	added.ownedRange = added.stored.Range

@@ -110,6 +110,7 @@ func Open(config Config) (*Service, error) {
 		limiter:  newRequestLimiter(config.Pressure), stop: make(chan struct{}),
 		readLimiter: query.NewLimiter(max(2, pressure.GetCoreCount()), config.Pressure.IsPaging),
 	}
+	documents.ObserveRelocations(s.setTextHints)
 	s.storeUsers.Go(s.runSweeper)
 	s.storeUsers.Go(s.runLagReports)
 	s.storeUsers.Go(s.runFeedSnapshotExpiry)

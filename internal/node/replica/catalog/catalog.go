@@ -48,7 +48,10 @@ func Load(reader store.Reader, partition *pb.StoredPartition) (*Catalog, error) 
 	if err := reader.ScanMemberships(keys, applyMembership); err != nil {
 		return nil, err
 	}
-	return c, c.loadDocuments(reader, keys)
+	if err := c.loadDocuments(reader, keys); err != nil {
+		return nil, err
+	}
+	return c, reader.ScanTextHints(keys, c.NewTextHintSetter())
 }
 
 // loadDocuments builds each index of ordinals once, at its final size. Growing it would read the documents at random.

@@ -31,7 +31,8 @@ type Org struct {
 	isLoading    bool
 	ordinals     hashIndex
 	freeOrdinals []Ordinal
-	// lastFoundOrdinal is the last result of FindDocument.
+	textHints    hintTable
+	// lastFoundOrdinal is the last result of findNextOrdinalLocked.
 	lastFoundOrdinal Ordinal
 	principals       principalNames
 	memberships      membershipTable
@@ -92,7 +93,13 @@ func (o *Org) FindDocument(documentHash uint64, textTimestamp keyspace.Timestamp
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	// Segments mostly list documents in the order of their ordinals, which saves the index's cache misses.
+	ordinal, found := o.findNextOrdinalLocked(textTimestamp)
+	entry := decodeEntry(o.documents.getSlot(uint32(ordinal)))
+	return ordinal, entry, found && entry.DocumentHash == documentHash
+}
+
+// findNextOrdinalLocked is findOrdinalLocked for a caller that mostly follows the order of ordinals, which saves the index's cache misses.
+func (o *Org) findNextOrdinalLocked(textTimestamp keyspace.Timestamp) (Ordinal, bool) {
 	ordinal, found := o.lastFoundOrdinal+1, textTimestamp != 0
 	if uint32(ordinal) >= o.documents.length || o.documents.getValue(uint32(ordinal)).getTextTimestamp() != textTimestamp {
 		ordinal, found = o.findOrdinalLocked(textTimestamp)
@@ -100,8 +107,7 @@ func (o *Org) FindDocument(documentHash uint64, textTimestamp keyspace.Timestamp
 	if found {
 		o.lastFoundOrdinal = ordinal
 	}
-	entry := decodeEntry(o.documents.getSlot(uint32(ordinal)))
-	return ordinal, entry, found && entry.DocumentHash == documentHash
+	return ordinal, found
 }
 
 func (o *Org) findOrdinalLocked(textTimestamp keyspace.Timestamp) (Ordinal, bool) {
@@ -178,6 +184,7 @@ func (o *Org) setDocument(update store.Update) (added Size, hasNewText bool) {
 	}
 	added = o.replaceDocumentLocked(ordinal, id, encoded)
 	if hasNewText = id.getTextTimestamp() != update.PreviousTextTimestamp; hasNewText {
+		o.textHints.setHint(ordinal, update.TextHint)
 		o.recordTextChangeLocked(ordinal, update.Timestamp)
 	}
 	return added, hasNewText

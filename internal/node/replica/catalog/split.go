@@ -59,6 +59,9 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 	if firstHash == 0 {
 		copied.documents, copied.freeOrdinals, copied.size = o.documents.clone(), slices.Clone(o.freeOrdinals), o.size
 		copied.ordinals = hashIndex{slices.Clone(o.ordinals.buckets), slices.Clone(o.ordinals.next)}
+		for _, page := range o.textHints {
+			copied.textHints = append(copied.textHints, slices.Clone(page))
+		}
 		copied.memberships = o.memberships.clone()
 		copied.closed, copied.awaiting = closedMemberships{o.closed.table.clone(), o.closed.count}, awaitingSet{ordinals: *o.awaiting.ordinals.Clone()}
 		copied.membershipBytes = o.membershipBytes
@@ -68,6 +71,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 	}
 	for ordinal := range o.documents.length {
 		if id, encoded := o.documents.getSlot(ordinal); id.documentHash.getValue() >= firstHash {
+			copied.textHints.setHint(Ordinal(copied.documents.length), o.textHints.getHint(Ordinal(ordinal)))
 			copied.setSlotLocked(Ordinal(copied.documents.length), id, encoded)
 			copied.size.Add(Size{DocumentCount: 1, TextBytes: int64(decodeEntry(id, encoded).TextBytes)})
 		}
@@ -114,7 +118,7 @@ func (o *Org) clearLocked(timestamp keyspace.Timestamp) (added Size) {
 	added = Size{DocumentCount: -o.size.DocumentCount, TextBytes: -o.size.TextBytes}
 	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, membershipTable{}, nil, hashIndex{}
 	o.principals, o.membershipBytes, o.groupCounts = principalNames{}, 0, nil
-	o.closed, o.awaiting = closedMemberships{}, awaitingSet{}
+	o.closed, o.awaiting, o.textHints = closedMemberships{}, awaitingSet{}, nil
 	o.groupFilter.Clear()
 	o.addPayloadBytesLocked(-o.payloadBytes)
 	o.size, o.grants, o.view, o.revision = Size{}, nil, nil, timestamp

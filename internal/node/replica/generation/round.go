@@ -305,7 +305,7 @@ func (o *orgIndex) readText(ordinal catalog.Ordinal, source *catalog.View, consu
 		return catalog.Entry{}, nil
 	}
 	for entry.TextTimestamp != 0 {
-		err := o.generation.indexer.Store.ReadText(source.GetTextKey(entry), func(id, text []byte) error {
+		err := o.org.ReadText(o.generation.indexer.Store, source.GetTextKey(entry), func(id, text []byte) error {
 			return consume(builder.Text{ID: string(id), KeyHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), Encoded: text})
 		})
 		if !errors.Is(err, store.ErrTextNotFound) {

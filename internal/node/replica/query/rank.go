@@ -73,7 +73,7 @@ func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
 	for i, hit := range answer.Hits {
 		references[i], hit.Reference = hit.Reference, nil
 	}
-	texts, err := w.readTexts(references)
+	texts, err := w.readTexts(v.Documents.GetOrg(w.request.Org), references)
 	for i, text := range texts {
 		answer.Hits[i].Text = text
 	}

@@ -51,7 +51,7 @@ func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTe
 		return answer, err
 	}
 	if err = w.acquireSlot(g); err == nil {
-		answer.Texts, err = w.readTexts(read.References)
+		answer.Texts, err = w.readTexts(documents, read.References)
 	}
 	for i := 0; i < len(read.References) && err == nil; i++ {
 		if reference := read.References[i]; reference.AttributesTimestamp != 0 {
@@ -75,14 +75,14 @@ func (w *worker) fillAttributes(text *pb.HitText, documents *catalog.Org, refere
 	return cmp.Or(err, w.yieldIfDue())
 }
 
-// readTexts requires a slot.
-func (w *worker) readTexts(references []*pb.TextReference) (_ []*pb.HitText, err error) {
+// readTexts requires a slot. documents may be nil.
+func (w *worker) readTexts(documents *catalog.Org, references []*pb.TextReference) (_ []*pb.HitText, err error) {
 	for i := 0; i < min(len(references), maxPrefetchedTexts) && w.config.IsPaging(); i++ {
-		w.config.Store.PrefetchHitText(getTextKey(w.request.Org, references[i]))
+		w.config.Store.PrefetchText(documents.FindTextHint(getTextKey(w.request.Org, references[i])))
 	}
-	texts := make([]*pb.HitText, len(references))
+	texts, values := make([]*pb.HitText, len(references)), make([]pb.HitText, len(references))
 	for i := 0; i < len(references) && err == nil; i++ {
-		texts[i], err = w.readText(references[i])
+		texts[i], err = &values[i], w.fillText(&values[i], documents, references[i])
 	}
 	return texts, err
 }
@@ -94,9 +94,8 @@ func getTextKey(org string, reference *pb.TextReference) store.TextKey {
 	}
 }
 
-func (w *worker) readText(reference *pb.TextReference) (*pb.HitText, error) {
-	text := &pb.HitText{}
-	err := w.config.Store.ReadHitText(getTextKey(w.request.Org, reference), func(_, encoded []byte) error {
+func (w *worker) fillText(text *pb.HitText, documents *catalog.Org, reference *pb.TextReference) error {
+	err := documents.ReadText(w.config.Store.Reader, getTextKey(w.request.Org, reference), func(_, encoded []byte) error {
 		title, compressedBody, err := document.DecodeTitle(encoded)
 		if err := cmp.Or(err, w.chargePage(len(title))); err != nil {
 			return err
@@ -114,11 +113,11 @@ func (w *worker) readText(reference *pb.TextReference) (*pb.HitText, error) {
 		return fillSnippet(text, w.query, search.Hit{ChunkStart: reference.GetMatchStart(), ChunkEnd: reference.GetMatchEnd()}, compressedBody, w.yieldIfDue)
 	})
 	if errors.Is(err, store.ErrTextNotFound) {
-		return nil, apierror.New(apierror.ReplicaNotReady, "%v", err)
+		return apierror.New(apierror.ReplicaNotReady, "%v", err)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	return text, w.yieldIfDue()
+	return w.yieldIfDue()
 }
 
 func fillSnippet(text *pb.HitText, query *search.Query, match search.Hit, compressedBody []byte, checkpoint func() error) error {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -154,11 +155,33 @@ const (
 	maxNameWorkBytes  = 2 << 20
 )
 
+func (s *Store) mayUseDetachedACL(operation *pb.Operation) bool {
+	_, hasDetachedACL := s.detachedACLOrgs.Load(keyspace.HashName(operation.Org))
+	return hasDetachedACL || operation.Acl.SizeVT() > maxEmbeddedACLBytes
+}
+
+// loadDetachedACLOrgs reads one key of each organization.
+func (s *Store) loadDetachedACLOrgs() error {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{tableACLs}, UpperBound: []byte{tableACLs + 1}})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; {
+		orgHash := decodeKeyPrefix(iterator.Key()).OrgHash
+		s.detachedACLOrgs.Store(orgHash, nil)
+		isValid = orgHash < math.MaxUint64 && iterator.SeekGE(appendKeyPrefix(nil, tableACLs, keyspace.Key{OrgHash: orgHash + 1}))
+	}
+	return iterator.Close()
+}
+
 // MeasureACLWork estimates, in bytes of text, the work on detached lists that the first operationCount of operations
 // cause by reviving, deleting or hiding documents. It ends with the operation that reaches maxBytes.
 func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (operationCount int, byteCount int64, err error) {
 	// A record that has left these is in the iterator.
 	pendingRecords := s.PendingACLs.listRecords()
+	if len(pendingRecords) == 0 && !slices.ContainsFunc(operations, s.mayUseDetachedACL) {
+		return len(operations), 0, nil
+	}
 	iterator, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return 0, 0, err
@@ -217,7 +240,7 @@ func (s *Store) detachACLs(keys keyspace.Range) error {
 		}
 		batch := s.db.NewBatch()
 		if err = errors.Join(batch.Set(encodeACLKey(key, string(stored.Acl.ListsDigest)), detached.lists, nil), setMessage(batch, key, stored)); err == nil {
-			err = batch.Commit(pebble.NoSync)
+			err = s.commitBatch(batch)
 		}
 		return errors.Join(err, batch.Close())
 	})

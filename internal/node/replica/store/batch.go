@@ -51,6 +51,10 @@ type Update struct {
 	Timestamp             keyspace.Timestamp
 	// KeepsACL means that Document was live with the same lists, which it may omit, and that IsHidden has not changed.
 	KeepsACL bool
+	// TextHint locates the text of Document, if that is new. Commit sets it.
+	TextHint TextHint
+	// textCount is the number of texts that the batch had added at the time of the update.
+	textCount int
 	// isReset means that a repair has changed Membership, or that it is closed.
 	isReset bool
 }
@@ -66,6 +70,7 @@ func (b *Batch) addUpdate(update Update) {
 	if count := len(b.Updates); count > 0 && (b.Updates[count-1].Membership.StoredMembership != nil || update.Membership.StoredMembership != nil) {
 		b.DependentTimestamp = max(b.DependentTimestamp, update.Timestamp)
 	}
+	update.textCount = len(b.texts.keys)
 	b.Updates = append(b.Updates, update)
 }
 
@@ -116,6 +121,11 @@ func (b *Batch) commitRows() error {
 	b.store.erasures.addErasures(b.erasures)
 	if err := b.store.commitWithTexts(b.batch, &b.texts); err != nil {
 		return err
+	}
+	for i := range b.Updates {
+		if index := b.Updates[i].textCount - 1; 0 <= index && index < len(b.texts.hints) {
+			b.Updates[i].TextHint = b.texts.hints[index]
+		}
 	}
 	b.store.garbage.addItems(b.garbage...)
 	return nil

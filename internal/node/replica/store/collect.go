@@ -308,10 +308,15 @@ func (s *Store) commitRelocation(pending *relocation) (err error) {
 		return err
 	}
 	defer finishAppend()
-	for i, key := range live.keys {
-		if err := setLocation(batch, key, live.records.GetLocation(appended, i)); err != nil {
+	relocated := make([]HintedText, len(live.keys))
+	for i, encodedKey := range live.keys {
+		location := live.records.GetLocation(appended, i)
+		key, err := decodeTextKey(encodedKey)
+		if err := cmp.Or(err, setLocation(batch, encodedKey, location)); err != nil {
 			return err
 		}
+		relocated[i] = HintedText{key, newTextHint(location)}
 	}
-	return batch.Commit(pebble.NoSync)
+	s.observeRelocations(relocated)
+	return s.commitBatch(batch)
 }

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
@@ -90,7 +88,7 @@ func (s *Store) SweepTexts(cutoff time.Time) error {
 			textBytes += int64(item.textBytes)
 			err = errors.Join(err, batch.Delete(item.key.encode(tableTexts), nil), batch.Delete(item.key.encode(tableGarbage), nil))
 		}
-		if err = errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		if err = errors.Join(err, s.commitBatch(batch), batch.Close()); err != nil {
 			return err
 		}
 		s.sweptBytes.Add(textBytes)

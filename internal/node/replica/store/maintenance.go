@@ -7,9 +7,6 @@ import (
 )
 
 const (
-	writebackInterval = 20 * time.Millisecond
-	// While nothing is appended, the interval doubles up to idleWritebackInterval.
-	idleWritebackInterval = 320 * time.Millisecond
 	// maxUnsyncedBytes of texts start a flush, which bounds the log that a restart replays.
 	maxUnsyncedBytes = 128 << 20
 
@@ -44,19 +41,16 @@ func (s *Store) LimitCachedTexts(maxBytes int64) { s.texts.LimitCachedBytes(maxB
 // runWriteback spreads the writing of texts over time. A sync of hundreds of megabytes at once would
 // delay the change log's syncs on the same disk.
 func (s *Store) runWriteback(ctx context.Context) {
-	for interval := writebackInterval; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(interval):
+		case <-s.texts.GetWritebackRequests():
 		}
 		unsyncedBytes, err := s.texts.StartWriteback()
 		if err != nil {
 			s.db.ReportFailure(err)
 			return
-		}
-		if interval = min(2*interval, idleWritebackInterval); unsyncedBytes > 0 {
-			interval = writebackInterval
 		}
 		if unsyncedBytes > maxUnsyncedBytes && s.isFlushRequested.CompareAndSwap(false, true) {
 			s.background.Go(func() {

@@ -38,7 +38,7 @@ func (s *Store) upgradeFormat() error {
 	defer s.garbage.sweepMutex.Unlock()
 	batch := s.db.NewBatch()
 	if err = errors.Join(s.requestScrub(batch), batch.Delete([]byte{tableUpgrade}, nil)); err == nil {
-		err = batch.Commit(pebble.NoSync)
+		err = s.commitBatch(batch)
 	}
 	return errors.Join(err, batch.Close())
 }

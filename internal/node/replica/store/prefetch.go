@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -61,9 +62,17 @@ func (b *Batch) takeDocument(org, id string) (document Document, key []byte, err
 	key = document.encodeKey()
 	if document.StoredDocument = b.prefetched[string(key)]; document.StoredDocument != nil {
 		delete(b.prefetched, string(key))
-	} else {
-		document.StoredDocument = &pb.StoredDocument{}
-		_, err = b.readMessage(key, document.StoredDocument)
+		return document, key, nil
 	}
+	document.StoredDocument = &pb.StoredDocument{}
+	// The cache lacks the batch's own writes.
+	if b.batch.Empty() {
+		if row := b.store.documentRows.getRow(key); row != nil {
+			return document, key, decodeMessage(row, inPlaceDocument{document.StoredDocument})
+		}
+	}
+	_, err = b.readValue(key, func(row []byte) error {
+		return decodeMessage(bytes.Clone(row), inPlaceDocument{document.StoredDocument})
+	})
 	return document, key, err
 }

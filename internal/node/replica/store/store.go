@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store/kv"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
@@ -59,11 +60,15 @@ type Store struct {
 	config    Config
 	texts     *textfile.Set
 	garbage   garbageQueue
-	locations locationCache
 	erasures  erasureSet
 	transfers transferState
-	// scrubRequestCount is guarded by garbage.sweepMutex.
-	scrubRequestCount uint64
+	// documentRows caches the table of documents. Only the writer of a partition may read its rows there.
+	documentRows *rowCache
+	// detachedACLOrgs has the hash of each organization that has had a detached ACL since Open.
+	detachedACLOrgs sync.Map
+	// garbage.sweepMutex guards these two.
+	scrubRequestCount  uint64
+	observeRelocations func([]HintedText)
 
 	// collectMutex is held during a collection.
 	collectMutex sync.Mutex
@@ -99,11 +104,12 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), texts.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{db: db, config: config, texts: texts, locations: newLocationCache(), stopBackground: cancel}
+	s := &Store{db: db, config: config, texts: texts, stopBackground: cancel, observeRelocations: func([]HintedText) {}}
+	s.documentRows = newRowCache(min(pressure.GetBudgetCoreCount()*rowCacheBytesPerCore, maxRowCacheBytes))
 	s.erasures.byOrg = map[string][]*pb.Erasure{}
 	s.Reader = Reader{db.DB, s}
 	if err = s.upgradeFormat(); err == nil {
-		err = errors.Join(db.CheckSyncCount(), s.loadGarbage(), s.loadErasures())
+		err = errors.Join(db.CheckSyncCount(), s.loadGarbage(), s.loadErasures(), s.loadDetachedACLOrgs())
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), s.Close())

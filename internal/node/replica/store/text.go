@@ -43,6 +43,8 @@ func setLocation(batch *pebble.Batch, key []byte, location textfile.Location) er
 type pendingTexts struct {
 	keys    [][]byte
 	records *textfile.Buffer
+	// hints is parallel to the keys of the last commit. It is empty if the disk was full.
+	hints []TextHint
 }
 
 // addText adds the record that is the concatenation of parts. It retains key.
@@ -65,7 +67,7 @@ func (p *pendingTexts) release() {
 	if p.records != nil {
 		p.records.Release()
 	}
-	*p = pendingTexts{}
+	p.keys, p.records = nil, nil
 }
 
 // commitWithTexts appends texts to a file with one write, and commits batch with their locations.
@@ -73,9 +75,10 @@ func (p *pendingTexts) release() {
 // applied for as long as the memtables have room.
 func (s *Store) commitWithTexts(batch *pebble.Batch, texts *pendingTexts) error {
 	if texts.records == nil {
-		return batch.Commit(pebble.NoSync)
+		return s.commitBatch(batch)
 	}
 	defer texts.release()
+	texts.hints = texts.hints[:0]
 	appended, finishAppend, err := s.texts.Append(textfile.NewRecords, texts.records)
 	isInline := diskspace.IsFull(err)
 	if err == nil {
@@ -88,14 +91,14 @@ func (s *Store) commitWithTexts(batch *pebble.Batch, texts *pendingTexts) error 
 			err = batch.Set(key, append([]byte{inlineRecord}, texts.records.GetValue(i)...), nil)
 		} else {
 			location := texts.records.GetLocation(appended, i)
-			s.locations.exchangeLocation(key, location)
+			texts.hints = append(texts.hints, newTextHint(location))
 			err = setLocation(batch, key, location)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return s.commitBatch(batch)
 }
 
 // recordReader is textfile.Set.Read or Store.readOrRepairRecord.
@@ -122,13 +125,12 @@ func consumeRecord(record []byte, consume func(id, text []byte) error) error {
 // ReadText passes a document's ID and encoded text to consume, which must not retain them. A
 // Batch cannot read the texts that it has written before it is committed.
 func (r Reader) ReadText(key TextKey, consume func(id, text []byte) error) error {
-	return r.readText(key, func(textfile.Location) {}, consume)
+	_, err := r.ReadHintedText(HintedText{Key: key}, consume)
+	return err
 }
 
-// readText passes the zero value to onLocation for an inline record.
-func (r Reader) readText(key TextKey, onLocation func(textfile.Location), consume func(id, text []byte) error) error {
-	buffer := textfile.NewBuffer()
-	defer buffer.Release()
+// lookUpAndReadText returns the zero location for an inline record.
+func (r Reader) lookUpAndReadText(key TextKey, buffer *textfile.Buffer, consume func(id, text []byte) error) (location textfile.Location, _ error) {
 	encodedKey := key.encode(tableTexts)
 	readOnce := func(read recordReader) error {
 		found, err := r.readValue(encodedKey, func(value []byte) error {
@@ -136,8 +138,7 @@ func (r Reader) readText(key TextKey, onLocation func(textfile.Location), consum
 			if err != nil {
 				return err
 			}
-			_, location, _ := decodeTextValue(value)
-			onLocation(location)
+			_, location, _ = decodeTextValue(value)
 			return consumeRecord(record, consume)
 		})
 		if err == nil && !found {
@@ -151,7 +152,7 @@ func (r Reader) readText(key TextKey, onLocation func(textfile.Location), consum
 		defer r.store.texts.PinFiles()()
 		err = readOnce(r.store.readOrRepairRecord)
 	}
-	return r.store.reportTextError(err)
+	return location, r.store.reportTextError(err)
 }
 
 // reportTextError passes corruption to Config.OnFatalError. The caller must know that no file

@@ -24,6 +24,9 @@ var (
 	ErrNoFile = errors.New("text file does not exist")
 )
 
+// writebackBytes take a disk well under a millisecond. A writeback costs about 100 µs of CPU time, however little it writes.
+const writebackBytes = 256 << 10
+
 // Stream selects the file that records are appended to.
 type Stream int
 
@@ -56,8 +59,9 @@ type Set struct {
 	epoch     epoch
 	pinCounts map[epoch]int
 
-	// hasAppended is set by an append and cleared by StartWriteback.
-	hasAppended atomic.Bool
+	// dirtyBytes is what has been appended since the last StartWriteback.
+	dirtyBytes        atomic.Int64
+	writebackRequests chan struct{}
 	// syncMutex guards syncError.
 	syncMutex sync.Mutex
 	syncError error
@@ -74,7 +78,7 @@ func Open(filesystem vfs.FS, directory string, fileBytes int64) (*Set, error) {
 	}
 	s := &Set{
 		filesystem: filesystem, directory: directory, fileBytes: fileBytes,
-		files: map[Number]*file{}, retired: map[Number]epoch{}, pinCounts: map[epoch]int{},
+		files: map[Number]*file{}, retired: map[Number]epoch{}, pinCounts: map[epoch]int{}, writebackRequests: make(chan struct{}, 1),
 	}
 	for _, name := range names {
 		var number Number
@@ -92,6 +96,13 @@ func Open(filesystem vfs.FS, directory string, fileBytes int64) (*Set, error) {
 
 func (s *Set) getPath(number Number) string {
 	return s.filesystem.PathJoin(s.directory, fmt.Sprintf(nameFormat, number))
+}
+
+// GetLastNumber returns the number of the newest file.
+func (s *Set) GetLastNumber() Number {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.lastNumber
 }
 
 func (s *Set) getFile(number Number) (*file, error) {
@@ -145,7 +156,12 @@ func (s *Set) Append(stream Stream, buffer *Buffer) (appended Location, finish f
 		return Location{}, nil, err
 	}
 	f.appends.Add(1)
-	s.hasAppended.Store(true)
+	if s.dirtyBytes.Add(int64(len(buffer.data))) >= writebackBytes {
+		select {
+		case s.writebackRequests <- struct{}{}:
+		default:
+		}
+	}
 	return Location{f.number, uint32(offset), uint32(len(buffer.data))}, f.appends.Done, nil
 }
 
@@ -186,13 +202,13 @@ func (s *Set) Sync() error {
 	return s.syncError
 }
 
+// GetWritebackRequests returns a channel that has a value when StartWriteback is due.
+func (s *Set) GetWritebackRequests() <-chan struct{} { return s.writebackRequests }
+
 // StartWriteback has the kernel write appended records now, so that Sync does not occupy the disk
-// for long. It returns the number of bytes that the next Sync must make durable, or 0 if nothing
-// has been appended since the last call.
+// for long. It returns the number of bytes that the next Sync must make durable.
 func (s *Set) StartWriteback() (unsyncedBytes int64, err error) {
-	if !s.hasAppended.Swap(false) {
-		return 0, nil
-	}
+	s.dirtyBytes.Store(0)
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	s.visitUnsyncedFiles(func(f *file, handle vfs.File, size int64) error {
