@@ -21,5 +21,7 @@ one search a second can meet that repeatedly. The view of the pass cut the longe
 the edits got 429, five runs had 1.0, 1.0, 1.8, 4.5 and 10.4 s. Two such runs without it had 2.7 and 3.2 s. The cause of the 10.4 s is not known.
 It did not recur: the longest delays of 60 such tickets were 0.5 to 1.5 s in five later runs, and 1.6 to 2.8 s in three on two cores, where half of the edits got 429.
 
-**Still open** as `large_hot_ticket`. A pass skips documents above 2 MiB, and a query waits for it for only 500 ms. A ticket of 7 MB that is edited without a pause was missing for 5, 7 and 17 s.
-Indexing such documents in the pass did not help (3, 12 and 14 s). A longer wait would delay every query of the organization by the document's indexing time.
+**Documents above 2 MiB.** A pass skips them, so a ticket of 7 MB that was edited as fast as it was indexed was in no answer for over 5 s. A query could wait for the worker, but then one ticket would
+delay its whole organization by seconds. The leader delays the writer instead, until the previous text has been searchable for a second. The scenario's longest delay fell to 0.1 s (one run).
+`TestLargeTextIsSearchableForASecondBeforeAnotherReplacesIt` covers it. A follower that indexes over a second later than its leader can still omit the ticket from a stale answer.
+Before, the delays were 5, 7 and 17 s, and indexing such documents in the pass did not help (3, 12 and 14 s).

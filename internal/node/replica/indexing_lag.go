@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 const (
@@ -37,6 +40,41 @@ func (s *Service) waitForIndexingCapacity(ctx context.Context, current *state, c
 		}
 	}
 	return true
+}
+
+// waitForLargeTexts delays the replacement of a large text by another until searches have been able to find it. It returns
+// Overloaded after maxLargeRecordWait.
+func (s *Service) waitForLargeTexts(ctx context.Context, current *state, operations []*pb.Operation) error {
+	deadline := time.Now().Add(maxLargeRecordWait)
+	for _, operation := range operations {
+		for generation.IsLargeText(operation.Content.GetTextBytes()) {
+			stored, err := s.store.GetDocument(operation.Org, operation.Id)
+			if err != nil {
+				return err
+			}
+			if !current.replacesNewText(stored, operation) {
+				break
+			}
+			if time.Now().After(deadline) || !ctxtime.TrySleep(ctx, capacityPollInterval) {
+				return apierror.New(apierror.Overloaded, "the previous text of document %q, of %d bytes, is still being indexed", operation.Id, stored.TextBytes)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *state) replacesNewText(stored store.Document, put *pb.Operation) bool {
+	org := s.catalog.GetOrg(put.Org)
+	if org == nil || !generation.IsLargeText(stored.TextBytes) || generation.IsShrunk(stored.TextBytes, put.Content.TextBytes) ||
+		put.Version <= stored.Version || bytes.Equal(put.Content.TextDigest, stored.TextDigest) {
+		return false
+	}
+	for _, g := range s.generations {
+		if g.GetSettings().Ready && g.IsNewText(org, stored.GetTextKey()) {
+			return true
+		}
+	}
+	return false
 }
 
 func isPut(operation *pb.Operation) bool {

@@ -77,6 +77,9 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 				if err := s.checkIndexingLag(r, current, request.Operations, maxLag); err != nil {
 					return nil, err
 				}
+				if err := s.waitForLargeTexts(ctx, current, request.Operations); err != nil {
+					return nil, err
+				}
 			}
 		} else if len(request.Operations) > 0 && !slices.ContainsFunc(request.Operations, isErasure) {
 			if err := group.CheckPermissionSpace(); err != nil {

@@ -6,35 +6,56 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 // A large document can keep its organization's round from ending for minutes. Its delete, or a text of at most half
 // the size, cancels that work. Other edits do not, since a series of them would keep the round from ever ending.
 const slowDocumentInterval = 250 * time.Millisecond
 
+// minVisibleDuration is how long a large text counts as new after its task. No query indexes such a text itself, so a document
+// that is replaced as soon as it is indexed would never be a hit.
+const minVisibleDuration = time.Second
+
 // watchLargeDocuments calls cancel once a large document of planned has shrunk. It watches until ctx ends.
 func (o *orgIndex) watchLargeDocuments(ctx context.Context, cancel func(), planned task, source *catalog.View) {
 	for _, ordinal := range planned.ordinals {
 		entry := source.GetDocument(ordinal).Entry
-		if getCost(entry) <= maxInlineRoundBytes {
+		if !IsLargeText(entry.TextBytes) {
 			continue
 		}
 		o.largeDocuments.Store(entry.DocumentHash, &entry)
 		o.generation.running.Go(func() {
 			defer o.largeDocuments.CompareAndDelete(entry.DocumentHash, &entry)
 			for ctxtime.TrySleep(ctx, slowDocumentInterval) {
-				if current := o.org.GetView().GetDocument(ordinal).Entry; current.DocumentHash != entry.DocumentHash || isShrunk(entry, current.TextBytes) {
+				if current := o.org.GetView().GetDocument(ordinal).Entry; current.DocumentHash != entry.DocumentHash || IsShrunk(entry.TextBytes, current.TextBytes) {
 					cancel()
+					return
 				}
 			}
+			ctxtime.TrySleep(o.generation.context, minVisibleDuration)
 		})
 	}
 }
 
-func isShrunk(entry catalog.Entry, textBytes uint32) bool { return textBytes <= entry.TextBytes/2 }
+// IsLargeText reports whether only a worker process indexes a text of textBytes.
+func IsLargeText(textBytes uint32) bool {
+	return getCost(catalog.Entry{TextBytes: textBytes}) > maxInlineRoundBytes
+}
+
+// IsShrunk reports whether a text of textBytes is worth canceling the indexing of one of previousBytes.
+func IsShrunk(previousBytes, textBytes uint32) bool { return textBytes <= previousBytes/2 }
+
+// IsNewText reports whether the large text at key is not indexed yet, or has been searchable for less than minVisibleDuration.
+func (g *Generation) IsNewText(org *catalog.Org, key store.TextKey) bool {
+	o := g.getOrgIndex(org)
+	isPending := !o.subscription.GetBacklog().IsAfter(key.Timestamp)
+	_, isWatched := o.largeDocuments.Load(key.Key.DocumentHash)
+	return isPending || isWatched
+}
 
 // CancelsIndexing reports whether a text of textBytes would end the running task of the document that it replaces.
 func (g *Generation) CancelsIndexing(org *catalog.Org, documentHash uint64, textBytes uint32) bool {
 	entry, isRunning := g.getOrgIndex(org).largeDocuments.Load(documentHash)
-	return isRunning && isShrunk(*entry.(*catalog.Entry), textBytes)
+	return isRunning && IsShrunk(entry.(*catalog.Entry).TextBytes, textBytes)
 }

@@ -7,6 +7,7 @@ import (
 )
 
 const (
+	maxWritebackInterval = time.Second
 	// maxUnsyncedBytes of texts start a flush, which bounds the log that a restart replays.
 	maxUnsyncedBytes = 128 << 20
 
@@ -46,6 +47,7 @@ func (s *Store) runWriteback(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.texts.GetWritebackRequests():
+		case <-time.After(maxWritebackInterval):
 		}
 		unsyncedBytes, err := s.texts.StartWriteback()
 		if err != nil {

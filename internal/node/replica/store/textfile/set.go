@@ -206,9 +206,12 @@ func (s *Set) Sync() error {
 func (s *Set) GetWritebackRequests() <-chan struct{} { return s.writebackRequests }
 
 // StartWriteback has the kernel write appended records now, so that Sync does not occupy the disk
-// for long. It returns the number of bytes that the next Sync must make durable.
+// for long. It returns the number of bytes that the next Sync must make durable, or 0 if nothing
+// has been appended since the last call.
 func (s *Set) StartWriteback() (unsyncedBytes int64, err error) {
-	s.dirtyBytes.Store(0)
+	if s.dirtyBytes.Swap(0) == 0 {
+		return 0, nil
+	}
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	s.visitUnsyncedFiles(func(f *file, handle vfs.File, size int64) error {

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+func TestLargeTextIsSearchableForASecondBeforeAnotherReplacesIt(t *testing.T) {
+	const largeBytes = 3 << 20
+	n, _ := openLeadingNode(t)
+	id := "0"
+	for !childKeys.Contains(keyspace.GetDocumentKey(splitOrg, id)) {
+		id += "0"
+	}
+	configureGeneration := func(revision uint64, isPaused bool) {
+		_, err := n.Append(t.Context(), &pb.AppendRequest{PartitionId: uint32(splitChildID), Configuration: &pb.Configuration{
+			Revision: revision, Route: &pb.Route{ActiveGenerationId: 1},
+			Generations: []*pb.Generation{{Id: 1, Scheme: []byte(analysis.InitialSchemeJSON), Ready: true, Paused: isPaused}},
+		}})
+		require.NoError(t, err)
+	}
+	newPuts := func(version int64, textBytes int) []*pb.Operation {
+		return []*pb.Operation{storetest.NewPut(splitOrg, id, version, strings.Repeat(" ", textBytes), nil)}
+	}
+	writeText := func(version int64, textBytes int) error {
+		_, err := n.Write(t.Context(), &pb.WriteRequest{PartitionId: uint32(splitChildID), Operations: newPuts(version, textBytes)})
+		return err
+	}
+	configureGeneration(2, true)
+	require.NoError(t, writeText(2, largeBytes))
+	err := writeText(3, largeBytes+1)
+	require.True(t, apierror.HasCode(err, apierror.Overloaded), "error=%v, expected a refusal while version 2 is not indexed", err)
+
+	current := n.getReplica(keyspace.PartitionID(splitChildID)).state.Load()
+	for name, puts := range map[string][]*pb.Operation{
+		"equal text": newPuts(3, largeBytes), "small text": newPuts(3, 10), "superseded": newPuts(1, largeBytes+1),
+	} {
+		require.NoError(t, n.waitForLargeTexts(t.Context(), current, puts), name)
+	}
+
+	resumeTime := time.Now()
+	configureGeneration(3, false)
+	require.NoError(t, ctxtime.RetryUntilSuccess(t.Context(), time.Millisecond, func() error { return writeText(3, largeBytes+1) }))
+	require.GreaterOrEqual(t, time.Since(resumeTime), time.Second)
+}
