@@ -3,6 +3,7 @@ package search
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"strconv"
 	"sync"
 	"unicode/utf8"
@@ -29,8 +30,8 @@ type textAnalyzer struct {
 	matches   []byteRange
 	finder    occurrenceFinder
 	positions []uint32
-	// lowercased and selected have the length of the text that is being analyzed.
-	lowercased, selected []byte
+	// folded and selected have the length of the text that is being analyzed.
+	folded, selected []byte
 }
 
 // analyzerPools maps the hash of an analysis.AnalyzerConfig to a *sync.Pool of *textAnalyzer.
@@ -65,32 +66,57 @@ func (a *textAnalyzer) release() {
 	}
 }
 
-// buildSourcePrefixes returns lowercase strings, one of which every ASCII word with a scored term
+// buildSourcePrefixes returns results of foldCase, one of which every ASCII word with a scored term or a completion
 // contains. It returns nil if every word has to be analyzed.
 func (q *Query) buildSourcePrefixes() [][]byte {
-	if q.scoredCount > maxPrefixCount || q.scoredPrefixCount > 0 || q.highlighter.maxOffset > 0 {
+	if q.scoredCount+2*q.scoredPrefixCount > maxPrefixCount || q.highlighter.maxOffset > 0 {
 		return nil
 	}
-	prefixes := make([][]byte, q.scoredCount)
-	for i := range prefixes {
-		prefix, isKnown := q.scheme.GetSourcePrefix(q.terms[i].text)
+	terms := make([][]byte, 0, q.scoredCount+2*q.scoredPrefixCount)
+	for _, term := range q.terms[:q.scoredCount] {
+		terms = append(terms, term.text)
+	}
+	for _, prefix := range q.prefixes[:q.scoredPrefixCount] {
+		if terms = append(terms, []byte(prefix.text)); prefix.stem != "" && prefix.stem != prefix.text {
+			terms = append(terms, []byte(prefix.stem))
+		}
+	}
+	for i, term := range terms {
+		prefix, isKnown := q.scheme.GetSourcePrefix(term)
 		if !isKnown {
 			return nil
 		}
-		prefixes[i] = bytes.ToLower(prefix)
+		terms[i], _ = foldCase(nil, prefix)
 	}
-	return prefixes
+	return terms
 }
 
-// selectWords returns a copy of text in which the ASCII words without any of prefixes are spaces.
-func (a *textAnalyzer) selectWords(text []byte, prefixes [][]byte) []byte {
-	a.lowercased, a.selected = append(a.lowercased[:0], text...), append(a.selected[:0], text...)
-	lowercased, selected := a.lowercased[:len(text)], a.selected[:len(text)]
-	var combinedBits byte
-	for i, character := range text {
-		lowercased[i], selected[i] = lowercaseTable[character], ' '
-		combinedBits |= character
+// Each has the same value in all its bytes.
+const (
+	spaceBytes    = 0x2020202020202020
+	nonASCIIBytes = 0x8080808080808080
+)
+
+// foldCase returns, in buffer, text with the bit set in each byte that distinguishes the cases of ASCII letters.
+func foldCase(buffer, text []byte) (folded []byte, isASCII bool) {
+	folded = append(append(buffer[:0], text...), make([]byte, 7)...)
+	var combinedBits uint64
+	for rest := folded; len(rest) >= 8; rest = rest[8:] {
+		word := binary.LittleEndian.Uint64(rest)
+		binary.LittleEndian.PutUint64(rest, word|spaceBytes)
+		combinedBits |= word
 	}
+	return folded[:len(text)], combinedBits&nonASCIIBytes == 0
+}
+
+// selectWords returns a copy of text in which the ASCII words without any of prefixes are spaces. It ends with the last other word.
+func (a *textAnalyzer) selectWords(text []byte, prefixes [][]byte) []byte {
+	folded, isASCII := foldCase(a.folded, text)
+	a.folded, a.selected = folded, a.selected[:0]
+	for len(a.selected) < len(text) {
+		a.selected = binary.LittleEndian.AppendUint64(a.selected, spaceBytes)
+	}
+	selected, selectedEnd := a.selected, 0
 	selectWord := func(offset int) (end int) {
 		start := offset
 		for start > 0 && !isWhitespace(text[start-1]) {
@@ -100,30 +126,22 @@ func (a *textAnalyzer) selectWords(text []byte, prefixes [][]byte) []byte {
 			end++
 		}
 		copy(selected[start:end], text[start:end])
+		selectedEnd = max(selectedEnd, end)
 		return end
 	}
-	for i := 0; combinedBits >= utf8.RuneSelf && i < len(text); i++ {
+	for i := 0; !isASCII && i < len(text); i++ {
 		if text[i] >= utf8.RuneSelf {
 			i = selectWord(i)
 		}
 	}
 	for _, prefix := range prefixes {
 		for offset := 0; ; {
-			index := bytes.Index(lowercased[offset:], prefix)
+			index := bytes.Index(folded[offset:], prefix)
 			if index < 0 {
 				break
 			}
 			offset = selectWord(offset + index)
 		}
 	}
-	return selected
+	return selected[:selectedEnd]
 }
-
-var lowercaseTable = func() (table [256]byte) {
-	for i := range table {
-		if table[i] = byte(i); 'A' <= i && i <= 'Z' {
-			table[i] += 'a' - 'A'
-		}
-	}
-	return table
-}()

@@ -246,13 +246,15 @@ func BenchmarkMillionDocuments(b *testing.B) {
 func BenchmarkSnippet(b *testing.B) {
 	c, scheme := prepareBenchmark(b)
 	indexes := c.buildIndexes(segment.NewBuilder(scheme), batchBytes)
-	var builds []func()
-	for _, drawn := range c.drawQueries(queryKinds[0]) {
-		query := ParseQuery(scheme, drawn.text, true)
-		for _, hit := range searchView(b, indexes[drawn.org].GetView(), query, Options{Limit: 10}) {
-			body := c.documents[c.orgs[drawn.org].FirstDocument+int(hit.Ordinal)].Body
-			builds = append(builds, func() { mustBuildSnippet(b, query, hit, body) })
+	for _, kind := range queryKinds {
+		var builds []func()
+		for _, drawn := range c.drawQueries(kind)[:2000] {
+			query := ParseQuery(scheme, drawn.text, kind.matchAny)
+			for _, hit := range searchView(b, indexes[drawn.org].GetView(), query, Options{Limit: 10}) {
+				body := c.documents[c.orgs[drawn.org].FirstDocument+int(hit.Ordinal)].Body
+				builds = append(builds, func() { mustBuildSnippet(b, query, hit, body) })
+			}
 		}
+		b.Run(kind.name, func(b *testing.B) { measureCPURate(b, "snippets", 1, func(i int) { builds[i%len(builds)]() }) })
 	}
-	measureCPURate(b, "snippets", 1, func(i int) { builds[i%len(builds)]() })
 }

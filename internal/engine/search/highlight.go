@@ -11,6 +11,7 @@ import (
 
 // highlighter holds the sequences of a query that are not excluded.
 type highlighter struct {
+	// sequences omits the single terms that match in any field, which have queryTerm.isStandalone.
 	sequences   []*sequence
 	withPrefix  []*sequence
 	bodyPhrases []*sequence // without a prefix
@@ -33,7 +34,6 @@ func (q *Query) prepareHighlighter(included []clause) {
 	for _, c := range included {
 		for i := range c.alternatives {
 			s := &c.alternatives[i]
-			h.sequences, h.maxOffset = append(h.sequences, s), max(h.maxOffset, s.lastOffset+uint32(len(s.parts)))
 			switch {
 			case s.hasPrefix():
 				h.withPrefix = append(h.withPrefix, s)
@@ -42,7 +42,9 @@ func (q *Query) prepareHighlighter(included []clause) {
 				h.bodyPhrases = append(h.bodyPhrases, s)
 			default:
 				q.terms[s.tokens[0].term].isStandalone = true
+				continue
 			}
+			h.sequences, h.maxOffset = append(h.sequences, s), max(h.maxOffset, s.lastOffset+uint32(len(s.parts)))
 		}
 	}
 	h.sourcePrefixes = q.buildSourcePrefixes()
@@ -95,7 +97,7 @@ func (a *textAnalyzer) collectTokens(q *Query, text []byte) {
 		}
 		term = bytes.TrimPrefix(term, []byte{byte(analysis.InitialMarker)})
 		if exists || slices.ContainsFunc(q.prefixes[:q.scoredPrefixCount], func(p queryPrefix) bool { return p.matchesTerm(term) }) {
-			a.tokens = append(a.tokens, textToken{start: start, end: end, position: position, id: id, term: int32(index)})
+			a.tokens = append(a.tokens, textToken{start: start, end: end, position: position, id: id, term: int32(index), isMatch: exists && q.terms[index].isStandalone})
 		}
 	}
 	for i, id := range f.Terms {

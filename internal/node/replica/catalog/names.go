@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	namesPerBucket = 3
+	namesPerBucket      = 3
+	prefetchedNameCount = 16
 	// pinnedCount is the reference count of a name that a membership mentions. Those registers never expire.
 	pinnedCount = math.MaxUint32
 )
@@ -39,8 +40,12 @@ func (v *nameView) getName(id principalID) []byte {
 	return name
 }
 
+func (v *nameView) getBucketIndex(name string) uint32 {
+	return getBucketIndex(maphash.String(hashSeed, name), v.buckets.length)
+}
+
 func (v *nameView) findID(name string) (principalID, bool) {
-	_, candidates := v.buckets.getSlot(getBucketIndex(maphash.String(hashSeed, name), v.buckets.length))
+	_, candidates := v.buckets.getSlot(v.getBucketIndex(name))
 	for id := range principalList(candidates).listIDs {
 		if string(v.getName(id)) == name {
 			return id, true
@@ -52,12 +57,31 @@ func (v *nameView) findID(name string) (principalID, bool) {
 // findIDs omits the names that no register mentions.
 func (v *nameView) findIDs(names ...string) []principalID {
 	ids := make([]principalID, 0, max(len(names), 16))
-	for _, name := range names {
-		if id, found := v.findID(name); found {
-			ids = append(ids, id)
+	for batch := range slices.Chunk(names, prefetchedNameCount) {
+		v.prefetchNames(batch)
+		for _, name := range batch {
+			if id, found := v.findID(name); found {
+				ids = append(ids, id)
+			}
 		}
 	}
 	return ids
+}
+
+// prefetchNames overlaps the cache misses of findID, which has about ten in series for each name.
+func (v *nameView) prefetchNames(names []string) {
+	buckets, ids := make([]uint32, 0, prefetchedNameCount), make([]principalID, 0, 2*namesPerBucket*prefetchedNameCount)
+	for _, name := range names {
+		buckets = append(buckets, v.getBucketIndex(name))
+	}
+	prefetchSlots(&v.buckets, buckets)
+	for _, bucket := range buckets {
+		_, candidates := v.buckets.getSlot(bucket)
+		for id := range principalList(candidates).listIDs {
+			ids = append(ids, id)
+		}
+	}
+	prefetchSlots(&v.names, ids)
 }
 
 // acquireName returns the ID of name, and adds a reference to it.

@@ -141,6 +141,7 @@ func (v *View) followMemberships(maxCount int, includesClosed bool, names ...str
 // GetPrincipals resolves a user into the form that other partitions need.
 func (v *View) GetPrincipals(user string) *pb.Principals {
 	subject, principals := v.ResolveUser(user), &pb.Principals{Names: []string{userPrefix + user, everyonePrincipal}}
+	prefetchSlots(&v.principals.names, subject.denied.ids)
 	for _, id := range subject.denied.ids {
 		names := &principals.Names
 		if subject.denied != subject && !subject.holdsID(id) {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"runtime"
 	"slices"
 )
 
@@ -61,6 +62,26 @@ func (v *tableView[T]) getSlot(index uint32) (value T, payload []byte) {
 
 // getValue is getSlot for an index in the table, without a read of the payload.
 func (v *tableView[T]) getValue(index uint32) T { return v.getPage(index).slots[index%pageSlots].value }
+
+// prefetchSlots loads slots and the starts of their payloads into the CPU cache. Each step has a loop of its own, in which the
+// cache misses of all indexes overlap.
+func prefetchSlots[T any, Index ~uint32](v *tableView[T], indexes []Index) {
+	var loadedBits uint32
+	for _, index := range indexes {
+		if uint32(index) < v.length {
+			loadedBits |= v.getPage(uint32(index)).slots[index%pageSlots].start
+		}
+	}
+	for _, index := range indexes {
+		if uint32(index) < v.length {
+			current := v.getPage(uint32(index))
+			if start := current.slots[index%pageSlots].start; start != 0 {
+				loadedBits |= uint32(current.payloads[start-1])
+			}
+		}
+	}
+	runtime.KeepAlive(loadedBits)
+}
 
 func (v *tableView[T]) getPage(index uint32) *page[T] {
 	return v.branches[index>>(pageBits+branchBits)].pages[index>>pageBits%(1<<branchBits)]
