@@ -137,10 +137,11 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 	})
 }
 
-// proposeWrite reports the latency of a small record to the pressure controller.
+// proposeWrite reports the latency of a small record to the pressure controller. It omits the parts of bulk
+// requests, which would make a load throttle itself although nothing else waits.
 func (s *Service) proposeWrite(ctx context.Context, r *replica, group *changelog.Group, request *pb.WriteRequest, class changelog.Class, cost int64) (*applyResult, error) {
 	defer s.store.PendingACLs.AddRecord(request.Operations)()
-	if cost <= largeRecordBytes {
+	if cost <= largeRecordBytes && class != changelog.ClassBulk {
 		defer s.config.Pressure.StartWait().End()
 	}
 	return r.proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, EndsHolds: request.EndsHolds}, class)
