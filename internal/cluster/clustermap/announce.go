@@ -19,7 +19,32 @@ const (
 	maxAnnouncementCount = 5
 	// AnnouncementDelay is the time after its start in which a seed gets the maps of the processes that can reach it.
 	AnnouncementDelay = 3 * announcementInterval
+	// confirmationLifetime is for how long a router does not ask a seed again, unless the map changes or a poll fails.
+	// 300 routers would otherwise make 1,800 calls a second.
+	confirmationLifetime = time.Minute
 )
+
+// confirmations holds when each address was found to be a member with the map.
+type confirmations struct {
+	known           *Map
+	failedPollCount uint64
+	times           sync.Map
+}
+
+// discardIfOutdated forgets all addresses if either argument has changed. A restore of the disks makes a poll fail.
+func (c *confirmations) discardIfOutdated(known *Map, failedPollCount uint64) {
+	if known != c.known || failedPollCount != c.failedPollCount {
+		c.known, c.failedPollCount = known, failedPollCount
+		c.times.Clear()
+	}
+}
+
+func (c *confirmations) isRecent(address string) bool {
+	confirmationTime, isFound := c.times.Load(address)
+	return isFound && time.Since(confirmationTime.(time.Time)) < confirmationLifetime
+}
+
+func (w *Watcher) isRouter() bool { return w.SupersedeMap != nil }
 
 // updateSeeds gives the map to seeds that have an older one, until ctx ends. A node polls only the nodes that it knows.
 // If those are gone, it would not learn that the cluster went on without it, and a recovery would start from its map.
@@ -27,12 +52,14 @@ const (
 // A recovery takes the newest map of any member, so one must get it even if no seed is left.
 func (w *Watcher) updateSeeds(ctx context.Context) {
 	var furtherAddresses []string
+	var confirmed confirmations
 	for next := rand.IntN(1 << 20); ; {
 		// A seed that follows the control group has this map by the end of the interval.
 		known, err := w.WaitForMap(ctx, 0)
 		if err != nil || !ctxtime.TrySleep(ctx, announcementInterval) {
 			return
 		}
+		confirmed.discardIfOutdated(known, w.failedPollCount.Load())
 		addresses, seeds := furtherAddresses, w.GetSeeds()
 		for range min(len(seeds), maxAnnouncementCount) {
 			addresses = append(addresses, seeds[next%len(seeds)])
@@ -42,10 +69,17 @@ func (w *Watcher) updateSeeds(ctx context.Context) {
 		var memberAddress atomic.Pointer[string]
 		var isLost atomic.Bool
 		for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+			if w.isRouter() && confirmed.isRecent(address) {
+				memberAddress.CompareAndSwap(nil, &address)
+				continue
+			}
 			calls.Go(func() {
 				isMember, isRefused := w.updateSeed(ctx, address, known)
 				if isLost.CompareAndSwap(false, isRefused); isMember {
 					memberAddress.CompareAndSwap(nil, &address)
+				}
+				if isMember && !isRefused {
+					confirmed.times.Store(address, time.Now())
 				}
 			})
 		}
@@ -71,7 +105,7 @@ func (w *Watcher) updateSeed(ctx context.Context, address string, known *Map) (i
 			described, err := client.DescribeNode(ctx, &pb.DescribeNodeRequest{})
 			if version := described.GetMapVersion(); version != 0 && (version < known.Version || version == known.Version && described.MapNonce != known.Encoded.Nonce) {
 				var response *pb.BootstrapResponse
-				response, err = client.Bootstrap(ctx, &pb.BootstrapRequest{Map: known.Encoded, IsFromRouter: w.SupersedeMap != nil})
+				response, err = client.Bootstrap(ctx, &pb.BootstrapRequest{Map: known.Encoded, IsFromRouter: w.isRouter()})
 				isRefused = response.GetIsRefused()
 			}
 			return described, err

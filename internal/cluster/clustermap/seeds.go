@@ -17,8 +17,10 @@ const seedLookupInterval, firstSeedLookupDelay = 10 * time.Second, time.Second
 // expandSeeds replaces each name that has several addresses by all of them whenever polls fail, until ctx ends. A connection
 // to the name would stay with one node, which may have no map.
 func (w *Watcher) expandSeeds(ctx context.Context) {
+	var previousFailureCount uint64
 	for delay := firstSeedLookupDelay; ctxtime.TrySleep(ctx, delay); delay = seedLookupInterval {
-		if w.GetMap() == nil || w.hasPollFailed.Swap(false) {
+		if failureCount := w.failedPollCount.Load(); w.GetMap() == nil || failureCount != previousFailureCount {
+			previousFailureCount = failureCount
 			w.seeds.Store(new(slices.Concat(ExpandSeeds(ctx, w.lookupHost, w.seedNames)...)))
 		}
 	}

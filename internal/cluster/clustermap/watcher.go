@@ -39,11 +39,11 @@ type Watcher struct {
 
 	pool *transport.Pool
 	// seedNames are the configured addresses, and seeds those with expandSeeds applied.
-	seedNames     []string
-	seeds         atomic.Pointer[[]string]
-	hasPollFailed atomic.Bool
-	lookupHost    LookupFunc
-	logger        *slog.Logger
+	seedNames       []string
+	seeds           atomic.Pointer[[]string]
+	failedPollCount atomic.Uint64
+	lookupHost      LookupFunc
+	logger          *slog.Logger
 
 	// mutex serializes replacements of current and protects the fields after it.
 	mutex   sync.Mutex
@@ -172,7 +172,7 @@ func (w *Watcher) Run(ctx context.Context) {
 			continue
 		}
 		failureCount++
-		w.hasPollFailed.Store(true)
+		w.failedPollCount.Add(1)
 		ctxtime.TrySleep(ctx, retryDelay)
 	}
 }
