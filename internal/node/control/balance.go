@@ -2,201 +2,180 @@ package control
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
-// Balancing improves, in this order of precedence: the zones of each group, the number of partitions
-// on each node, the spread of each organization, the estimated search load, and the bytes. No step worsens
-// an earlier criterion, so a cluster whose data does not change reaches a state in which nothing moves.
+// Balancing moves one replica at a time. A move must reduce, in this order of precedence, the search load above its limit, the
+// weight outside its limits, or the scatter of a node that has many peers. It worsens no earlier criterion, so a cluster whose
+// data does not change comes to rest. Of those moves, it takes the one that keeps replicas in the fewest copysets, because
+// messages between two nodes share a frame. journal/copysets.md has the measurements.
 
 const (
-	// A node gives up search load if it exceeds the mean of its zone by maxLoadExcess and by minExcessLoad.
-	maxLoadExcess = 0.1
-	minExcessLoad = 4
-	// A node gives up bytes if it exceeds the mean of its zone by maxByteExcess and by minExcessBytes.
-	maxByteExcess  = 0.2
-	minExcessBytes = 1 << 30
-	// minByteGain keeps partitions of nearly equal size from being exchanged.
-	minByteGain = minExcessBytes * minExcessBytes / 16
+	maxSearchExcessPercent = 10
+	// The heaviest copyset sets the duration of a build. While one runs, only a large deviation is worth a move.
+	maxWeightDeviationPercent      = 3
+	maxBuildWeightDeviationPercent = 30
+	// minPartitionsPerCall partitions of any organization may share a node, so that its queries make fewer calls.
+	minPartitionsPerCall = 2
+	// lightCandidateCount is the number of the lightest nodes of each zone that are compared as the target of a move.
+	lightCandidateCount = 4
 )
 
-// gain is the decrease of the sums of squares of the nodes' loads.
-type gain struct {
-	org, search int
-	bytes       float64
+// balanceLimits are the loads within which a node counts as balanced.
+type balanceLimits struct {
+	minWeight, maxWeight, maxSearchLoad, maxPeerCount int
+	isBuilding                                        bool
 }
 
-func (g gain) compareTo(other gain) int {
-	return cmp.Or(cmp.Compare(g.org, other.org), cmp.Compare(g.search, other.search), cmp.Compare(g.bytes, other.bytes))
-}
-
-func computeOrgGain(group *plannedGroup, source, target *plannedNode) int {
-	if !group.hasOrg {
-		return 0
+func (p *planner) computeLimits() balanceLimits {
+	var nodeCount, totalWeight, totalSearchLoad, maxSearchWeight, replicaCount int
+	for _, node := range p.nodes {
+		nodeCount += convertToRank(!node.isLeaving)
+		totalWeight, totalSearchLoad, replicaCount = totalWeight+node.weight, totalSearchLoad+node.searchLoad, replicaCount+len(node.partitions)
 	}
-	return source.orgCounts[group.org] - target.orgCounts[group.org] - 1
-}
-
-func computeSearchGain(movedWeight int, source, target *plannedNode) int {
-	return movedWeight * (source.searchLoad - target.searchLoad - movedWeight)
-}
-
-func computeByteGain(movedBytes float64, source, target *plannedNode) float64 {
-	return movedBytes * (source.textBytes - target.textBytes - movedBytes)
-}
-
-// balanceCounts moves partitions from the nodes at or above the mean of their zone to nodes that have
-// at least two fewer.
-func (p *planner) balanceCounts() {
-	var sources []*plannedNode
-	for _, zone := range p.zones {
-		sources = append(sources, zone...)
+	for _, group := range p.groups {
+		maxSearchWeight = max(maxSearchWeight, group.searchWeight)
 	}
-	slices.SortStableFunc(sources, func(a, b *plannedNode) int { return comparePartitionCounts(b, a) })
-	meanCounts := make([]float64, len(p.zones))
+	nodeCount = max(nodeCount, 1)
+	isBuilding, deviationPercent := slices.ContainsFunc(p.next.Configuration.Generations, isIndexingUnready), maxWeightDeviationPercent
+	if isBuilding {
+		deviationPercent = maxBuildWeightDeviationPercent
+	}
+	totalDeviation := (totalWeight - replicaCount*minPartitionWeight) * deviationPercent / 100
+	return balanceLimits{
+		minWeight: (totalWeight - totalDeviation) / nodeCount, maxWeight: (totalWeight + totalDeviation) / nodeCount,
+		maxSearchLoad: max(totalSearchLoad*(100+maxSearchExcessPercent)/(100*nodeCount), minPartitionsPerCall*maxSearchWeight),
+		maxPeerCount:  2 * (int(p.next.ReplicaCount) - 1), isBuilding: isBuilding,
+	}
+}
+
+// computeGain returns by how much moving amount from sourceLoad to targetLoad reduces their squared distances from [minLoad, maxLoad].
+func computeGain(amount, sourceLoad, targetLoad, minLoad, maxLoad int) int {
+	computePenalty := func(load int) int {
+		distance := max(0, minLoad-load, load-maxLoad)
+		return distance * distance
+	}
+	return computePenalty(sourceLoad) + computePenalty(targetLoad) - computePenalty(sourceLoad-amount) - computePenalty(targetLoad+amount)
+}
+
+// candidateMove is a move that balancing allows. The one with the greatest rank is made.
+type candidateMove struct {
+	group  *plannedGroup
+	target *plannedNode
+	reason string
+	rank   [5]int
+}
+
+// balanceReplicas gives each node, heaviest first, one move in turn.
+func (p *planner) balanceReplicas() {
+	sources, meanWeights := slices.Concat(p.zones...), make([]float64, len(p.zones))
 	for i, zone := range p.zones {
-		meanCounts[i] = computeMean(zone, func(node *plannedNode) float64 { return float64(len(node.partitions)) })
-	}
-	for isMoving := true; isMoving; {
-		isMoving = false
-		for _, source := range sources {
-			if source.outgoingCount < p.movesPerNode && float64(len(source.partitions)) >= meanCounts[p.zoneIndexes[source.Zone]] {
-				isMoving = p.shedPartition(source) || isMoving
-			}
-		}
-	}
-}
-
-func computeMean(nodes []*plannedNode, getLoad func(*plannedNode) float64) float64 {
-	var total float64
-	for _, node := range nodes {
-		total += getLoad(node)
-	}
-	return total / float64(len(nodes))
-}
-
-// hasLighterNode reports whether a node with at least two partitions fewer could take one now.
-func (p *planner) hasLighterNode(source *plannedNode) bool {
-	for _, zone := range p.zones {
 		for _, node := range zone {
-			if len(node.partitions)+2 > len(source.partitions) {
-				break
-			}
-			if node.incomingCount < p.movesPerNode && node.freeBytes > 0 {
-				return true
-			}
+			meanWeights[i] += float64(node.weight)
 		}
+		meanWeights[i] /= float64(len(zone))
 	}
-	return false
+	slices.SortStableFunc(sources, func(a, b *plannedNode) int { return cmp.Compare(b.weight, a.weight) })
+	for len(sources) > 0 {
+		sources = slices.DeleteFunc(sources, func(source *plannedNode) bool {
+			return source.outgoingCount >= p.movesPerNode || !p.planBestMove(source, meanWeights[p.zoneIndexes[source.Zone]])
+		})
+	}
 }
 
-// shedPartition starts the best move that evens the counts, and reports whether there was one.
-func (p *planner) shedPartition(source *plannedNode) bool {
-	if !p.hasLighterNode(source) {
+// planBestMove reports whether source has a move. If the best one cannot start yet, it is only accounted for, and a later round
+// finds it again. So the other replicas of a moving partition wait to follow it, and do not scatter further partitions.
+func (p *planner) planBestMove(source *plannedNode, meanWeight float64) bool {
+	best := p.findBestMove(source, meanWeight)
+	switch group := best.group; {
+	case group == nil:
 		return false
+	case p.isMovable(group) && !group.hasDeferredMove && best.target.incomingCount < p.movesPerNode:
+		p.startMove(group, source, best.target, best.reason)
+	default:
+		group.hasDeferredMove = true
+		group.replacePlannedVoter(source, best.target)
+		source.outgoingCount++
+		p.reorderNodes(source, best.target)
 	}
-	var bestGroup *plannedGroup
-	var bestTarget *plannedNode
-	var bestGain gain
-	for _, group := range source.partitions {
-		if !p.isMovable(group) {
-			continue
-		}
-		target, conflictCount := p.findTarget(group, source, false)
-		if target == nil || len(target.partitions)+2 > len(source.partitions) || conflictCount > p.countZoneConflicts(group, source, source) {
-			continue
-		}
-		// The bytes to move are the mean of those that evening the counts has yet to move.
-		idealBytes := (source.textBytes - target.textBytes) / float64(len(source.partitions)-len(target.partitions))
-		deviation := float64(group.textBytes) - idealBytes
-		candidate := gain{computeOrgGain(group, source, target), computeSearchGain(group.searchWeight, source, target), -deviation * deviation}
-		if bestGroup == nil || cmp.Or(comparePartitionCounts(bestTarget, target), candidate.compareTo(bestGain)) > 0 {
-			bestGroup, bestTarget, bestGain = group, target, candidate
-		}
-	}
-	if bestGroup != nil {
-		p.startMove(bestGroup, source, bestTarget, "to balance the number of replicas")
-	}
-	return bestGroup != nil
-}
-
-// balanceBySwaps exchanges partitions inside each zone, which changes neither counts nor zones.
-func (p *planner) balanceBySwaps() {
-	for _, zone := range p.zones {
-		zone = slices.Clone(zone)
-		unevenOrgs := map[uint64]bool{}
-		for _, node := range zone {
-			for org, count := range node.orgCounts {
-				if count > 1 {
-					unevenOrgs[org] = true
-				}
-			}
-		}
-		for _, org := range slices.Sorted(maps.Keys(unevenOrgs)) {
-			p.swapBetweenExtremes(zone, func(node *plannedNode) float64 { return float64(node.orgCounts[org]) },
-				func(heavy, light float64) bool { return heavy-light >= 2 })
-		}
-		getSearchLoad := func(node *plannedNode) float64 { return float64(node.searchLoad) }
-		meanLoad := computeMean(zone, getSearchLoad)
-		p.swapBetweenExtremes(zone, getSearchLoad, func(heavy, _ float64) bool { return heavy-meanLoad > max(maxLoadExcess*meanLoad, minExcessLoad) })
-		getBytes := func(node *plannedNode) float64 { return node.textBytes }
-		meanBytes := computeMean(zone, getBytes)
-		p.swapBetweenExtremes(zone, getBytes, func(heavy, _ float64) bool { return heavy-meanBytes > max(maxByteExcess*meanBytes, minExcessBytes) })
-	}
-}
-
-// swapBetweenExtremes sorts nodes, and pairs each of the most loaded with one of the least loaded.
-func (p *planner) swapBetweenExtremes(nodes []*plannedNode, getLoad func(*plannedNode) float64, isUneven func(heavy, light float64) bool) {
-	slices.SortStableFunc(nodes, func(a, b *plannedNode) int { return cmp.Compare(getLoad(a), getLoad(b)) })
-	for light, heavy := 0, len(nodes)-1; light < heavy && isUneven(getLoad(nodes[heavy]), getLoad(nodes[light])); heavy-- {
-		// Two nodes with the same partitions have nothing to exchange, so a few others are tried.
-		for i := light; i < min(heavy, light+maxCandidateCount) && isUneven(getLoad(nodes[heavy]), getLoad(nodes[i])); i++ {
-			if p.swapPartitions(nodes[heavy], nodes[i]) {
-				nodes[light], nodes[i] = nodes[i], nodes[light]
-				light++
-				break
-			}
-		}
-	}
-}
-
-// swapPartitions starts the exchange with the greatest gain, and reports whether one was worth its cost.
-func (p *planner) swapPartitions(heavy, light *plannedNode) bool {
-	if max(heavy.incomingCount, heavy.outgoingCount, light.incomingCount, light.outgoingCount) >= p.movesPerNode {
-		return false
-	}
-	listMovable := func(source, target *plannedNode) []*plannedGroup {
-		return slices.DeleteFunc(slices.Clone(source.partitions), func(group *plannedGroup) bool { return !target.canReceive(group) || !p.isMovable(group) })
-	}
-	var bestOutgoing, bestIncoming *plannedGroup
-	bestGain := gain{bytes: minByteGain}
-	incomingGroups := listMovable(light, heavy)
-	for _, outgoing := range listMovable(heavy, light) {
-		outgoingGain := computeOrgGain(outgoing, heavy, light)
-		for _, incoming := range incomingGroups {
-			candidate := gain{
-				search: computeSearchGain(outgoing.searchWeight-incoming.searchWeight, heavy, light),
-				bytes:  computeByteGain(float64(outgoing.textBytes)-float64(incoming.textBytes), heavy, light),
-			}
-			if outgoing.hasOrg != incoming.hasOrg || outgoing.org != incoming.org {
-				candidate.org = outgoingGain + computeOrgGain(incoming, light, heavy)
-			}
-			if candidate.compareTo(bestGain) > 0 {
-				bestOutgoing, bestIncoming, bestGain = outgoing, incoming, candidate
-			}
-		}
-	}
-	if bestOutgoing == nil {
-		return false
-	}
-	reason := "to balance bytes"
-	if bestGain.org > 0 {
-		reason = "to spread an organization"
-	} else if bestGain.search > 0 {
-		reason = "to balance searches"
-	}
-	p.startMove(bestOutgoing, heavy, light, reason)
-	p.startMove(bestIncoming, light, heavy, reason)
 	return true
+}
+
+// findBestMove compares, for each partition of source, the least loaded nodes and the peers of its voters.
+func (p *planner) findBestMove(source *plannedNode, meanWeight float64) (best candidateMove) {
+	lightNodes := p.listLightNodes(source, meanWeight)
+	compareTargets := func(group *plannedGroup, targets []*plannedNode) {
+		for _, target := range targets {
+			if move := p.evaluateMove(group, source, target, meanWeight); move.reason != "" && (best.group == nil || slices.Compare(move.rank[:], best.rank[:]) > 0) {
+				best = move
+			}
+		}
+	}
+	for _, group := range source.partitions {
+		if !p.observed.groups[group.id].hasLeader || p.hasVoterDown(group) {
+			continue
+		}
+		compareTargets(group, lightNodes)
+		for _, voter := range group.plannedVoters {
+			if voter != source {
+				compareTargets(group, voter.listClosestPeers(p.limits.maxPeerCount))
+			}
+		}
+	}
+	return best
+}
+
+// listLightNodes returns, of each zone, the nodes with the least of each load of which source has too much.
+func (p *planner) listLightNodes(source *plannedNode, meanWeight float64) (lightNodes []*plannedNode) {
+	addFirstNodes := func(nodes []*plannedNode, isLight func(*plannedNode) bool) {
+		maxCount := len(lightNodes) + lightCandidateCount
+		for i := 0; i < len(nodes) && len(lightNodes) < maxCount && isLight(nodes[i]); i++ {
+			if nodes[i].freeBytes > 0 {
+				lightNodes = append(lightNodes, nodes[i])
+			}
+		}
+	}
+	for _, zone := range p.zones {
+		addFirstNodes(zone, func(node *plannedNode) bool { return p.limits.isUneven(source, node, meanWeight) })
+		if source.searchLoad > p.limits.maxSearchLoad {
+			bySearchLoad := slices.SortedStableFunc(slices.Values(zone), func(a, b *plannedNode) int { return a.searchLoad - b.searchLoad })
+			addFirstNodes(bySearchLoad, func(node *plannedNode) bool { return node.searchLoad < source.searchLoad })
+		}
+	}
+	return lightNodes
+}
+
+// isUneven requires nodes on opposite sides of meanWeight, that of the zone of source, so that no replica has to move twice.
+func (l balanceLimits) isUneven(source, target *plannedNode, meanWeight float64) bool {
+	isSourceHeavy := float64(source.weight) > meanWeight || float64(source.weight) == meanWeight && source.weight > l.maxWeight
+	return isSourceHeavy && float64(target.weight) < meanWeight &&
+		(source.weight > l.maxWeight || target.weight < l.minWeight) && 2*(source.weight-target.weight) > l.maxWeight-l.minWeight
+}
+
+// evaluateMove returns a move without a reason if it is not allowed.
+func (p *planner) evaluateMove(group *plannedGroup, source, target *plannedNode, meanWeight float64) (move candidateMove) {
+	if !target.isAvailable() || !target.canReceive(group) || group.countZoneConflicts(target, source) > group.countZoneConflicts(source, source) ||
+		target.isSlow && !group.hasFastMajority(source) {
+		return move
+	}
+	searchGain := computeGain(group.searchWeight, source.searchLoad, target.searchLoad, 0, p.limits.maxSearchLoad)
+	weightGain := computeGain(group.weight, source.weight, target.weight, p.limits.minWeight, p.limits.maxWeight)
+	// This is half the increase of the sum of all squared sharedCounts.
+	copysetGain := group.countSharedPartitions(target, source) - group.countSharedPartitions(source, source) + len(group.plannedVoters) - 1
+	switch {
+	case searchGain < 0:
+	case searchGain > 0 && !p.limits.isBuilding:
+		move.reason = "to balance searches"
+	case weightGain > 0 && p.limits.isUneven(source, target, meanWeight) && source.weight-target.weight-group.weight >= minPartitionWeight/2:
+		move.reason = "to balance data"
+	case p.limits.isBuilding || weightGain < 0 || float64(target.weight) >= meanWeight && target.weight+group.weight > p.limits.maxWeight:
+	case copysetGain > 0 && len(source.sharedCounts) > p.limits.maxPeerCount:
+		move.reason = "to reduce the peers of a node"
+	}
+	orgGain := 0 // The decrease of the number of nodes that hold the organization.
+	if group.hasOrg {
+		orgGain = convertToRank(source.orgCounts[group.org] == 1) - convertToRank(target.orgCounts[group.org] == 0)
+	}
+	move.group, move.target, move.rank = group, target, [5]int{min(searchGain, 1), copysetGain, orgGain, searchGain, weightGain}
+	return move
 }

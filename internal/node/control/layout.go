@@ -81,8 +81,9 @@ func BuildFirstMap(nodes []*pb.NodeInfo, layout Layout) (*pb.ClusterMap, error) 
 			Route:       &pb.Route{Epoch: 1, ActiveGenerationId: firstGenerationID},
 		},
 	}
+	orderedNodes := interleaveZones(nodes)
 	for i, keys := range layout.buildRanges(len(nodes)) {
-		first.Partitions = append(first.Partitions, &pb.PartitionInfo{Id: uint32(i + 1), Range: keys.Encode(), Placement: buildPlacement(nodes, i, replicaCount)})
+		first.Partitions = append(first.Partitions, &pb.PartitionInfo{Id: uint32(i + 1), Range: keys.Encode(), Placement: buildPlacement(orderedNodes, i%len(nodes), replicaCount)})
 	}
 	balanceFirstMap(first)
 	return first, nil
@@ -128,17 +129,27 @@ func scaleFraction(numerator, denominator int) uint64 {
 	return quotient
 }
 
-// buildPlacement gives every node the same number of replicas and first-listed leaders in each
-// round of len(nodes) groups. The stride between replicas differs from round to round, so that a
-// failed node's load spreads over many others.
-func buildPlacement(nodes []*pb.NodeInfo, groupIndex, replicaCount int) *pb.Placement {
-	stride := 1
-	if replicaCount > 1 {
-		stride += groupIndex / len(nodes) % ((len(nodes) - 1) / (replicaCount - 1))
+// interleaveZones returns the first node of each zone, then the second of each, and so on.
+func interleaveZones(nodes []*pb.NodeInfo) []*pb.NodeInfo {
+	zoneSizes, ranks := map[string]int{}, map[*pb.NodeInfo]int{}
+	for _, node := range nodes {
+		ranks[node] = zoneSizes[node.Zone]
+		zoneSizes[node.Zone]++
+	}
+	return slices.SortedFunc(slices.Values(nodes), func(a, b *pb.NodeInfo) int { return cmp.Or(ranks[a]-ranks[b], cmp.Compare(a.Zone, b.Zone)) })
+}
+
+// buildPlacement divides nodes into copysets of replicaCount, the last of which also has the remaining nodes. It returns
+// the node at leaderIndex and its successors within its copyset.
+func buildPlacement(nodes []*pb.NodeInfo, leaderIndex, replicaCount int) *pb.Placement {
+	firstIndex := min(leaderIndex/replicaCount, len(nodes)/replicaCount-1) * replicaCount
+	copyset := nodes[firstIndex:]
+	if len(copyset) >= 2*replicaCount {
+		copyset = copyset[:replicaCount]
 	}
 	placement := &pb.Placement{Version: FirstMapVersion}
 	for i := range replicaCount {
-		placement.NodeIds = append(placement.NodeIds, nodes[(groupIndex+i*stride)%len(nodes)].Id)
+		placement.NodeIds = append(placement.NodeIds, copyset[(leaderIndex-firstIndex+i)%len(copyset)].Id)
 	}
 	return placement
 }

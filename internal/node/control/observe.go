@@ -44,6 +44,8 @@ func (o *observation) hasHeldMove() bool {
 
 type nodeObservation struct {
 	isUp, isReplaced bool
+	// isSlow is the verdict of slownessTracker.
+	isSlow bool
 	// downDuration is for how long controllers have found the node unreachable.
 	downDuration time.Duration
 	// freeBytes is 0 if the node did not report it. isDiskFull means that it reported 0.
@@ -67,18 +69,20 @@ type groupObservation struct {
 	stalledReaders []uint64
 	// stalledTargets are the readers and the targets of moves that stalled recently.
 	stalledTargets []uint64
-	textBytes      uint64
+	// dataBytes is the result of getDataBytes.
+	textBytes, dataBytes uint64
 	// readRate is in reads per second, over all replicas. It is negative while it is unknown.
 	readRate float64
 }
 
 // groupSample is what the next round needs to know of a group.
 type groupSample struct {
-	commitIndex   uint64
-	readCount     uint64
-	reporterCount int
-	readRate      float64
-	move          moveSample
+	commitIndex          uint64
+	readCount            uint64
+	reporterCount        int
+	readRate             float64
+	move                 moveSample
+	textBytes, dataBytes uint64
 	// readerProgressTimes holds when each reader was last found current or catching up.
 	readerProgressTimes map[clustermap.NodeID]time.Time
 }
@@ -192,9 +196,14 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 		observed.isMoveStalled = sample.move.recordProgress(group, leader, now)
 		observed.stalledReaders = sample.recordReaderProgress(group, leader, descriptions, previous, now)
 		observed.stalledTargets = slices.Collect(maps.Keys(sample.move.stallTimes))
-		for _, replica := range s.getReplicas(group) {
-			observed.textBytes = max(observed.textBytes, replica.TextBytes)
+		replicas := s.getReplicas(group)
+		for _, replica := range replicas {
+			sample.textBytes, sample.dataBytes = max(sample.textBytes, replica.TextBytes), max(sample.dataBytes, getDataBytes(replica))
 		}
+		if len(replicas) == 0 {
+			sample.textBytes, sample.dataBytes = previous.textBytes, previous.dataBytes // A late answer must not look like an empty partition.
+		}
+		observed.textBytes, observed.dataBytes = sample.textBytes, sample.dataBytes
 		if target := group.MoveTarget; target != nil && leader != nil {
 			// The answers of one round are not simultaneous, so the previous round sets the index to reach.
 			info := descriptions[target.ID][group.ID]

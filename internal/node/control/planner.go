@@ -32,45 +32,6 @@ const (
 	maxCandidateCount = 16
 )
 
-// plannedNode is a node with the load that it will have once all moves are complete.
-type plannedNode struct {
-	*pb.NodeInfo
-	nodeObservation
-	// isLeaving means that the node is draining, or is dead and being replaced.
-	isLeaving bool
-	// partitions are those in which the node is to vote.
-	partitions []*plannedGroup
-	// orgCounts counts the partitions by the hash of the organization that they share with a neighbor.
-	orgCounts map[uint64]int
-	// searchLoad sums the search weights of partitions.
-	searchLoad                   int
-	leaders                      leaderLoad
-	textBytes, readRate          float64
-	incomingCount, outgoingCount int
-}
-
-func (n *plannedNode) isAvailable() bool { return n.isUp && !n.isLeaving }
-
-// plannedGroup is a partition or the control group. Changes to Placement change the map.
-type plannedGroup struct {
-	*pb.Placement
-	// groupObservation has no leader once the placement differs from the observed one, so that a group
-	// takes one step at a time.
-	groupObservation
-	id     uint32
-	org    uint64
-	hasOrg bool
-	// searchWeight is the number of other partitions of org. Every query searches all partitions of its
-	// organization, and a larger organization sends more queries, so this estimates the partition's load.
-	searchWeight int
-}
-
-func (g *plannedGroup) isControl() bool { return g.id == uint32(clustermap.ControlGroupID) }
-
-func (g *plannedGroup) hasNode(node *plannedNode) bool {
-	return slices.Contains(g.NodeIds, node.Id) || slices.Contains(g.ReaderNodeIds, node.Id) || g.Move.GetTargetNodeId() == node.Id
-}
-
 // placementEvent is one log line. group is nil for an event of the node alone.
 type placementEvent struct {
 	message              string
@@ -89,10 +50,10 @@ type planner struct {
 	nodesByID    map[uint64]*plannedNode
 	// groups starts with the control group.
 	groups []*plannedGroup
-	// zones holds the available nodes of each zone, by ascending number of partitions.
+	// zones holds the available nodes of each zone, by ascending weight.
 	zones       [][]*plannedNode
 	zoneIndexes map[string]int
-	moveCount   int
+	limits      balanceLimits
 	events      []placementEvent
 }
 
@@ -109,10 +70,7 @@ func (p *planner) planSteps() {
 	for _, group := range p.groups {
 		p.repairGroup(group)
 	}
-	p.balanceCounts()
-	if p.moveCount == 0 && !slices.ContainsFunc(p.next.Configuration.Generations, isIndexingUnready) {
-		p.balanceBySwaps()
-	}
+	p.balanceReplicas()
 	p.balanceLeaders()
 	p.adjustReaders()
 	p.recordDownDurations()
@@ -139,7 +97,7 @@ func balanceFirstMap(first *pb.ClusterMap) {
 func newPlanner(next *pb.ClusterMap, observed *observation, movesPerNode int) *planner {
 	p := &planner{next: next, observed: observed, movesPerNode: movesPerNode, nodesByID: map[uint64]*plannedNode{}, zoneIndexes: map[string]int{}}
 	for _, info := range next.Nodes {
-		node := &plannedNode{NodeInfo: info, nodeObservation: observed.nodes[info.Id], isLeaving: info.IsDraining, orgCounts: map[uint64]int{}}
+		node := &plannedNode{NodeInfo: info, nodeObservation: observed.nodes[info.Id], isLeaving: info.IsDraining, orgCounts: map[uint64]int{}, sharedCounts: map[*plannedNode]int{}}
 		p.nodes, p.nodesByID[info.Id] = append(p.nodes, node), node
 	}
 	p.addGroup(uint32(clustermap.ControlGroupID), next.Control)
@@ -173,7 +131,10 @@ func (p *planner) assignSearchWeights() {
 func (p *planner) addGroup(id uint32, placement *pb.Placement) *plannedGroup {
 	group := &plannedGroup{Placement: placement, groupObservation: p.observed.groups[id], id: id}
 	if group.placementVersion != placement.Version {
-		group.groupObservation = groupObservation{textBytes: group.textBytes, readRate: -1}
+		group.groupObservation = groupObservation{textBytes: group.textBytes, dataBytes: group.dataBytes, readRate: -1}
+	}
+	if !group.isControl() {
+		group.weight = max(minPartitionWeight, int(group.dataBytes>>20))
 	}
 	p.groups = append(p.groups, group)
 	return group
@@ -271,14 +232,14 @@ func (p *planner) advanceMoves() {
 func (p *planner) measureLoads() {
 	for _, group := range p.groups[1:] {
 		p.nodesByID[group.NodeIds[0]].leaders.addGroup(group, 1)
-		for _, id := range group.NodeIds {
-			p.nodesByID[id].addPartition(group)
-		}
 		for _, id := range slices.Concat(group.NodeIds, group.ReaderNodeIds) {
 			p.nodesByID[id].readRate += max(group.readRate, 0) / float64(len(group.NodeIds)+len(group.ReaderNodeIds))
 		}
 	}
 	for _, group := range p.groups {
+		for _, id := range group.NodeIds {
+			group.addPlannedVoter(p.nodesByID[id])
+		}
 		// A group without a leader copies nothing, so it must not keep others from moving.
 		if group.Move != nil {
 			p.accountForMove(group, p.observed.groups[group.id].hasLeader)
@@ -294,32 +255,14 @@ func (p *planner) measureLoads() {
 		p.zones[p.zoneIndexes[node.Zone]] = append(p.zones[p.zoneIndexes[node.Zone]], node)
 	}
 	for _, zone := range p.zones {
-		slices.SortStableFunc(zone, comparePartitionCounts)
+		slices.SortStableFunc(zone, func(a, b *plannedNode) int { return cmp.Compare(a.weight, b.weight) })
 	}
-}
-
-func comparePartitionCounts(a, b *plannedNode) int { return len(a.partitions) - len(b.partitions) }
-
-func (n *plannedNode) addPartition(group *plannedGroup) {
-	n.partitions, n.textBytes = append(n.partitions, group), n.textBytes+float64(group.textBytes)
-	if group.hasOrg {
-		n.orgCounts[group.org]++
-		n.searchLoad += group.searchWeight
-	}
-}
-
-func (n *plannedNode) removePartition(group *plannedGroup) {
-	n.partitions = slices.DeleteFunc(n.partitions, func(other *plannedGroup) bool { return other == group })
-	if n.textBytes -= float64(group.textBytes); group.hasOrg {
-		n.orgCounts[group.org]--
-		n.searchLoad -= group.searchWeight
-	}
+	p.limits = p.computeLimits()
 }
 
 // accountForMove adds the move of group to the loads of its nodes.
 func (p *planner) accountForMove(group *plannedGroup, isCopying bool) {
 	source, target := p.nodesByID[group.Move.SourceNodeId], p.nodesByID[group.Move.TargetNodeId]
-	p.moveCount++
 	target.freeBytes -= min(target.freeBytes, diskBytesPerTextByte*group.textBytes)
 	if isCopying {
 		target.incomingCount++
@@ -328,11 +271,8 @@ func (p *planner) accountForMove(group *plannedGroup, isCopying bool) {
 	if isCopying && source != nil && source.isUp {
 		source.outgoingCount++
 	}
-	if group.isControl() || group.Move.IsReader {
-		return
-	}
-	if target.addPartition(group); source != nil {
-		source.removePartition(group)
+	if !group.Move.IsReader {
+		group.replacePlannedVoter(source, target)
 	}
 }
 
@@ -344,71 +284,60 @@ func (p *planner) startMove(group *plannedGroup, source, target *plannedNode, re
 	}
 	p.accountForMove(group, true)
 	p.recordChange(group, "started a move "+reason, target.Id, group.Move.SourceNodeId)
-	p.reorderNode(target)
-	if source != nil && source.isAvailable() {
-		p.reorderNode(source)
-	}
+	p.reorderNodes(source, target)
 }
 
-// reorderNode restores the order of a zone after the count of node has changed. The node goes last
+// reorderNodes restores the order of the zones after the weights of nodes, which may be nil, have changed. A node goes last
 // among its equals, so that they take turns as candidates.
-func (p *planner) reorderNode(node *plannedNode) {
-	zone := p.zones[p.zoneIndexes[node.Zone]]
-	index := slices.Index(zone, node)
-	others := slices.Delete(zone, index, index+1)
-	index, _ = slices.BinarySearchFunc(others, len(node.partitions)+1, func(other *plannedNode, count int) int { return len(other.partitions) - count })
-	p.zones[p.zoneIndexes[node.Zone]] = slices.Insert(others, index, node)
-}
-
-// countZoneConflicts returns how many voters of group, other than excluded, are in the zone of node.
-func (p *planner) countZoneConflicts(group *plannedGroup, node, excluded *plannedNode) (count int) {
-	if node.Zone == "" {
-		return 0
+func (p *planner) reorderNodes(nodes ...*plannedNode) {
+	nodes = slices.DeleteFunc(nodes, func(node *plannedNode) bool { return node == nil || !node.isAvailable() })
+	for _, node := range nodes {
+		zone := &p.zones[p.zoneIndexes[node.Zone]]
+		*zone = slices.DeleteFunc(*zone, func(other *plannedNode) bool { return other == node })
 	}
-	for _, id := range group.NodeIds {
-		if voter := p.nodesByID[id]; voter != excluded && voter.Zone == node.Zone {
-			count++
-		}
+	for _, node := range nodes {
+		zone := &p.zones[p.zoneIndexes[node.Zone]]
+		index, _ := slices.BinarySearchFunc(*zone, node.weight+1, func(other *plannedNode, weight int) int { return other.weight - weight })
+		*zone = slices.Insert(*zone, index, node)
 	}
-	return count
-}
-
-func (n *plannedNode) canReceive(group *plannedGroup) bool {
-	return !group.hasNode(n) && !slices.Contains(group.stalledTargets, n.Id) && n.freeBytes > diskBytesPerTextByte*group.textBytes
 }
 
 // findTarget returns the best node to replace source in group, and its number of zone conflicts. It
-// returns nil if there is none, or if the best has to finish other moves first. With isUrgent, a node
-// with more partitions is better than waiting.
+// returns nil if there is none, or if the best has to finish other moves first. With isUrgent, a
+// heavier node is better than waiting.
 func (p *planner) findTarget(group *plannedGroup, source *plannedNode, isUrgent bool) (target *plannedNode, conflictCount int) {
-	var best [6]int
+	var bestRank []int
 	for _, zone := range p.zones {
-		zoneConflictCount, candidateCount := p.countZoneConflicts(group, zone[0], source), 0
+		zoneConflictCount, candidateCount := group.countZoneConflicts(zone[0], source), 0
 		for _, node := range zone {
-			if candidateCount == maxCandidateCount || target != nil && zoneConflictCount > best[0] {
+			if candidateCount == maxCandidateCount || target != nil && zoneConflictCount > conflictCount {
 				break
 			}
 			if !node.canReceive(group) {
 				continue
 			}
 			candidateCount++
-			busyRank := min(node.incomingCount/p.movesPerNode, 1)
-			rank := [6]int{zoneConflictCount, len(node.partitions), busyRank, 0, 0, int(node.textBytes)}
-			if isUrgent {
-				rank[1], rank[2] = rank[2], rank[1]
+			isBusy := node.incomingCount >= p.movesPerNode
+			rank := []int{
+				zoneConflictCount, convertToRank(isBusy && isUrgent), convertToRank(node.isSlow),
+				max(0, node.weight+group.weight-p.limits.maxWeight), -group.countSharedPartitions(node, source), node.weight, convertToRank(isBusy),
 			}
-			if group.hasOrg {
-				rank[3], rank[4] = node.orgCounts[group.org], node.searchLoad
-			}
-			if target == nil || slices.Compare(rank[:], best[:]) < 0 {
-				target, best = node, rank
+			if target == nil || slices.Compare(rank, bestRank) < 0 {
+				target, conflictCount, bestRank = node, zoneConflictCount, rank
 			}
 		}
 	}
 	if target != nil && target.incomingCount >= p.movesPerNode {
 		return nil, 0
 	}
-	return target, best[0]
+	return target, conflictCount
+}
+
+func convertToRank(isTrue bool) int {
+	if isTrue {
+		return 1
+	}
+	return 0
 }
 
 // retireNodes removes the leaving and the replaced nodes that neither the map nor any Raft group has a replica on.

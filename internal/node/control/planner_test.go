@@ -17,17 +17,18 @@ import (
 
 // plannerModel runs the planner against a cluster in which a move takes one round.
 type plannerModel struct {
-	t             testing.TB
-	m             *pb.ClusterMap
-	zoneCount     int
-	lastNodeID    uint64
-	downDurations map[uint64]time.Duration
-	fullNodes     map[uint64]bool
-	textBytes     map[uint32]uint64
-	readRates     map[uint32]float64
+	t                    testing.TB
+	m                    *pb.ClusterMap
+	zoneCount            int
+	lastNodeID           uint64
+	downDurations        map[uint64]time.Duration
+	fullNodes, slowNodes map[uint64]bool
+	textBytes            map[uint32]uint64
+	readRates            map[uint32]float64
 	// isCopyStalled keeps the targets of moves from becoming ready.
 	isCopyStalled bool
 	moveCount     int
+	movedBytes    uint64
 }
 
 func newPlannerModel(t testing.TB, nodeCount, zoneCount int, layout Layout) *plannerModel {
@@ -68,11 +69,13 @@ func (model *plannerModel) buildObservation() *observation {
 	for _, node := range model.m.Nodes {
 		downDuration, isDown := model.downDurations[node.Id]
 		if observed.nodes[node.Id] = (nodeObservation{downDuration: downDuration}); !isDown {
-			observed.nodes[node.Id] = nodeObservation{isUp: true, freeBytes: map[bool]uint64{false: 1 << 50}[model.fullNodes[node.Id]], isDiskFull: model.fullNodes[node.Id]}
+			observed.nodes[node.Id] = nodeObservation{
+				isUp: true, isSlow: model.slowNodes[node.Id], freeBytes: map[bool]uint64{false: 1 << 50}[model.fullNodes[node.Id]], isDiskFull: model.fullNodes[node.Id],
+			}
 		}
 	}
 	for i, placement := range getPlacements(model.m) {
-		upCount, id := 0, uint32(i)
+		upCount, id := 0, getGroupID(model.m, i)
 		for _, nodeID := range placement.NodeIds {
 			if observed.nodes[nodeID].isUp {
 				upCount++
@@ -80,7 +83,8 @@ func (model *plannerModel) buildObservation() *observation {
 		}
 		hasLeader := 2*upCount > len(placement.NodeIds)
 		observed.groups[id] = groupObservation{
-			placementVersion: placement.Version, hasLeader: hasLeader, isSettled: hasLeader, textBytes: model.textBytes[id], readRate: model.readRates[id],
+			placementVersion: placement.Version, hasLeader: hasLeader, isSettled: hasLeader, textBytes: model.textBytes[id], dataBytes: model.textBytes[id],
+			readRate:      model.readRates[id],
 			isTargetReady: hasLeader && !model.isCopyStalled && observed.nodes[placement.Move.GetTargetNodeId()].isUp,
 		}
 	}
@@ -106,8 +110,9 @@ func (model *plannerModel) runRound() bool {
 			model.t.Fatalf("group %d shrank from %v to %v", i, before, placement)
 		} else if before.Move == nil && placement.Move != nil {
 			model.moveCount++
+			model.movedBytes += model.textBytes[getGroupID(base, i)]
 		}
-		if target := placement.Move.GetTargetNodeId(); target != 0 && observed.groups[uint32(i)].hasLeader {
+		if target := placement.Move.GetTargetNodeId(); target != 0 && observed.groups[getGroupID(base, i)].hasLeader {
 			if incomingCounts[target]++; incomingCounts[target] > DefaultMovesPerNode {
 				model.t.Fatalf("node %d receives %d replicas at once", target, incomingCounts[target])
 			}
@@ -121,6 +126,13 @@ func getPlacement(m *pb.ClusterMap, groupIndex int) *pb.Placement {
 		return m.Control
 	}
 	return m.Partitions[groupIndex-1].Placement
+}
+
+func getGroupID(m *pb.ClusterMap, groupIndex int) uint32 {
+	if groupIndex == 0 {
+		return uint32(clustermap.ControlGroupID)
+	}
+	return m.Partitions[groupIndex-1].Id
 }
 
 // runUntilStable returns the number of moves that started.
@@ -150,6 +162,23 @@ func (model *plannerModel) getSpread(getLoad func(partition *pb.PartitionInfo, r
 	return slices.Min(loads), slices.Max(loads)
 }
 
+func (model *plannerModel) getByteSpread() (least, greatest int) {
+	return model.getSpread(func(partition *pb.PartitionInfo, _ int) int { return int(model.textBytes[partition.Id]) })
+}
+
+// getMeanPeerCount returns the mean number of nodes with which a node shares a partition.
+func (model *plannerModel) getMeanPeerCount() float64 {
+	pairs := map[[2]uint64]bool{}
+	for _, partition := range model.m.Partitions {
+		for i, nodeID := range partition.Placement.NodeIds {
+			for _, peerID := range partition.Placement.NodeIds[:i] {
+				pairs[[2]uint64{min(nodeID, peerID), max(nodeID, peerID)}] = true
+			}
+		}
+	}
+	return float64(2*len(pairs)) / float64(len(model.m.Nodes))
+}
+
 func (model *plannerModel) expectBalance(nodeCount, controlSize int) {
 	model.t.Helper()
 	if len(model.m.Nodes) != nodeCount || len(model.m.Control.NodeIds) != controlSize {
@@ -176,12 +205,12 @@ func (model *plannerModel) expectDistinctZones() {
 	}
 }
 
-func TestNewNodesTakeTheirShareWithFewestMoves(t *testing.T) {
+func TestNewNodesTakeTheirShareWithFewMoves(t *testing.T) {
 	model := newPlannerModel(t, 3, 0, Layout{PartitionCount: 48})
 	model.addNodes(9)
 	// Each new node needs 12 replicas. The control group grows without a move.
-	if moveCount := model.runUntilStable(); moveCount != 9*12 {
-		t.Errorf("%d moves, expected %d", moveCount, 9*12)
+	if moveCount := model.runUntilStable(); moveCount > 9*12*102/100 {
+		t.Errorf("%d moves, expected at most 2%% over %d", moveCount, 9*12)
 	}
 	model.expectBalance(12, 5)
 }
@@ -336,7 +365,7 @@ func TestSearchesAndLeadersOfLargeOrganizationsSpreadOut(t *testing.T) {
 	}
 }
 
-func TestBytesAreBalancedAtEqualCounts(t *testing.T) {
+func TestBytesAreBalanced(t *testing.T) {
 	model := newPlannerModel(t, 10, 0, Layout{PartitionCount: 100})
 	totalBytes := 0
 	for _, partition := range model.m.Partitions {
@@ -346,9 +375,8 @@ func TestBytesAreBalancedAtEqualCounts(t *testing.T) {
 		totalBytes += 3 * int(model.textBytes[partition.Id])
 	}
 	model.runUntilStable()
-	model.expectBalance(10, 5)
-	_, greatest := model.getSpread(func(partition *pb.PartitionInfo, _ int) int { return int(model.textBytes[partition.Id]) })
-	if mean := float64(totalBytes) / 10; float64(greatest) > (1+maxByteExcess)*mean {
+	_, greatest := model.getByteSpread()
+	if mean := float64(totalBytes) / 10; float64(greatest) > 1.05*mean {
 		t.Errorf("a node holds %d bytes, and the mean is %.0f", greatest, mean)
 	}
 }
@@ -407,8 +435,22 @@ func TestRandomChangesEndInStableBalance(t *testing.T) {
 		if countStayingNodes(model.m) != len(model.m.Nodes) && countStayingNodes(model.m) >= 3 {
 			t.Errorf("seed %d: nodes are still draining: %v", seed, model.m.Nodes)
 		}
-		if least, greatest := model.getSpread(func(*pb.PartitionInfo, int) int { return 1 }); model.zoneCount == 0 && greatest-least > 1 {
-			t.Errorf("seed %d: nodes hold %d to %d replicas", seed, least, greatest)
+		if model.zoneCount == 0 {
+			model.expectNoUsefulMove(seed)
+		}
+	}
+}
+
+// expectNoUsefulMove requires that no partition of whole organizations could move from the heaviest node to the lightest, and
+// bring them closer by over 6% of the heaviest.
+func (model *plannerModel) expectNoUsefulMove(seed uint64) {
+	model.t.Helper()
+	p := newPlanner(model.m, model.buildObservation(), DefaultMovesPerNode)
+	p.measureLoads()
+	lightest, heaviest := p.zones[0][0], p.zones[0][len(p.zones[0])-1]
+	for _, group := range heaviest.partitions {
+		if group.searchWeight == 0 && !group.hasNode(lightest) && heaviest.weight-lightest.weight-group.weight > heaviest.weight*6/100 {
+			model.t.Errorf("seed %d: partition %d of %d MiB stays on a node with %d MiB, and another has %d", seed, group.id, group.weight, heaviest.weight, lightest.weight)
 		}
 	}
 }

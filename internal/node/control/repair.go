@@ -20,7 +20,11 @@ func (p *planner) getVoterCount(group *plannedGroup) int {
 
 // isMovable reports whether the group can afford a step that is not a repair.
 func (p *planner) isMovable(group *plannedGroup) bool {
-	return group.isSettled && group.Move == nil && !slices.ContainsFunc(group.NodeIds, func(id uint64) bool { return !p.nodesByID[id].isUp })
+	return group.isSettled && group.Move == nil && !p.hasVoterDown(group)
+}
+
+func (p *planner) hasVoterDown(group *plannedGroup) bool {
+	return slices.ContainsFunc(group.NodeIds, func(id uint64) bool { return !p.nodesByID[id].isUp })
 }
 
 // findLeavingVoter prefers a node that is down. It returns nil if all voters stay.
@@ -56,6 +60,7 @@ func (p *planner) repairGroup(group *plannedGroup) {
 		p.leaveFullDisk(group)
 	default:
 		p.separateZones(group)
+		p.separateSlowVoters(group)
 	}
 }
 
@@ -114,20 +119,23 @@ func (p *planner) removeVoters(group *plannedGroup, voterCount int) {
 		conflicting, _ := p.findVoterInSharedZone(group)
 		removed = cmp.Or(removed, conflicting, p.nodesByID[group.NodeIds[len(group.NodeIds)-1]])
 		group.NodeIds = slices.DeleteFunc(group.NodeIds, func(id uint64) bool { return id == removed.Id })
+		group.removePlannedVoter(removed)
+		p.reorderNodes(removed)
 		p.recordChange(group, "removed a voter", removed.Id, 0)
 	}
 }
 
 // addVoterPair grows the control group in one step. Its state is small, so the new voters need no move.
 func (p *planner) addVoterPair(group *plannedGroup) {
-	previous := group.NodeIds
+	previous, previousVoters := group.NodeIds, group.plannedVoters
 	for range 2 {
 		target, _ := p.findTarget(group, nil, true)
 		if target == nil {
-			group.NodeIds = previous
+			group.NodeIds, group.plannedVoters = previous, previousVoters
 			return
 		}
 		group.NodeIds = append(group.NodeIds, target.Id)
+		group.addPlannedVoter(target)
 	}
 	for _, id := range group.NodeIds[len(previous):] {
 		p.recordChange(group, "added a voter", id, 0)
@@ -150,7 +158,7 @@ func (p *planner) replaceVoter(group *plannedGroup, source *plannedNode, reason 
 func (p *planner) findVoterInSharedZone(group *plannedGroup) (source *plannedNode, worstCount int) {
 	for _, id := range group.NodeIds {
 		node := p.nodesByID[id]
-		if count := p.countZoneConflicts(group, node, node); count > worstCount || count > 0 && count == worstCount && comparePartitionCounts(node, source) > 0 {
+		if count := group.countZoneConflicts(node, node); count > worstCount || count > 0 && count == worstCount && node.weight > source.weight {
 			source, worstCount = node, count
 		}
 	}

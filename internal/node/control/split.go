@@ -19,8 +19,8 @@ import (
 // the map follows. No step is remembered. A controller that ends after the first has wasted an ID,
 // and after the second, its successor finds a partition whose range differs from the map's.
 
-// maxConcurrentSplits bounds the pauses and store flushes of one round.
-const maxConcurrentSplits = 8
+// getMaxConcurrentSplits bounds the pauses and store flushes of one round.
+func getMaxConcurrentSplits(m *clustermap.Map) int { return max(8, len(m.Nodes)/4) }
 
 // SplitOrg implements pb.ControlServer.
 func (s *Service) SplitOrg(ctx context.Context, request *pb.SplitOrgRequest) (*pb.SplitOrgResponse, error) {
@@ -103,7 +103,7 @@ func (c *controller) runSplitRound(ctx context.Context, plan func(*clustermap.Ma
 			return err
 		}
 		requests = plan(current)
-		if requests = requests[:min(len(requests), maxConcurrentSplits)]; len(requests) > 0 && len(next.Partitions)+len(requests) > maxPartitionCount {
+		if requests = requests[:min(len(requests), getMaxConcurrentSplits(current))]; len(requests) > 0 && len(next.Partitions)+len(requests) > maxPartitionCount {
 			return apierror.New(apierror.InvalidRequest, "the cluster has %d partitions, the limit is %d", len(next.Partitions), maxPartitionCount)
 		}
 		for _, request := range requests {

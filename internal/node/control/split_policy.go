@@ -13,7 +13,12 @@ import (
 )
 
 const (
-	defaultSplitTextBytes         = 1 << 30
+	// The default limit of a partition's bytes is a node's mean over minPartitionsPerNode, within minSplitBytes and maxSplitBytes.
+	// A growing corpus therefore splits early, while moves are cheap, and a large one has few partitions for a query to search.
+	minPartitionsPerNode = 3
+	minSplitBytes        = 1 << 30
+	maxSplitBytes        = 8 << 30
+
 	defaultSplitDocumentCount     = 500_000
 	defaultSplitRequestsPerSecond = 10_000
 
@@ -63,17 +68,17 @@ func (c *controller) runSplits(ctx context.Context) {
 func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitPartitionRequest) {
 	limits := s.clusterMap.Encoded.SplitLimits
 	p.recordLoads(s, now, float64(cmp.Or(limits.GetRequestsPerSecond(), defaultSplitRequestsPerSecond)))
+	maxBytes := cmp.Or(limits.GetTextBytes(), s.computeDefaultSplitBytes())
 	splitDocumentCounts := map[clustermap.NodeID]uint64{}
 	isNodeOccupied := func(node clustermap.Node) bool { return splitDocumentCounts[node.ID] >= maxRoundDocumentCount }
 	for _, partition := range s.clusterMap.Partitions {
 		load, replicas := p[partition.ID], s.getReplicas(partition)
-		if len(requests) == maxConcurrentSplits || !isMajority(len(replicas), partition) || now.Sub(load.attemptTime) < splitRetryDelay ||
+		if len(requests) == getMaxConcurrentSplits(s.clusterMap) || !isMajority(len(replicas), partition) || now.Sub(load.attemptTime) < splitRetryDelay ||
 			slices.ContainsFunc(partition.Replicas, isNodeOccupied) ||
 			slices.ContainsFunc(replicas, func(replica *pb.ReplicaStatus) bool { return isBuilding(replica, s.clusterMap.Configuration) }) {
 			continue
 		}
 		largest := slices.MaxFunc(replicas, func(a, b *pb.ReplicaStatus) int { return cmp.Compare(a.DocumentCount, b.DocumentCount) })
-		maxBytes := cmp.Or(limits.GetTextBytes(), defaultSplitTextBytes)
 		isLarge := largest.TextBytes+largest.PayloadBytes > maxBytes ||
 			largest.DocumentCount > cmp.Or(limits.GetDocumentCount(), defaultSplitDocumentCount)
 		isDivisible := largest.DocumentCount >= minSplitDocumentCount || largest.PayloadBytes > maxBytes
@@ -87,6 +92,17 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 		}
 	}
 	return requests
+}
+
+// computeDefaultSplitBytes takes the mean of the nodes that have answered, so that an outage causes no split.
+func (s *survey) computeDefaultSplitBytes() uint64 {
+	var totalBytes uint64
+	for _, node := range s.Nodes {
+		for _, replica := range node.Replicas {
+			totalBytes += replica.TextBytes + replica.PayloadBytes
+		}
+	}
+	return min(max(totalBytes/uint64(max(len(s.Nodes), 1))/minPartitionsPerNode, minSplitBytes), maxSplitBytes)
 }
 
 // isBuilding reports whether a split would make the replica plan a running build again.

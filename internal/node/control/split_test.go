@@ -61,11 +61,11 @@ func TestSplitPolicy(t *testing.T) {
 		isBuilding                             bool
 		expectedSecond                         int
 	}{
-		"within the limits":    {documentCount: defaultSplitDocumentCount, textBytes: defaultSplitTextBytes, expectedSecond: never},
+		"within the limits":    {documentCount: defaultSplitDocumentCount, textBytes: minSplitBytes, expectedSecond: never},
 		"too many documents":   {documentCount: defaultSplitDocumentCount + 1},
-		"too much text":        {documentCount: 1000, textBytes: defaultSplitTextBytes + 1},
-		"too many attributes":  {documentCount: 1000, payloadBytes: defaultSplitTextBytes + 1},
-		"a few huge documents": {documentCount: 2, textBytes: defaultSplitTextBytes + 1, expectedSecond: never},
+		"too much text":        {documentCount: 1000, textBytes: minSplitBytes + 1},
+		"too many attributes":  {documentCount: 1000, payloadBytes: minSplitBytes + 1},
+		"a few huge documents": {documentCount: 2, textBytes: minSplitBytes + 1, expectedSecond: never},
 		"a running build":      {documentCount: defaultSplitDocumentCount + 1, isBuilding: true, expectedSecond: never},
 		"sustained load":       {documentCount: 1000, getRate: func(int) uint64 { return busyRate }, expectedSecond: 30},
 		"bursts":               {documentCount: 1000, getRate: func(second int) uint64 { return uint64(second%20) * busyRate }, expectedSecond: never},

@@ -1,0 +1,79 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+func TestFirstMapHasDisjointCopysets(t *testing.T) {
+	for nodeCount, expectedPeerCount := range map[int]float64{3: 2, 5: 4, 24: 2, 100: 2.04} {
+		require.InDelta(t, expectedPeerCount, newPlannerModel(t, nodeCount, 0, Layout{}).getMeanPeerCount(), 1e-9, "%d nodes", nodeCount)
+	}
+	model := newPlannerModel(t, 12, 3, Layout{SplitOrgs: map[string]int{"large": 9}})
+	require.InDelta(t, 2, model.getMeanPeerCount(), 1e-9)
+
+	byZone := slices.SortedFunc(slices.Values(model.m.Nodes), func(a, b *pb.NodeInfo) int { return int(a.Id%3) - int(b.Id%3) })
+	var err error
+	model.m, err = BuildFirstMap(byZone, Layout{})
+	require.NoError(t, err)
+	model.expectDistinctZones()
+	require.InDelta(t, 2, model.getMeanPeerCount(), 1e-9)
+}
+
+func TestNodesKeepFewPeersThroughGrowthAndReplacement(t *testing.T) {
+	for _, zoneCount := range []int{0, 3} {
+		model := newPlannerModel(t, 12, zoneCount, Layout{PartitionCount: 240})
+		for range 12 {
+			model.addNodes(1)
+			model.runUntilStable()
+		}
+		for nodeID := uint64(1); nodeID <= 6; nodeID++ {
+			model.downDurations[nodeID] = time.Hour
+			model.runUntilStable()
+			model.addNodes(1)
+			model.runUntilStable()
+		}
+		model.expectBalance(24, 5)
+		require.Less(t, model.getMeanPeerCount(), 5.0, "%d zones", zoneCount)
+	}
+}
+
+func TestNoGroupKeepsASlowMajority(t *testing.T) {
+	for _, zoneCount := range []int{0, 3} {
+		model := newPlannerModel(t, 12, zoneCount, Layout{})
+		model.slowNodes = map[uint64]bool{1: true, 12: true}
+		require.Zero(t, model.runUntilStable(), "moves for slow nodes of different copysets")
+		model.slowNodes[2] = true
+		model.runUntilStable()
+		for _, placement := range getPlacements(model.m) {
+			fastIDs := slices.DeleteFunc(slices.Clone(placement.NodeIds), func(id uint64) bool { return model.slowNodes[id] })
+			require.Greater(t, 2*len(fastIDs), len(placement.NodeIds), "the voters are %v", placement.NodeIds)
+		}
+		model.expectBalance(12, 5)
+	}
+}
+
+func TestOnlyLongAndUnusualDelaysMakeANodeSlow(t *testing.T) {
+	const lateDelay = 50 * time.Millisecond
+	tracker := slownessTracker{}
+	isSlowAfter := func(duration, ownDelay, otherDelay time.Duration) bool {
+		for range duration / time.Second {
+			tracker.recordDelays(map[clustermap.NodeID]time.Duration{1: ownDelay, 2: otherDelay, 3: otherDelay}, time.Second)
+		}
+		return tracker[1].isSlow
+	}
+	require.False(t, isSlowAfter(2*slowDuration, lateDelay, lateDelay/2), "all nodes are overloaded")
+	require.False(t, isSlowAfter(2*slowDuration, minLateDelay, 0), "the delay is small")
+	for range 3 {
+		require.False(t, isSlowAfter(slowDuration/2, lateDelay, 0) || isSlowAfter(slowDuration/2, 0, 0), "the delay is intermittent")
+	}
+	require.True(t, isSlowAfter(slowDuration, lateDelay, 0))
+	require.True(t, isSlowAfter(slowDuration/2, 0, 0), "the recovery is recent")
+	require.False(t, isSlowAfter(slowDuration/2, 0, 0))
+}

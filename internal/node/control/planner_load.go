@@ -1,0 +1,149 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+const (
+	// minPartitionWeight makes small partitions equal, so a cluster with little data balances their number.
+	minPartitionWeight = 64
+	// documentOverheadBytes is the text that takes as much disk as a document does by itself.
+	documentOverheadBytes = 400
+)
+
+// getDataBytes estimates what a replica costs to store and to rebuild, in bytes of text.
+func getDataBytes(replica *pb.ReplicaStatus) uint64 {
+	return replica.TextBytes + replica.PayloadBytes + replica.DocumentCount*documentOverheadBytes
+}
+
+// plannedNode is a node with the load that it will have once all moves are complete.
+type plannedNode struct {
+	*pb.NodeInfo
+	nodeObservation
+	// isLeaving means that the node is draining, or is dead and being replaced.
+	isLeaving bool
+	// partitions are those in which the node is to vote.
+	partitions []*plannedGroup
+	// weight and searchLoad sum the weights and the search weights of partitions.
+	weight, searchLoad int
+	// orgCounts counts the partitions by the hash of the organization that they share with a neighbor.
+	orgCounts map[uint64]int
+	// sharedCounts has, for each peer, the positive number of partitions in which both nodes vote.
+	sharedCounts map[*plannedNode]int
+	// closestPeers caches the result of listClosestPeers.
+	closestPeers                 []*plannedNode
+	leaders                      leaderLoad
+	readRate                     float64
+	incomingCount, outgoingCount int
+}
+
+func (n *plannedNode) isAvailable() bool { return n.isUp && !n.isLeaving }
+
+func (n *plannedNode) canReceive(group *plannedGroup) bool {
+	return !slices.Contains(group.plannedVoters, n) && !group.hasNode(n) && !slices.Contains(group.stalledTargets, n.Id) &&
+		n.freeBytes > diskBytesPerTextByte*group.textBytes
+}
+
+// listClosestPeers returns at most count peers, those with the most shared partitions.
+func (n *plannedNode) listClosestPeers(count int) []*plannedNode {
+	if n.closestPeers == nil {
+		n.closestPeers = slices.SortedFunc(maps.Keys(n.sharedCounts), func(a, b *plannedNode) int {
+			return cmp.Or(n.sharedCounts[b]-n.sharedCounts[a], cmp.Compare(a.Id, b.Id))
+		})
+	}
+	return n.closestPeers[:min(count, len(n.closestPeers))]
+}
+
+func (n *plannedNode) addSharedCount(peer *plannedNode, increment int) {
+	n.closestPeers = nil
+	if n.sharedCounts[peer] += increment; n.sharedCounts[peer] == 0 {
+		delete(n.sharedCounts, peer)
+	}
+}
+
+// addLoad adds the load of group with a sign of 1, and removes it with -1. The node must not be among its planned voters.
+func (n *plannedNode) addLoad(group *plannedGroup, sign int) {
+	n.weight, n.searchLoad = n.weight+sign*group.weight, n.searchLoad+sign*group.searchWeight
+	if group.hasOrg {
+		n.orgCounts[group.org] += sign
+	}
+	for _, peer := range group.plannedVoters {
+		n.addSharedCount(peer, sign)
+		peer.addSharedCount(n, sign)
+	}
+}
+
+// plannedGroup is a partition or the control group. Changes to Placement change the map.
+type plannedGroup struct {
+	*pb.Placement
+	// groupObservation has no leader once the placement differs from the observed one, so that a group
+	// takes one step at a time.
+	groupObservation
+	id     uint32
+	org    uint64
+	hasOrg bool
+	// weight is the partition's data in MiB, and at least minPartitionWeight.
+	weight int
+	// searchWeight is the number of other partitions of org. Every query searches all partitions of its
+	// organization, and a larger organization sends more queries, so this estimates the partition's load.
+	searchWeight int
+	// plannedVoters are the voters after the group's move, and after those that have to wait for a later round.
+	plannedVoters   []*plannedNode
+	hasDeferredMove bool
+}
+
+func (g *plannedGroup) isControl() bool { return g.id == uint32(clustermap.ControlGroupID) }
+
+func (g *plannedGroup) hasNode(node *plannedNode) bool {
+	return slices.Contains(g.NodeIds, node.Id) || slices.Contains(g.ReaderNodeIds, node.Id) || g.Move.GetTargetNodeId() == node.Id
+}
+
+func (g *plannedGroup) addPlannedVoter(node *plannedNode) {
+	if !g.isControl() {
+		node.partitions = append(node.partitions, g)
+		node.addLoad(g, 1)
+	}
+	g.plannedVoters = append(g.plannedVoters, node)
+}
+
+// removePlannedVoter does nothing if node, which may be nil, is not a planned voter.
+func (g *plannedGroup) removePlannedVoter(node *plannedNode) {
+	index := slices.Index(g.plannedVoters, node)
+	if index < 0 {
+		return
+	}
+	if g.plannedVoters = slices.Delete(g.plannedVoters, index, index+1); !g.isControl() {
+		node.partitions = slices.DeleteFunc(node.partitions, func(other *plannedGroup) bool { return other == g })
+		node.addLoad(g, -1)
+	}
+}
+
+func (g *plannedGroup) replacePlannedVoter(source, target *plannedNode) {
+	g.removePlannedVoter(source)
+	g.addPlannedVoter(target)
+}
+
+// sumOverVoters sums getValue over the planned voters other than excluded.
+func (g *plannedGroup) sumOverVoters(excluded *plannedNode, getValue func(voter *plannedNode) int) (sum int) {
+	for _, voter := range g.plannedVoters {
+		if voter != excluded {
+			sum += getValue(voter)
+		}
+	}
+	return sum
+}
+
+// countZoneConflicts returns how many voters, other than excluded, are in the zone of node.
+func (g *plannedGroup) countZoneConflicts(node, excluded *plannedNode) int {
+	return g.sumOverVoters(excluded, func(voter *plannedNode) int { return convertToRank(node.Zone != "" && voter.Zone == node.Zone) })
+}
+
+// countSharedPartitions sums the partitions that node shares with each voter other than excluded.
+func (g *plannedGroup) countSharedPartitions(node, excluded *plannedNode) int {
+	return g.sumOverVoters(excluded, func(voter *plannedNode) int { return node.sharedCounts[voter] })
+}
