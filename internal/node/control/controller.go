@@ -52,6 +52,9 @@ type controller struct {
 	acknowledgements map[uint32]acknowledgement
 	// deliveringPartitions have an append of a configuration in progress.
 	deliveringPartitions map[uint32]bool
+	// nextSurvey is the survey that has yet to start, or nil. lastSurveyTime is when the previous one started.
+	nextSurvey     *sharedSurvey
+	lastSurveyTime time.Time
 	// buildStarts holds the first observation of each running build, by generation ID.
 	buildStarts map[uint64]progressSample
 }

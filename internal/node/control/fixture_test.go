@@ -62,11 +62,12 @@ type fakePartition struct {
 
 // fakeWorld is what the fake nodes report. Tests change it through fixture.changeWorld.
 type fakeWorld struct {
-	partitions     map[uint32]*fakePartition
-	silentNodes    map[uint64]bool
-	unbuiltNodes   map[uint64]bool
-	lagSeconds     float64
-	diskBuildBytes uint64
+	partitions      map[uint32]*fakePartition
+	silentNodes     map[uint64]bool
+	unbuiltNodes    map[uint64]bool
+	lagSeconds      float64
+	diskBuildBytes  uint64
+	statusCallCount int
 	// deadDocumentCounts holds the dead documents of every replica by generation ID.
 	deadDocumentCounts map[uint64]uint64
 	// verifyErrors holds the error of Verify by node ID.
@@ -129,6 +130,7 @@ func (n *fakeNode) Append(ctx context.Context, request *pb.AppendRequest) (respo
 func (n *fakeNode) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	response := &pb.GetStatusResponse{}
 	return response, n.accessWorld(ctx, func(world *fakeWorld) {
+		world.statusCallCount++
 		response.DiskBuildBytes = world.diskBuildBytes
 		for id, partition := range world.partitions {
 			replica := &pb.ReplicaStatus{PartitionId: id, Range: partition.keys, Clock: partition.clock, TextBytes: 1000, ConfigurationRevision: partition.configuration.GetRevision()}

@@ -28,12 +28,6 @@ type survey struct {
 	clusterMap *clustermap.Map
 }
 
-// surveyNodes takes about a second at most.
-func (c *controller) surveyNodes(ctx context.Context) *survey {
-	m := c.Watcher.GetMap()
-	return &survey{m.SurveyNodes(ctx, c.Pool), m}
-}
-
 // getReplicas returns the reachable, initialized voters of partition.
 func (s *survey) getReplicas(partition *clustermap.Partition) []*pb.ReplicaStatus {
 	return s.findReplicas(partition, partition.Replicas)
