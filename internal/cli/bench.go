@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -44,6 +46,7 @@ type benchFlags struct {
 	overrides    bench.Profile // a zero field keeps the profile's value
 	connection   connectionFlags
 	output       printer
+	jsonPath     string
 }
 
 // benchResult is the outcome of a subcommand of "bench".
@@ -63,6 +66,22 @@ func printBenchResult(output *printer, result benchResult, seed uint64) (err err
 		return err
 	}
 	return checkNoViolation(result.GetReport(), seed)
+}
+
+// writeResult prints result even if the file of --json-file cannot be written.
+func (f *benchFlags) writeResult(result benchResult) error {
+	printErr := printBenchResult(&f.output, result, f.config.Seed)
+	if f.jsonPath == "" {
+		return printErr
+	}
+	encoded, err := json.Marshal(result)
+	if err == nil {
+		err = os.WriteFile(f.jsonPath, encoded, 0o600)
+	}
+	if err != nil {
+		err = fmt.Errorf("--json-file: %w", err)
+	}
+	return errors.Join(printErr, err)
 }
 
 func newBenchRebuildCommand() *cobra.Command {
@@ -85,7 +104,7 @@ still checks the answers so far, and prints their figures.`,
 		}
 		result, err := bench.RunRebuild(ctx, f.config)
 		if result != nil && err != nil {
-			err = errors.Join(err, printBenchResult(&f.output, result, f.config.Seed))
+			err = errors.Join(err, f.writeResult(result))
 		}
 		return result, err
 	})
@@ -124,7 +143,7 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 		if err != nil {
 			return err
 		}
-		return printBenchResult(output, result, f.config.Seed)
+		return f.writeResult(result)
 	}
 	output.command = command
 	registerRunFlags(command, &f.config)
@@ -139,6 +158,7 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 	flags.BoolVar(&f.config.EnableProfiling, "pprof", false, "print the address at which each process serves pprof")
 	flags.StringArrayVar(&f.config.NodeArguments, "node-flag", nil, "extra `FLAG` for every node, such as --node-flag=--result-cache-mib=0 (repeatable)")
 	flags.BoolVar(&output.usesJSON, "json", false, "print the result as JSON")
+	flags.StringVar(&f.jsonPath, "json-file", "", "also write the result as JSON to `FILE`")
 	flags.IntVar(&f.overrides.DocumentCount, "documents", 0, "number of synthetic documents (default the profile's)")
 	flags.IntVar(&f.overrides.OrgCount, "organizations", 0, "number of synthetic organizations (default the profile's)")
 	flags.IntVar(&f.overrides.NodeCount, "nodes", 0, "number of data nodes (default the profile's)")

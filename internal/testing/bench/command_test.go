@@ -136,7 +136,8 @@ func TestBenchmarkUsesAnExistingClusterOnlyOnce(t *testing.T) {
 
 func TestInterruptPrintsTheResultAndDeletesTheDataAndStopsTheProcesses(t *testing.T) {
 	testcluster.RunInParallel(t)
-	command, assertCleanedUp := newRunCommand(t, "bench rebuild --cores=1 --warm-up=1h")
+	jsonPath := filepath.Join(t.TempDir(), "result.json")
+	command, assertCleanedUp := newRunCommand(t, "bench rebuild --cores=1 --warm-up=1h --json-file="+jsonPath)
 	var output strings.Builder
 	command.Stdout = &output
 	pipe, err := command.StderrPipe()
@@ -154,6 +155,9 @@ func TestInterruptPrintsTheResultAndDeletesTheDataAndStopsTheProcesses(t *testin
 	}
 	if !strings.Contains(output.String(), "the run ended early") {
 		t.Errorf("the interrupted run printed no partial result:\n%s", &output)
+	}
+	if encoded, err := os.ReadFile(jsonPath); !json.Valid(encoded) {
+		t.Errorf("the file of --json-file has %q, error %v", encoded, err)
 	}
 	assertCleanedUp(progress.String())
 }
