@@ -119,6 +119,8 @@ type Placement struct {
 	// Learners that serve reads of a hot partition.
 	ReaderNodeIds []uint64     `protobuf:"fixed64,20,rep,packed,name=reader_node_ids,json=readerNodeIds,proto3" json:"reader_node_ids,omitempty"`
 	Move          *ReplicaMove `protobuf:"bytes,21,opt,name=move,proto3" json:"move,omitempty"`
+	// Replacements of further voters, which follow move in order. The controller drops them once one is not possible.
+	QueuedMoves   []*ReplicaMove `protobuf:"bytes,90,rep,name=queued_moves,json=queuedMoves,proto3" json:"queued_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *Placement) GetReaderNodeIds() []uint64 {
 func (x *Placement) GetMove() *ReplicaMove {
 	if x != nil {
 		return x.Move
+	}
+	return nil
+}
+
+func (x *Placement) GetQueuedMoves() []*ReplicaMove {
+	if x != nil {
+		return x.QueuedMoves
 	}
 	return nil
 }
@@ -3871,12 +3880,13 @@ const file_control_proto_rawDesc = "" +
 	"\vis_draining\x18\x15 \x01(\bR\n" +
 	"isDraining\x12+\n" +
 	"\x11down_milliseconds\x18F \x01(\x04R\x10downMilliseconds\x12%\n" +
-	"\x0edown_timestamp\x18G \x01(\x03R\rdownTimestamp\"\x97\x01\n" +
+	"\x0edown_timestamp\x18G \x01(\x03R\rdownTimestamp\"\xd5\x01\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x06R\anodeIds\x12&\n" +
 	"\x0freader_node_ids\x18\x14 \x03(\x06R\rreaderNodeIds\x12-\n" +
-	"\x04move\x18\x15 \x01(\v2\x19.genswitch.v1.ReplicaMoveR\x04move\"v\n" +
+	"\x04move\x18\x15 \x01(\v2\x19.genswitch.v1.ReplicaMoveR\x04move\x12<\n" +
+	"\fqueued_moves\x18Z \x03(\v2\x19.genswitch.v1.ReplicaMoveR\vqueuedMoves\"v\n" +
 	"\vReplicaMove\x12$\n" +
 	"\x0etarget_node_id\x18\x01 \x01(\x06R\ftargetNodeId\x12$\n" +
 	"\x0esource_node_id\x18\x02 \x01(\x06R\fsourceNodeId\x12\x1b\n" +
@@ -4332,140 +4342,141 @@ var file_control_proto_goTypes = []any{
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
-	59, // 1: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
-	1,  // 2: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
-	0,  // 3: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
-	4,  // 4: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
-	1,  // 5: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
-	60, // 6: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
-	60, // 7: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
-	5,  // 8: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
-	0,  // 9: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
-	3,  // 10: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
-	61, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
-	0,  // 12: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
-	62, // 13: genswitch.v1.ClusterMap.ended_restores:type_name -> genswitch.v1.Restore
-	63, // 14: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
-	64, // 15: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
-	65, // 16: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
-	6,  // 17: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
-	8,  // 18: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
-	8,  // 19: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
-	6,  // 20: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 21: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
-	6,  // 22: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	6,  // 23: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 24: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,  // 25: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
-	0,  // 26: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15, // 27: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	0,  // 28: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	6,  // 29: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	0,  // 30: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	66, // 31: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	56, // 32: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
-	0,  // 33: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	59, // 34: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	67, // 35: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	68, // 36: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
-	57, // 37: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	6,  // 38: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
-	26, // 39: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	69, // 40: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	27, // 41: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	27, // 42: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	69, // 43: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	69, // 44: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	38, // 45: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	69, // 46: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	44, // 47: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	70, // 48: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	69, // 49: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	71, // 50: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	72, // 51: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 52: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	58, // 53: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	73, // 54: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	74, // 55: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	48, // 56: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	69, // 57: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,  // 58: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 59: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 60: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 61: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
-	54, // 62: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	23, // 63: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	75, // 64: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	76, // 65: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 66: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 67: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 68: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	19, // 69: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	21, // 70: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	24, // 71: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	77, // 72: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
-	45, // 73: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47, // 74: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	78, // 75: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	28, // 76: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	30, // 77: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	32, // 78: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	33, // 79: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	34, // 80: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	36, // 81: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37, // 82: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40, // 83: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41, // 84: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42, // 85: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52, // 86: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50, // 87: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53, // 88: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 89: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,  // 90: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	79, // 91: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
-	80, // 92: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
-	81, // 93: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
-	82, // 94: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
-	63, // 95: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	83, // 96: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	84, // 97: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 98: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 99: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 100: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20, // 101: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22, // 102: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	25, // 103: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	85, // 104: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
-	46, // 105: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49, // 106: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	86, // 107: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	29, // 108: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	31, // 109: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	27, // 110: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	27, // 111: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	35, // 112: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	70, // 113: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39, // 114: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44, // 115: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44, // 116: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43, // 117: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 118: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51, // 119: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 120: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 121: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,  // 122: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	62, // 123: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
-	87, // 124: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
-	88, // 125: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
-	88, // 126: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
-	63, // 127: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	89, // 128: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	90, // 129: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	98, // [98:130] is the sub-list for method output_type
-	66, // [66:98] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	2,  // 1: genswitch.v1.Placement.queued_moves:type_name -> genswitch.v1.ReplicaMove
+	59, // 2: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
+	1,  // 3: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
+	0,  // 4: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
+	4,  // 5: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
+	1,  // 6: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
+	60, // 7: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
+	60, // 8: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
+	5,  // 9: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
+	0,  // 10: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
+	3,  // 11: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
+	61, // 12: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
+	0,  // 13: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
+	62, // 14: genswitch.v1.ClusterMap.ended_restores:type_name -> genswitch.v1.Restore
+	63, // 15: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
+	64, // 16: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
+	65, // 17: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
+	6,  // 18: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	8,  // 19: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	8,  // 20: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,  // 21: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 22: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,  // 23: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,  // 24: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 25: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,  // 26: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
+	0,  // 27: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15, // 28: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	0,  // 29: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	6,  // 30: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	0,  // 31: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	66, // 32: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	56, // 33: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	0,  // 34: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	59, // 35: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	67, // 36: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	68, // 37: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
+	57, // 38: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	6,  // 39: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
+	26, // 40: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	69, // 41: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	27, // 42: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	27, // 43: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	69, // 44: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	69, // 45: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	38, // 46: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	69, // 47: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	44, // 48: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	70, // 49: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	69, // 50: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	71, // 51: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	72, // 52: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 53: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58, // 54: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	73, // 55: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	74, // 56: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48, // 57: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	69, // 58: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,  // 59: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 60: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 61: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,  // 62: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
+	54, // 63: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	23, // 64: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	75, // 65: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	76, // 66: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 67: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 68: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 69: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	19, // 70: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	21, // 71: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	24, // 72: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	77, // 73: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
+	45, // 74: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47, // 75: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	78, // 76: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	28, // 77: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	30, // 78: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	32, // 79: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	33, // 80: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	34, // 81: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	36, // 82: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37, // 83: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40, // 84: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41, // 85: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42, // 86: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52, // 87: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50, // 88: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53, // 89: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 90: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,  // 91: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	79, // 92: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
+	80, // 93: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
+	81, // 94: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
+	82, // 95: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
+	63, // 96: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	83, // 97: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	84, // 98: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 99: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 100: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 101: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20, // 102: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22, // 103: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	25, // 104: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	85, // 105: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
+	46, // 106: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49, // 107: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	86, // 108: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	29, // 109: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	31, // 110: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	27, // 111: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	27, // 112: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	35, // 113: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	70, // 114: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39, // 115: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44, // 116: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44, // 117: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43, // 118: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 119: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51, // 120: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 121: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 122: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,  // 123: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	62, // 124: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
+	87, // 125: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
+	88, // 126: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
+	88, // 127: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
+	63, // 128: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	89, // 129: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	90, // 130: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	99, // [99:131] is the sub-list for method output_type
+	67, // [67:99] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

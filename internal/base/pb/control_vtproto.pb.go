@@ -60,6 +60,13 @@ func (m *Placement) CloneVT() *Placement {
 		copy(tmpContainer, rhs)
 		r.ReaderNodeIds = tmpContainer
 	}
+	if rhs := m.QueuedMoves; rhs != nil {
+		tmpContainer := make([]*ReplicaMove, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.QueuedMoves = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1476,6 +1483,23 @@ func (this *Placement) EqualVT(that *Placement) bool {
 	}
 	if !this.Move.EqualVT(that.Move) {
 		return false
+	}
+	if len(this.QueuedMoves) != len(that.QueuedMoves) {
+		return false
+	}
+	for i, vx := range this.QueuedMoves {
+		vy := that.QueuedMoves[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ReplicaMove{}
+			}
+			if q == nil {
+				q = &ReplicaMove{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3563,6 +3587,20 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.QueuedMoves) > 0 {
+		for iNdEx := len(m.QueuedMoves) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.QueuedMoves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if m.Move != nil {
 		size, err := m.Move.MarshalToSizedBufferVT(dAtA[:i])
@@ -7347,6 +7385,12 @@ func (m *Placement) SizeVT() (n int) {
 		l = m.Move.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.QueuedMoves) > 0 {
+		for _, e := range m.QueuedMoves {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9068,6 +9112,40 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 				m.Move = &ReplicaMove{}
 			}
 			if err := m.Move.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMoves", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QueuedMoves = append(m.QueuedMoves, &ReplicaMove{})
+			if err := m.QueuedMoves[len(m.QueuedMoves)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -3,6 +3,8 @@ package control
 import (
 	"cmp"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // Balancing moves one replica at a time. A move must reduce, in this order of precedence, the search load above its limit, the
@@ -68,41 +70,49 @@ type candidateMove struct {
 
 // balanceReplicas gives each node, heaviest first, one move in turn.
 func (p *planner) balanceReplicas() {
-	sources, meanWeights := slices.Concat(p.zones...), make([]float64, len(p.zones))
-	for i, zone := range p.zones {
+	for _, zone := range p.zones {
+		totalWeight := 0
 		for _, node := range zone {
-			meanWeights[i] += float64(node.weight)
+			totalWeight += node.weight
 		}
-		meanWeights[i] /= float64(len(zone))
+		p.meanWeights = append(p.meanWeights, float64(totalWeight)/float64(len(zone)))
 	}
+	sources := slices.Concat(p.zones...)
 	slices.SortStableFunc(sources, func(a, b *plannedNode) int { return cmp.Compare(b.weight, a.weight) })
 	for len(sources) > 0 {
 		sources = slices.DeleteFunc(sources, func(source *plannedNode) bool {
-			return source.outgoingCount >= p.movesPerNode || !p.planBestMove(source, meanWeights[p.zoneIndexes[source.Zone]])
+			return source.outgoingCount >= p.movesPerNode || !p.startBestMove(source)
 		})
 	}
 }
 
-// planBestMove reports whether source has a move. If the best one cannot start yet, it is only accounted for, and a later round
-// finds it again. So the other replicas of a moving partition wait to follow it, and do not scatter further partitions.
-func (p *planner) planBestMove(source *plannedNode, meanWeight float64) bool {
-	best := p.findBestMove(source, meanWeight)
-	switch group := best.group; {
-	case group == nil:
+// startBestMove reports whether source has a move that can start now. It queues the moves of that partition's other voters too,
+// so that it ends in one copyset, and later rounds do not take the states between for an imbalance.
+func (p *planner) startBestMove(source *plannedNode) bool {
+	first := p.findBestMove(source, slices.DeleteFunc(slices.Clone(source.partitions), func(group *plannedGroup) bool {
+		return !p.isMovable(group) || len(group.QueuedMoves) > 0
+	}))
+	group := first.group
+	if group == nil || first.target.incomingCount >= p.movesPerNode {
 		return false
-	case p.isMovable(group) && !group.hasDeferredMove && best.target.incomingCount < p.movesPerNode:
-		p.startMove(group, source, best.target, best.reason)
-	default:
-		group.hasDeferredMove = true
-		group.replacePlannedVoter(source, best.target)
-		source.outgoingCount++
-		p.reorderNodes(source, best.target)
+	}
+	p.startMove(group, source, first.target, first.reason)
+	for _, voter := range slices.Clone(group.plannedVoters) {
+		if voter == first.target || !voter.isAvailable() {
+			continue
+		}
+		if next := p.findBestMove(voter, []*plannedGroup{group}); next.group != nil {
+			group.QueuedMoves = append(group.QueuedMoves, &pb.ReplicaMove{SourceNodeId: voter.Id, TargetNodeId: next.target.Id})
+			group.replacePlannedVoter(voter, next.target)
+			p.reorderNodes(voter, next.target)
+		}
 	}
 	return true
 }
 
-// findBestMove compares, for each partition of source, the least loaded nodes and the peers of its voters.
-func (p *planner) findBestMove(source *plannedNode, meanWeight float64) (best candidateMove) {
+// findBestMove compares, for each of groups, the least loaded nodes and the peers of its voters.
+func (p *planner) findBestMove(source *plannedNode, groups []*plannedGroup) (best candidateMove) {
+	meanWeight := p.meanWeights[p.zoneIndexes[source.Zone]]
 	lightNodes := p.listLightNodes(source, meanWeight)
 	compareTargets := func(group *plannedGroup, targets []*plannedNode) {
 		for _, target := range targets {
@@ -111,10 +121,7 @@ func (p *planner) findBestMove(source *plannedNode, meanWeight float64) (best ca
 			}
 		}
 	}
-	for _, group := range source.partitions {
-		if !p.observed.groups[group.id].hasLeader || p.hasVoterDown(group) {
-			continue
-		}
+	for _, group := range groups {
 		compareTargets(group, lightNodes)
 		for _, voter := range group.plannedVoters {
 			if voter != source {
@@ -154,8 +161,7 @@ func (l balanceLimits) isUneven(source, target *plannedNode, meanWeight float64)
 
 // evaluateMove returns a move without a reason if it is not allowed.
 func (p *planner) evaluateMove(group *plannedGroup, source, target *plannedNode, meanWeight float64) (move candidateMove) {
-	if !target.isAvailable() || !target.canReceive(group) || group.countZoneConflicts(target, source) > group.countZoneConflicts(source, source) ||
-		target.isSlow && !group.hasFastMajority(source) {
+	if !group.canReplaceVoter(source, target) {
 		return move
 	}
 	searchGain := computeGain(group.searchWeight, source.searchLoad, target.searchLoad, 0, p.limits.maxSearchLoad)

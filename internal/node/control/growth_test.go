@@ -29,6 +29,8 @@ type growthModel struct {
 	// orgs are in key order.
 	orgs       []modelOrg
 	totalBytes float64
+	// settleRatio is the time from the end of the load until the last move, over the duration of the load.
+	settleRatio float64
 }
 
 func newGrowthModel(t testing.TB, nodeCount, zoneCount, orgCount int, totalBytes float64) *growthModel {
@@ -113,7 +115,9 @@ func (model *growthModel) runSplitRound() bool {
 }
 
 // loadCorpus runs one placement round for each of stepCount parts of the corpus, and then until the map is stable.
+// A move copies as fast as the mean node grows.
 func (model *growthModel) loadCorpus(stepCount int, isSequential bool) {
+	model.copyBytesPerRound = uint64(defaultReplicaCount * model.totalBytes / float64(len(model.m.Nodes)*stepCount))
 	for step := range stepCount {
 		share := float64(step+1) / float64(stepCount)
 		for i := range model.orgs {
@@ -127,7 +131,9 @@ func (model *growthModel) loadCorpus(stepCount int, isSequential bool) {
 		}
 		model.runRound()
 	}
+	loadedVersion := model.m.Version
 	model.runUntilStable()
+	model.settleRatio = float64(model.m.Version-loadedVersion) / float64(stepCount)
 }
 
 // growthFigures describe a loaded cluster. Organizations send queries in proportion to their size.
@@ -179,7 +185,7 @@ func BenchmarkGrowth(b *testing.B) {
 				}
 				figures := model.computeFigures()
 				for unit, value := range map[string]float64{
-					"partitions": float64(len(model.m.Partitions)), "moved": figures.movedShare, "heaviest/mean": figures.heaviestRatio,
+					"partitions": float64(len(model.m.Partitions)), "moved": figures.movedShare, "heaviest/mean": figures.heaviestRatio, "settle/load": model.settleRatio,
 					"partitions/query": figures.partitionsPerQuery, "calls/round": figures.callsPerRound, "peers/node": model.getMeanPeerCount(),
 				} {
 					b.ReportMetric(value, unit)

@@ -38,7 +38,7 @@ func (p *planner) balanceLeaders() {
 	noGain := make([]int, 3)
 	for _, group := range p.groups {
 		current := p.nodesByID[group.NodeIds[0]]
-		if !group.isSettled || !current.isLeaving && (group.isControl() || group.Move != nil) {
+		if !group.isSettled || !current.isLeaving && (group.isControl() || group.Move != nil || len(group.QueuedMoves) > 0) {
 			continue
 		}
 		bestIndex, bestGain := 0, noGain

@@ -53,6 +53,8 @@ type planner struct {
 	// zones holds the available nodes of each zone, by ascending weight.
 	zones       [][]*plannedNode
 	zoneIndexes map[string]int
+	// meanWeights is parallel to zones.
+	meanWeights []float64
 	limits      balanceLimits
 	events      []placementEvent
 }
@@ -69,6 +71,9 @@ func (p *planner) planSteps() {
 	p.measureLoads()
 	for _, group := range p.groups {
 		p.repairGroup(group)
+	}
+	for _, group := range p.groups {
+		p.startQueuedMove(group)
 	}
 	p.balanceReplicas()
 	p.balanceLeaders()
@@ -205,7 +210,7 @@ func (p *planner) advanceMoves() {
 			continue
 		}
 		if p.isLearnerLost(move.TargetNodeId) || group.isMoveStalled {
-			group.Move = nil
+			group.Move, group.QueuedMoves = nil, nil
 			p.recordChange(group, "canceled a move", move.TargetNodeId, move.SourceNodeId)
 			continue
 		}
@@ -244,6 +249,7 @@ func (p *planner) measureLoads() {
 		if group.Move != nil {
 			p.accountForMove(group, p.observed.groups[group.id].hasLeader)
 		}
+		p.accountForQueuedMoves(group)
 	}
 	for _, node := range p.nodes {
 		if !node.isAvailable() {
@@ -271,7 +277,8 @@ func (p *planner) accountForMove(group *plannedGroup, isCopying bool) {
 	if isCopying && source != nil && source.isUp {
 		source.outgoingCount++
 	}
-	if !group.Move.IsReader {
+	// The target of a move that was queued is a planned voter already.
+	if !group.Move.IsReader && !slices.Contains(group.plannedVoters, target) {
 		group.replacePlannedVoter(source, target)
 	}
 }

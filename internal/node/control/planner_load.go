@@ -92,9 +92,8 @@ type plannedGroup struct {
 	// searchWeight is the number of other partitions of org. Every query searches all partitions of its
 	// organization, and a larger organization sends more queries, so this estimates the partition's load.
 	searchWeight int
-	// plannedVoters are the voters after the group's move, and after those that have to wait for a later round.
-	plannedVoters   []*plannedNode
-	hasDeferredMove bool
+	// plannedVoters are the voters after Move and QueuedMoves.
+	plannedVoters []*plannedNode
 }
 
 func (g *plannedGroup) isControl() bool { return g.id == uint32(clustermap.ControlGroupID) }
@@ -126,6 +125,12 @@ func (g *plannedGroup) removePlannedVoter(node *plannedNode) {
 func (g *plannedGroup) replacePlannedVoter(source, target *plannedNode) {
 	g.removePlannedVoter(source)
 	g.addPlannedVoter(target)
+}
+
+// canReplaceVoter reports whether a move that no repair needs would leave the group as safe and as fast.
+func (g *plannedGroup) canReplaceVoter(source, target *plannedNode) bool {
+	return target.isAvailable() && target.canReceive(g) && g.countZoneConflicts(target, source) <= g.countZoneConflicts(source, source) &&
+		(!target.isSlow || g.hasFastMajority(source))
 }
 
 // sumOverVoters sums getValue over the planned voters other than excluded.

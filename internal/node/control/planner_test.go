@@ -15,7 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
-// plannerModel runs the planner against a cluster in which a move takes one round.
+// plannerModel runs the planner against a cluster in which a move takes one round by default.
 type plannerModel struct {
 	t                    testing.TB
 	m                    *pb.ClusterMap
@@ -27,8 +27,10 @@ type plannerModel struct {
 	readRates            map[uint32]float64
 	// isCopyStalled keeps the targets of moves from becoming ready.
 	isCopyStalled bool
-	moveCount     int
-	movedBytes    uint64
+	// copyBytesPerRound, if not 0, makes a move last in proportion to its bytes.
+	copyBytesPerRound uint64
+	moveCount         int
+	movedBytes        uint64
 }
 
 func newPlannerModel(t testing.TB, nodeCount, zoneCount int, layout Layout) *plannerModel {
@@ -82,16 +84,17 @@ func (model *plannerModel) buildObservation() *observation {
 			}
 		}
 		hasLeader := 2*upCount > len(placement.NodeIds)
+		isCopied := model.copyBytesPerRound == 0 || (model.m.Version+1-placement.Version)*model.copyBytesPerRound >= model.textBytes[id]
 		observed.groups[id] = groupObservation{
 			placementVersion: placement.Version, hasLeader: hasLeader, isSettled: hasLeader, textBytes: model.textBytes[id], dataBytes: model.textBytes[id],
 			readRate:      model.readRates[id],
-			isTargetReady: hasLeader && !model.isCopyStalled && observed.nodes[placement.Move.GetTargetNodeId()].isUp,
+			isTargetReady: hasLeader && isCopied && !model.isCopyStalled && observed.nodes[placement.Move.GetTargetNodeId()].isUp,
 		}
 	}
 	return observed
 }
 
-// runRound checks the limits that hold in every map, and reports whether the map changed.
+// runRound checks the limits that hold in every map, and reports whether the map changed or a copy is advancing.
 func (model *plannerModel) runRound() bool {
 	model.t.Helper()
 	observed, base := model.buildObservation(), model.m
@@ -118,7 +121,7 @@ func (model *plannerModel) runRound() bool {
 			}
 		}
 	}
-	return len(events) > 0
+	return len(events) > 0 || model.copyBytesPerRound > 0 && len(incomingCounts) > 0
 }
 
 func getPlacement(m *pb.ClusterMap, groupIndex int) *pb.Placement {

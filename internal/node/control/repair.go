@@ -39,7 +39,7 @@ func (p *planner) findLeavingVoter(group *plannedGroup) (leaving *plannedNode) {
 
 // repairGroup takes one step toward the right number of voters, on nodes that stay, in distinct zones.
 func (p *planner) repairGroup(group *plannedGroup) {
-	if !group.hasLeader || group.Move != nil || p.tryRestoreVoter(group) {
+	if !group.hasLeader || group.Move != nil || len(group.QueuedMoves) > 0 || p.tryRestoreVoter(group) {
 		return
 	}
 	leaving := p.findLeavingVoter(group)

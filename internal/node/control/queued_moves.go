@@ -1,0 +1,30 @@
+package control
+
+import "slices"
+
+// accountForQueuedMoves adds the queued moves of group to the loads of their nodes. It cancels them from the first
+// that is no longer possible, and all if the group needs a repair.
+func (p *planner) accountForQueuedMoves(group *plannedGroup) {
+	for i, move := range group.QueuedMoves {
+		source, target := p.nodesByID[move.SourceNodeId], p.nodesByID[move.TargetNodeId]
+		needsRepair := len(group.NodeIds) != p.getVoterCount(group) ||
+			slices.ContainsFunc(group.NodeIds, func(id uint64) bool { return !p.nodesByID[id].isAvailable() || p.isDiskFull(id) })
+		if needsRepair || target == nil || !slices.Contains(group.plannedVoters, source) || !group.canReplaceVoter(source, target) {
+			group.QueuedMoves = group.QueuedMoves[:i]
+			p.recordChange(group, "canceled a queued move", move.TargetNodeId, move.SourceNodeId)
+			return
+		}
+		group.replacePlannedVoter(source, target)
+	}
+}
+
+func (p *planner) startQueuedMove(group *plannedGroup) {
+	if len(group.QueuedMoves) == 0 || !p.isMovable(group) {
+		return
+	}
+	source, target := p.nodesByID[group.QueuedMoves[0].SourceNodeId], p.nodesByID[group.QueuedMoves[0].TargetNodeId]
+	if max(source.outgoingCount, target.incomingCount) < p.movesPerNode {
+		group.QueuedMoves = group.QueuedMoves[1:]
+		p.startMove(group, source, target, "to follow another replica")
+	}
+}
