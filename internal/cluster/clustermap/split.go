@@ -8,7 +8,8 @@ import (
 )
 
 // ApplySplits adds to encoded those splits of a partition that it lacks, and returns their number.
-// splits is oldest first. A child gets its parent's nodes, rotated so that the preferred leaders spread.
+// splits is oldest first. A child gets its parent's nodes, rotated so that the preferred leaders spread. It also
+// gets the remaining moves, so that it does not stay between two copysets.
 //
 // The parent's log is the authority on a split: the map follows it.
 func ApplySplits(encoded *pb.ClusterMap, parentID keyspace.PartitionID, splits []*pb.Split) (addedCount int) {
@@ -27,9 +28,19 @@ func ApplySplits(encoded *pb.ClusterMap, parentID keyspace.PartitionID, splits [
 		parent.Range = remainder.Encode()
 		encoded.Partitions = slices.Insert(encoded.Partitions, index+1, &pb.PartitionInfo{
 			Id: split.ChildId, Range: split.ChildRange,
-			Placement: &pb.Placement{Version: encoded.Version, NodeIds: slices.Concat(nodeIDs[first:], nodeIDs[:first])},
+			Placement: &pb.Placement{Version: encoded.Version, NodeIds: slices.Concat(nodeIDs[first:], nodeIDs[:first]), QueuedMoves: listReplacements(parent.Placement)},
 		})
 		addedCount++
 	}
 	return addedCount
+}
+
+// listReplacements returns copies of the running and the queued moves that replace a voter.
+func listReplacements(placement *pb.Placement) (moves []*pb.ReplicaMove) {
+	for _, move := range append([]*pb.ReplicaMove{placement.Move}, placement.QueuedMoves...) {
+		if move.GetSourceNodeId() != 0 {
+			moves = append(moves, move.CloneVT())
+		}
+	}
+	return moves
 }

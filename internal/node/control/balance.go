@@ -14,6 +14,8 @@ import (
 
 const (
 	maxSearchExcessPercent = 10
+	// searchMarginDivisor keeps edits from moving a partition back and forth between two nodes that differ by its load.
+	searchMarginDivisor = 64
 	// The heaviest copyset sets the duration of a build. While one runs, only a large deviation is worth a move.
 	maxWeightDeviationPercent      = 3
 	maxBuildWeightDeviationPercent = 30
@@ -52,12 +54,12 @@ func (p *planner) computeLimits() balanceLimits {
 }
 
 // computeGain returns by how much moving amount from sourceLoad to targetLoad reduces their squared distances from [minLoad, maxLoad].
-func computeGain(amount, sourceLoad, targetLoad, minLoad, maxLoad int) int {
-	computePenalty := func(load int) int {
-		distance := max(0, minLoad-load, load-maxLoad)
+func computeGain(amount, sourceLoad, targetLoad, minLoad, maxLoad int) float64 {
+	computePenalty := func(load int) float64 {
+		distance := float64(max(0, minLoad-load, load-maxLoad))
 		return distance * distance
 	}
-	return computePenalty(sourceLoad) + computePenalty(targetLoad) - computePenalty(sourceLoad-amount) - computePenalty(targetLoad+amount)
+	return computePenalty(sourceLoad) - computePenalty(sourceLoad-amount) + (computePenalty(targetLoad) - computePenalty(targetLoad+amount))
 }
 
 // candidateMove is a move that balancing allows. The one with the greatest rank is made.
@@ -65,7 +67,7 @@ type candidateMove struct {
 	group  *plannedGroup
 	target *plannedNode
 	reason string
-	rank   [5]int
+	rank   [5]float64
 }
 
 // balanceReplicas gives each node, heaviest first, one move in turn.
@@ -170,7 +172,7 @@ func (p *planner) evaluateMove(group *plannedGroup, source, target *plannedNode,
 	copysetGain := group.countSharedPartitions(target, source) - group.countSharedPartitions(source, source) + len(group.plannedVoters) - 1
 	switch {
 	case searchGain < 0:
-	case searchGain > 0 && !p.limits.isBuilding:
+	case searchGain > 0 && source.searchLoad-target.searchLoad-group.searchWeight >= group.searchWeight/searchMarginDivisor && !p.limits.isBuilding:
 		move.reason = "to balance searches"
 	case weightGain > 0 && p.limits.isUneven(source, target, meanWeight) && source.weight-target.weight-group.weight >= minPartitionWeight/2:
 		move.reason = "to balance data"
@@ -182,6 +184,6 @@ func (p *planner) evaluateMove(group *plannedGroup, source, target *plannedNode,
 	if group.hasOrg {
 		orgGain = convertToRank(source.orgCounts[group.org] == 1) - convertToRank(target.orgCounts[group.org] == 0)
 	}
-	move.group, move.target, move.rank = group, target, [5]int{min(searchGain, 1), copysetGain, orgGain, searchGain, weightGain}
+	move.group, move.target, move.rank = group, target, [5]float64{min(searchGain, 1), float64(copysetGain), float64(orgGain), searchGain, weightGain}
 	return move
 }

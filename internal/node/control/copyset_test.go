@@ -44,6 +44,26 @@ func TestNodesKeepFewPeersThroughGrowthAndReplacement(t *testing.T) {
 	}
 }
 
+func TestQueuedMovesGiveWayToARepair(t *testing.T) {
+	for name, chooseLostNode := range map[string]func(*pb.Placement) uint64{
+		"a queued source":  func(placement *pb.Placement) uint64 { return placement.QueuedMoves[1].SourceNodeId },
+		"a queued target":  func(placement *pb.Placement) uint64 { return placement.QueuedMoves[0].TargetNodeId },
+		"the first target": func(placement *pb.Placement) uint64 { return placement.Move.TargetNodeId },
+	} {
+		model := newPlannerModel(t, 6, 0, Layout{})
+		model.addNodes(3)
+		model.runRound()
+		index := slices.IndexFunc(getPlacements(model.m), func(placement *pb.Placement) bool { return len(placement.QueuedMoves) == 2 })
+		model.downDurations[chooseLostNode(getPlacement(model.m, index))] = time.Hour
+		model.isCopyStalled = true
+		model.runRound()
+		require.Empty(t, getPlacement(model.m, index).QueuedMoves, name)
+		model.isCopyStalled = false
+		model.runUntilStable()
+		model.expectBalance(8, 5)
+	}
+}
+
 func TestNoGroupKeepsASlowMajority(t *testing.T) {
 	for _, zoneCount := range []int{0, 3} {
 		model := newPlannerModel(t, 12, zoneCount, Layout{})

@@ -166,9 +166,15 @@ func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
 	model.loadCorpus(100, false)
 	figures := model.computeFigures()
 	require.Less(t, figures.heaviestRatio, 1.05)
-	require.Less(t, figures.movedShare, 0.3)
+	require.Less(t, figures.movedShare, 0.15)
 	require.Less(t, figures.partitionsPerQuery, 2.0)
-	require.Less(t, model.getMeanPeerCount(), 4.0)
+	require.Less(t, model.getMeanPeerCount(), 3.0)
+
+	// Here many partitions split while they move.
+	model = newGrowthModel(t, 24, 3, 550, 84e9)
+	model.loadCorpus(100, true)
+	require.Less(t, model.computeFigures().heaviestRatio, 1.05)
+	require.Less(t, model.getMeanPeerCount(), 3.0)
 }
 
 func BenchmarkGrowth(b *testing.B) {

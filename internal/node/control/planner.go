@@ -120,15 +120,15 @@ func newPlanner(next *pb.ClusterMap, observed *observation, movesPerNode int) *p
 }
 
 func (p *planner) assignSearchWeights() {
-	partitionCounts := map[uint64]int{}
+	orgWeights := map[uint64]int{}
 	for _, group := range p.groups {
 		if group.hasOrg {
-			partitionCounts[group.org]++
+			orgWeights[group.org] += group.weight
 		}
 	}
 	for _, group := range p.groups {
 		if group.hasOrg {
-			group.searchWeight = partitionCounts[group.org] - 1
+			group.searchWeight = group.weight * (orgWeights[group.org] - group.weight) / (minPartitionWeight * minPartitionWeight)
 		}
 	}
 }

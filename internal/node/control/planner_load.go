@@ -89,7 +89,7 @@ type plannedGroup struct {
 	hasOrg bool
 	// weight is the partition's data in MiB, and at least minPartitionWeight.
 	weight int
-	// searchWeight is the number of other partitions of org. Every query searches all partitions of its
+	// searchWeight is proportional to weight, times that of the other partitions of org. Every query searches all partitions of its
 	// organization, and a larger organization sends more queries, so this estimates the partition's load.
 	searchWeight int
 	// plannedVoters are the voters after Move and QueuedMoves.
