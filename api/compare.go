@@ -10,6 +10,7 @@ type ComparedQuery struct {
 	Org              string          `json:"org"`
 	User             string          `json:"user"`
 	Query            string          `json:"query"`
+	Syntax           string          `json:"syntax,omitempty"`
 	Operator         string          `json:"operator,omitempty"`
 	Filter           json.RawMessage `json:"filter,omitempty"`
 	Sort             *Sort           `json:"sort,omitempty"`

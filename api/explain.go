@@ -4,6 +4,7 @@ package api
 type ExplainRequest struct {
 	Query      string `json:"query"`
 	User       string `json:"user"`
+	Syntax     string `json:"syntax,omitempty"`
 	Operator   string `json:"operator,omitempty"`
 	Generation string `json:"generation,omitempty"`
 }

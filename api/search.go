@@ -11,6 +11,13 @@ const (
 	OperatorOr  = "or"
 )
 
+// The values of SearchRequest.Syntax.
+const (
+	SyntaxOperators = "operators"
+	// SyntaxPlain takes the query as words, as for pasted text.
+	SyntaxPlain = "plain"
+)
+
 // Range is a value of SearchRequest.Filter. Its bounds are all numbers or all strings.
 type Range struct {
 	GT  any `json:"gt,omitempty"`
@@ -35,13 +42,16 @@ type SearchRequest struct {
 	Query string `json:"query"`
 	// User is the ID without "user:". It may be empty if the token is bound to a user.
 	User string `json:"user,omitempty"`
-	// Operator defaults to OperatorAnd.
+	// Syntax defaults to SyntaxOperators.
+	Syntax string `json:"syntax,omitempty"`
+	// Operator defaults to OperatorAnd, and with SyntaxPlain to OperatorOr.
 	Operator string `json:"operator,omitempty"`
 	// Limit defaults to 10.
 	Limit int `json:"limit,omitempty"`
 	// Snippets defaults to true.
 	Snippets *bool `json:"snippets,omitempty"`
 	// Filter maps attribute names to a scalar (equals), a slice (any of), a Range or a Condition.
+	// "or" and "and" map to slices of filters.
 	// As in Attributes, a []byte, and so a []uint8, is one base64 string.
 	Filter map[string]any `json:"filter,omitzero"`
 	// Cursor is the NextCursor of the previous page of the same query.
@@ -130,4 +140,13 @@ type SearchResponse struct {
 	Facets map[string]Facet `json:"facets,omitzero"`
 	// Profile is set if it was requested.
 	Profile *SearchProfile `json:"profile,omitzero"`
+}
+
+// SimilarRequest asks for the documents that resemble one. Its fields are those of SearchRequest.
+type SimilarRequest struct {
+	User       string         `json:"user,omitempty"`
+	Limit      int            `json:"limit,omitempty"`
+	Snippets   *bool          `json:"snippets,omitempty"`
+	Filter     map[string]any `json:"filter,omitzero"`
+	Attributes []string       `json:"attributes,omitempty"`
 }

@@ -32,6 +32,7 @@ type (
 	Document                = api.Document
 	Drain                   = api.Drain
 	Error                   = api.Error
+	SimilarRequest          = api.SimilarRequest
 	ExplainRequest          = api.ExplainRequest
 	Explanation             = api.Explanation
 	FieldExplanation        = api.FieldExplanation

@@ -39,7 +39,7 @@ func getExpectedCallers(method, pattern string) string {
 	switch method + " " + pattern {
 	case "GET /healthz", "GET /readyz", "GET /v1/openapi.json":
 		return "user search write admin org_search org_write org_admin other_search other_write other_admin"
-	case "POST /v1/orgs/{org}/search", "GET " + documentPattern:
+	case "POST /v1/orgs/{org}/search", "GET " + documentPattern, "POST " + documentPattern + "/similar":
 		return "user search org_search admin org_admin"
 	case "POST /v1/orgs/{org}/user-tokens":
 		return "search org_search"

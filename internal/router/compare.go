@@ -106,8 +106,11 @@ func parseComparedQueries(queries []api.ComparedQuery) ([]*pb.SearchRequest, err
 	requests := make([]*pb.SearchRequest, len(queries))
 	for i, query := range queries {
 		body := &searchRequestJSON{
-			SearchRequest: api.SearchRequest{User: query.User}, Query: &query.Query,
-			Operator: new(cmp.Or(query.Operator, "and")), Filter: []byte(query.Filter), Limit: new(int64(compare.HitCount)),
+			SearchRequest: api.SearchRequest{User: query.User, Syntax: query.Syntax}, Query: &query.Query,
+			Filter: []byte(query.Filter), Limit: new(int64(compare.HitCount)),
+		}
+		if query.Operator != "" {
+			body.Operator = &query.Operator
 		}
 		if sort := query.Sort; sort != nil {
 			body.Sort = &sortJSON{Attribute: sort.Attribute, Order: new(cmp.Or(sort.Order, api.OrderAscending))}

@@ -56,6 +56,7 @@ const (
 
 var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: "/v1/orgs/{org}/search", access: accessOrgSearch, class: classQuery, handle: (*server).handleSearch, maxBodyBytes: maxSearchBodyBytes},
+	{method: "POST", pattern: documentPattern + "/similar", access: accessOrgSearch, class: classQuery, handle: handleSimilar, maxBodyBytes: maxSearchBodyBytes},
 	{method: "GET", pattern: documentPattern, access: accessOrgSearch, class: classQuery, handle: (*server).handleGetDocument, queryNames: []string{"user"}},
 	{method: "PUT", pattern: documentPattern, access: accessOrgWrite, class: classEdit, handle: (*server).handlePutDocument, maxBodyBytes: maxTextBodyBytes, hasPuts: true},
 	{method: "DELETE", pattern: documentPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleDeleteDocument, queryNames: []string{"version", "epoch"}},

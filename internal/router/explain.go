@@ -34,7 +34,7 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 		return response{}, err
 	}
 	query, err := buildSearch(x.org, &searchRequestJSON{
-		SearchRequest: api.SearchRequest{User: body.User}, Query: body.Query, Operator: body.Operator, Generation: body.Generation,
+		SearchRequest: api.SearchRequest{User: body.User, Syntax: body.Syntax}, Query: body.Query, Operator: body.Operator, Generation: body.Generation,
 	})
 	if err != nil {
 		return response{}, err
@@ -51,7 +51,7 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	if err != nil {
 		return response{}, err
 	}
-	explanation, err := search.ParseQuery(scheme, query.Query, query.MatchAny).Explain(ctx, title, text, search.DecodeStatistics(reply.Statistics))
+	explanation, err := search.ParseRequest(scheme, query).Explain(ctx, title, text, search.DecodeStatistics(reply.Statistics))
 	if err != nil {
 		return response{}, err
 	}

@@ -55,6 +55,9 @@ func (s *sampler) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
 		return
 	}
 	sampled, now := api.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter, Sort: formatSort(query.Sort)}, time.Now()
+	if query.IsPlain {
+		sampled.Syntax, sampled.Operator = api.SyntaxPlain, api.OperatorAnd
+	}
 	if query.MatchAny {
 		sampled.Operator, sampled.MinMatchingWords = "or", int(query.MinMatchingWords)
 	}

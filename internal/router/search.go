@@ -62,23 +62,30 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if fault.IsInjected(fault.MixGenerations) {
 		reply.Hits = s.searcher.SearchOtherGeneration(ctx, query, reply)
 	}
-	if err := x.ticket.ReserveBytes(2 * int64(reply.SizeVT())); err != nil {
+	result, err := formatSearchReply(s, x, query, reply)
+	if err != nil {
 		return response{}, err
+	}
+	result.Profile = profile
+	result.NextCursor, err = s.pager.FormatNextCursor(query, reply, isGenerationNamed)
+	return response{body: result}, err
+}
+
+func formatSearchReply(s *server, x *exchange, query *pb.SearchRequest, reply *pb.SearchResponse) (_ *searchResponseJSON, err error) {
+	if err := x.ticket.ReserveBytes(2 * int64(reply.SizeVT())); err != nil {
+		return nil, err
 	}
 	s.metrics.recordSearch(reply.Stale)
 	result := &searchResponseJSON{}
 	if result.Hits, err = formatHits(query, reply.Hits); err != nil {
-		return response{}, err
+		return nil, err
 	}
-	if result.Facets, err = formatFacets(query, reply.Facets); err != nil {
-		return response{}, err
-	}
-	result.Generation, result.Stale, result.Profile = reply.GenerationName, reply.Stale, profile
+	result.Generation, result.Stale = reply.GenerationName, reply.Stale
 	if query.CountTotal {
 		result.Total = new(int64(reply.Total))
 	}
-	result.NextCursor, err = s.pager.FormatNextCursor(query, reply, isGenerationNamed)
-	return response{body: result}, err
+	result.Facets, err = formatFacets(query, reply.Facets)
+	return result, err
 }
 
 // parseSearch returns the request for an organization that has one partition, without its ID.
@@ -111,19 +118,24 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 	if len(*body.Query) > maxQueryBytes {
 		return nil, apierror.New(apierror.TooLarge, "query has %d bytes, the limit is %d (16 KiB)", len(*body.Query), maxQueryBytes)
 	}
-	operator, limit := *cmp.Or(body.Operator, new("and")), *cmp.Or(body.Limit, new(int64(defaultSearchLimit)))
+	isPlain, defaultOperator := body.Syntax == api.SyntaxPlain, api.OperatorAnd
+	if isPlain {
+		defaultOperator = api.OperatorOr
+	} else if body.Syntax != "" && body.Syntax != api.SyntaxOperators {
+		return nil, newInvalidError("syntax is %.40q, expected operators or plain", body.Syntax)
+	} else if err := search.ValidateQuery(*body.Query); err != nil {
+		return nil, newInvalidError("%v", err)
+	}
+	operator, limit := *cmp.Or(body.Operator, &defaultOperator), *cmp.Or(body.Limit, new(int64(defaultSearchLimit)))
 	if operator != "and" && operator != "or" {
 		return nil, newInvalidError("operator is %.40q, expected and or or", operator)
-	}
-	if err := search.ValidateQuery(*body.Query); err != nil {
-		return nil, newInvalidError("%v", err)
 	}
 	now := time.Now()
 	filter, err := attribute.ParseFilter(body.Filter, now)
 	if err := cmp.Or(validateUnprefixedID("user", body.User), validateLimit(limit), err); err != nil {
 		return nil, err
 	}
-	query := &pb.SearchRequest{Org: org, Query: *body.Query, User: body.User, MatchAny: operator == "or",
+	query := &pb.SearchRequest{Org: org, Query: *body.Query, User: body.User, IsPlain: isPlain, MatchAny: operator == "or",
 		Limit: uint32(limit), Snippets: body.Snippets == nil || *body.Snippets, GenerationName: getValue(body.Generation)}
 	if err := body.setListOptions(query); err != nil {
 		return nil, err
@@ -138,7 +150,7 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 		query.FilterTime = now.UnixMilli()
 	}
 	if body.Filter.Kind() == '{' && strings.TrimSpace(query.Query) == "" {
-		query.Query = search.MatchAllQuery
+		query.Query, query.IsPlain = search.MatchAllQuery, false
 	}
 	if body.Generation != nil {
 		if err := identifier.Validate("generation", query.GenerationName); err != nil {

@@ -24,6 +24,7 @@ const (
 type Filter struct {
 	// conditions is sorted by name, as encoded attributes are.
 	conditions []condition
+	groups     []filterGroup
 	// isRelative means that a bound depends on the time of the query.
 	isRelative bool
 }
@@ -69,27 +70,19 @@ func ParseFilter(json []byte, now time.Time) (*Filter, error) {
 	if len(json) > MaxFilterBytes {
 		return nil, apierror.New(apierror.TooLarge, "filter has %d bytes, the limit is %d", len(json), MaxFilterBytes)
 	}
-	return parseDocument(json, "filter", func(decoder *jsontext.Decoder) (*Filter, error) { return readFilter(decoder, now) })
+	return parseDocument(json, "filter", (&filterParser{now: now}).readFilter)
 }
 
-func readFilter(decoder *jsontext.Decoder, now time.Time) (*Filter, error) {
-	var conditions []condition
-	err := readMembers(decoder, "filter", func(name string) error {
-		conditions = append(conditions, condition{name: []byte(name)})
-		err := conditions[len(conditions)-1].readValue(decoder, "filter", name, true)
-		if err != nil && logicalOperatorPattern.MatchString(name) {
-			return apierror.New(apierror.InvalidRequest, "filter.%s is read as an attribute, since all conditions of a filter must hold. "+
-				`For alternatives write {"status": ["open", "pending"]}, and for a negation {"status": {"not": "closed"}} (%v)`, name, err)
-		}
-		return err
-	})
-	if err != nil || len(conditions) == 0 {
+func (p *filterParser) readFilter(decoder *jsontext.Decoder) (*Filter, error) {
+	filter := &Filter{}
+	err := readMembers(decoder, "filter", func(name string) error { return p.readMember(decoder, filter, name) })
+	conditions := filter.conditions
+	if err != nil || len(conditions)+len(filter.groups) == 0 {
 		return nil, err
 	}
 	slices.SortFunc(conditions, func(a, b condition) int { return bytes.Compare(a.name, b.name) })
-	filter := &Filter{conditions: conditions}
 	for i := range conditions {
-		if err := filter.resolveBounds(&conditions[i], now); err != nil {
+		if err := filter.resolveBounds(&conditions[i], p.now); err != nil {
 			return nil, apierror.New(apierror.InvalidRequest, "filter.%s: %v", conditions[i].name, err)
 		}
 	}

@@ -100,7 +100,7 @@ func TestDateConditions(t *testing.T) {
 	for filterJSON, expected := range map[string]string{
 		`{"t":{"lt":"now-7days"}}`: "as in now-7d", `{"t":{"lt":"now - 7d"}}`: "as in now-7d", `{"t":{"lt":"NOW/DAY"}}`: "as in now-7d",
 		`{"t":{"lt":" now-7d"}}`: "as in now-7d", `{"t":{"lt":"now−7d"}}`: "as in now-7d", `{"t":{"lt":"now 7d"}}`: "as in now-7d",
-		`{"t":{"lt":"now-999999999w"}}`: "outside the years", `{"or":[{"status":"open"},{"ticket":1}]}`: "all conditions of a filter must hold",
+		`{"t":{"lt":"now-999999999w"}}`: "outside the years", `{"$or":[{"status":"open"},{"ticket":1}]}`: `write {"or": [`,
 	} {
 		_, err := ParseFilter([]byte(filterJSON), now)
 		require.ErrorContains(t, err, expected)

@@ -11,6 +11,7 @@ import (
 type PackedFilter struct {
 	entries    []string
 	conditions []condition
+	groups     []packedGroup
 	// requiredCount is the number of conditions that an absent attribute fails.
 	requiredCount int
 	pairs         []*testedPair // by entry; nil until it is used
@@ -28,7 +29,7 @@ type testedPair struct {
 
 // NewPackedFilter returns filter for what d has packed so far.
 func (d *Dictionary) NewPackedFilter(filter *Filter) *PackedFilter {
-	f := &PackedFilter{entries: d.getEntries(), conditions: filter.conditions}
+	f := &PackedFilter{entries: d.getEntries(), conditions: filter.conditions, groups: d.packGroups(filter.groups)}
 	for i := range f.conditions {
 		if !f.conditions[i].matchesValue(nil, &f.buffer) {
 			f.requiredCount++
@@ -75,7 +76,7 @@ func (f *PackedFilter) cutPair(packed []byte, literal *testedPair) (pair *tested
 // Matches reports whether the packed attributes satisfy every condition.
 func (f *PackedFilter) Matches(packed []byte) bool {
 	var literal testedPair
-	requiredCount := 0
+	requiredCount, allPairs := 0, packed
 	for len(packed) > 0 {
 		var pair *testedPair
 		if pair, packed = f.cutPair(packed, &literal); pair.isRejected {
@@ -89,5 +90,9 @@ func (f *PackedFilter) Matches(packed []byte) bool {
 		}
 		requiredCount += pair.requiredCount
 	}
-	return requiredCount == f.requiredCount
+	isMatch := requiredCount == f.requiredCount
+	for i := 0; isMatch && i < len(f.groups); i++ {
+		isMatch = f.groups[i].matchesAttributes(allPairs)
+	}
+	return isMatch
 }

@@ -19,5 +19,10 @@ func (f *Filter) ListNames() (names []string) {
 	for i := 0; f != nil && i < len(f.conditions); i++ {
 		names = append(names, string(f.conditions[i].name))
 	}
+	for i := 0; f != nil && i < len(f.groups); i++ {
+		for _, member := range f.groups[i].members {
+			names = append(names, member.ListNames()...)
+		}
+	}
 	return names
 }

@@ -233,6 +233,8 @@ type SearchRequest struct {
 	Query          string `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
 	// The operator is "or".
 	MatchAny bool `protobuf:"varint,6,opt,name=match_any,json=matchAny,proto3" json:"match_any,omitempty"`
+	// query has only words, and no operators.
+	IsPlain bool `protobuf:"varint,95,opt,name=is_plain,json=isPlain,proto3" json:"is_plain,omitempty"`
 	// JSON that attribute.ParseFilter accepts, or empty.
 	Filter   []byte `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	Limit    uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -332,6 +334,13 @@ func (x *SearchRequest) GetQuery() string {
 func (x *SearchRequest) GetMatchAny() bool {
 	if x != nil {
 		return x.MatchAny
+	}
+	return false
+}
+
+func (x *SearchRequest) GetIsPlain() bool {
+	if x != nil {
+		return x.IsPlain
 	}
 	return false
 }
@@ -1723,14 +1732,15 @@ const file_query_proto_rawDesc = "" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\xe8\x05\n" +
+	"descending\"\x83\x06\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
 	"\rgeneration_id\x18\x03 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x04 \x01(\tR\x0egenerationName\x12\x14\n" +
 	"\x05query\x18\x05 \x01(\tR\x05query\x12\x1b\n" +
-	"\tmatch_any\x18\x06 \x01(\bR\bmatchAny\x12\x16\n" +
+	"\tmatch_any\x18\x06 \x01(\bR\bmatchAny\x12\x19\n" +
+	"\bis_plain\x18_ \x01(\bR\aisPlain\x12\x16\n" +
 	"\x06filter\x18\a \x01(\fR\x06filter\x12\x14\n" +
 	"\x05limit\x18\b \x01(\rR\x05limit\x12\x1a\n" +
 	"\bsnippets\x18\t \x01(\bR\bsnippets\x12\x12\n" +

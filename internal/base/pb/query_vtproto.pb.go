@@ -103,6 +103,7 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.GenerationName = m.GenerationName
 	r.Query = m.Query
 	r.MatchAny = m.MatchAny
+	r.IsPlain = m.IsPlain
 	r.Limit = m.Limit
 	r.Snippets = m.Snippets
 	r.User = m.User
@@ -755,6 +756,9 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 		return false
 	}
 	if this.FilterTime != that.FilterTime {
+		return false
+	}
+	if this.IsPlain != that.IsPlain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1649,6 +1653,18 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPlain {
+		i--
+		if m.IsPlain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.FilterTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FilterTime))
@@ -3229,6 +3245,9 @@ func (m *SearchRequest) SizeVT() (n int) {
 	}
 	if m.FilterTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FilterTime))
+	}
+	if m.IsPlain {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4811,6 +4830,26 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPlain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPlain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

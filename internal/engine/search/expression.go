@@ -92,9 +92,8 @@ type expressionParser struct {
 
 // parseExpression returns nil for a query without a term. canMatch is false if the query has no hits whatever its
 // expression is: it names nothing to find, and does not ask for all documents.
-func parseExpression(scheme *analysis.Scheme, text string, matchAny bool) (root *expression, canMatch bool) {
-	p := expressionParser{scheme: scheme, matchAny: matchAny}
-	p.items, _ = splitItems(text)
+func parseExpression(scheme *analysis.Scheme, items []queryItem, matchAny bool) (root *expression, canMatch bool) {
+	p := expressionParser{scheme: scheme, matchAny: matchAny, items: items}
 	if root = p.parseList(); root != nil && root.matchesAll() {
 		root = nil
 	}
@@ -136,7 +135,7 @@ func (p *expressionParser) parseOperation(joiner operator) *expression {
 
 // skipKeyword reads keyword if it is next. Without an item after it, a keyword is a word.
 func (p *expressionParser) skipKeyword(keyword string) bool {
-	if len(p.items) < 2 || p.items[0].text != keyword || !p.items[0].isPlainWord() {
+	if len(p.items) < 2 || p.items[0].text != keyword || !p.items[0].isPlainWord() || p.items[0].isLiteral {
 		return false
 	}
 	p.items = p.items[1:]

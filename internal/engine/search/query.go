@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -92,11 +93,27 @@ func (s sequence) isConstrained() bool { return s.isTitleOnly || s.isPhrase() }
 
 // ParseQuery parses text, which has passed ValidateQuery; docs/api.md has the syntax. matchAny selects the operator "or".
 func ParseQuery(scheme *analysis.Scheme, text string, matchAny bool) *Query {
+	items, _ := splitItems(text)
+	return compileQuery(scheme, items, matchAny)
+}
+
+// ParseRequest parses the query of request, with its syntax, operator and minimum number of words.
+func ParseRequest(scheme *analysis.Scheme, request *pb.SearchRequest) (q *Query) {
+	if request.IsPlain {
+		q = compileQuery(scheme, splitPlainWords(request.Query), request.MatchAny)
+	} else {
+		q = ParseQuery(scheme, request.Query, request.MatchAny)
+	}
+	q.RequireWords(int(request.MinMatchingWords))
+	return q
+}
+
+func compileQuery(scheme *analysis.Scheme, items []queryItem, matchAny bool) *Query {
 	q := &Query{
 		scheme: scheme, termIndexes: map[string]int{}, prefixIndexes: map[queryPrefix]int{},
 		analyzerPool: getAnalyzerPool(scheme.WithoutHTML().Analyzer),
 	}
-	root, canMatch := parseExpression(scheme, text, matchAny)
+	root, canMatch := parseExpression(scheme, items, matchAny)
 	if root == nil || !canMatch {
 		root = &expression{}
 	} else if root.operator != listOperator || root.isNegated {

@@ -32,6 +32,8 @@ type queryItem struct {
 	text                                                 string
 	members                                              []queryItem // of a group
 	isQuoted, isGroup, isExcluded, isTitleOnly, isPrefix bool
+	// isLiteral means that text is no keyword, however it is spelled.
+	isLiteral bool
 }
 
 func (i *queryItem) isPlainWord() bool {
@@ -78,6 +80,14 @@ func splitItems(text string) (items []queryItem, depth int) {
 	scanner := itemScanner{query: text, pairs: matchParentheses(text)}
 	items = scanner.scanItems(0, len(text), 0)
 	return items, scanner.maxDepth
+}
+
+// splitPlainWords is splitItems for text without operators.
+func splitPlainWords(text string) (items []queryItem) {
+	for word := range strings.FieldsFuncSeq(text, isItemDelimiter) {
+		items = append(items, queryItem{text: word, isLiteral: true})
+	}
+	return items
 }
 
 func matchParentheses(text string) (pairs map[int]parenthesisPair) {

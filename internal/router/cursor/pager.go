@@ -69,8 +69,12 @@ func (p *Pager) getSnapshotTimestamp(generationID uint64) uint64 {
 // formatCursorScope returns what a cursor is valid for: the query text and the order. Neither
 // contains the byte 0xff.
 func formatCursorScope(query *pb.SearchRequest) string {
-	if query.Sort == nil {
-		return query.Query
+	text := query.Query
+	if query.IsPlain {
+		text = "\xfe" + text
 	}
-	return fmt.Sprintf("%s\xff%s\xff%t", query.Query, query.Sort.Attribute, query.Sort.Descending)
+	if query.Sort == nil {
+		return text
+	}
+	return fmt.Sprintf("%s\xff%s\xff%t", text, query.Sort.Attribute, query.Sort.Descending)
 }

@@ -90,10 +90,7 @@ func (w *worker) acquireSlot(g *generation.Generation) (err error) {
 	}
 	// The home partition's generation differs from that of the others after a wrong guess.
 	if id := g.GetSettings().Id; err == nil && id != w.generationID {
-		w.query, w.generationID = search.ParseQuery(g.Scheme, w.request.Query, w.request.MatchAny), id
-		if count := w.request.MinMatchingWords; count > 0 {
-			w.query.RequireWords(int(count))
-		}
+		w.query, w.generationID = search.ParseRequest(g.Scheme, w.request), id
 	}
 	return err
 }

@@ -104,7 +104,7 @@ func (s *Server) CollectStatistics(ctx context.Context, request *pb.StatisticsRe
 		}
 		// Statistics are the same for all users, filters and pages.
 		encoded := c.encodeForCache(statisticsCall, &pb.SearchRequest{
-			Org: c.request.Org, Query: c.request.Query, MatchAny: c.request.MatchAny, MinMatchingWords: c.request.MinMatchingWords,
+			Org: c.request.Org, Query: c.request.Query, IsPlain: c.request.IsPlain, MatchAny: c.request.MatchAny, MinMatchingWords: c.request.MinMatchingWords,
 		})
 		return c.runTasks(func(w *worker, i int) (err error) {
 			answers[i], err = w.collectStatistics(&c.views[i], encoded)

@@ -5,13 +5,13 @@ import {clearOutput, createBadge, createElement, createErrorReport, createNote, 
 import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
 
 /**
- * @typedef {{org: string, user: string, query: string, operator?: string, filter?: object, sort?: {attribute: string}, min_matching_words?: number}} Query
+ * @typedef {{org: string, user: string, query: string, syntax?: string, operator?: string, filter?: object, sort?: {attribute: string}, min_matching_words?: number}} Query
  * @typedef {{id: string, version: unknown, score: number, title: string, snippet: string, highlights: [number, number][]}} Hit
  * @typedef {{generation: string, stale: boolean, total: number, hits: Hit[]}} Answer
  * @typedef {{term: string, tf: number, df: number, idf: number, score: number}} TermScore
  */
 
-const QUERY_FIELDS = /** @type {const} */ (["org", "user", "query", "operator", "filter"]);
+const QUERY_FIELDS = /** @type {const} */ (["org", "user", "query", "syntax", "operator", "filter"]);
 const MAX_QUERY_FILE_BYTES = 16 << 20;
 /** Half of the last digit that is shown. */
 const SCORE_TOLERANCE = 0.0005;
@@ -57,6 +57,7 @@ export function registerSearchHandlers() {
     event.preventDefault();
     showResults(readQueryForm);
   };
+  findElement("#syntax").onchange = () => { findElement("#operator").value = findElement("#syntax").value === "plain" ? "or" : "and"; };
   findElement("#baseline").onchange = findElement("#candidate").onchange = clearComparison;
   findElement("#compare").onclick = () => runAction(findElement("#compare"), findElement("#comparison"), compareRecentQueries);
   const fileInput = findElement("#query-file");
@@ -70,9 +71,9 @@ export function registerSearchHandlers() {
 
 /** @returns {Query} */
 function readQueryForm() {
-  const [org, user, query, operator, filter] = QUERY_FIELDS.map((field) => findElement(`#${field}`));
+  const [org, user, query, syntax, operator, filter] = QUERY_FIELDS.map((field) => findElement(`#${field}`));
   return {
-    org: readText(org, "organization"), user: readText(user, "user"), query: query.value.trim(), operator: operator.value,
+    org: readText(org, "organization"), user: readText(user, "user"), query: query.value.trim(), syntax: syntax.value, operator: operator.value,
     filter: filter.value.trim() ? readJsonObject(filter, "filter") : undefined,
   };
 }
@@ -85,9 +86,9 @@ function showResults(getQuery) {
   return runAction(findElement("#search button"), findElement("#results"), async () => {
     checkGenerationsAreKnown();
     const query = getQuery();
-    const {org, user, query: text, operator, filter, sort, min_matching_words} = query;
+    const {org, user, query: text, syntax, operator, filter, sort, min_matching_words} = query;
     const outcomes = await Promise.allSettled(getSelectedGenerations().map((generation) =>
-      callApi("POST", ["orgs", org, "search"], {user, query: text, operator, filter, sort, min_matching_words, generation, total: true})));
+      callApi("POST", ["orgs", org, "search"], {user, query: text, syntax, operator, filter, sort, min_matching_words, generation, total: true})));
     const baseline = outcomes[0].status === "fulfilled" ? outcomes[0].value : undefined;
     const candidate = outcomes[1].status === "fulfilled" ? outcomes[1].value : undefined;
     return outcomes.map((outcome, side) => outcome.status === "rejected"
@@ -156,8 +157,8 @@ function createSnippet({snippet, highlights}) {
  * @param {Hit} hit
  * @returns {Promise<Node[]>}
  */
-async function explainHit({org, user, query, operator}, generation, hit) {
-  const explanation = await callApi("POST", ["orgs", org, "documents", hit.id, "explain"], {user, query, operator, generation});
+async function explainHit({org, user, query, syntax, operator}, generation, hit) {
+  const explanation = await callApi("POST", ["orgs", org, "documents", hit.id, "explain"], {user, query, syntax, operator, generation});
   /** @type {(label: string, field: {length: number, terms: TermScore[]}) => (string | number)[][]} */
   const listRows = (label, {length, terms}) => terms.filter(({tf}) => tf > 0)
     .map(({term, tf, df, idf, score}) => [createWrappingText(term), label, length, tf, ...df > 0 ? [df, idf.toFixed(3)] : ["–", "–"], score.toFixed(3)]);
@@ -177,7 +178,7 @@ async function explainHit({org, user, query, operator}, generation, hit) {
  */
 function createQueryLink(query) {
   const onclick = () => {
-    const values = {operator: "and", ...query, filter: JSON.stringify(query.filter) ?? ""};
+    const values = {syntax: "operators", operator: query.syntax === "plain" ? "or" : "and", ...query, filter: JSON.stringify(query.filter) ?? ""};
     // An input element deletes line breaks, which would join words.
     for (const field of QUERY_FIELDS) findElement(`#${field}`).value = values[field].replace(/[\r\n]+/g, " ");
     clearFieldErrors(findElement("#search"));

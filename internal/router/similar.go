@@ -1,0 +1,69 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
+
+const (
+	// A document's query has this much of its title, and of its body's text.
+	similarTitleBytes, similarBodyBytes = 256, 1024
+	// similarMarkupBytes of the body are searched for that text.
+	similarMarkupBytes = 256 << 10
+)
+
+type similarRequestJSON struct {
+	api.SimilarRequest
+	Limit  *int64         `json:"limit"`
+	Filter jsontext.Value `json:"filter"`
+}
+
+func truncateText(text string, maxBytes int) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "")
+}
+
+// handleSimilar searches for the start of a document that the user may read, and omits that document from the hits.
+func handleSimilar(s *server, ctx context.Context, x *exchange) (response, error) {
+	var body similarRequestJSON
+	if err := decodeJSON(x.body, &body); err != nil {
+		return response{}, err
+	}
+	user, err := x.authorizeUser(body.User)
+	if err != nil {
+		return response{}, err
+	}
+	query, err := buildSearch(x.org, &searchRequestJSON{
+		SearchRequest: api.SearchRequest{User: user, Syntax: api.SyntaxPlain, Attributes: body.Attributes},
+		Query:         new(""), Limit: body.Limit, Snippets: body.Snippets, Filter: body.Filter,
+	})
+	if err != nil {
+		return response{}, err
+	}
+	put, err := s.readVisibleDocument(ctx, x, user)
+	if err := cmp.Or(x.authorizeAttributes(query), err); err != nil {
+		return response{}, err
+	}
+	var visible analysis.VisibleText
+	visible.Extract([]byte(truncateText(string(getValue(put.Body)), similarMarkupBytes)))
+	query.Query = truncateText(string(getValue(put.Title)), similarTitleBytes) + "\n" + truncateText(string(visible.Text), similarBodyBytes)
+	limit := int(query.Limit)
+	query.IsPlain, query.Limit = true, query.Limit+1
+	reply, _, err := runTracedSearch(ctx, s, x, query)
+	if err != nil {
+		return response{}, err
+	}
+	result, err := formatSearchReply(s, x, query, reply)
+	if err != nil {
+		return response{}, err
+	}
+	result.Hits = slices.DeleteFunc(result.Hits, func(hit hitJSON) bool { return hit.ID == x.id })
+	result.Hits = result.Hits[:min(len(result.Hits), limit)]
+	return response{body: result}, nil
+}
