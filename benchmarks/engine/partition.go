@@ -18,6 +18,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -84,9 +85,10 @@ func (p *partition) loadIndex() error {
 			if err != nil {
 				return err
 			}
-			_, entries, err := segment.OpenFile(path)
+			file, entries, err := segment.OpenFile(blockcache.New(), path)
 			if err == nil {
 				segments[i] = entries[0].Segment
+				_, err = file.Preload(nil)
 			}
 			return err
 		})

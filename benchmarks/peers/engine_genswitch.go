@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -67,7 +68,10 @@ func (r *engineRun) measureGenswitch(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	file, entries, err := segment.OpenFile(path)
+	file, entries, err := segment.OpenFile(blockcache.New(), path)
+	if err == nil {
+		_, err = file.Preload(nil)
+	}
 	if err != nil {
 		return "", err
 	}

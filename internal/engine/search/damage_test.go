@@ -3,6 +3,7 @@ package search
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"reflect"
@@ -10,39 +11,76 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
-// A search verifies only the pages that it has read, so it must record every one that decides its answer.
+// buildRandomView returns one segment that spans many blocks.
+func buildRandomView(random *rand.Rand, scheme *analysis.Scheme, documentCount int) *View {
+	documents := make([]reference.Document, documentCount)
+	for i := range documents {
+		documents[i] = generateDocument(random, fmt.Sprint(i))
+		documents[i].Body += fmt.Sprintf(" w%x", random.Uint32())
+	}
+	return buildIndex(scheme, documents...).GetView()
+}
+
+// The cache holds exactly the bytes that the current read has required, and random ones elsewhere.
+func TestSearchesReadOnlyRequiredBytes(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, cache := rand.New(rand.NewPCG(seed, 5)), blockcache.NewWithBlockSize(1)
+			evictAll := func() {
+				cache.SetLimit(0)
+				require.Zero(t, cache.GetStatistics().ResidentBytes)
+				cache.SetLimit(math.MaxInt64)
+			}
+			scheme := generateScheme(t, random)
+			built := buildRandomView(random, scheme, 200+int(seed%2)*8000).segments[0]
+			onHeap, inFile := NewIndex(), NewIndex()
+			onHeap.Add(built.segment, built.ordinals)
+			inFile.Add(copyToCachedFile(t, cache, built.segment), built.ordinals)
+			for range 100 {
+				removed := selectOne(random, built.ordinals...)
+				evictAll()
+				onHeap.Remove(removed)
+				inFile.Remove(removed)
+				evictAll()
+				query := parseTestQuery(scheme, generateQuery(random), random.IntN(2) == 0)
+				actual, err := searchAndCount(t, inFile.GetView(), query.Query, evictAll)
+				expected, expectedError := searchAndCount(t, onHeap.GetView(), query.Query, func() {})
+				require.NoError(t, errors.Join(err, expectedError), "query=%q", query.text)
+				require.Equal(t, expected, actual, "query=%q", query.text)
+			}
+		})
+	}
+}
+
 func TestDamagedPageNeverChangesAnAnswer(t *testing.T) {
 	const pageSize = 4096
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random, documents := rand.New(rand.NewPCG(seed, 4)), make([]reference.Document, 5000)
-			for i := range documents {
-				documents[i] = generateDocument(random, fmt.Sprint(i))
-				documents[i].Body += fmt.Sprintf(" w%x", random.Uint32())
-			}
+			random := rand.New(rand.NewPCG(seed, 4))
 			scheme := generateScheme(t, random)
-			intact := buildIndex(scheme, documents...).GetView()
+			intact := buildRandomView(random, scheme, 5000)
 			path := copyToFile(t, intact.sources[0]).GetFile().GetPath()
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
-			file, err := os.OpenFile(path, os.O_RDWR, 0)
+			writable, err := os.OpenFile(path, os.O_RDWR, 0)
 			require.NoError(t, err)
-			// A store through a second mapping causes neither a page fault in the search nor a file event.
-			writable, err := unix.Mmap(int(file.Fd()), 0, len(content), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-			require.NoError(t, errors.Join(err, file.Close()))
-			writePage := func(page []byte, offset int) { copy(writable[offset:], page) }
+			writePage := func(page []byte, offset int) {
+				_, err := writable.WriteAt(page, int64(offset))
+				require.NoError(t, err)
+			}
 			var answerCount, detectionCount int
 			for offset := 0; offset+pageSize < len(content); offset += pageSize {
-				_, entries, err := segment.OpenFile(path)
+				file, entries, err := segment.OpenFile(blockcache.New(), path)
 				require.NoError(t, err)
-				require.NoError(t, entries[0].Segment.Verify())
 				index, damaged := NewIndex(), slices.Clone(content[offset:][:pageSize])
 				index.Add(entries[0].Segment, intact.segments[0].ordinals)
 				for i := random.IntN(4); i < pageSize; i += 4 {
@@ -67,8 +105,9 @@ func TestDamagedPageNeverChangesAnAnswer(t *testing.T) {
 					answerCount++
 				}
 				writePage(content[offset:][:pageSize], offset)
+				require.NoError(t, file.Release())
 			}
-			if require.NoError(t, unix.Munmap(writable)); answerCount == 0 || detectionCount == 0 {
+			if require.NoError(t, writable.Close()); answerCount == 0 || detectionCount == 0 {
 				t.Errorf("answerCount=%d, detectionCount=%d, expected some of each", answerCount, detectionCount)
 			}
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -136,14 +137,18 @@ func buildIndex(scheme *analysis.Scheme, documents ...reference.Document) *Index
 	return index
 }
 
-// copyToFile returns a file-backed copy of s.
+// copyToFile returns a file-backed copy of s, in which the bytes that no reader has required are random.
 func copyToFile(t testing.TB, s *segment.Segment) *segment.Segment {
+	return copyToCachedFile(t, blockcache.NewWithBlockSize(1), s)
+}
+
+func copyToCachedFile(t testing.TB, cache *blockcache.Cache, s *segment.Segment) *segment.Segment {
 	t.Helper()
 	var content bytes.Buffer
 	require.NoError(t, segment.WriteFile(&content, []segment.Entry{{Org: "org", Segment: s}}))
 	path := filepath.Join(t.TempDir(), "segments")
 	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
-	_, entries, err := segment.OpenFile(path)
+	_, entries, err := segment.OpenFile(cache, path)
 	require.NoError(t, err)
 	return entries[0].Segment
 }

@@ -12,14 +12,10 @@ import (
 // Lookup is a query on a view. Its statistics and its searches share one dictionary lookup for each
 // term and segment. It is not safe for concurrent use.
 type Lookup struct {
-	// Prefetches, if set before the first use, requests the terms' pages from the disk concurrently.
-	// That only costs system calls if they are in memory.
-	Prefetches bool
 	workMeter
 
-	view   *View // with the segments of reader, from the first use on
-	reader segment.Reader
-	query  *Query
+	view  *View
+	query *Query
 	// These have an element for each segment and term, segment by segment. They are nil until first use.
 	entries  []termEntry
 	postings []segment.Postings
@@ -39,15 +35,15 @@ func (v *View) NewLookup(q *Query) *Lookup {
 
 var termFinderPool = sync.Pool{New: func() any { return new(segment.TermFinder) }}
 
-// readSegments calls read, which may use the view's segments and l.getPostings. It then verifies the pages that read has used.
+// readSegments calls read, which may use the view's segments and l.getPostings.
 func (l *Lookup) readSegments(read func() error) error {
 	if l.view.tableError != nil {
 		return l.view.tableError
 	}
-	if l.reader.Segments == nil {
-		l.startRecording()
+	if err := segment.CheckCapacity(l.view.sources); err != nil {
+		return err
 	}
-	err := l.reader.Read(func() error {
+	err := segment.ReadAll(l.view.sources, func() error {
 		if l.postings == nil {
 			l.findTerms()
 		}
@@ -61,26 +57,10 @@ func (l *Lookup) readSegments(read func() error) error {
 	return err
 }
 
-// startRecording replaces the view's segments by those of a reader.
-func (l *Lookup) startRecording() {
-	l.reader, l.view = segment.NewReader(l.view.sources), new(*l.view)
-	l.view.sources, l.view.segments = l.reader.Segments, slices.Clone(l.view.segments)
-	for i, s := range l.reader.Segments {
-		l.view.segments[i].segment = s
-	}
-}
-
 // findTerms sets l.entries and l.postings.
 func (l *Lookup) findTerms() {
 	v, terms := l.view, l.query.terms
 	v.lookups.count.Add(uint64(len(terms)))
-	if l.Prefetches {
-		texts := make([][]byte, len(terms))
-		for i := range terms {
-			texts[i] = terms[i].text
-		}
-		segment.PrefetchTerms(v.sources, texts)
-	}
 	finder := termFinderPool.Get().(*segment.TermFinder)
 	l.entries, l.isCached = make([]termEntry, len(v.segments)*len(terms)), slices.Repeat([]bool{true}, len(terms))
 	for index, term := range terms {
@@ -107,7 +87,7 @@ func (l *Lookup) findTerms() {
 	l.postings = postings
 }
 
-// cacheTerms stores the entries that are newer than the cache's. They must come from verified bytes.
+// cacheTerms stores the entries that are newer than the cache's.
 func (l *Lookup) cacheTerms() {
 	for index, isCached := range l.isCached {
 		if isCached {

@@ -132,7 +132,7 @@ func (l *Lookup) runSearcher(ctx context.Context, options *Options, run func(*se
 	l.ctx = ctx
 	return l.readSegments(func() error {
 		for i := range l.postings {
-			l.postings[i].RecordImpacts()
+			l.postings[i].RequireImpacts()
 		}
 		s := searcherPool.Get().(*searcher)
 		s.prepareQuery(l, options)

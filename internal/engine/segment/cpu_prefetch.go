@@ -90,7 +90,7 @@ func (p *Prefetcher) AddSample(l *PositionList, position uint32) {
 // AddBucket adds what finding position in l most likely reads.
 func (p *Prefetcher) AddBucket(l *PositionList, position uint32) {
 	bucket := uint(position) >> (l.lowWidth & 63)
-	index := l.getSample(bucket)
+	index := min(l.getSample(bucket), uint(l.count)) // The sample may be absent, and hold any value.
 	lowOffset := uint(l.lowOffset) + min(index+bucket%bucketsPerSample*3/2, uint(l.count))*uint(l.lowWidth)
 	p.addresses = append(p.addresses, &l.data[(uint(l.bucketsOffset)+bucket+index)/8], &l.data[lowOffset/8])
 }

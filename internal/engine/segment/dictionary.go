@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"sort"
+
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 )
 
 const (
@@ -33,6 +36,7 @@ func getSortPrefix(term []byte) uint64 {
 
 // dictionary is a sorted sequence of terms in front-coded blocks.
 type dictionary struct {
+	blocks          *blockcache.File
 	blockCount      int
 	entries         []byte
 	prefixes        []byte // sort prefix of each block's first term
@@ -40,9 +44,9 @@ type dictionary struct {
 	combinedImpacts []byte // the highest of each block
 }
 
-func parseDictionary(entries, index []byte) dictionary {
+func parseDictionary(blocks *blockcache.File, entries, index []byte) dictionary {
 	blockCount := len(index) / termIndexEntrySize
-	return dictionary{blockCount, entries, index[:8*blockCount], index[8*blockCount : 12*blockCount], index[12*blockCount:]}
+	return dictionary{blocks, blockCount, entries, index[:8*blockCount], index[8*blockCount : 12*blockCount], index[12*blockCount:]}
 }
 
 // readEntry decodes the entry at offset. Its term is the first sharedLength bytes of the previous
@@ -60,9 +64,33 @@ func (d *dictionary) readEntry(offset int) (sharedLength int, suffix []byte, pos
 	return sharedLength, d.entries[offset : offset+suffixLength], Term(delta), next
 }
 
+func (d *dictionary) getTermIndex() []byte { return d.prefixes[:d.blockCount*termIndexEntrySize] }
+
+func (d *dictionary) getBlockEntries(block int) []byte {
+	end := len(d.entries)
+	if block+1 < d.blockCount {
+		end = int(getUint32(d.blockOffsets, block+1))
+	}
+	return d.entries[getUint32(d.blockOffsets, block):end]
+}
+
+// requireBlock must precede reading the entries of block.
+func (d *dictionary) requireBlock(block int) {
+	if !d.blocks.IsResident() {
+		d.blocks.Require(d.getBlockEntries(block))
+	}
+}
+
 func (d *dictionary) getFirstTerm(block int) []byte {
+	d.requireBlock(block)
 	_, term, _, _ := d.readEntry(int(getUint32(d.blockOffsets, block)))
 	return term
+}
+
+// searchPrefixes returns the last block whose sort prefix is below that of term, or else block 0.
+func (d *dictionary) searchPrefixes(term []byte) int {
+	prefix := getSortPrefix(term)
+	return max(sort.Search(d.blockCount, func(block int) bool { return getUint64(d.prefixes, block) >= prefix })-1, 0)
 }
 
 // findBlock returns the last block whose first term is at most term, or else block 0. It is not
@@ -85,20 +113,6 @@ func (d *dictionary) findBlock(term []byte, first int) int {
 	return low - 1
 }
 
-// recordIndex records the term index from block first to the one after last. A search that damage has misled ends next
-// to that damage, so its path needs no record.
-func (s *Segment) recordIndex(first, last int) {
-	s.pages.addBytes(s.dictionary.prefixes, wordSize*first, wordSize*(last+2))
-}
-
-// recordBlock records the entries of block, and the first of the next.
-func (s *Segment) recordBlock(block int) {
-	d := &s.dictionary
-	start := int(getUint32(d.blockOffsets, block))
-	s.pages.addRow(d.blockOffsets, 4, block)
-	s.pages.addBytes(d.entries, start, start+len(d.getBlockEntries(block))+maxTermLength+wordSize)
-}
-
 // findTerm returns the location of term, or NoTerm. firstBlock is as for findBlock.
 func (s *Segment) findTerm(term []byte, firstBlock int) (location Term) {
 	d := &s.dictionary
@@ -106,8 +120,7 @@ func (s *Segment) findTerm(term []byte, firstBlock int) (location Term) {
 		return NoTerm
 	}
 	block := d.findBlock(term, firstBlock)
-	s.recordIndex(firstBlock, block)
-	s.recordBlock(block)
+	d.requireBlock(block)
 	// Every entry so far is below term, and the last one shares matchedLength bytes with it.
 	matchedLength, offset := 0, int(getUint32(d.blockOffsets, block))
 	for i := 0; i < termsPerBlock && offset < len(d.entries); i++ {

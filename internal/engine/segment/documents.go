@@ -1,9 +1,9 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
-	"runtime"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -98,14 +98,12 @@ func parseDocumentTable(data []byte, count int, positionCount uint32, parameters
 
 // GetStart returns the first position of document. For the number of documents, it returns the number of positions.
 func (s *Segment) GetStart(document uint32) uint32 {
-	s.pages.addRow(s.documents.starts, startSize, int(document))
 	return viewRows[uint32Row](s.documents.starts)[document].get()
 }
 
 // FindStarts replaces each of documents, which never decrease, by its GetStart.
 func (s *Segment) FindStarts(documents []uint32) {
 	starts := viewRows[uint32Row](s.documents.starts)
-	s.pages.addRows(s.documents.starts, startSize, documents, 0)
 	for i, document := range documents {
 		documents[i] = starts[document].get()
 	}
@@ -135,8 +133,6 @@ func (s *Segment) FindDocuments(buffer, positions []uint32) []uint32 {
 			documents[i]++
 		}
 	}
-	s.pages.addRows(s.documents.granules, 4, positions, shift)
-	s.pages.addRows(s.documents.starts, startSize, documents, 0)
 	return documents
 }
 
@@ -157,65 +153,77 @@ func (t *documentTable) getRecord(document int) record {
 	return r
 }
 
-// readRecord is getRecord that records the pages of the whole record.
-func (s *Segment) readRecord(document int) record {
+// getSearchColumns returns all columns but the identities.
+func (t *documentTable) getSearchColumns() []byte {
+	return t.starts[:getColumnsSize(t.count, t.positionCount)-len(t.identities)]
+}
+
+// requireRecord must precede getRecord.
+func (s *Segment) requireRecord(document int) {
+	if s.blocks.IsResident() {
+		return
+	}
 	t, end := &s.documents, len(s.documents.records)-len(s.postings)
+	s.blocks.Require(t.recordOffsets[recordOffsetSize*document : recordOffsetSize*min(document+2, t.count)])
 	if document+1 < t.count {
 		end = int(getUint32(t.recordOffsets, document+1))
 	}
-	s.pages.addRow(t.recordOffsets, recordOffsetSize, document)
-	s.pages.addBytes(t.records, int(getUint32(t.recordOffsets, document)), end)
-	return t.getRecord(document)
+	s.blocks.Require(t.records[getUint32(t.recordOffsets, document):end])
+}
+
+func (s *Segment) readRecord(document int) record {
+	s.requireRecord(document)
+	return s.documents.getRecord(document)
+}
+
+// readIdentity returns a field of the identities, which has two for each document.
+func (s *Segment) readIdentity(index int) uint64 {
+	field := s.documents.identities[wordSize*index:][:wordSize]
+	s.blocks.Require(field)
+	return binary.LittleEndian.Uint64(field)
 }
 
 // GetDocumentCount returns the number of documents.
 func (s *Segment) GetDocumentCount() int { return s.documents.count }
 
-// GetID returns the document's ID, which is read-only and valid while s is reachable.
-func (s *Segment) GetID(document int) []byte {
-	id := s.readRecord(document).id
-	runtime.KeepAlive(s)
-	return id
-}
+// GetID returns the document's ID, which is read-only and valid until the current read ends.
+func (s *Segment) GetID(document int) []byte { return s.readRecord(document).id }
 
 // GetKeyHash returns the document's Document.KeyHash.
-func (s *Segment) GetKeyHash(document int) uint64 {
-	s.pages.addRow(s.documents.identities, identitySize, document)
-	keyHash := getUint64(s.documents.identities, 2*document)
-	runtime.KeepAlive(s)
-	return keyHash
-}
+func (s *Segment) GetKeyHash(document int) uint64 { return s.readIdentity(2 * document) }
 
 // HasMatchingKeyHashes reports whether the table is readable and each key hash is that of its
 // document's ID. Only the first call reads the IDs, which are spread over the largest part of the table.
 func (s *Segment) HasMatchingKeyHashes() bool {
 	s.keyHashCheck.Do(func() {
-		s.file.prefetchRange(s.fileOffset, len(s.data)-len(s.postings))
-		matchCount := 0
-		err := s.ReadTable(func() {
-			for matchCount < s.documents.count && s.GetKeyHash(matchCount) == keyspace.HashName(string(s.GetID(matchCount))) {
+		t, matchCount := s.documents, 0
+		err := readPinned([]*Segment{s}, func() error {
+			if !s.blocks.IsResident() {
+				// A copy evicts nothing from the cache.
+				table := bytes.NewBuffer(make([]byte, 0, len(s.getTableBytes())))
+				if err := s.blocks.WritePart(table, s.getTableBytes()); err != nil {
+					return err
+				}
+				t = parseDocumentTable(table.Bytes(), t.count, t.positionCount, t.schemeParameters)
+			}
+			for matchCount < t.count && getUint64(t.identities, 2*matchCount) == keyspace.HashName(string(t.getRecord(matchCount).id)) {
 				matchCount++
 			}
+			return nil
 		})
-		s.hasMatchingKeyHashes = err == nil && matchCount == s.documents.count
+		s.hasMatchingKeyHashes = err == nil && matchCount == t.count
 	})
 	return s.hasMatchingKeyHashes
 }
 
 // GetTextTimestamp returns the document's Document.TextTimestamp.
-func (s *Segment) GetTextTimestamp(document int) uint64 {
-	s.pages.addRow(s.documents.identities, identitySize, document)
-	timestamp := getUint64(s.documents.identities, 2*document+1)
-	runtime.KeepAlive(s)
-	return timestamp
-}
+func (s *Segment) GetTextTimestamp(document int) uint64 { return s.readIdentity(2*document + 1) }
 
 // GetCounts returns the document's contribution to the collection statistics.
 func (s *Segment) GetCounts(document int) Counts {
 	var layout Layout
 	layout.Reset(s, uint32(document))
 	chunkTokenCount := s.readRecord(document).chunkTokenCount
-	runtime.KeepAlive(s)
 	return Counts{Documents: 1, TitleTokens: uint64(layout.TitleLength), Chunks: uint64(layout.chunkCount), ChunkTokens: chunkTokenCount}
 }
 

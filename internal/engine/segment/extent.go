@@ -15,6 +15,16 @@ func (s *Segment) GetExtent(document uint32) Extent {
 	return Extent{layout.start, s.GetStart(document + 1), layout.BodyStart, layout.maxChunkLength, regularChunkCount}
 }
 
+// ReadDocument returns the counts and the extent of a document. It needs no enclosing read, and loads only the document's rows.
+func (s *Segment) ReadDocument(document uint32) (counts Counts, extent Extent, err error) {
+	err = s.ReadTable(func() {
+		s.blocks.Require(s.documents.starts[startSize*document:][:2*startSize])
+		s.blocks.Require(s.documents.lengths[lengthsSize*document:][:lengthsSize])
+		counts, extent = s.GetCounts(int(document)), s.GetExtent(document)
+	})
+	return counts, extent, err
+}
+
 // CountPassages returns the contribution of a document to the frequencies of a term with the given positions in it.
 func (s *Segment) CountPassages(document uint32, extent *Extent, positions []uint32) (counts TermCounts) {
 	for ; len(positions) > 0 && positions[0] < extent.bodyStart; positions = positions[1:] {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"flag"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,7 +17,8 @@ import (
 	"weak"
 
 	"github.com/stretchr/testify/require"
-	"github.com/zeebo/xxh3"
+
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 )
 
 var updateGolden = flag.Bool("update", false, "rewrite testdata/version3.segments")
@@ -47,7 +49,7 @@ func TestGoldenFile(t *testing.T) {
 	if *updateGolden {
 		require.NoError(t, os.WriteFile(path, content, 0o644))
 	}
-	file, opened, err := OpenFile(path)
+	file, opened, err := OpenFile(blockcache.New(), path)
 	require.NoError(t, err)
 	if file.GetPath() != path || file.GetSize() != len(content) || !bytes.Equal(encodeFile(t, opened...), content) {
 		t.Fatalf("path=%q, size=%d, expected the %d bytes that are written now", file.GetPath(), file.GetSize(), len(content))
@@ -56,7 +58,18 @@ func TestGoldenFile(t *testing.T) {
 		if entry.Org != orgs[i] || entry.Segment.GetFile() != file {
 			t.Fatalf("entry %d has org=%q, expected %q in the opened file", i, entry.Org, orgs[i])
 		}
+		_, err := file.Preload(nil)
+		require.NoError(t, err)
 		checkSegment(t, entry.Segment, scheme, batches[i])
+	}
+}
+
+// rewriteContent returns a function that applies change to the content of a file, and recomputes its checksums.
+func rewriteContent(t *testing.T, change func([]byte) []byte) func([]byte) []byte {
+	return func(file []byte) []byte {
+		content, err := blockcache.VerifyContent(file)
+		require.NoError(t, err)
+		return addChecksums(t, change(content))
 	}
 }
 
@@ -69,88 +82,100 @@ func TestOpenFileRejectsDamage(t *testing.T) {
 		}
 	}
 	replaceDirectory := func(directory ...byte) func([]byte) []byte {
-		return func(content []byte) []byte {
+		return rewriteContent(t, func(content []byte) []byte {
 			offset := binary.LittleEndian.Uint64(content[len(content)-fileFooterSize:])
-			tail := binary.LittleEndian.AppendUint64(directory, offset)
-			return append(content[:offset], binary.LittleEndian.AppendUint64(tail, xxh3.Hash(tail))...)
-		}
+			return append(content[:offset], binary.LittleEndian.AppendUint64(directory, offset)...)
+		})
 	}
 	for _, test := range []struct {
 		name           string
 		damage         func([]byte) []byte
 		expectedDetail string
 	}{
-		{"empty", func([]byte) []byte { return nil }, "file is empty"},
-		{"zeroed", func(content []byte) []byte { return make([]byte, len(content)) }, "no file header"},
-		{"truncated", func(content []byte) []byte { return content[:len(content)/2] }, "directoryOffset"},
-		{"file version", flipByte(5), "file version=4097"},
-		{"directory", flipByte(-fileFooterSize - 3), "directory checksum"},
+		{"empty", func([]byte) []byte { return nil }, "no footer"},
+		{"zeroed", func(content []byte) []byte { return make([]byte, len(content)) }, "does not match fileSize"},
+		{"truncated", func(content []byte) []byte { return content[:len(content)/2] }, "does not match fileSize"},
+		{"checksums", flipByte(-17), "trailer checksum"},
+		{"header", flipByte(5), "block checksum"},
+		{"file magic", rewriteContent(t, flipByte(0)), "no file header"},
+		{"file version", rewriteContent(t, flipByte(5)), "file version=4098"},
+		{"directory offset", rewriteContent(t, flipByte(-1)), "directoryOffset"},
 		{"long organization", replaceDirectory(100, 'a'), "orgLength=100"},
 		{"long segment", replaceDirectory(0, 0xff, 0xff, 0x7f), "exceeds"},
 		{"missing entry", replaceDirectory(), "belong to no entry"},
-		{"segment magic", flipByte(fileHeaderSize), "no segment header"},
-		{"segment version", flipByte(fileHeaderSize + headerVersion), "segment version=19"},
-		{"document count", flipByte(fileHeaderSize + headerDocumentCount + 3), "section offsets"},
-		{"key hash", flipByte(fileHeaderSize + headerSize), "document table checksum"},
+		{"segment magic", rewriteContent(t, flipByte(fileHeaderSize)), "no segment header"},
+		{"segment version", flipByte(fileHeaderSize + headerVersion), "block checksum"},
+		{"document count", rewriteContent(t, flipByte(fileHeaderSize+headerDocumentCount+3)), "section offsets"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			_, _, err := OpenFile(writeTemporaryFile(t, test.damage(slices.Clone(original))))
+			_, _, err := OpenFile(blockcache.New(), writeTemporaryFile(t, test.damage(slices.Clone(original))))
 			requireCorruption(t, err, nil, test.expectedDetail)
 		})
 	}
-	if _, _, err := OpenFile(filepath.Join(t.TempDir(), "absent")); !errors.Is(err, fs.ErrNotExist) {
+	_, _, err := OpenFile(blockcache.New(), writeTemporaryFile(t, rewriteContent(t, flipByte(fileHeaderSize+headerVersion))(original)))
+	require.ErrorIs(t, err, ErrNewerVersion)
+	if _, _, err := OpenFile(blockcache.New(), filepath.Join(t.TempDir(), "absent")); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("error=%v, expected fs.ErrNotExist", err)
 	}
 }
 
-func TestEveryDamagedByteIsDetectedBeforeUse(t *testing.T) {
+func TestEveryDamagedByteOfAFileInMemoryIsDetected(t *testing.T) {
 	content := encodeFile(t, Entry{"org", buildSmallSegment(t)})
 	for offset := range content {
 		content[offset] ^= 1 << (offset % 8)
-		if entries, err := parseFile(content, &File{data: content}); err == nil {
-			s := entries[0].Segment
-			requireCorruption(t, s.Read(func() error { return nil }), s, "segment checksum")
-			_, _, err = Merge([]MergeInput{{Segment: s}})
-			requireCorruption(t, err, s, "segment checksum")
-			requireCorruption(t, WriteFile(&bytes.Buffer{}, entries), s, "segment checksum")
-		}
+		_, err := ParseFile(content)
+		requireCorruption(t, err, nil, blockcache.ErrDamaged.Error())
 		content[offset] ^= 1 << (offset % 8)
 	}
 }
 
-func TestDamageAfterVerificationDoesNotCrash(t *testing.T) {
-	data, errorCount := buildSmallSegment(t).data, 0
-	for offset := range data {
-		s, err := parseSegment(data, nil, 0)
-		require.NoError(t, err)
-		s.data[offset] ^= 0xff
-		if err := decodeSegment(s); err != nil {
-			requireCorruption(t, err, s, "segment checksum")
-			errorCount++
+func TestEveryReaderAttributesDamageToItsSegment(t *testing.T) {
+	large := buildSegment(NewBuilder(mustParseScheme(t, "window")), generateDocuments(1, 900, 80))
+	content := encodeFile(t, Entry{"intact", large}, Entry{"damaged", large})
+	offset := large.GetSize() * 7 / 4
+	flipped := slices.Clone(content)
+	flipped[offset] ^= 1
+	for name, read := range map[string]func(intact, damaged *Segment) error{
+		"decode": func(_, damaged *Segment) error { return decodeSegment(damaged) },
+		"verify": func(_, damaged *Segment) error { return damaged.Verify() },
+		"copy": func(intact, damaged *Segment) error {
+			return WriteFile(io.Discard, []Entry{{"a", intact}, {"b", damaged}})
+		},
+		"merge": func(intact, damaged *Segment) error {
+			_, _, err := Merge([]MergeInput{{Segment: intact}, {Segment: damaged}})
+			return err
+		},
+	} {
+		for expectedDetail, damagedContent := range map[string][]byte{"block checksum": flipped, "EOF": content[:offset]} {
+			t.Run(name+" "+expectedDetail, func(t *testing.T) {
+				path := writeTemporaryFile(t, content)
+				_, entries, err := OpenFile(blockcache.New(), path)
+				require.NoError(t, errors.Join(err, os.WriteFile(path, damagedContent, 0o600)))
+				intact, damaged := entries[0].Segment, entries[1].Segment
+				requireCorruption(t, read(intact, damaged), damaged, expectedDetail)
+				requireCorruption(t, damaged.Read(func() error { return nil }), damaged, expectedDetail)
+				require.NoError(t, decodeSegment(intact))
+			})
 		}
-		s.data[offset] ^= 0xff
-	}
-	if errorCount == 0 {
-		t.Error("errorCount=0, expected some damage to cause a runtime error")
 	}
 }
 
-func TestTruncationOfMappedFileDoesNotCrash(t *testing.T) {
-	path := writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSmallSegment(t)}))
-	_, entries, err := OpenFile(path)
+func TestReleaseDuringReadDoesNotCrash(t *testing.T) {
+	file, entries, err := OpenFile(blockcache.New(), writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSmallSegment(t)})))
 	require.NoError(t, err)
 	s := entries[0].Segment
-	require.NoError(t, decodeSegment(s))
-	require.NoError(t, os.Truncate(path, 0))
-	requireCorruption(t, s.Read(func() error {
-		findTerm(s, []byte("term"))
-		return nil
-	}), s, "invalid memory address")
+	require.ErrorContains(t, s.Read(func() error {
+		id := s.GetID(0)
+		require.NoError(t, file.Release())
+		return errors.New(string(id))
+	}), "invalid memory address")
+	requireCorruption(t, decodeSegment(s), s, os.ErrClosed.Error())
 }
 
 func TestFileLivesAsLongAsItsSegments(t *testing.T) {
 	path := writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSmallSegment(t)}))
-	file, entries, err := OpenFile(path)
+	cache := blockcache.New()
+	file, entries, err := OpenFile(cache, path)
 	require.NoError(t, err)
 	reference := weak.Make(file)
 	require.NoError(t, os.Remove(path))
@@ -162,15 +187,7 @@ func TestFileLivesAsLongAsItsSegments(t *testing.T) {
 	if reference.Value() != nil {
 		t.Fatal("the file is reachable, expected it to be released with its last segment")
 	}
-	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(time.Millisecond) {
-		// Without /proc, the mapping cannot be observed.
-		if mappings, err := os.ReadFile("/proc/self/maps"); err != nil || !bytes.Contains(mappings, []byte(path)) {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("path=%q is still mapped", path)
-		}
-	}
+	require.Eventually(t, func() bool { return cache.GetStatistics().ResidentBytes == 0 }, time.Minute, time.Millisecond)
 }
 
 // FuzzFile requires that no bytes crash a reader, even if their checksums are valid.
@@ -179,22 +196,17 @@ func FuzzFile(f *testing.F) {
 	dense := buildSegment(NewBuilder(mustParseScheme(f, "document")), slices.Repeat([]Document{{Body: []byte("a")}}, minRankedCount))
 	f.Add(small.data)
 	f.Add(dense.data)
-	f.Add(encodeFile(f, Entry{"a", small}, Entry{"b", small}))
+	content, err := blockcache.VerifyContent(encodeFile(f, Entry{"a", small}, Entry{"b", small}))
+	require.NoError(f, err)
+	f.Add(content)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries, _ := parseFile(data, nil)
-		if len(data) >= headerSize+wordSize {
-			data = slices.Clone(data)
-			writeChecksums(data, min(max(int(binary.LittleEndian.Uint32(data[headerPostingsOffset:])), headerSize), len(data)))
-		}
 		if s, err := parseSegment(data, nil, 0); err == nil {
-			require.NoError(t, s.Verify())
 			entries = append(entries, Entry{Segment: s})
 		}
 		for _, entry := range entries {
 			_ = decodeSegment(entry.Segment)
-			if merged, _, err := Merge([]MergeInput{{Segment: entry.Segment}}); err == nil {
-				require.NoError(t, merged.Verify())
-			}
+			_, _, _ = Merge([]MergeInput{{Segment: entry.Segment}})
 		}
 	})
 }

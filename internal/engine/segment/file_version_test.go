@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 )
 
 func TestDamagedHeaderByteIsCorruption(t *testing.T) {
@@ -19,7 +21,7 @@ func TestDamagedHeaderByteIsCorruption(t *testing.T) {
 			damaged := bytes.Clone(file.Bytes())
 			damaged[offset] ^= mask + 1
 			require.NoError(t, os.WriteFile(path, damaged, 0o600))
-			_, _, err := OpenFile(path)
+			_, _, err := OpenFile(blockcache.New(), path)
 			_, isCorrupt := errors.AsType[*CorruptionError](err)
 			require.True(t, isCorrupt, "header=%x, error=%v", damaged[:fileHeaderSize], err)
 			require.NoError(t, os.Remove(path))

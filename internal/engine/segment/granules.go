@@ -14,7 +14,6 @@ func (g *GranuleSet) Reset(s *Segment) {
 // AddDocument adds the granules of a document of s.
 func (g GranuleSet) AddDocument(s *Segment, document uint32) {
 	starts, shift := viewRows[uint32Row](s.documents.starts), s.getGranuleShift()
-	s.pages.addRow(s.documents.starts, startSize, int(document))
 	for first, last := starts[document].get()>>shift, (starts[document+1].get()-1)>>shift; first <= last; first = first | 63 + 1 {
 		g[first/64] |= getWordMask(first, last)
 	}

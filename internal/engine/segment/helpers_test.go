@@ -78,11 +78,13 @@ func writeTemporaryFile(t testing.TB, content []byte) string {
 
 // decodeSegment runs every decoder over s.
 func decodeSegment(s *Segment) error {
-	for document := range s.GetDocumentCount() {
-		s.GetID(document)
-		s.GetCounts(document)
-	}
 	return s.Read(func() error {
+		for document := range s.GetDocumentCount() {
+			s.GetID(document)
+			s.GetKeyHash(document)
+			s.GetCounts(document)
+		}
+		s.blocks.Require(s.dictionary.entries)
 		var postings Postings
 		var layout Layout
 		for terms := (termIterator{dictionary: &s.dictionary}); terms.advance(); {

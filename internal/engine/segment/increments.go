@@ -59,7 +59,6 @@ func (f *incrementFunction) computeIncrement(frequency, length float32) float32 
 // findChunks returns the increments of positions, without their saturations, in buffer.
 func (s *Segment) findChunks(buffer []Increment, documents, positions []uint32) []Increment {
 	t := &s.documents
-	s.pages.addRows(t.lengths, lengthsSize, documents, 0)
 	increments, count, stride := resize(buffer[:0], 2*len(positions)), 0, t.chunkStride
 	var layout Layout
 	rows, starts := viewRows[lengthsRow](t.lengths), viewRows[uint32Row](t.starts)

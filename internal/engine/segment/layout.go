@@ -32,6 +32,7 @@ type Layout struct {
 	BodyStart   uint32
 	TitleLength uint32 // in tokens
 
+	segment         *Segment // nil for a table that is being written
 	table           *documentTable
 	document, start uint32
 	chunkCount      int
@@ -122,11 +123,8 @@ func getChunkWidth(regularLength, positionCount uint32) uint {
 
 // Reset makes l describe a document of s.
 func (l *Layout) Reset(s *Segment, document uint32) {
-	s.pages.addRow(s.documents.starts, startSize, int(document))
-	s.pages.addRow(s.documents.lengths, lengthsSize, int(document))
-	if l.resetTable(&s.documents, document); l.regularLength == 0 {
-		s.readRecord(int(document))
-	}
+	l.segment = s
+	l.resetTable(&s.documents, document)
 }
 
 func (l *Layout) resetTable(table *documentTable, document uint32) {
@@ -153,6 +151,9 @@ func (l *Layout) getChunkLength(chunk uint32) uint32 {
 }
 
 func (l *Layout) loadRecord() {
+	if l.segment != nil {
+		l.segment.requireRecord(int(l.document))
+	}
 	r := l.table.getRecord(int(l.document))
 	bodyStart, offset := readUvarint(r.data, r.layoutOffset)
 	checkpointCount, offset := readUvarint(r.data, offset)
@@ -164,7 +165,9 @@ func (l *Layout) loadRecord() {
 }
 
 // Release drops l's references to its segment and keeps its buffers.
-func (l *Layout) Release() { l.table, l.chunkPositions.data, l.byteOffsets.data = nil, nil, nil }
+func (l *Layout) Release() {
+	l.segment, l.table, l.chunkPositions.data, l.byteOffsets.data = nil, nil, nil, nil
+}
 
 // getRecordBytes returns the document's whole record.
 func (l *Layout) getRecordBytes() []byte {

@@ -41,6 +41,7 @@ func (f *TermFinder) AddTerm(s *Segment, term []byte, location *Term) {
 // AddFound makes FindAll load the header of a term, which may be NoTerm, into the CPU cache.
 func (f *TermFinder) AddFound(s *Segment, location Term) {
 	if location != NoTerm {
+		s.blocks.Prefetch(s.getTermHeader(location))
 		f.prefetcher.addRange(s.postings, int(location), twoLineSpan)
 	}
 }
@@ -62,6 +63,9 @@ func (f *TermFinder) FindAll() {
 	for i := range f.batch {
 		if next := &f.batch[i]; next.count > 0 {
 			d := &next.segment.dictionary
+			if !d.blocks.IsResident() {
+				d.blocks.Prefetch(d.getBlockEntries(next.first))
+			}
 			f.prefetcher.addRange(d.entries, int(getUint32(d.blockOffsets, next.first)), twoLineSpan)
 		}
 	}

@@ -41,15 +41,13 @@ var mergerPool = sync.Pool{New: func() any { return new(merger) }}
 func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error) {
 	segments := make([]*Segment, len(inputs))
 	for i, input := range inputs {
-		if err := input.Segment.Verify(); err != nil {
-			return nil, nil, err
-		}
 		segments[i] = input.Segment
 	}
 	m := mergerPool.Get().(*merger)
 	err = ReadAll(segments, func() (err error) {
 		sources := make([]*mergeSource, len(inputs))
 		for i, input := range inputs {
+			input.Segment.blocks.Require(input.Segment.data)
 			sources[i] = m.copyDocuments(input)
 			numbers = append(numbers, sources[i].numbers)
 		}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 )
 
 const (
@@ -13,7 +15,9 @@ const (
 
 	bucketsPerSample = 64
 	sampleSize       = 4
-	runMask          = 1<<maxRunBits - 1
+	// A list of up to maxWholeListBytes is loaded in one read, which costs less than those of its parts.
+	maxWholeListBytes = 16 << 10
+	runMask           = 1<<maxRunBits - 1
 )
 
 // PositionList is the increasing positions of a term in a segment, in the Elias-Fano encoding. A position's low bits
@@ -22,7 +26,7 @@ type PositionList struct {
 	data []byte // from the samples to the end of the segment
 	// bucketsOffset and lowOffset count bits of data.
 	count, bucketsOffset, lowOffset, lowWidth uint32
-	pages                                     *pageSet
+	blocks                                    *blockcache.File
 }
 
 func newPositionList(data []byte, count, positionCount uint32) PositionList {
@@ -80,23 +84,41 @@ func (l *PositionList) getSample(bucket uint) uint {
 	return uint(getUint32(l.data, int(bucket/bucketsPerSample)-1))
 }
 
-// recordPages records what finding the buckets firstBucket and endBucket, and decoding the positions first to end, reads.
-func (l *PositionList) recordPages(firstBucket, endBucket, first, end uint32) {
-	if l.pages.words == nil {
-		return
+// getSize returns the encoded size in bytes.
+func (l *PositionList) getSize() int {
+	return int((uint(l.lowOffset) + uint(l.count)*uint(l.lowWidth) + 7) / 8)
+}
+
+// requireRange requires what finding and decoding the positions from start to end, inclusive, reads. It reports whether that is the whole list.
+func (l *PositionList) requireRange(start, end uint32) (isWhole bool) {
+	return l.blocks.IsResident() || l.requireSamples(uint(start>>l.lowWidth)/bucketsPerSample, uint(end>>l.lowWidth+1)/bucketsPerSample+1)
+}
+
+// requireSamples is requireRange for the buckets from the sample first to the sample end.
+func (l *PositionList) requireSamples(first, end uint) (isWhole bool) {
+	if size := l.getSize(); size <= maxWholeListBytes {
+		l.blocks.Require(l.data[:size])
+		return true
 	}
-	sampled := uint(firstBucket&^(bucketsPerSample-1)) + l.getSample(uint(firstBucket))
-	l.pages.addBytes(l.data, sampleSize*(int(firstBucket/bucketsPerSample)-1), sampleSize*int(endBucket/bucketsPerSample))
-	l.pages.addBytes(l.data, int(uint(l.bucketsOffset)+sampled)/8, int((l.bucketsOffset+endBucket+end)/8))
-	l.pages.addBytes(l.data, int((l.lowOffset+first*l.lowWidth)/8), int((l.lowOffset+end*l.lowWidth)/8))
+	sampleCount := uint(l.bucketsOffset) / (8 * sampleSize)
+	l.blocks.Require(l.data[sampleSize*(max(first, 1)-1) : sampleSize*min(end, sampleCount)])
+	firstIndex, endIndex := l.getSample(first*bucketsPerSample), uint(l.count)
+	if end <= sampleCount {
+		endIndex = l.getSample(end * bucketsPerSample)
+	}
+	bucketsOffset, lowOffset, width := uint(l.bucketsOffset), uint(l.lowOffset), uint(l.lowWidth)
+	lows := l.data[(lowOffset+firstIndex*width)/8 : (lowOffset+endIndex*width+7)/8]
+	l.blocks.Require(l.data[(bucketsOffset+first*bucketsPerSample+firstIndex)/8 : (min(bucketsOffset+end*bucketsPerSample+endIndex, lowOffset)+7)/8])
+	l.blocks.Require(lows)
+	return false
 }
 
 // AppendRange appends the positions from start to end, which is exclusive and at most the segment's position count.
 func (l *PositionList) AppendRange(positions []uint32, start, end uint32) []uint32 {
+	l.requireRange(start, end)
 	bucket := start >> l.lowWidth
 	limits := [...]uint32{bucket, end>>l.lowWidth + 1}
 	l.countBefore(limits[:])
-	l.recordPages(bucket, end>>l.lowWidth+1, limits[0], limits[1])
 	count, offset := int(limits[1]-limits[0]), len(positions)
 	if count == 0 {
 		return positions
@@ -123,10 +145,10 @@ func (l *PositionList) AppendRange(positions []uint32, start, end uint32) []uint
 
 // HasPositionIn reports whether AppendRange would append anything.
 func (l *PositionList) HasPositionIn(start, end uint32) bool {
+	l.requireRange(start, end)
 	counts := [...]uint32{start >> l.lowWidth}
 	l.countBefore(counts[:])
 	width, index := uint(l.lowWidth)&63, uint(counts[0])
-	defer func() { l.recordPages(start>>width, end>>width+1, counts[0], uint32(index)+1) }()
 	for bit := uint(start)>>width + index; index < uint(l.count) && (bit-index)<<width < uint(end); bit += maxRunBits {
 		for word := loadBits(l.data, uint(l.bucketsOffset)+bit) & runMask; word != 0; word, index = word&(word-1), index+1 {
 			position := (bit + uint(bits.TrailingZeros64(word)) - index) << width
@@ -183,10 +205,12 @@ func (l *PositionList) seekPositions(positions []uint32) []uint32 {
 		for i, position := range batch {
 			indexes[i] = uint32(uint(position) >> width)
 		}
-		l.countBefore(indexes[:len(batch)])
-		for i := 0; i < len(batch) && l.pages.words != nil; i++ {
-			l.recordPages(batch[i]>>width, batch[i]>>width+1, indexes[i], indexes[i]+maxRunBits)
+		for _, position := range batch {
+			if l.requireRange(position, position) {
+				break
+			}
 		}
+		l.countBefore(indexes[:len(batch)])
 		var present uint64
 		for i, position := range batch {
 			index := uint(indexes[i])

@@ -1,13 +1,16 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
+	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 )
 
 // generatePositions returns clusters of increasing positions.
@@ -15,7 +18,7 @@ func generatePositions(random *rand.Rand, positionCount uint32) (positions []uin
 	for range 1 + random.IntN(4) {
 		start := random.Uint32N(positionCount)
 		size := 1 + random.Uint32N(positionCount-start)>>random.IntN(20)
-		for range 1 + random.IntN(1<<random.IntN(12)) {
+		for range 1 + random.IntN(1<<(random.IntN(12)+5*random.IntN(2))) {
 			positions = append(positions, start+random.Uint32N(size))
 		}
 	}
@@ -23,16 +26,37 @@ func generatePositions(random *rand.Rand, positionCount uint32) (positions []uin
 	return slices.Compact(positions)
 }
 
+// openContent returns a file of cache with the given content.
+func openContent(t *testing.T, cache *blockcache.Cache, content []byte) *blockcache.File {
+	file, err := cache.OpenFile(writeTemporaryFile(t, addChecksums(t, content)))
+	require.NoError(t, err)
+	return file
+}
+
+func addChecksums(t *testing.T, content []byte) []byte {
+	var output bytes.Buffer
+	writer := blockcache.NewWriter(&output)
+	_, err := writer.Write(content)
+	require.NoError(t, errors.Join(err, writer.Finish()))
+	return output.Bytes()
+}
+
 func TestPositionListEqualsSlice(t *testing.T) {
 	random := rand.New(rand.NewPCG(6, 6))
+	cache := blockcache.NewWithBlockSize(1)
+	evictAll := func() {
+		cache.SetLimit(0)
+		cache.SetLimit(math.MaxInt64)
+	}
 	for range 1000 {
 		positionCount := 1 + random.Uint32N(maxPositionCount)>>random.IntN(31)
 		positions := generatePositions(random, positionCount)
 		var w bitWriter
 		w.appendPositionList(positions, positionCount)
 		w.appendBytes(slices.Repeat([]byte{byte(random.Uint32())}, kernelPadding))
-		list := newPositionList(slices.Clip(w.getBytes()), uint32(len(positions)), positionCount)
-		list.pages = new(pageSet)
+		blocks := openContent(t, cache, w.getBytes())
+		list := newPositionList(blocks.GetContent(), uint32(len(positions)), positionCount)
+		list.blocks = blocks
 		drawLimit := func() uint32 {
 			return [...]uint32{0, positionCount, random.Uint32N(positionCount),
 				positions[random.IntN(len(positions))] + random.Uint32N(2)}[random.IntN(4)]
@@ -52,6 +76,7 @@ func TestPositionListEqualsSlice(t *testing.T) {
 				t.Fatalf("present positions=%v, expected %v", actual, expected)
 			}
 		}
+		blocks.Require(list.data)
 		portableCounts, decoded := slices.Clone(buckets), make([]uint32, len(positions))
 		list.countBefore(buckets)
 		list.countBeforePortable(portableCounts)
@@ -65,25 +90,29 @@ func TestPositionListEqualsSlice(t *testing.T) {
 			}
 			first, _ := slices.BinarySearch(positions, start)
 			last, _ := slices.BinarySearch(positions, end)
-			actual, hasPosition := list.AppendRange([]uint32{7}, start, end), list.HasPositionIn(start, end)
+			evictAll()
+			actual := list.AppendRange([]uint32{7}, start, end)
+			evictAll()
+			hasPosition := list.HasPositionIn(start, end)
 			if actual[0] != 7 || !slices.Equal(actual[1:], positions[first:last]) || hasPosition != (first < last) {
 				t.Fatalf("start=%d, end=%d: positions=%v, hasPosition=%t, expected 7 and %v", start, end, actual, hasPosition,
 					positions[first:last])
 			}
 		}
+		require.NoError(t, blocks.ReleaseAddresses())
 	}
 }
 
 func TestFaultInAKernelIsAnError(t *testing.T) {
 	path := writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSmallSegment(t)}))
-	_, entries, err := OpenFile(path)
+	file, entries, err := OpenFile(blockcache.New(), path)
 	require.NoError(t, err)
 	s := entries[0].Segment
-	requireCorruption(t, s.Read(func() error {
+	require.ErrorContains(t, s.Read(func() error {
 		var postings Postings
 		postings.Reset(s, 0)
-		require.NoError(t, os.Truncate(path, 0))
+		require.NoError(t, file.Release())
 		postings.decodePositions(make([]uint32, 1, 1+kernelPadding), 0, 0)
-		return errors.New("decoding a truncated file has caused no fault")
-	}), s, "invalid memory address")
+		return errors.New("decoding a released file has caused no fault")
+	}), "invalid memory address")
 }

@@ -9,6 +9,10 @@ const (
 	championShare = 32
 	// A term is dense if it is in one of denseShare documents or more, and in minRankedCount.
 	denseShare = 5
+	// maxTermHeaderSize covers five varints and four impacts.
+	maxTermHeaderSize = 32
+	// maxTermPrefetchBytes covers all of most terms, and the champions of the others.
+	maxTermPrefetchBytes = 32 << 10
 )
 
 // Flags of a term's first varint.
@@ -54,26 +58,26 @@ func isDense(termDocumentCount, documentCount int) bool {
 	return termDocumentCount >= minRankedCount && termDocumentCount*denseShare >= documentCount
 }
 
-// Reset makes p describe a term of s, which may be NoTerm, for the current Reader.Read.
+// Reset makes p describe a term of s, which may be NoTerm, for the current read.
 func (p *Postings) Reset(s *Segment, term Term) {
 	p.ReadHeader(s, term)
-	p.RecordImpacts()
+	p.RequireImpacts()
 }
 
-// RecordImpacts makes the current Reader.Read verify p.Champions and p.Levels. Each one that uses them must call it.
-func (p *Postings) RecordImpacts() {
-	for _, data := range [...][]byte{p.Champions.data, p.Levels} {
-		if len(data) > 0 {
-			p.pages.addBytes(data, 0, len(data))
-		}
-	}
+// RequireImpacts makes p.Champions and p.Levels valid. Each read that uses them must call it.
+func (p *Postings) RequireImpacts() {
+	p.blocks.Require(p.Champions.data)
+	p.blocks.Require(p.Levels)
 }
 
-// ReadHeader is Reset without RecordImpacts.
+func (s *Segment) getTermHeader(term Term) []byte { return s.postings[term:][:maxTermHeaderSize] }
+
+// ReadHeader is Reset without RequireImpacts.
 func (p *Postings) ReadHeader(s *Segment, term Term) {
 	if *p = (Postings{}); term == NoTerm {
 		return
 	}
+	s.blocks.Require(s.getTermHeader(term))
 	data := s.postings
 	first, offset := readUvarint(data, int(term))
 	count := first >> termFlagBits
@@ -101,6 +105,8 @@ func (p *Postings) ReadHeader(s *Segment, term Term) {
 		p.Levels, data = data[:size], data[size:]
 	}
 	p.PositionList = newPositionList(data, uint32(count), s.documents.positionCount)
-	p.pages = &s.pages
-	s.pages.addBytes(s.postings, int(term), offset)
+	if p.blocks = s.blocks; !s.blocks.IsResident() {
+		termSize := len(s.postings) - int(term) - len(data) + p.getSize()
+		s.blocks.Prefetch(s.postings[term:][:min(termSize, maxTermPrefetchBytes)])
+	}
 }

@@ -39,10 +39,6 @@ func (s *Segment) FindCompletions(prefix []byte) Completions {
 			last += step
 		}
 	}
-	s.recordIndex(below, last)
-	s.recordBlock(first)
-	s.recordBlock(last)
-	s.pages.addBytes(d.combinedImpacts, first, last)
 	return Completions{s, prefix, first, last + 1}
 }
 
@@ -62,7 +58,7 @@ func (c *Completions) TakeTerms(terms []Term, minCombinedImpact int) []Term {
 		if int(d.combinedImpacts[c.firstBlock]) < minCombinedImpact {
 			continue
 		}
-		c.segment.recordBlock(c.firstBlock)
+		d.requireBlock(c.firstBlock)
 		// The current term shares matchedLength bytes with the prefix.
 		matchedLength, location, offset := 0, Term(0), int(getUint32(d.blockOffsets, c.firstBlock))
 		for i := 0; i < termsPerBlock && offset < len(d.entries); i++ {

@@ -44,7 +44,7 @@ func (x *Indexer) GetFileBytes() (byteCount int64) {
 	return byteCount
 }
 
-// ReleaseFiles unmaps the files of a closed generation, once its views have been released.
+// ReleaseFiles closes the files of a closed generation, once its views have been released.
 func (g *Generation) ReleaseFiles() {
 	files, _ := g.files.listFiles()
 	g.files.removeFiles(files)
@@ -79,6 +79,7 @@ type currentDocument struct {
 // findDocuments needs no lock: a document that changes afterwards is pending in the subscription.
 func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pressure.Yielder) []currentDocument {
 	documents := make([]currentDocument, loaded.GetDocumentCount())
+	loaded.PrefetchIdentities()
 	err := loaded.ReadTable(func() {
 		for i := range documents {
 			yielder.Yield()
@@ -92,6 +93,10 @@ func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pressure.Yiel
 		// The next round finds these documents missing, and indexes them.
 		o.generation.indexer.Logger.Error("segment is unreadable", "org", o.org.Name, "error", err)
 		clear(documents)
+	}
+	if slices.Contains(documents, currentDocument{}) {
+		// The index reads the row and the record of each superseded text.
+		loaded.PrefetchTable()
 	}
 	return documents
 }

@@ -22,7 +22,7 @@ const (
 	deletionCostDivisor = 8
 )
 
-// storedFile is a mapped segment file. It is immutable.
+// storedFile is an open segment file. It is immutable.
 type storedFile struct {
 	*segment.File
 	path    string
@@ -62,7 +62,7 @@ func newFileSet(x *Indexer, directory string) *fileSet {
 	return s
 }
 
-// pinFiles keeps the segments of every index view that is loaded afterwards mapped, until release.
+// pinFiles keeps the segments of every index view that is loaded afterwards readable, until release.
 func (s *fileSet) pinFiles() *fileVersion {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -76,16 +76,16 @@ func (v *fileVersion) release() {
 	defer v.set.mutex.Unlock()
 	for v.referenceCount--; v.referenceCount == 0; v.referenceCount-- {
 		for _, removed := range v.removed {
-			x.scheduler.submitJob(job{class: reclaimClass, run: func() { x.unmapFile(removed) }})
+			x.scheduler.submitJob(job{class: reclaimClass, run: func() { x.releaseFile(removed) }})
 		}
 		v = v.next
 	}
 }
 
-func (x *Indexer) unmapFile(removed *storedFile) {
+func (x *Indexer) releaseFile(removed *storedFile) {
 	_ = x.Pressure.Spend(x.context, pressure.Build, int64(removed.GetSize()/deletionCostDivisor)) // It fails only at Close.
 	if err := removed.Release(); err != nil {
-		x.Logger.Warn("cannot unmap a segment file", "path", removed.path, "error", err)
+		x.Logger.Warn("cannot close a segment file", "path", removed.path, "error", err)
 	}
 }
 
@@ -111,7 +111,7 @@ func (s *fileSet) openFiles(scheme *analysis.Scheme) (files []*storedFile, err e
 			unusable[path] = errors.New("the file has a temporary name")
 			continue
 		}
-		file, entries, err := segment.OpenFile(path)
+		file, entries, err := segment.OpenFile(s.indexer.cache, path)
 		if err == nil {
 			err = segment.CheckAnalysisVersion(entries, scheme)
 		}
@@ -202,7 +202,7 @@ func (s *fileSet) deleteFiles(files []*storedFile) error {
 	return nil
 }
 
-// removeFiles unmaps files once the current readers have finished.
+// removeFiles closes files once the current readers have finished.
 func (s *fileSet) removeFiles(files []*storedFile) {
 	s.mutex.Lock()
 	for _, file := range files {

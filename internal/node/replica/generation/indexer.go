@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
@@ -47,7 +48,7 @@ const (
 
 // IndexerConfig configures an Indexer.
 type IndexerConfig struct {
-	// FS must be backed by the operating system's filesystem, because segment files are memory-mapped.
+	// FS must be backed by the operating system's filesystem, from which the block cache reads segment files.
 	FS        vfs.FS
 	Directory string
 	Store     store.Reader
@@ -60,6 +61,7 @@ type IndexerConfig struct {
 // Indexer holds the scheduler, the workers and the memory that all generations of a node share.
 type Indexer struct {
 	IndexerConfig
+	cache          *blockcache.Cache
 	scheduler      *scheduler
 	space          *diskspace.ReservationTracker
 	recentSegments recentSegments
@@ -98,7 +100,7 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	}
 	coreCount := pressure.GetBudgetCoreCount()
 	x := &Indexer{
-		IndexerConfig: config, scheduler: startScheduler(coreCount, config.Pressure.GetWorkerLimit),
+		IndexerConfig: config, cache: blockcache.New(), scheduler: startScheduler(coreCount, config.Pressure.GetWorkerLimit),
 		unitSlots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), sendSlots: map[NodeID]*semaphore.Weighted{},
 		initialTaskTimeout: workerTaskTimeout, maxHotWait: defaultMaxHotWait,
 		maxHeapBytes: min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), generations: map[*Generation]struct{}{},

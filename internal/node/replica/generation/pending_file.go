@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/genswitch/genswitch/internal/base/statefile"
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
@@ -14,8 +15,8 @@ import (
 // temporarySuffix marks a file that is not yet synced.
 const temporarySuffix = ".tmp"
 
-// createFile lets produce write a file at a temporary path, and then maps and verifies it. That also maps
-// its pages, so the first queries are as fast as later ones. commitFile or discardFile must follow.
+// createFile lets produce write a file at a temporary path, and then opens and verifies it. If the cache has room, that also
+// loads it, so the first queries are as fast as later ones. commitFile or discardFile must follow.
 func (s *fileSet) createFile(produce func(path string) error) (_ *storedFile, err error) {
 	s.mutex.Lock()
 	file := &storedFile{path: s.indexer.FS.PathJoin(s.directory, fmt.Sprintf("%016x%s", s.nextNumber, fileSuffix))}
@@ -25,7 +26,7 @@ func (s *fileSet) createFile(produce func(path string) error) (_ *storedFile, er
 		err = produce(file.path + temporarySuffix)
 	}
 	if err == nil {
-		err = file.mapAndVerify()
+		err = file.openAndVerify(s.indexer.cache)
 	}
 	if err != nil {
 		s.discardFile(file)
@@ -34,12 +35,17 @@ func (s *fileSet) createFile(produce func(path string) error) (_ *storedFile, er
 	return file, nil
 }
 
-// mapAndVerify returns no *segment.CorruptionError, which would name a segment of an index.
-func (f *storedFile) mapAndVerify() (err error) {
-	f.File, f.entries, err = segment.OpenFile(f.path + temporarySuffix)
+// openAndVerify returns no *segment.CorruptionError, which would name a segment of an index.
+func (f *storedFile) openAndVerify(cache *blockcache.Cache) (err error) {
+	isLoaded := false
+	if f.File, f.entries, err = segment.OpenFile(cache, f.path+temporarySuffix); err == nil {
+		isLoaded, err = f.Preload(nil)
+	}
 	for _, entry := range f.entries {
-		err = errors.Join(err, entry.Segment.Verify())
-		// The gate asks again, by when the IDs may have left the page cache.
+		if !isLoaded {
+			err = errors.Join(err, entry.Segment.Verify())
+		}
+		// The gate asks again, by when the IDs may have left the memory.
 		entry.Segment.HasMatchingKeyHashes()
 	}
 	if err != nil {
@@ -51,7 +57,7 @@ func (f *storedFile) mapAndVerify() (err error) {
 // writeFile is createFile for content that this process writes.
 func (s *fileSet) writeFile(write func(io.Writer) error) (*storedFile, error) {
 	return s.createFile(func(path string) error {
-		// The file is mapped before it is synced, so its bytes must go to the kernel, as those of a worker do.
+		// The file is read before it is synced, so its bytes must go to the kernel, as those of a worker do.
 		output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return err
@@ -72,11 +78,13 @@ func (s *fileSet) commitFile(file *storedFile, class pressure.Class) error {
 	}
 	if err != nil {
 		s.discardFile(file)
+		return err
 	}
-	return err
+	file.DropPageCache()
+	return nil
 }
 
-// discardFile leaves to the next sweep what it cannot delete, and the mapping to the garbage collector.
+// discardFile leaves to the next sweep what it cannot delete, and the open file to the garbage collector.
 func (s *fileSet) discardFile(file *storedFile) { _ = s.removeOrphan(file.path + temporarySuffix) }
 
 // syncDirectory makes the names of the committed files durable, and the names of parentCount directories above them.

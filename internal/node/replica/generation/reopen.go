@@ -53,6 +53,7 @@ func (g *Generation) reopenFiles(clock keyspace.Timestamp) error {
 func findLatestTimestamp(files []*storedFile) (latest keyspace.Timestamp) {
 	for _, opened := range files {
 		for _, entry := range opened.entries {
+			entry.Segment.PrefetchIdentities()
 			// attachSegment reports an unreadable table.
 			_ = entry.Segment.ReadTable(func() { latest = max(latest, getTextTimestamps(entry.Segment).last) })
 		}

@@ -29,7 +29,7 @@ func (x *Indexer) writeIfAllowed(byteCount int, isAllowed func(diskspace.Usage) 
 
 // shrinkFiles replaces, one at a time, those of obsolete that have a dead segment. It may use the reserve, since it
 // frees space, and since an erasure depends on it. A file with a removed organization whose replacement does not fit is
-// unlinked. It stays mapped until a later pass replaces it, and a restart before that indexes its documents again.
+// unlinked. It stays open until a later pass replaces it, and a restart before that indexes its documents again.
 func (g *Generation) shrinkFiles(obsolete []*storedFile, byFile map[*segment.File][]ownedSegment) (firstErr error) {
 	slices.SortFunc(obsolete, func(a, b *storedFile) int { return cmp.Compare(sumSizes(byFile[a.File]), sumSizes(byFile[b.File])) })
 	for _, file := range obsolete {

@@ -60,7 +60,7 @@ func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 		return nil, err
 	}
 	lookup := v.Index.NewLookup(w.query)
-	lookup.Prefetches, lookup.Checkpoint = w.config.IsPaging(), w.yieldIfDue
+	lookup.Checkpoint = w.yieldIfDue
 	return lookup, nil
 }
 

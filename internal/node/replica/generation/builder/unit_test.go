@@ -10,6 +10,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
@@ -31,7 +32,7 @@ func TestUnitWithAMillionDistinctTermsBecomesSeveralSegments(t *testing.T) {
 	require.NoError(t, err)
 	path, orgs := filepath.Join(t.TempDir(), "unit"), []*pb.OrgTexts{{Org: "empty"}, {Org: "org", EndIndex: documentCount}}
 	require.NoError(t, startTestWorker(t).BuildFile(t.Context(), []byte(analysis.InitialSchemeJSON), path, texts, orgs))
-	_, entries, err := segment.OpenFile(path)
+	_, entries, err := segment.OpenFile(blockcache.New(), path)
 	require.NoError(t, err)
 	documentCounts := map[string]int{}
 	for _, entry := range entries {

@@ -1,0 +1,19 @@
+//go:build !linux
+
+package blockcache
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func disableReadahead(*os.File)         {}
+func dropPageCache(*os.File)            {}
+func startReadahead(*os.File, int, int) {}
+func adviseHugePages([]byte, bool)      {}
+func populatePages([]byte)              {}
+func collapsePages([]byte)              {}
+func splitHugePages([]byte)             {}
+
+func freePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_FREE) } // It fails only for invalid arguments.
