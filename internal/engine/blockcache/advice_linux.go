@@ -19,7 +19,9 @@ func adviseFile(file *os.File, offset, size, advice int) {
 
 func disableReadahead(file *os.File) { adviseFile(file, 0, 0, unix.FADV_RANDOM) }
 
-func dropPageCache(file *os.File) { adviseFile(file, 0, 0, unix.FADV_DONTNEED) }
+func dropPageCache(file *os.File, offset, size int) {
+	adviseFile(file, offset, size, unix.FADV_DONTNEED)
+}
 
 func startReadahead(file *os.File, offset, size int) {
 	for end := offset + size; offset < end; offset += maxReadaheadBytes {

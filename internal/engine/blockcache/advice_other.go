@@ -9,7 +9,7 @@ import (
 )
 
 func disableReadahead(*os.File)         {}
-func dropPageCache(*os.File)            {}
+func dropPageCache(*os.File, int, int)  {}
 func startReadahead(*os.File, int, int) {}
 func adviseHugePages([]byte, bool)      {}
 func populatePages([]byte)              {}

@@ -35,21 +35,13 @@ type Cache struct {
 	blockShift uint
 
 	limitBytes, residentBytes atomic.Int64
-	missCount, loadedBytes    atomic.Int64
+	missCount                 atomic.Int64
 
 	// evictionMutex admits one evicting goroutine at a time.
 	evictionMutex sync.Mutex
 	filesMutex    sync.Mutex
 	// files holds each open *File. The hand of the CLOCK algorithm is at the front.
 	files list.List
-}
-
-// Statistics describe a Cache. MissCount and LoadedBytes are totals since its creation.
-type Statistics struct {
-	LimitBytes, ResidentBytes int64
-	// MissCount is the number of reads for which Require has waited.
-	MissCount   int64
-	LoadedBytes int64
 }
 
 // New returns a cache without a limit, whose blocks are the system's pages.
@@ -63,10 +55,11 @@ func NewWithBlockSize(blockSize int) *Cache {
 	return c
 }
 
-// GetStatistics returns the current values.
-func (c *Cache) GetStatistics() Statistics {
-	return Statistics{c.limitBytes.Load(), c.residentBytes.Load(), c.missCount.Load(), c.loadedBytes.Load()}
-}
+// GetResidentBytes returns the size of all resident blocks.
+func (c *Cache) GetResidentBytes() int64 { return c.residentBytes.Load() }
+
+// GetMissCount returns the total number of reads for which Require has waited.
+func (c *Cache) GetMissCount() int64 { return c.missCount.Load() }
 
 // SetLimit evicts the blocks above limitBytes, as far as no running reader may use them.
 func (c *Cache) SetLimit(limitBytes int64) {

@@ -102,13 +102,11 @@ func TestRequireReadsEachRunOfAbsentBlocksOnce(t *testing.T) {
 	f := createFile(t, cache, 100*pageSize)
 	for range 2 {
 		require.NoError(t, errors.Join(f.readRange(5*pageSize, 5*pageSize+1), f.readRange(3*pageSize+1, 8*pageSize)))
-		statistics := cache.GetStatistics()
-		require.EqualValues(t, 3, statistics.MissCount)
-		require.EqualValues(t, 5*pageSize, statistics.LoadedBytes)
-		require.EqualValues(t, 5*pageSize, statistics.ResidentBytes)
+		require.EqualValues(t, 3, cache.GetMissCount())
+		require.EqualValues(t, 5*pageSize, cache.GetResidentBytes())
 	}
 	require.NoError(t, f.Close())
-	require.Zero(t, cache.GetStatistics().ResidentBytes)
+	require.Zero(t, cache.GetResidentBytes())
 	require.ErrorIs(t, f.readRange(5*pageSize, 6*pageSize), os.ErrClosed)
 }
 
@@ -135,9 +133,9 @@ func TestEvictionKeepsBlocksInUse(t *testing.T) {
 	f := createFile(t, cache, 4*limitBytes)
 	for start := hotBytes; start < len(f.expected); start += pageSize {
 		require.NoError(t, errors.Join(f.readRange(0, hotBytes), f.readRange(start, start+pageSize)))
-		require.LessOrEqual(t, cache.GetStatistics().ResidentBytes, int64(limitBytes+pageSize))
+		require.LessOrEqual(t, cache.GetResidentBytes(), int64(limitBytes+pageSize))
 	}
-	require.EqualValues(t, len(f.expected), cache.GetStatistics().LoadedBytes)
+	require.EqualValues(t, 1+(len(f.expected)-hotBytes)/pageSize, cache.GetMissCount())
 }
 
 func TestPreloadEvictsNothing(t *testing.T) {
@@ -149,7 +147,8 @@ func TestPreloadEvictsNothing(t *testing.T) {
 	require.NoError(t, errors.Join(err, built.VerifyPart(built.GetContent()), built.WritePart(new(bytes.Buffer), built.GetContent())))
 	require.False(t, isLoaded)
 	require.NoError(t, serving.readRange(0, 4<<20))
-	require.EqualValues(t, 4<<20, cache.GetStatistics().LoadedBytes)
+	require.EqualValues(t, 1, cache.GetMissCount())
+	require.EqualValues(t, 4<<20, cache.GetResidentBytes())
 }
 
 func TestLongReadDelaysEvictionOnlyInItsFile(t *testing.T) {
@@ -161,7 +160,7 @@ func TestLongReadDelaysEvictionOnlyInItsFile(t *testing.T) {
 	for range 3 {
 		cache.SetLimit(0)
 	}
-	require.EqualValues(t, size, cache.GetStatistics().ResidentBytes)
+	require.EqualValues(t, size, cache.GetResidentBytes())
 	require.NoError(t, pinned.compareRange(0, size))
 	require.ErrorIs(t, other.CheckCapacity(), ErrFull)
 	pin.Release()
@@ -194,9 +193,9 @@ func TestRequiredBytesSurviveConcurrentEviction(t *testing.T) {
 			})
 		}
 		readers.Wait()
-		require.Greater(t, cache.GetStatistics().LoadedBytes, int64(4*size), "expected evictions")
+		require.Greater(t, cache.GetMissCount(), int64(2*size/blockSize), "expected evictions")
 		cache.SetLimit(0)
-		require.Zero(t, cache.GetStatistics().ResidentBytes)
+		require.Zero(t, cache.GetResidentBytes())
 	}
 }
 

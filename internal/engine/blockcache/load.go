@@ -81,7 +81,6 @@ func (f *File) installBlocks(offset int, verified []byte) {
 	})
 	f.resident.setBits(first, end)
 	f.referenced.setBits(first, end)
-	f.cache.loadedBytes.Add(int64(len(verified)))
 }
 
 // readFromDisk visits the verified bytes of part in pieces, each of which ends at a multiple of maxReadBytes or with part.
@@ -148,7 +147,7 @@ func (f *File) Preload(waitForBudget func(byteCount int) error) (bool, error) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.residentCount == blockCount {
+	if f.residentCount == blockCount && f.cache.hasRoomToPreload(0) {
 		f.referenced.setBits(0, blockCount)
 		f.isComplete.Store(true)
 	}
@@ -205,5 +204,8 @@ func (f *File) VerifyPart(part []byte) error {
 	return f.readFromDisk(part, func(int, []byte) error { return nil })
 }
 
-// DropPageCache asks the kernel to free its own copy of the file, as far as that has been synced.
-func (f *File) DropPageCache() { dropPageCache(f.descriptor) }
+// DropPageCache asks the kernel to free its own copy of part, a subslice of the content, as far as that has been synced.
+func (f *File) DropPageCache(part []byte) {
+	first, end := f.getBlockRange(part)
+	dropPageCache(f.descriptor, first<<f.cache.blockShift, (end-first)<<f.cache.blockShift)
+}

@@ -36,7 +36,7 @@ func TestSearchesReadOnlyRequiredBytes(t *testing.T) {
 			random, cache := rand.New(rand.NewPCG(seed, 5)), blockcache.NewWithBlockSize(1)
 			evictAll := func() {
 				cache.SetLimit(0)
-				require.Zero(t, cache.GetStatistics().ResidentBytes)
+				require.Zero(t, cache.GetResidentBytes())
 				cache.SetLimit(math.MaxInt64)
 			}
 			scheme := generateScheme(t, random)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 
 	"github.com/genswitch/genswitch/internal/engine/blockcache"
 )
@@ -33,8 +34,35 @@ type Entry struct {
 
 // File is an open segment file. It is closed after it and all its segments have become unreachable, and may be deleted before that.
 type File struct {
-	path   string
+	path       string
+	isReleased atomic.Bool
+	*sharedFile
+}
+
+// sharedFile is what the hard links of one file have in common.
+type sharedFile struct {
 	blocks *blockcache.File
+	// linkCount is the number of Files that have not been released.
+	linkCount atomic.Int32
+}
+
+func (s *sharedFile) addLink(path string) *File {
+	s.linkCount.Add(1)
+	return &File{path: path, sharedFile: s}
+}
+
+// OpenLink returns the File of path, a hard link to f, which must not have been released. The two share their cached blocks.
+func (f *File) OpenLink(path string) *File { return f.addLink(path) }
+
+// ReadEntries returns new segments for the file's entries, as OpenFile does.
+func (f *File) ReadEntries() ([]Entry, error) {
+	entries, err := parseFile(f.blocks.GetContent(), f)
+	if errors.Is(err, ErrNewerVersion) {
+		return nil, fmt.Errorf("%s: %w", f.path, err)
+	} else if err != nil {
+		return nil, &CorruptionError{Path: f.path, Detail: err.Error()}
+	}
+	return entries, nil
 }
 
 func (f *File) getBlocks() *blockcache.File {
@@ -51,8 +79,13 @@ func (f *File) GetPath() string { return f.path }
 func (f *File) GetSize() int { return int(f.blocks.GetSize()) }
 
 // Release frees the file's memory, and its disk blocks as soon as it is deleted, without a garbage collection.
-// From then on, its segments read as corrupt.
-func (f *File) Release() error { return f.blocks.Close() }
+// From then on, its segments read as corrupt. All that waits for the release of the file's other links.
+func (f *File) Release() error {
+	if f.isReleased.Swap(true) || f.linkCount.Add(-1) > 0 {
+		return nil
+	}
+	return f.blocks.Close()
+}
 
 // Preload is blockcache.File.Preload.
 func (f *File) Preload(waitForBudget func(byteCount int) error) (isLoaded bool, err error) {
@@ -60,8 +93,8 @@ func (f *File) Preload(waitForBudget func(byteCount int) error) (isLoaded bool, 
 	return f.blocks.Preload(waitForBudget)
 }
 
-// DropPageCache is blockcache.File.DropPageCache.
-func (f *File) DropPageCache() { f.blocks.DropPageCache() }
+// DropPageCache is blockcache.File.DropPageCache for the whole file.
+func (f *File) DropPageCache() { f.blocks.DropPageCache(f.blocks.GetContent()) }
 
 // WriteFile writes a segment file with a verbatim copy of each entry. The caller makes it durable.
 func WriteFile(w io.Writer, entries []Entry) error {
@@ -94,16 +127,13 @@ func OpenFile(cache *blockcache.Cache, path string) (*File, []Entry, error) {
 	} else if err != nil {
 		return nil, nil, err
 	}
-	file := &File{path, blocks}
-	entries, err := parseFile(blocks.GetContent(), file)
+	file := (&sharedFile{blocks: blocks}).addLink(path)
+	entries, err := file.ReadEntries()
 	if err != nil {
 		releaseAddresses(blocks)
-		if errors.Is(err, ErrNewerVersion) {
-			return nil, nil, fmt.Errorf("%s: %w", path, err)
-		}
-		return nil, nil, &CorruptionError{Path: path, Detail: err.Error()}
+		return nil, nil, err
 	}
-	runtime.AddCleanup(file, releaseAddresses, blocks)
+	runtime.AddCleanup(file.sharedFile, releaseAddresses, blocks)
 	return file, entries, nil
 }
 

@@ -187,7 +187,7 @@ func TestFileLivesAsLongAsItsSegments(t *testing.T) {
 	if reference.Value() != nil {
 		t.Fatal("the file is reachable, expected it to be released with its last segment")
 	}
-	require.Eventually(t, func() bool { return cache.GetStatistics().ResidentBytes == 0 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return cache.GetResidentBytes() == 0 }, time.Minute, time.Millisecond)
 }
 
 // FuzzFile requires that no bytes crash a reader, even if their checksums are valid.

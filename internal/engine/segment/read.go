@@ -116,21 +116,30 @@ func recordCorruption(err error, segments ...*Segment) error {
 	return err
 }
 
-// Verify reads the segment from its file, and returns a *CorruptionError if it is damaged or has ever been.
-func (s *Segment) Verify() error { return s.Scrub(func(int) error { return nil }) }
+// Verify reads the segment from its file, if it has one, and returns a *CorruptionError if it is damaged or has ever been.
+func (s *Segment) Verify() error { return s.verifyPart(s.data) }
 
-// Scrub is Verify that calls waitForBudget before each read, and stops at its first error.
-func (s *Segment) Scrub(waitForBudget func(byteCount int) error) error {
+func (s *Segment) verifyPart(part []byte) error {
 	if corruption := s.corruption.Load(); corruption != nil {
 		return corruption
+	}
+	return recordCorruption(s.blocks.VerifyPart(part), s)
+}
+
+// Scrub is Verify that calls waitForBudget before each read, and stops at its first error. It leaves nothing in the
+// page cache, so the next call reads the disk again.
+func (s *Segment) Scrub(waitForBudget func(byteCount int) error) error {
+	if s.file == nil {
+		return nil
 	}
 	for part := range slices.Chunk(s.data, scrubStepBytes) {
 		if err := waitForBudget(len(part)); err != nil {
 			return err
 		}
-		if err := s.blocks.VerifyPart(part); err != nil {
-			return recordCorruption(err, s)
+		if err := s.verifyPart(part); err != nil {
+			return err
 		}
+		s.blocks.DropPageCache(part)
 	}
 	return nil
 }

@@ -1,5 +1,5 @@
 // Package pressure is a node's load controller. It samples what serving waits for, and decides how much of the disk, the
-// network and the cores all other work may use. It has no settings. journal/load-controller.md has the measurements.
+// network, the memory and the cores all other work may use. It has no settings. journal/load-controller.md has the measurements.
 package pressure
 
 import (
@@ -49,6 +49,7 @@ type State struct {
 	WorkerLimit int
 	// IsPaging means that searches have recently read their indexes from the disk.
 	IsPaging bool
+	Memory   MemoryState
 	// Space is zero on a filesystem that does not report it.
 	Space diskspace.Usage
 }
@@ -58,8 +59,9 @@ type Controller struct {
 	filesystem vfs.FS
 	directory  string
 	coreCount  int
-	// readSystem is a variable for tests.
-	readSystem func() systemCounters
+	// These functions are variables for tests.
+	findMemoryDomains func() []memoryDomain
+	readSystem        func() systemCounters
 
 	disk    diskBudget
 	network networkBudget
@@ -70,9 +72,13 @@ type Controller struct {
 	system      systemCounters
 	workerLimit float64
 	pagingUntil time.Time
+
+	indexCache        IndexCache
+	memoryDomains     []memoryDomain
+	domainRefreshTime time.Time
 }
 
-// GetCoreCount returns GOMAXPROCS as it was before paging changed it.
+// GetCoreCount returns GOMAXPROCS as it was at the first call.
 var GetCoreCount = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 
 // New returns the controller of the node whose data is in directory. Its state is constant until Run is called.
@@ -83,7 +89,8 @@ func New(filesystem vfs.FS, directory string) *Controller {
 func newController(filesystem vfs.FS, directory string, coreCount int, readSystem func() systemCounters) *Controller {
 	c := &Controller{
 		filesystem: filesystem, directory: directory, coreCount: coreCount, readSystem: readSystem,
-		system: readSystem(), workerLimit: float64(coreCount),
+		findMemoryDomains: func() []memoryDomain { return findMemoryDomains("/") },
+		system:            readSystem(), workerLimit: float64(coreCount),
 		disk:    diskBudget{bytesPerSecond: initialBytesPerSecond, syncStarts: map[*time.Time]struct{}{}},
 		network: networkBudget{limiter: rate.NewLimiter(initialBytesPerSecond, maxStepCount*sendChunkBytes)},
 	}
@@ -116,9 +123,9 @@ func (c *Controller) updateState() {
 	next.WindowBytes = c.adjustWindow(previous.WindowBytes, isLogStalled || waits.isDelayed, waits)
 	next.MeanWait, next.NetworkBytesPerSecond = waits.mean, c.network.adjustRate(waits.mean)
 	next.WorkerLimit = c.adjustWorkerLimit(system.throttleCount > c.system.throttleCount)
-	if next.IsPaging = c.detectPaging(system.majorFaultCount - c.system.majorFaultCount); next.IsPaging != previous.IsPaging {
-		setThreadCount(next.IsPaging)
-	}
+	next.Memory = c.adjustMemory()
+	next.WorkerLimit = min(next.WorkerLimit, next.Memory.workerLimit)
+	next.IsPaging = c.detectPaging(next.Memory.CacheMissCount - previous.Memory.CacheMissCount)
 	next.Space, _ = diskspace.Measure(c.filesystem, c.directory)
 	c.system = system
 	c.state.Store(&next)

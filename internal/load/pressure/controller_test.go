@@ -15,7 +15,10 @@ import (
 )
 
 func startController(t *testing.T, readSystem func() systemCounters) *Controller {
-	c := newController(vfs.NewMem(), "/", 8, readSystem)
+	return runController(t, newController(vfs.NewMem(), "/", 8, readSystem))
+}
+
+func runController(t *testing.T, c *Controller) *Controller {
 	go c.Run(t.Context().Done(), func(State) {})
 	time.Sleep(sampleInterval / 2)
 	return c
@@ -127,24 +130,22 @@ func TestWorkerLimitFollowsThrottling(t *testing.T) {
 	})
 }
 
-func TestPagingStartsWithManyFaultsAndEndsWithoutAny(t *testing.T) {
+func TestPagingStartsWithManyMissesAndEndsWithoutAny(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
-		var faultCount, faultsPerSample atomic.Int64
-		// Faults from before the start do not count.
-		faultCount.Store(1 << 20)
-		c := startController(t, func() systemCounters { return systemCounters{majorFaultCount: faultCount.Add(faultsPerSample.Load())} })
+		cache := new(fullCache)
+		c := runController(t, newMemoryController(cache, memoryDomain{}))
 		for i, step := range []struct {
-			faultsPerSample int64
+			missesPerSample int64
 			duration        time.Duration
 			expectsPaging   bool
 		}{
-			{startFaultCount - 1, time.Minute, false},
-			{startFaultCount, sampleInterval, true},
-			{holdFaultCount, 2 * pagingHoldDuration, true},
-			{holdFaultCount - 1, pagingHoldDuration - sampleInterval, true},
-			{holdFaultCount - 1, sampleInterval, false},
+			{startMissCount - 1, time.Minute, false},
+			{startMissCount, sampleInterval, true},
+			{holdMissCount, 2 * pagingHoldDuration, true},
+			{holdMissCount - 1, pagingHoldDuration - sampleInterval, true},
+			{holdMissCount - 1, sampleInterval, false},
 		} {
-			faultsPerSample.Store(step.faultsPerSample)
+			cache.missesPerSample.Store(step.missesPerSample)
 			if time.Sleep(step.duration); c.IsPaging() != step.expectsPaging {
 				t.Errorf("step %d: IsPaging()=%t, expected %t", i, !step.expectsPaging, step.expectsPaging)
 			}

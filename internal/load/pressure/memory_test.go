@@ -32,7 +32,31 @@ func TestMemoryLimitBoundsTheBudgetCoreCount(t *testing.T) {
 			"proc/self/mountinfo": {Data: []byte("35 24 0:30 " + test.mount + "\n")},
 			test.path:             {Data: []byte(test.limit + "\n")},
 		}))
-		require.Equal(t, test.expectedCount, computeBudgetCoreCount(root, 32), "%+v", test)
-		require.Equal(t, 1, computeBudgetCoreCount(root, 1))
+		require.Equal(t, test.expectedCount, computeBudgetCoreCount(getLowestLimit(findMemoryDomains(root)), 32), "%+v", test)
+		require.Equal(t, 1, computeBudgetCoreCount(getLowestLimit(findMemoryDomains(root)), 1))
+	}
+}
+
+func TestAvailableMemoryIncludesThePageCache(t *testing.T) {
+	for membership, files := range map[string]map[string]string{
+		"0::/": {
+			"proc/self/mountinfo": "35 24 0:30 / /cgroup rw - cgroup2 none rw", "cgroup/memory.max": "1000", "cgroup/memory.current": "900",
+			"cgroup/memory.stat": "anon 500\nfile 380\nshmem 50\ninactive_file 300\nactive_file 30",
+		},
+		"4:memory:/": {
+			"proc/self/mountinfo": "35 24 0:30 / /cgroup rw - cgroup cgroup rw,memory", "cgroup/memory.limit_in_bytes": "1000",
+			"cgroup/memory.usage_in_bytes": "900", "cgroup/memory.stat": "inactive_file 1\ntotal_inactive_file 300\ntotal_active_file 30",
+		},
+	} {
+		files["proc/self/cgroup"], files["proc/meminfo"] = membership, "MemTotal:   8 kB\nMemFree:   1 kB\nMemAvailable:   3 kB"
+		root, tree := t.TempDir(), fstest.MapFS{}
+		for path, content := range files {
+			tree[path] = &fstest.MapFile{Data: []byte(content + "\n")}
+		}
+		require.NoError(t, os.CopyFS(root, tree))
+		domains := findMemoryDomains(root)
+		require.Len(t, domains, 2)
+		require.EqualValues(t, 3072, domains[0].readAvailableBytes())
+		require.EqualValues(t, 430, domains[1].readAvailableBytes())
 	}
 }

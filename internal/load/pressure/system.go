@@ -1,44 +1,29 @@
 package pressure
 
-import (
-	"bytes"
-	"os"
-	"runtime"
-	"strconv"
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "time"
 
 const (
-	// PagingConcurrencyFactor multiplies GOMAXPROCS and the number of concurrent searches of a paging node. A goroutine that
-	// waits for a page fault holds its scheduler thread, unlike one in a system call. See journal/cold-reads.md.
+	// PagingConcurrencyFactor multiplies the number of concurrent searches of a paging node, most of which wait for the disk.
+	// See journal/cold-reads.md.
 	PagingConcurrencyFactor = 4
-	// A node is paging from an interval with startFaultCount major faults, until none has had holdFaultCount for
-	// pagingHoldDuration. The thresholds differ because the remedies remove most faults.
-	startFaultCount    = 20
-	holdFaultCount     = 4
+	// A node is paging from an interval with startMissCount misses of the index cache, until none has had holdMissCount for
+	// pagingHoldDuration. The thresholds differ because the remedies remove many misses.
+	startMissCount     = 20
+	holdMissCount      = 4
 	pagingHoldDuration = 30 * time.Second
 
 	// An interval without throttling raises the worker limit by workerGrowthStep.
 	workerGrowthStep = 1.0 / 30
 )
 
-// systemCounters are totals since the start of the process or of its cgroups.
-type systemCounters struct{ majorFaultCount, throttleCount int64 }
+// systemCounters are totals since the start of the process's cgroups.
+type systemCounters struct{ throttleCount int64 }
 
 func newSystemReader() func() systemCounters {
 	paths := findCgroupFiles("/", "cpu", "cpu.stat")
-	return func() systemCounters {
-		var usage unix.Rusage
-		_ = unix.Getrusage(unix.RUSAGE_SELF, &usage)                     // It fails only for invalid arguments.
-		counters := systemCounters{majorFaultCount: int64(usage.Majflt)} //nolint:unconvert // The field has 32 bits on some systems.
+	return func() (counters systemCounters) {
 		for _, path := range paths {
-			statistics, _ := os.ReadFile(path)
-			_, rest, _ := bytes.Cut(statistics, []byte("nr_throttled "))
-			value, _, _ := bytes.Cut(rest, []byte("\n"))
-			count, _ := strconv.ParseInt(string(value), 10, 64)
-			counters.throttleCount += count
+			counters.throttleCount += readCounters(path, "nr_throttled ")
 		}
 		return counters
 	}
@@ -55,22 +40,10 @@ func (c *Controller) adjustWorkerLimit(isThrottled bool) int {
 	return int(c.workerLimit)
 }
 
-func (c *Controller) detectPaging(faultCount int64) bool {
+func (c *Controller) detectPaging(missCount int64) bool {
 	now := time.Now()
-	if faultCount >= startFaultCount || faultCount >= holdFaultCount && now.Before(c.pagingUntil) {
+	if missCount >= startMissCount || missCount >= holdMissCount && now.Before(c.pagingUntil) {
 		c.pagingUntil = now.Add(pagingHoldDuration)
 	}
 	return now.Before(c.pagingUntil)
-}
-
-func setThreadCount(isPaging bool) {
-	switch {
-	case isPaging:
-		runtime.GOMAXPROCS(GetCoreCount() * PagingConcurrencyFactor)
-	case os.Getenv("GOMAXPROCS") != "":
-		runtime.GOMAXPROCS(GetCoreCount())
-	default:
-		// The runtime follows the cgroup's limit again.
-		runtime.SetDefaultGOMAXPROCS()
-	}
 }

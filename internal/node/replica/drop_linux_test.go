@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/search"
 )
 
-func TestDropUnmapsFilesOnceTheLastViewIsReleased(t *testing.T) {
+func TestDropClosesFilesOnceTheLastViewIsReleased(t *testing.T) {
 	directory := t.TempDir()
 	n := openSplitNode(t, directory)
 	r := n.loadParent(100)
@@ -25,10 +26,13 @@ func TestDropUnmapsFilesOnceTheLastViewIsReleased(t *testing.T) {
 		configuration.Generations = append(configuration.Generations[:1], added...)
 		n.applyRecord(r, &pb.Record{Configuration: configuration})
 	}
-	isMapped := func() bool {
-		mappings, err := os.ReadFile("/proc/self/maps")
+	isOpen := func() bool {
+		descriptors, err := filepath.Glob("/proc/self/fd/*")
 		require.NoError(t, err)
-		return strings.Contains(string(mappings), filepath.Join(directory, "segments", "1", "2"))
+		return slices.ContainsFunc(descriptors, func(descriptor string) bool {
+			path, _ := os.Readlink(descriptor) // It may have been closed since.
+			return strings.Contains(path, filepath.Join(directory, "segments", "1", "2"))
+		})
 	}
 	configure(2, &pb.Generation{Id: 2, Scheme: []byte(analysis.InitialSchemeJSON), Ready: true})
 	dropped := r.state.Load().generations[2]
@@ -36,19 +40,19 @@ func TestDropUnmapsFilesOnceTheLastViewIsReleased(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	view, err := dropped.PinView(t.Context(), splitOrg, time.Minute)
-	if require.NoError(t, err); !isMapped() {
-		t.Fatal("the built generation has no mapped file")
+	if require.NoError(t, err); !isOpen() {
+		t.Fatal("the built generation has no open file")
 	}
 
 	configure(3)
 	r.drops.Wait()
-	if _, err = view.Index.NewLookup(search.ParseQuery(dropped.Scheme, "ticket", false)).CollectStatistics(); err != nil || !isMapped() {
-		t.Errorf("a query that began before the drop returned error %v, with isMapped=%t", err, isMapped())
+	if _, err = view.Index.NewLookup(search.ParseQuery(dropped.Scheme, "ticket", false)).CollectStatistics(); err != nil || !isOpen() {
+		t.Errorf("a query that began before the drop returned error %v, with isOpen=%t", err, isOpen())
 	}
 	view.Release()
-	for deadline := time.Now().Add(time.Minute); isMapped(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); isOpen(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatal("a file of the dropped generation is still mapped")
+			t.Fatal("a file of the dropped generation is still open")
 		}
 	}
 	runtime.KeepAlive(view)

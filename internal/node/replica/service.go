@@ -100,7 +100,7 @@ func Open(config Config) (*Service, error) {
 	}
 	indexer, err := generation.StartIndexer(generation.IndexerConfig{
 		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, segmentsName), Store: documents.Reader,
-		Pressure: config.Pressure, Logger: config.Logger, OnFatalError: config.OnFatalError,
+		Pressure: config.Pressure, ScrubBudget: documents.GetScrubBudget(), Logger: config.Logger, OnFatalError: config.OnFatalError,
 	})
 	if err != nil {
 		return nil, errors.Join(err, documents.Close())
@@ -139,7 +139,6 @@ func (s *Service) runSweeper() {
 			if err := s.sweepTexts(now.Add(-supersededTextRetention)); err != nil {
 				s.config.OnFatalError(err)
 			}
-			s.limitCachedTexts()
 			s.requestRegisterDigests()
 		}
 	}

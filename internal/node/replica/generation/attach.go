@@ -36,14 +36,6 @@ func (x *Indexer) DeleteFiles(partition keyspace.PartitionID, isDropped func(Key
 	return err
 }
 
-// GetFileBytes returns the size of the files of all open generations.
-func (x *Indexer) GetFileBytes() (byteCount int64) {
-	for _, g := range x.getGenerations() {
-		byteCount += g.files.getTotalBytes()
-	}
-	return byteCount
-}
-
 // ReleaseFiles closes the files of a closed generation, once its views have been released.
 func (g *Generation) ReleaseFiles() {
 	files, _ := g.files.listFiles()

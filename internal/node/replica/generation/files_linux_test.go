@@ -3,6 +3,7 @@
 package generation
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"os/exec"
@@ -10,14 +11,16 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
 // The limit on address space fails mmap with ENOMEM, as vm.max_map_count does. A child process sets it.
 func TestFileThatCannotBeMappedIsKeptAndTheErrorNamesTheLimit(t *testing.T) {
-	const childVariable, limitBytes = "GENSWITCH_TEST_MAP_LIMIT", 1 << 38
+	const childVariable, contentBytes = "GENSWITCH_TEST_MAP_LIMIT", 4 << 30
 	if os.Getenv(childVariable) == "" {
 		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 		child.Env = append(os.Environ(), childVariable+"=1")
@@ -30,9 +33,19 @@ func TestFileThatCannotBeMappedIsKeptAndTheErrorNamesTheLimit(t *testing.T) {
 	f.buildSmallGeneration()
 	f.generation.Close()
 	path := f.listFiles()[0]
-	require.NoError(t, os.Truncate(path, limitBytes))
+	// The content is a hole, and only the trailer is valid.
+	trailer := binary.LittleEndian.AppendUint64(make([]byte, contentBytes/4096*4), contentBytes)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(binary.LittleEndian.AppendUint64(trailer, xxh3.Hash(trailer)), contentBytes)
+	require.NoError(t, errors.Join(err, file.Close()))
+	process, err := procfs.Self()
+	require.NoError(t, err)
+	status, err := process.NewStatus()
+	require.NoError(t, err)
+	limitBytes := status.VmSize + contentBytes/2
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_AS, &syscall.Rlimit{Cur: limitBytes, Max: limitBytes}))
-	_, err := f.indexer.Open(storetest.Partition, f.peers, f.catalog, 0, newSettings(false))
+	_, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, 0, newSettings(false))
 	if !errors.Is(err, syscall.ENOMEM) || !strings.Contains(err.Error(), "vm.max_map_count") || len(f.listFiles()) != 1 {
 		t.Fatalf("error = %v with files %v, expected ENOMEM, the name of the sysctl, and %s", err, f.listFiles(), path)
 	}

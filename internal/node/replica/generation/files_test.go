@@ -2,7 +2,6 @@ package generation
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -12,10 +11,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -54,16 +53,17 @@ func overwriteByte(path string, offset int, value byte) error {
 
 // raiseSegmentVersion gives the first segment of a file a later version under a valid checksum.
 func raiseSegmentVersion(path string) error {
-	const fileHeaderBytes, versionOffset, checksumBytes = 8, 4, 8
+	const fileHeaderBytes, versionOffset = 8, 4
 	data, readErr := os.ReadFile(path)
-	entries, err := segment.ParseFile(data)
+	content, err := blockcache.VerifyContent(data)
 	if err != nil {
 		return errors.Join(readErr, err)
 	}
-	covered := data[fileHeaderBytes:][:entries[0].Segment.GetSize()-checksumBytes]
-	covered[versionOffset] = 99
-	binary.LittleEndian.PutUint64(data[fileHeaderBytes+len(covered):], xxh3.Hash(covered))
-	return os.WriteFile(path, data, 0o600)
+	content[fileHeaderBytes+versionOffset] = 99
+	var changed bytes.Buffer
+	writer := blockcache.NewWriter(&changed)
+	_, err = writer.Write(content)
+	return errors.Join(err, writer.Finish(), os.WriteFile(path, changed.Bytes(), 0o600))
 }
 
 func TestFailureOtherThanDamageStopsOpenAndDeletesNothing(t *testing.T) {
@@ -88,7 +88,7 @@ func TestDamageAfterFirstUseIsRepairedWithoutAQuery(t *testing.T) {
 	t.Parallel()
 	for name, damageFile := range map[string]func(path string, data []byte) error{
 		"flipped bit": func(path string, data []byte) error { return overwriteByte(path, len(data)/2, data[len(data)/2]^1) },
-		// A mapped page past the end of its file raises SIGBUS, as one that fails with EIO does.
+		// A read past the end of the file is handled like one that fails with EIO.
 		"unreadable pages": func(path string, _ []byte) error { return os.Truncate(path, 0) },
 	} {
 		t.Run(name, func(t *testing.T) {

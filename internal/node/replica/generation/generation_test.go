@@ -49,7 +49,8 @@ func newFixtureWithFilesystem(t *testing.T, filesystem vfs.FS) *fixture {
 	var err error
 	f.indexer, err = StartIndexer(IndexerConfig{
 		FS: filesystem, Directory: t.TempDir(), Store: f.writer.Reader, Pressure: pressure.New(vfs.Default, t.TempDir()),
-		Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { t.Error(err) },
+		ScrubBudget: pressure.NewScrubBudget(),
+		Logger:      slog.New(slog.DiscardHandler), OnFatalError: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

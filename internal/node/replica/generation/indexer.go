@@ -49,11 +49,12 @@ const (
 // IndexerConfig configures an Indexer.
 type IndexerConfig struct {
 	// FS must be backed by the operating system's filesystem, from which the block cache reads segment files.
-	FS        vfs.FS
-	Directory string
-	Store     store.Reader
-	Pressure  *pressure.Controller
-	Logger    *slog.Logger
+	FS          vfs.FS
+	Directory   string
+	Store       store.Reader
+	Pressure    *pressure.Controller
+	ScrubBudget *pressure.ScrubBudget
+	Logger      *slog.Logger
 	// OnFatalError is called when the store fails.
 	OnFatalError func(error)
 }
@@ -83,6 +84,8 @@ type Indexer struct {
 	// heapBytes is the size of all heap segments at the last maintenance.
 	heapBytes  atomic.Int64
 	isDiskFull atomic.Bool
+	// isMemoryExhausted pauses builds, as isDiskFull does.
+	isMemoryExhausted atomic.Bool
 
 	mutex       sync.Mutex
 	generations map[*Generation]struct{}
@@ -105,12 +108,14 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 		initialTaskTimeout: workerTaskTimeout, maxHotWait: defaultMaxHotWait,
 		maxHeapBytes: min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), generations: map[*Generation]struct{}{},
 	}
+	config.Pressure.SetIndexCache(x.cache)
 	x.space = diskspace.NewReservationTracker(config.FS, config.Directory)
 	x.context, x.stop = context.WithCancel(context.Background())
 	x.freeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
 	x.freeBatchBytes.Store(int64(coreCount) * batchBytesPerCore)
 	x.maintainGenerations()
 	x.stopped.Go(x.runScrubber)
+	x.stopped.Go(x.runPreloader)
 	x.stopped.Go(func() {
 		for ctxtime.TrySleep(x.context, maintenanceInterval) {
 			x.builders.takeIdleItems(builderIdleTimeout)
@@ -147,6 +152,9 @@ func (x *Indexer) maintainGenerations() {
 	x.heapBytes.Store(x.limitHeap(generations))
 	if isDiskFull := !x.Pressure.HasSpace(pressure.Build); x.isDiskFull.Swap(isDiskFull) != isDiskFull {
 		x.Logger.Warn("disk space crossed the limit for builds", "builds_paused", isDiskFull)
+	}
+	if isExhausted := x.Pressure.GetState().Memory.IsExhausted; x.isMemoryExhausted.Swap(isExhausted) != isExhausted {
+		x.Logger.Warn("available memory crossed the limit for builds", "builds_paused", isExhausted)
 	}
 	for _, g := range generations {
 		g.startBatchedRounds(maxBatchAge)

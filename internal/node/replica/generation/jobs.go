@@ -52,7 +52,7 @@ func (g *Generation) isBlocked(class jobClass) bool {
 	case class == idleMergeClass && x.activeUnitCount.Load() > 0:
 		// It would slow down the build, for a generation that will probably be replaced.
 		return true
-	case x.isDiskFull.Load() && (!settings.Ready || class == claimClass && g.bulk.isBuild.Load()):
+	case (x.isDiskFull.Load() || x.isMemoryExhausted.Load()) && (!settings.Ready || class == claimClass && g.bulk.isBuild.Load()):
 		return true
 	case class == roundClass && settings.Ready:
 		// Blocking these makes every edited organization stale, so it is the last resort.

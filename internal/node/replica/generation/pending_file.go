@@ -84,7 +84,7 @@ func (s *fileSet) commitFile(file *storedFile, class pressure.Class) error {
 	return nil
 }
 
-// discardFile leaves to the next sweep what it cannot delete, and the open file to the garbage collector.
+// discardFile leaves to the next sweep what it cannot delete. A peer may still be copying the file, so the garbage collector closes it.
 func (s *fileSet) discardFile(file *storedFile) { _ = s.removeOrphan(file.path + temporarySuffix) }
 
 // syncDirectory makes the names of the committed files durable, and the names of parentCount directories above them.

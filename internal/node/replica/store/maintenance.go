@@ -35,10 +35,6 @@ func repeatUntilCanceled(ctx context.Context, interval time.Duration, step func(
 	}
 }
 
-// LimitCachedTexts evicts from the page cache what writes left there of the texts beyond the newest
-// maxBytes. It must not be called concurrently.
-func (s *Store) LimitCachedTexts(maxBytes int64) { s.texts.LimitCachedBytes(maxBytes) }
-
 // runWriteback spreads the writing of texts over time. A sync of hundreds of megabytes at once would
 // delay the change log's syncs on the same disk.
 func (s *Store) runWriteback(ctx context.Context) {

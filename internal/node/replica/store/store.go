@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pressure"
@@ -56,12 +55,13 @@ type Store struct {
 	Reader
 	PendingACLs PendingACLs
 
-	db        *kv.DB
-	config    Config
-	texts     *textfile.Set
-	garbage   garbageQueue
-	erasures  erasureSet
-	transfers transferState
+	db          *kv.DB
+	config      Config
+	texts       *textfile.Set
+	garbage     garbageQueue
+	erasures    erasureSet
+	transfers   transferState
+	scrubBudget *pressure.ScrubBudget
 	// documentRows caches the table of documents. Only the writer of a partition may read its rows there.
 	documentRows *rowCache
 	// detachedACLOrgs has the hash of each organization that has had a detached ACL since Open.
@@ -105,6 +105,7 @@ func Open(config Config) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{db: db, config: config, texts: texts, stopBackground: cancel, observeRelocations: func([]HintedText) {}}
+	s.scrubBudget = pressure.NewScrubBudget()
 	s.documentRows = newRowCache(min(pressure.GetBudgetCoreCount()*rowCacheBytesPerCore, maxRowCacheBytes))
 	s.erasures.byOrg = map[string][]*pb.Erasure{}
 	s.Reader = Reader{db.DB, s}
@@ -134,8 +135,11 @@ func (s *Store) Sync() error { return s.db.Sync() }
 
 // VerifyTables checks the checksum of every block of the database.
 func (s *Store) VerifyTables(ctx context.Context) error {
-	return s.db.VerifyTables(ctx, rate.NewLimiter(verifiedBytesPerSecond, verifiedBatchBytes))
+	return s.db.VerifyTables(ctx, func(byteCount int) error { return s.scrubBudget.SpendBytes(ctx, byteCount) })
 }
+
+// GetScrubBudget returns the budget of the checks of tables and texts, which the node's other checks share.
+func (s *Store) GetScrubBudget() *pressure.ScrubBudget { return s.scrubBudget }
 
 // Close closes the store. Batches since the last Sync may be lost.
 func (s *Store) Close() error {

@@ -19,8 +19,7 @@ import (
 // The text of a key never changes, so any replica's copy can replace a damaged one. The verifier reads all
 // texts in passes, so that damage is repaired before a second replica has it too.
 const (
-	verificationInterval   = 20 * time.Second
-	verifiedBytesPerSecond = 8 << 20
+	verificationInterval = 20 * time.Second
 	// readOverheadBytes is added to the length of each text, which limits the verifier to 256 reads per second.
 	readOverheadBytes = 32 << 10
 	// verifiedBatchBytes are read between two pauses, during which no iterator is open.
@@ -83,10 +82,10 @@ func (s *Store) runVerifier(ctx context.Context) {
 	first := appendKeyPrefix(nil, tableTexts, keyspace.Key{OrgHash: rand.Uint64()})
 	for all := getRangeSpan(tableTexts, keyspace.FullRange); ctxtime.TrySleep(ctx, verificationInterval); {
 		for _, span := range []pebble.KeyRange{{Start: first, End: all.End}, {Start: all.Start, End: first}} {
-			for delay := time.Duration(0); span.Start != nil && ctxtime.TrySleep(ctx, delay); {
+			for spentBytes := 0; span.Start != nil && s.scrubBudget.SpendBytes(ctx, spentBytes) == nil; {
 				next, byteCount, err := s.verifyTexts(ctx, span)
 				s.logBackgroundError(ctx, err)
-				span.Start, delay = next, time.Duration(byteCount)*time.Second/verifiedBytesPerSecond
+				span.Start, spentBytes = next, int(byteCount)
 			}
 		}
 	}

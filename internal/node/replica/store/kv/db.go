@@ -85,7 +85,6 @@ func getCacheBytes() int64 {
 }
 
 func buildOptions(config Config, files vfs.FS, failure failure) *pebble.Options {
-	// GOMAXPROCS rises while the node is paging, when the disk has nothing to spare.
 	compactionCount := max(1, runtime.GOMAXPROCS(0)/4)
 	options := &pebble.Options{
 		FS:                          files,

@@ -1,21 +1,25 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 )
 
-// VerifyTables checks the checksum of every block, without the block cache. limiter counts bytes.
-func (d *DB) VerifyTables(ctx context.Context, limiter *rate.Limiter) error {
-	return d.readTables(ctx, limiter, func(reader *sstable.Reader) error {
+// tableReadBytes is the size of the reads of a pass over a table. One for each block of 4 KiB would cost more than its check.
+const tableReadBytes = 1 << 20
+
+// VerifyTables checks the checksum of every block, without the block cache. It calls waitForBudget for each read.
+func (d *DB) VerifyTables(ctx context.Context, waitForBudget func(byteCount int) error) error {
+	return d.readTables(ctx, waitForBudget, func(reader *sstable.Reader) error {
 		if damage := d.tableDamage.Load(); damage != nil {
 			return *damage
 		}
@@ -27,7 +31,7 @@ func (d *DB) VerifyTables(ctx context.Context, limiter *rate.Limiter) error {
 // recipient of a snapshot may be missing from a majority. VerifyTables reports the damage instead.
 func (d *DB) FindTableDamage(ctx context.Context, spans []pebble.KeyRange) error {
 	for _, span := range spans {
-		err := d.readTables(ctx, rate.NewLimiter(rate.Inf, 0), func(reader *sstable.Reader) error {
+		err := d.readTables(ctx, func(int) error { return nil }, func(reader *sstable.Reader) error {
 			iterator, err := reader.NewPointIter(ctx, sstable.IterOptions{
 				Upper: span.End, ReaderProvider: sstable.MakeTrivialReaderProvider(reader), BlobContext: sstable.DebugHandlesBlobContext,
 			})
@@ -47,13 +51,14 @@ func (d *DB) FindTableDamage(ctx context.Context, spans []pebble.KeyRange) error
 	return nil
 }
 
-func (d *DB) readTables(ctx context.Context, limiter *rate.Limiter, read func(*sstable.Reader) error, filters ...pebble.SSTablesOption) error {
+func (d *DB) readTables(ctx context.Context, waitForBudget func(byteCount int) error, read func(*sstable.Reader) error, filters ...pebble.SSTablesOption) error {
 	levels, err := d.SSTables(filters...)
 	if err != nil {
 		return err
 	}
 	options := buildOptions(d.config, d.filesystem, d.failure)
 	options.EnsureDefaults()
+	buffer := make([]byte, 0, tableReadBytes)
 	for _, table := range slices.Concat(levels...) {
 		path := options.FS.PathJoin(d.config.Directory, fmt.Sprintf("%s.sst", table.BackingSSTNum))
 		file, err := options.FS.Open(path)
@@ -61,9 +66,7 @@ func (d *DB) readTables(ctx context.Context, limiter *rate.Limiter, read func(*s
 			continue // A compaction has replaced the table.
 		}
 		if err == nil {
-			err = readTable(ctx, rateLimitedFile{file, func(byteCount int) error {
-				return limiter.WaitN(ctx, min(byteCount, limiter.Burst()))
-			}}, options.MakeReaderOptions(), read)
+			err = readTable(ctx, &bufferedFile{File: file, waitForBudget: waitForBudget, buffer: buffer}, options.MakeReaderOptions(), read)
 		}
 		if err != nil {
 			return fmt.Errorf("verify table %s: %w", path, err)
@@ -85,14 +88,34 @@ func readTable(ctx context.Context, file vfs.File, options sstable.ReaderOptions
 	return errors.Join(read(reader), reader.Close())
 }
 
-type rateLimitedFile struct {
+// bufferedFile serves reads at increasing offsets from few large ones.
+type bufferedFile struct {
 	vfs.File
 	waitForBudget func(byteCount int) error
+	buffer        []byte
+	bufferOffset  int64
+	// previousEnd is the offset after the last read.
+	previousEnd int64
 }
 
-func (f rateLimitedFile) ReadAt(data []byte, offset int64) (int, error) {
-	if err := f.waitForBudget(len(data)); err != nil {
-		return 0, err
+func (f *bufferedFile) ReadAt(data []byte, offset int64) (int, error) {
+	isSequential := offset == f.previousEnd
+	f.previousEnd = offset + int64(len(data))
+	if offset >= f.bufferOffset && f.previousEnd <= f.bufferOffset+int64(len(f.buffer)) {
+		return copy(data, f.buffer[offset-f.bufferOffset:]), nil
 	}
-	return f.File.ReadAt(data, offset)
+	if !isSequential || len(data) > cap(f.buffer) {
+		return f.readWithinBudget(data, offset)
+	}
+	count, err := f.readWithinBudget(f.buffer[:cap(f.buffer)], offset)
+	if f.buffer, f.bufferOffset = f.buffer[:count], offset; count >= len(data) && errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return copy(data, f.buffer), err
+}
+
+// readWithinBudget waits after the read, which may end early with the file.
+func (f *bufferedFile) readWithinBudget(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	return count, cmp.Or(f.waitForBudget(count), err)
 }
