@@ -95,8 +95,11 @@ func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pressure.Yiel
 
 // attachSegment adds those documents of a segment that are current and not yet indexed. It does
 // nothing once the organization's rounds have started, because only they may change its documents.
-func (o *orgIndex) attachSegment(loaded *segment.Segment, yielder *pressure.Yielder) (attached catalog.Size) {
-	documents := o.findDocuments(loaded, yielder)
+func (o *orgIndex) attachSegment(loaded *segment.Segment, yielder *pressure.Yielder) catalog.Size {
+	return o.attachDocuments(loaded, o.findDocuments(loaded, yielder))
+}
+
+func (o *orgIndex) attachDocuments(loaded *segment.Segment, documents []currentDocument) (attached catalog.Size) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.scanChanges != nil {

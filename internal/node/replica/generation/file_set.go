@@ -76,10 +76,14 @@ func (v *fileVersion) release() {
 	defer v.set.mutex.Unlock()
 	for v.referenceCount--; v.referenceCount == 0; v.referenceCount-- {
 		for _, removed := range v.removed {
-			x.scheduler.submitJob(job{class: reclaimClass, run: func() { x.releaseFile(removed) }})
+			x.queueRelease(removed)
 		}
 		v = v.next
 	}
+}
+
+func (x *Indexer) queueRelease(removed *storedFile) {
+	x.scheduler.submitJob(job{class: reclaimClass, run: func() { x.releaseFile(removed) }})
 }
 
 func (x *Indexer) releaseFile(removed *storedFile) {

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"slices"
 	"errors"
 	"io/fs"
 	"strings"
@@ -12,6 +13,13 @@ import (
 
 // maxLinkAttempts bounds how often a split starts over because a file was rewritten meanwhile.
 const maxLinkAttempts = 3
+
+// An index takes memory for each dead document. If splits outrun merges, as in a paused generation or on a node that replays them,
+// a child's segments may hold maxInheritedFactor times its documents, plus inheritedSlackCount. Above that it indexes them again.
+const (
+	maxInheritedFactor  = 20
+	inheritedSlackCount = 4096
+)
 
 // OpenChild opens the generation for a new partition whose catalog, documents, is a copy of a part of
 // g's. No text is analyzed again: it shares g's heap segments and hard links to g's files, in which
@@ -25,9 +33,12 @@ func (g *Generation) OpenChild(partition keyspace.PartitionID, peers Peers, docu
 		return nil, nil, err
 	}
 	child.bulk.isBuild.Store(g.bulk.hasBuildMarker())
-	heapSegments, err := g.linkFiles(child)
+	heapSegments, files, err := g.linkFiles(child)
 	for attempt := 1; errors.Is(err, fs.ErrNotExist) && attempt < maxLinkAttempts; attempt++ {
-		heapSegments, err = g.linkFiles(child)
+		for _, link := range files {
+			g.indexer.queueRelease(link)
+		}
+		heapSegments, files, err = g.linkFiles(child)
 	}
 	if err != nil {
 		g.indexer.Logger.Warn("cannot link segment files; their documents are indexed again",
@@ -38,20 +49,34 @@ func (g *Generation) OpenChild(partition keyspace.PartitionID, peers Peers, docu
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	isServing := g.scan.isStarted && g.scan.pendingCount == 0 && g.GetSettings().Ready
-	return child, func() { child.attachInherited(heapSegments, isServing) }, nil
+	return child, func() { child.attachInherited(heapSegments, files, isServing) }, nil
 }
 
 // attachInherited attaches a child's segments and starts indexing.
-func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool) {
+func (g *Generation) attachInherited(heapSegments []ownedSegment, files []*storedFile, isServing bool) {
+	inherited := map[*orgIndex][]*segment.Segment{}
 	for _, owned := range heapSegments {
-		g.scan.done.Add(owned.orgIndex.attachSegment(owned.segment, nil))
+		inherited[owned.orgIndex] = append(inherited[owned.orgIndex], owned.segment)
 	}
-	files, err := g.files.openFiles(g.Scheme)
-	if err != nil {
-		g.indexer.OnFatalError(err)
-		return
+	for _, file := range files {
+		var err error
+		if file.entries, err = file.ReadEntries(); err != nil {
+			g.indexer.Logger.Warn("cannot read a linked segment file; its documents are indexed again", "error", err)
+		}
+		for _, entry := range file.entries {
+			if org := g.catalog.GetOrg(entry.Org); org != nil {
+				o := g.getOrgIndex(org)
+				inherited[o] = append(inherited[o], entry.Segment)
+			}
+		}
 	}
-	g.attachFiles(files)
+	for o, segments := range inherited {
+		g.recordScanProgress(o.attachDenseSegments(segments), 0)
+	}
+	for _, file := range files {
+		g.files.addFile(file)
+	}
+	g.needsSweep.Store(true)
 	if isServing {
 		// Only the parent's backlog is missing, and queries are waiting: the first rounds have the priority of edits.
 		g.mutex.Lock()
@@ -65,10 +90,30 @@ func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool
 	g.startPersistIfDue()
 }
 
-// linkFiles links the files that hold segments of the child's organizations into its directory, and
-// returns their heap segments with the child's orgIndexes. It fails with fs.ErrNotExist if g deletes a
+// attachDenseSegments attaches segments, except for the sparse ones if they hold too many dead documents.
+func (o *orgIndex) attachDenseSegments(segments []*segment.Segment) (attached catalog.Size) {
+	documents, liveCounts, totalCount := make([][]currentDocument, len(segments)), make([]int, len(segments)), 0
+	for i, inherited := range segments {
+		documents[i] = o.findDocuments(inherited, nil)
+		for _, document := range documents[i] {
+			liveCounts[i] += int(min(document.textTimestamp, 1))
+		}
+		totalCount += min(liveCounts[i], 1) * len(documents[i])
+	}
+	keepsAll := int64(totalCount) <= maxInheritedFactor*o.org.GetView().Size.DocumentCount+inheritedSlackCount
+	for i, inherited := range segments {
+		if liveCounts[i] > 0 && (keepsAll || len(documents[i]) <= maxInheritedFactor*liveCounts[i]) {
+			attached.Add(o.attachDocuments(inherited, documents[i]))
+		}
+	}
+	return attached
+}
+
+// linkFiles links the files that hold segments of the child's organizations into its directory. It returns their heap segments
+// with the child's orgIndexes, and the links, newest first and without entries. It fails with fs.ErrNotExist if g deletes a
 // file first, by when g has published the segments that replace it.
-func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, err error) {
+func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, links []*storedFile, err error) {
+	defer g.files.pinFiles().release()
 	files := map[*segment.File]bool{}
 	for _, o := range child.getOrgIndexes() {
 		for live := range g.getOrgIndex(g.catalog.GetOrg(o.org.Name)).published.Load().index.GetSegments() {
@@ -79,16 +124,21 @@ func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, 
 			}
 		}
 	}
-	if len(files) == 0 {
-		return heapSegments, nil
-	}
 	filesystem := g.indexer.FS
-	err = errors.Join(filesystem.RemoveAll(child.files.directory), filesystem.MkdirAll(child.files.directory, 0o700))
+	if err = filesystem.RemoveAll(child.files.directory); len(files) > 0 {
+		err = errors.Join(err, filesystem.MkdirAll(child.files.directory, 0o700))
+	}
 	for file := range files {
 		path := strings.TrimSuffix(file.GetPath(), temporarySuffix)
-		err = errors.Join(err, filesystem.Link(path, filesystem.PathJoin(child.files.directory, filesystem.PathBase(path))))
+		linkPath := filesystem.PathJoin(child.files.directory, filesystem.PathBase(path))
+		if linkErr := filesystem.Link(path, linkPath); linkErr != nil {
+			err = errors.Join(err, linkErr)
+		} else {
+			links = append(links, &storedFile{File: file.OpenLink(linkPath), path: linkPath})
+		}
 	}
-	return heapSegments, err
+	slices.SortFunc(links, func(a, b *storedFile) int { return strings.Compare(b.path, a.path) })
+	return heapSegments, links, err
 }
 
 // NotifySplit is NotifyChanges for the organizations that catalog.RemoveSuffix changed.
