@@ -13,7 +13,8 @@ import (
 
 const (
 	// Between two collections the heap may grow by heapGrowthBytesPerCore for each core, which bounds
-	// their frequency, within these percentages of the live heap.
+	// their frequency, within these percentages of the live heap. Under a low limit it gets 1/heapGrowthDivisor of that.
+	heapGrowthDivisor      = 16
 	heapGrowthBytesPerCore = 128 << 20
 	minGCPercent           = 30
 	defaultGCPercent       = 100
@@ -24,22 +25,23 @@ const (
 
 // limitHeapGrowth lowers the garbage collector's target as the live heap grows, until ctx ends. A large
 // heap is mostly the catalog, which has few pointers and is cheap to mark, and doubling it would take
-// that memory from the page cache. GOGC overrides it.
+// that memory from the index cache. GOGC overrides it.
 func limitHeapGrowth(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
+	growthBytes := min(int64(pressure.GetCoreCount())*heapGrowthBytesPerCore, pressure.GetMemoryLimit()/heapGrowthDivisor)
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for current := defaultGCPercent; ctxtime.TrySleep(ctx, gcPercentInterval); {
 		metrics.Read(liveHeap)
-		if percent := computeGCPercent(liveHeap[0].Value.Uint64(), pressure.GetBudgetCoreCount()); percent != current {
+		if percent := computeGCPercent(liveHeap[0].Value.Uint64(), uint64(growthBytes)); percent != current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}
 	}
 }
 
-func computeGCPercent(liveBytes uint64, coreCount int) int {
-	percent := min(100*heapGrowthBytesPerCore*uint64(coreCount)/max(liveBytes, 1), defaultGCPercent)
+func computeGCPercent(liveBytes, growthBytes uint64) int {
+	percent := min(100*growthBytes/max(liveBytes, 1), defaultGCPercent)
 	return max(int(percent)/gcPercentStep*gcPercentStep, minGCPercent)
 }

@@ -37,6 +37,9 @@ var (
 	unappliedGauge     = describeMetric("node_unapplied_entries", "Committed log entries that this node has not applied.")
 	diskGauge          = describeMetric("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
 	pagingGauge        = describeMetric("node_paging", "1 while searches read their indexes from the disk, and for 30 s after that.")
+	cacheGauge         = describeMetric("node_index_cache_bytes", "Index blocks in memory.")
+	cacheLimitGauge    = describeMetric("node_index_cache_limit_bytes", "Memory that index blocks may take now.")
+	cacheMissCounter   = describeMetric("node_index_cache_misses_total", "Reads of index blocks that a search or an edit has waited for.")
 	syncDelayGauge     = describeMetric("node_log_sync_seconds", "Longest sync of the log in the last 100 ms, finished or not.")
 	budgetGauge        = describeMetric("node_background_budget_bytes_per_second", "Bandwidth that background work may use.", "resource")
 	waitGauge          = describeMetric("node_log_wait_seconds", "Mean wait of small requests for the log or the read barrier in the last 100 ms.")
@@ -172,6 +175,9 @@ func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, curre
 		paging = 1
 	}
 	sink.emitGauge(pagingGauge, paging)
+	sink.emitGauge(cacheGauge, float64(load.Memory.CacheBytes))
+	sink.emitGauge(cacheLimitGauge, float64(load.Memory.CacheLimitBytes))
+	sink <- prometheus.MustNewConstMetric(cacheMissCounter, prometheus.CounterValue, float64(load.Memory.CacheMissCount))
 	if status, err := c.replicas.GetStatus(ctx, &pb.GetStatusRequest{}); err == nil {
 		sink.emitGauge(diskGauge, float64(status.DiskBuildBytes))
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// View is an immutable state of an Index, safe for concurrent use. It keeps its segments mapped.
+// View is an immutable state of an Index, safe for concurrent use.
 type View struct {
 	indexID  indexID
 	segments []snapshot

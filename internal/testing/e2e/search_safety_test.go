@@ -49,7 +49,7 @@ func TestScoringAfterFailoverNeverPrecedesRevocation(t *testing.T) {
 	require.NoError(t, faults.Wait())
 }
 
-// One bit of a mapped segment changes after its verification, and turns a readable ID into a revoked one.
+// One bit of a segment file changes after its verification, and turns a readable ID into a revoked one.
 func TestDamagedHitIDIsNeverReturned(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	org, node := f.newOrganization("acme"), f.Nodes[0]

@@ -26,7 +26,7 @@ type View struct {
 	files *fileVersion
 }
 
-// Release must be called once for each pinned view. Until then its segments stay mapped, even if
+// Release must be called once for each pinned view. Until then its segments stay readable, even if
 // their files are deleted or the generation is dropped.
 func (v View) Release() {
 	if v.files != nil {
