@@ -114,6 +114,43 @@ func TestDamagedFileIsHarmlessOrReportedAsCorruption(t *testing.T) {
 	}
 }
 
+func damageNewestTable(t *testing.T, directory string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+	require.NoError(t, err)
+	file, err := os.OpenFile(slices.Max(paths), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), 10)
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+// A fatal error would stop a member that a majority may need.
+func TestDamageThatACompactionMeetsIsLeftToTheVerifier(t *testing.T) {
+	directory := createFlushedStore(t)
+	opened, err := openOnDisk(directory, func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
+	opened.StopBackgroundWork()
+	require.NoError(t, opened.CompactTables(t.Context()))
+	damageNewestTable(t, directory)
+	for _, err := range []error{opened.CompactTables(t.Context()), opened.VerifyTables(t.Context())} {
+		require.True(t, store.IsCorruption(err), err)
+	}
+	require.NoError(t, opened.Sync())
+}
+
+func TestDamageThatAReadMeetsIsFatal(t *testing.T) {
+	directory := createFlushedStore(t)
+	var isReported atomic.Bool
+	opened, err := openOnDisk(directory, func(err error) { isReported.Store(store.IsCorruption(err)) })
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
+	opened.StopBackgroundWork()
+	require.NoError(t, opened.CompactTables(t.Context()))
+	damageNewestTable(t, directory)
+	require.Error(t, opened.ScanDocuments(keyspace.FullRange, func(store.Document) error { return nil }))
+	require.True(t, isReported.Load())
+}
+
 func TestVerifierFindsDamagedTableBlockBehindTheCache(t *testing.T) {
 	directory := createFlushedStore(t)
 	opened, err := openOnDisk(directory, func(err error) { t.Error(err) })
@@ -124,12 +161,7 @@ func TestVerifierFindsDamagedTableBlockBehindTheCache(t *testing.T) {
 	require.NoError(t, opened.ScanDocuments(keyspace.FullRange, func(store.Document) error { return nil }))
 	require.NoError(t, opened.VerifyTables(t.Context()))
 
-	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
-	require.NoError(t, err)
-	file, err := os.OpenFile(slices.Max(paths), os.O_WRONLY, 0)
-	require.NoError(t, err)
-	_, err = file.WriteAt([]byte("damage"), 10)
-	require.NoError(t, errors.Join(err, file.Close()))
+	damageNewestTable(t, directory)
 	err = opened.VerifyTables(t.Context())
 	require.True(t, store.IsCorruption(err), err)
 

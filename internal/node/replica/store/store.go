@@ -38,7 +38,7 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
-	// OnFatalError is called when a read or compaction finds damage that FetchText cannot cover, or a write fails for another reason than a full disk.
+	// OnFatalError is called when a read finds damage that FetchText cannot cover, or a write fails for another reason than a full disk.
 	OnFatalError func(error)
 	// PurgeLog removes the applied entries from the files of the change log. It may be nil.
 	PurgeLog func(context.Context) error

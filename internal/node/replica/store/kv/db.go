@@ -41,7 +41,7 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
-	// OnFatalError is called when Pebble finds damage, or a write fails for another reason than a full disk.
+	// OnFatalError is called when a read finds damage, or a write fails for another reason than a full disk.
 	OnFatalError func(error)
 	// SyncTexts makes durable the files that values refer to. It is called before any value becomes durable.
 	SyncTexts func() error
@@ -56,7 +56,7 @@ type DB struct {
 	filesystem filesystem
 	failure    failure
 	syncs      syncCounter
-	// tableDamage is set once FindTableDamage has failed.
+	// tableDamage is set once FindTableDamage or a compaction has met damage.
 	tableDamage atomic.Pointer[error]
 }
 
@@ -65,7 +65,7 @@ func Open(config Config) (*DB, error) {
 	d := &DB{config: config, failure: newFailure(config.OnFatalError), filesystem: filesystem{config.FS, config.SyncTexts, logger{config.Logger}, &removal.Retrier{}}}
 	err := removeOptionsFiles(config.FS, config.Directory)
 	if err == nil {
-		d.DB, err = pebble.Open(config.Directory, buildOptions(config, d.filesystem, d.failure))
+		d.DB, err = pebble.Open(config.Directory, d.buildOptions())
 	}
 	if err == nil {
 		return d, nil
@@ -84,10 +84,11 @@ func getCacheBytes() int64 {
 	return 2*memTableBytes + min(int64(pressure.GetBudgetCoreCount())*cacheBytesPerCore, maxCacheBytes)
 }
 
-func buildOptions(config Config, files vfs.FS, failure failure) *pebble.Options {
+func (d *DB) buildOptions() *pebble.Options {
+	config := d.config
 	compactionCount := max(1, runtime.GOMAXPROCS(0)/4)
 	options := &pebble.Options{
-		FS:                          files,
+		FS:                          d.filesystem,
 		Logger:                      logger{config.Logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
@@ -102,13 +103,11 @@ func buildOptions(config Config, files vfs.FS, failure failure) *pebble.Options 
 		MaxOpenFiles:               8192,
 		CompactionConcurrencyRange: func() (int, int) { return 1, compactionCount },
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				config.OnFatalError(fmt.Errorf("%w: %s: %w", textfile.ErrCorrupt, info.Path, info.Details))
-			},
+			DataCorruption: d.reportDamage,
 			BackgroundError: func(err error) {
 				config.Logger.Warn("store flush or compaction failed", "error", err)
 				if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !diskspace.IsFull(err) {
-					failure.report(fmt.Errorf("flush or compact store %s: %w", config.Directory, err))
+					d.failure.report(fmt.Errorf("flush or compact store %s: %w", config.Directory, err))
 				}
 			},
 		},

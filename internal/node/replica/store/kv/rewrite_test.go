@@ -30,8 +30,8 @@ func TestScrubRewritesTablesThatExceedTheFreeSpace(t *testing.T) { checkTableScr
 
 // Small tables give a megabyte as many levels as a store of gigabytes has.
 func checkTableScrub(t *testing.T, availableBytes uint64) {
-	d := &DB{failure: newFailure(func(err error) { t.Error(err) })}
-	options := buildOptions(Config{Logger: slog.New(slog.DiscardHandler)}, nil, d.failure)
+	d := &DB{config: Config{Logger: slog.New(slog.DiscardHandler)}, failure: newFailure(func(err error) { t.Error(err) })}
+	options := d.buildOptions()
 	options.FS, options.TargetFileSizes[0], options.LBaseMaxBytes, options.DisableAutomaticCompactions = vfs.NewMem(), 8<<10, 32<<10, true
 	d.config.FS = fixedUsageFS{options.FS, availableBytes}
 	var hasExceededSpace atomic.Bool

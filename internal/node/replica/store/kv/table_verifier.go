@@ -1,17 +1,21 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"runtime/debug"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
 // tableReadBytes is the size of the reads of a pass over a table. One for each block of 4 KiB would cost more than its check.
@@ -25,6 +29,17 @@ func (d *DB) VerifyTables(ctx context.Context, waitForBudget func(byteCount int)
 		}
 		return reader.ValidateBlockChecksums()
 	})
+}
+
+// reportDamage leaves to VerifyTables what a compaction has met: no answer depends on it, and a majority may need this node.
+// Pebble's event does not name the reader, but it runs on the reader's goroutine.
+func (d *DB) reportDamage(info pebble.DataCorruptionInfo) {
+	err := fmt.Errorf("%w: %s: %w", textfile.ErrCorrupt, info.Path, info.Details)
+	if bytes.Contains(debug.Stack(), []byte("\ncreated by github.com/cockroachdb/pebble/")) {
+		d.tableDamage.Store(&err)
+	} else {
+		d.config.OnFatalError(err)
+	}
 }
 
 // FindTableDamage reads the blocks in spans. Unlike a read through Pebble, it does not call Config.OnFatalError, since the
@@ -56,7 +71,7 @@ func (d *DB) readTables(ctx context.Context, waitForBudget func(byteCount int) e
 	if err != nil {
 		return err
 	}
-	options := buildOptions(d.config, d.filesystem, d.failure)
+	options := d.buildOptions()
 	options.EnsureDefaults()
 	buffer := make([]byte, 0, tableReadBytes)
 	for _, table := range slices.Concat(levels...) {
