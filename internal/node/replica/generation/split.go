@@ -1,9 +1,9 @@
 package generation
 
 import (
-	"slices"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"

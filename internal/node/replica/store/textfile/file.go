@@ -31,8 +31,6 @@ type file struct {
 	appends sync.WaitGroup
 	// syncedSize is written under Set.syncMutex.
 	syncedSize atomic.Int64
-	// isEvicted belongs to Set.LimitCachedBytes.
-	isEvicted bool
 
 	// mutex is held for reading during I/O, and for writing to close handle and set it to nil.
 	mutex  sync.RWMutex
