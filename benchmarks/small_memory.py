@@ -50,7 +50,7 @@ def restart_node(cluster: Cluster, node: Process) -> None:
 
 def run_script(cluster: Cluster, bench_flags: list[str]) -> dict[str, Any]:
     """Return the result of `bench script`."""
-    command = [os.environ["GENSWITCH_BINARY"], "bench", "script", "--data-dir", cluster.directory, "--profile", "standard", "--json", *bench_flags]
+    command = [os.environ["GENSWITCH_BINARY"], "bench", "script", "--data-dir", cluster.directory, "--profile", "standard", "--cores", "6", "--json", *bench_flags]
     progress_path = Path(cluster.directory) / "logs/bench.log"
     with progress_path.open("w") as progress_file, subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=progress_file, text=True) as bench:
 

@@ -8,9 +8,9 @@ import (
 // The index cache grows while more than the reserve and the workers' share is available, and shrinks once less than the reserve is.
 // So a build's workers fit between the two without evicting the index. journal/memory-budget.md has the measurements.
 const (
-	// workerMemoryBytes is the peak of a worker process that builds a unit.
-	workerMemoryBytes = 160 << 20
-	// The workers' share is at most 1/workerShareDivisor of a limit, and at least one worker.
+	// The workers' share is 1/workerShareDivisor of a limit, within minWorkerBytes in total and maxWorkerBytes for each core.
+	minWorkerBytes     = 160 << 20
+	maxWorkerBytes     = 512 << 20
 	workerShareDivisor = 6
 	// The reserve is 1/reserveDivisor of a limit, and at least minReserveBytes. It is page cache for texts and tables, and absorbs bursts.
 	reserveDivisor  = 12
@@ -43,13 +43,15 @@ type MemoryState struct {
 	workerLimit int
 }
 
-// GetWorkerShareBytes returns the memory that the index cache leaves to worker processes.
-func GetWorkerShareBytes() int64 { return computeWorkerShare(GetMemoryLimit(), GetCoreCount()) }
+// GetWorkerBytes returns the memory that one worker process may take.
+func GetWorkerBytes() int64 { return computeWorkerBytes(GetMemoryLimit(), GetBudgetCoreCount()) }
+
+func computeWorkerBytes(limitBytes int64, coreCount int) int64 {
+	return max(computeWorkerShare(limitBytes, coreCount)/int64(coreCount), minWorkerBytes)
+}
 
 func computeWorkerShare(limitBytes int64, coreCount int) int64 {
-	// The largest merge takes as much as minWorkerCount workers.
-	const minWorkerCount = 4
-	return max(min(limitBytes/workerShareDivisor, int64(max(coreCount, minWorkerCount))*workerMemoryBytes), workerMemoryBytes)
+	return max(min(limitBytes/workerShareDivisor, int64(coreCount)*maxWorkerBytes), minWorkerBytes)
 }
 
 // divideMemory sets the limits of state, given its CacheBytes and the previous CacheLimitBytes.
@@ -67,7 +69,7 @@ func divideMemory(state *MemoryState, domains []memoryDomain, coreCount int) {
 		limitBytes = min(limitBytes, state.CacheBytes+max(spareBytes-shareBytes, maxUnusedCacheBytes))
 		cacheLimitBytes = min(cacheLimitBytes, max(limitBytes, getLowestLimit(domains)/minCacheDivisor))
 		// spareBytes excludes the running workers, so those beyond the share take half of what is spare at most.
-		workerLimit = min(workerLimit, max(spareBytes, shareBytes)/workerMemoryBytes)
+		workerLimit = min(workerLimit, max(spareBytes, shareBytes)/computeWorkerBytes(getLowestLimit(domains), coreCount))
 		if availableBytes < minBuildMemoryBytes {
 			state.IsExhausted, workerLimit = true, 1
 		}

@@ -42,7 +42,7 @@ func TestWorkersFitBesideTheCacheAndOtherMemoryShrinksIt(t *testing.T) {
 		require.Greater(t, idle.Memory.CacheBytes, (limitBytes-otherBytes)*2/5)
 		require.Equal(t, expectedWorkerLimit, idle.WorkerLimit)
 
-		building := allocateBytes(int64(idle.WorkerLimit) * workerMemoryBytes)
+		building := allocateBytes(int64(idle.WorkerLimit) * computeWorkerBytes(limitBytes, c.coreCount))
 		require.Equal(t, idle.Memory, building.Memory)
 
 		grown := allocateBytes(100 << 20)
