@@ -150,3 +150,7 @@ type SimilarRequest struct {
 	Filter     map[string]any `json:"filter,omitzero"`
 	Attributes []string       `json:"attributes,omitempty"`
 }
+
+// RepeatedHeader, with the value "true", marks a search as a hedge or a retry. The router then does not retry it on another
+// replica after a refusal, so the repetitions of clients and routers do not multiply.
+const RepeatedHeader = "Genswitch-Repeated"

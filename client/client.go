@@ -1,12 +1,16 @@
 // Package client is the Go client of the genswitch HTTP API.
 //
-// A Client spreads requests over its routers. Every request of the API is safe to repeat, so by
+// A Client spreads requests over its routers, and skips those that are slower or busier than the others.
+// It hedges a search that is unusually slow: it sends it to a second router too, and uses the first answer.
+//
+// Every request of the API is safe to repeat, so by
 // default it retries on the next router after a connection failure, a 429 or a 503. It also leaves a router
 // that is paused or cut off, after about 3 s, and avoids it until it is ready again.
 // A repeated CreateToken can leave a further token, whose secret nobody received.
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -18,6 +22,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/balance"
 )
 
 const (
@@ -30,10 +36,17 @@ const (
 
 // Client calls one cluster. It is safe for concurrent use.
 type Client struct {
-	routers      routerList
-	settings     httpSettings
-	maxAttempts  int
-	requestCount atomic.Uint64
+	routers     routerList
+	settings    httpSettings
+	maxAttempts int
+	// isHedging is not nil after New.
+	isHedging *bool
+	turnCount atomic.Uint64
+	// budget bounds the hedges of searches, and their retries after a 429.
+	budget        balance.Budget
+	searchClasses balance.QueryClasses
+	// writeClass is that of single puts, deletes and permission changes.
+	writeClass balance.Class
 }
 
 // Option configures a Client.
@@ -49,6 +62,10 @@ func WithMaxAttempts(count int) Option { return func(c *Client) { c.maxAttempts 
 
 // WithoutRetries gives every request one attempt. A change of a generation, the route or a drain still reads the route first.
 func WithoutRetries() Option { return WithMaxAttempts(1) }
+
+// WithHedging turns the hedging of searches on or off. By default it is on, unless a call has only one attempt.
+// It needs two URLs, so list the URL of a load balancer twice.
+func WithHedging(isEnabled bool) Option { return func(c *Client) { c.isHedging = &isEnabled } }
 
 // WithAttemptTimeout limits the duration of one HTTP request. The default is 60 s, except that CutOver, VerifyGeneration
 // and SplitOrg wait for up to 2 h while their router is ready. The context of a call limits all its attempts together.
@@ -66,6 +83,7 @@ func New(urls []string, token string, options ...Option) *Client {
 	for _, option := range options {
 		option(c)
 	}
+	c.isHedging = cmp.Or(c.isHedging, new(c.maxAttempts > 1))
 	if c.settings.httpClient == nil {
 		c.settings.httpClient = &http.Client{Transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,
@@ -91,6 +109,11 @@ type request struct {
 	contentType string
 	body        []byte
 	command     command
+	// class is nil if the request's latency says nothing about its router.
+	class    *balance.Class
+	isSearch bool
+	// isRepeated marks a hedge or a retry.
+	isRepeated bool
 	// awaitsGate marks a request whose duration grows with the data.
 	awaitsGate bool
 	// readHeader, if set, receives the header of a successful response.
@@ -131,12 +154,17 @@ func (c *Client) sendWithRetries(ctx context.Context, outgoing request, output a
 	if len(c.routers) == 0 {
 		return errors.New("client has no router URL")
 	}
-	index := int(c.requestCount.Add(1) % uint64(len(c.routers)))
+	if (outgoing.method == http.MethodPut || outgoing.method == http.MethodDelete) && strings.HasPrefix(outgoing.path, "/v1/orgs/") {
+		outgoing.class = &c.writeClass
+	} else if outgoing.isSearch {
+		c.budget.RecordRequests(1)
+	}
+	index := c.selectRouter(-1)
 	var unknownOutcome error
 	for attempt := 0; ; attempt++ {
 		isLast := attempt+1 >= c.maxAttempts
 		var err error
-		if index, err = c.routers.sendAttempt(ctx, index, isLast, outgoing, output); err == nil {
+		if index, err = c.sendAttempt(ctx, index, isLast, outgoing, output); err == nil {
 			if response, isBulk := output.(*BulkResponse); isBulk && unknownOutcome != nil {
 				markRefusalsUnknown(response.Items, unknownOutcome)
 			}
@@ -147,10 +175,16 @@ func (c *Client) sendWithRetries(ctx context.Context, outgoing request, output a
 		}
 		var retryAfter time.Duration
 		if response := getError(err); response != nil && isRetryableRefusal(response.Status) {
-			retryAfter = response.RetryAfter
+			retryAfter, isLast = response.RetryAfter, isLast || outgoing.isSearch && !c.budget.AllowRetry()
 		}
 		if !IsTransient(err) || isLast || !waitBeforeRetry(ctx, attempt, retryAfter) {
 			return combineAttemptErrors(unknownOutcome, err)
+		}
+		outgoing.isRepeated = true
+		if unready, isAbandoned := errors.AsType[*unreadyError](err); isAbandoned {
+			index = unready.readyIndex
+		} else {
+			index = c.selectRouter(index)
 		}
 	}
 }

@@ -10,6 +10,9 @@ import (
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/balance"
 )
 
 const (
@@ -33,6 +36,7 @@ type httpSettings struct {
 type router struct {
 	url      string
 	settings *httpSettings
+	load     balance.Server
 	// isUnready is the result of the last probe, or true after a failed connection.
 	isUnready atomic.Bool
 	// probeSemaphore has the capacity 1. It is held during a probe, and protects probeTime.
@@ -106,6 +110,9 @@ func (r *router) sendRequest(ctx context.Context, outgoing request, output any) 
 	if outgoing.contentType != "" {
 		httpRequest.Header.Set("Content-Type", outgoing.contentType)
 	}
+	if outgoing.isSearch && outgoing.isRepeated {
+		httpRequest.Header.Set(api.RepeatedHeader, "true")
+	}
 	setRequestID(ctx, httpRequest.Header)
 	outgoing.command.setHeaders(httpRequest.Header)
 	if outgoing.command.requestID != "" && len(outgoing.body) > 0 {
@@ -128,14 +135,18 @@ func (r *router) sendRequest(ctx context.Context, outgoing request, output any) 
 	if outgoing.readHeader != nil {
 		outgoing.readHeader(response.Header)
 	}
+	return decodeBody(outgoing, body.Bytes(), output)
+}
+
+func decodeBody(outgoing request, body []byte, output any) error {
 	if output == nil {
 		return nil
 	}
 	if raw, isRaw := output.(*rawBody); isRaw {
-		*raw = body.Bytes()
+		*raw = body
 		return nil
 	}
-	if err := json.Unmarshal(body.Bytes(), output); err != nil {
+	if err := json.Unmarshal(body, output); err != nil {
 		return &url.Error{Op: "decode response of " + outgoing.method, URL: outgoing.path, Err: err}
 	}
 	return nil

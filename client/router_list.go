@@ -7,22 +7,8 @@ import (
 	"time"
 )
 
-// routerList chooses among the routers of a Client by their readiness.
+// routerList probes the readiness of the routers of a Client.
 type routerList []*router
-
-// selectRouter returns the first index from start on whose router has not failed its last probe, or else start.
-// Indexes wrap around.
-func (routers routerList) selectRouter(start int) int {
-	for offset := range routers {
-		index := (start + offset) % len(routers)
-		candidate := routers[index]
-		if !candidate.isUnready.Load() {
-			return index
-		}
-		candidate.startProbe()
-	}
-	return start % len(routers)
-}
 
 // findReadyRouter probes all routers concurrently, and returns the index of the first that passes.
 func (routers routerList) findReadyRouter() (index int, isFound bool) {
@@ -54,7 +40,7 @@ func (e *unreadyError) Error() string {
 	return fmt.Sprintf("router %s has not responded, and fails /readyz", e.url)
 }
 
-// sendWhileReady is sendRequest, but abandons the request once target fails a probe that another router passes.
+// sendWhileReady is sendMeasured, but abandons the request once target fails a probe that another router passes.
 // A timeout alone cannot tell a paused router from a long request, such as a cutover.
 func (routers routerList) sendWhileReady(ctx context.Context, target *router, outgoing request, output any) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -73,31 +59,10 @@ func (routers routerList) sendWhileReady(ctx context.Context, target *router, ou
 			}
 		}
 	})
-	err := target.sendRequest(ctx, outgoing, output)
+	err := target.sendMeasured(ctx, outgoing, output)
 	// A timeout below probeInterval must not keep later calls from avoiding target.
 	if timer.Stop() && err != nil && (ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) && !isDialError(err)) {
 		target.startProbe()
 	}
 	return err
-}
-
-// sendAttempt sends outgoing to the first router from index on that is ready and accepts a connection, and returns
-// the index for the next attempt. The last attempt stays with one router.
-func (routers routerList) sendAttempt(ctx context.Context, index int, isLast bool, outgoing request, output any) (nextIndex int, err error) {
-	if isLast || len(routers) == 1 {
-		return index, routers[routers.selectRouter(index)].sendRequest(ctx, outgoing, output)
-	}
-	for range routers {
-		index = routers.selectRouter(index)
-		target := routers[index]
-		err = routers.sendWhileReady(ctx, target, outgoing, output)
-		if unready, isAbandoned := errors.AsType[*unreadyError](err); isAbandoned {
-			return unready.readyIndex, err
-		}
-		// selectRouter returns an unready router only if all are.
-		if index++; !isDialError(err) || ctx.Err() != nil || target.isUnready.Swap(true) {
-			break
-		}
-	}
-	return index, err
 }

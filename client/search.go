@@ -7,5 +7,6 @@ import (
 
 // Search runs a query in org.
 func (c *Client) Search(ctx context.Context, org string, query SearchRequest) (*SearchResponse, error) {
-	return callJSON[SearchResponse](ctx, c, http.MethodPost, formatOrgPath(org)+"/search", query)
+	outgoing := request{method: http.MethodPost, path: formatOrgPath(org) + "/search", class: c.searchClasses.GetClass(query.Query), isSearch: true}
+	return sendJSON[SearchResponse](ctx, c, outgoing, query)
 }

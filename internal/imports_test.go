@@ -17,11 +17,12 @@ const modulePrefix = "github.com/genswitch/genswitch/"
 // matching directory, and may import that layer and every layer that is reachable from it. Test files are exempt.
 var allowedImports = map[string][]string{
 	"api":                              {},
-	"client":                           {"api"},
+	"internal/balance":                 {},
+	"client":                           {"api", "internal/balance"},
 	"internal/base":                    {"api"},
 	"internal/engine":                  {"internal/base"},
 	"internal/load":                    {"internal/base"},
-	"internal/cluster":                 {"internal/base"},
+	"internal/cluster":                 {"internal/base", "internal/balance"},
 	"internal/node/changelog":          {"internal/cluster", "internal/load"},
 	"internal/node/control":            {"internal/node/changelog", "internal/engine"},
 	"internal/node/replica/register":   {"internal/base"},

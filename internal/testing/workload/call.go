@@ -32,7 +32,10 @@ func getBackoff(failureCount int) time.Duration {
 	return min(minBackoff<<min(failureCount-1, 8), maxBackoff)
 }
 
-// chooseRouter rotates over the routers.
+// anyRouter, as the Router of a call that has not started, leaves the choice to the Go client.
+const anyRouter = -1
+
+// chooseRouter rotates over the routers. It is for checks, which must cover the slow routers too.
 func (w *Workload) chooseRouter() int { return int(w.nextRouter.Add(1) % uint64(len(w.routers))) }
 
 func (w *Workload) getRouterAfter(router int) int { return (router + 1) % len(w.routers) }
@@ -42,7 +45,13 @@ func (w *Workload) runAttempt(ctx context.Context, call *history.Call, timeout t
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	call.Start = w.recorder.GetTime()
-	err := attempt(ctx, w.routers[call.Router])
+	var err error
+	if call.Router == anyRouter {
+		call.Router = 0 // A request that cannot be encoded reaches no router.
+		err = attempt(client.WithRouterObserver(ctx, func(routerIndex int) { call.Router = routerIndex }), w.balancedClient)
+	} else {
+		err = attempt(ctx, w.routers[call.Router])
+	}
 	call.End = w.recorder.GetTime()
 	setOutcome(call, err)
 	return err

@@ -91,7 +91,7 @@ func (w *Workload) sendAdmin(ctx context.Context, call *history.Admin, attempt a
 	if call.Op == history.AdminCutover || call.Op == history.AdminRollback {
 		timeout = longAttemptTimeout
 	}
-	call.Router = w.chooseRouter()
+	call.Router = anyRouter
 	if call.Op != history.AdminGetRoute {
 		defer w.followers.endInterval(w.followers.beginInterval(), history.Record{Admin: call})
 	}
@@ -156,7 +156,7 @@ func (w *Workload) DropGeneration(ctx context.Context, name string) error {
 func (w *Workload) getGeneration(ctx context.Context, name, knownState string) (generation *client.Generation, err error) {
 	call := history.Admin{Op: history.AdminGetState, Generation: name}
 	err = w.retryUntilDone(ctx, "get generation "+name, client.IsTransient, func() error {
-		call.Router = w.chooseRouter()
+		call.Router = anyRouter
 		return w.runAttempt(ctx, &call.Call, attemptTimeout, func(ctx context.Context, router *client.Client) (err error) {
 			generation, err = router.GetGeneration(ctx, name)
 			return err

@@ -185,7 +185,7 @@ func (w *Workload) loadBlocks(ctx context.Context, blocks <-chan []event, report
 // sendBatch makes one attempt, records it for each operation, and keeps in b those that failed.
 // It returns a permanent failure if there is one, and otherwise any failure.
 func (w *Workload) sendBatch(ctx context.Context, b *batch) error {
-	call := history.Call{Router: w.chooseRouter()}
+	call := history.Call{Router: anyRouter}
 	var response *client.BulkResponse
 	requestErr := w.runAttempt(ctx, &call, longAttemptTimeout, func(ctx context.Context, router *client.Client) (err error) {
 		if response, err = router.WriteBulk(ctx, b.operations); err == nil && len(response.Items) != len(b.operations) {

@@ -128,9 +128,9 @@ func (w *Workload) recordSearch(search *history.Search) {
 	w.recorder.AddRecord(history.Record{Search: search})
 }
 
-// runQuery sends and records search and, if readsNextPage, its second page through another router.
+// runQuery sends and records search and, if readsNextPage, its second page.
 func (w *Workload) runQuery(ctx context.Context, search history.Search, readsNextPage, keepsSnippets bool) {
-	search.Router = w.chooseRouter()
+	search.Router = anyRouter
 	cursor := w.sendSearch(ctx, &search, "", keepsSnippets)
 	w.recordSearch(&search)
 	if cursor == "" || !readsNextPage {
@@ -140,7 +140,7 @@ func (w *Workload) runQuery(ctx context.Context, search history.Search, readsNex
 	for _, hit := range search.Hits {
 		search.FirstPage.Documents = append(search.FirstPage.Documents, hit.Document)
 	}
-	search.RequestedGeneration, search.Router = search.Generation, w.getRouterAfter(search.Router)
+	search.RequestedGeneration, search.Router = search.Generation, anyRouter
 	// The cursor carries the statistics of the first page, which a stale answer does not have exactly.
 	search.Compare = search.Compare && !search.Stale
 	if search.Scheduled != 0 {

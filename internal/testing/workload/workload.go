@@ -49,6 +49,7 @@ type Workload struct {
 	source            corpus.Source
 	orgs              []corpus.Org
 	routers           []*client.Client
+	balancedClient    *client.Client // of all routers
 	recorder          *history.Recorder
 	historyPath       string
 	followers         followerSet
@@ -110,6 +111,8 @@ func openShard(ctx context.Context, config Config, shard Shard) (*Workload, erro
 		w.routers = append(w.routers, client.New([]string{url}, config.Token,
 			client.WithoutRetries(), client.WithAttemptTimeout(longAttemptTimeout)))
 	}
+	w.balancedClient = client.New(config.RouterURLs, config.Token,
+		client.WithoutRetries(), client.WithHedging(true), client.WithAttemptTimeout(longAttemptTimeout))
 	header, err := w.readHeader(ctx, config)
 	if err != nil {
 		return nil, err
@@ -236,6 +239,7 @@ func (w *Workload) closeHistory() error {
 	for fault := range w.openFaults {
 		w.endFaultLocked(fault)
 	}
+	w.balancedClient.Close()
 	for _, router := range w.routers {
 		router.Close()
 	}

@@ -65,7 +65,7 @@ func sendOperation(ctx context.Context, router *client.Client, o *client.Operati
 // sendEvent sends and records e.
 func (w *Workload) sendEvent(ctx context.Context, e *event, scheduled history.Time) *history.Write {
 	operation, write := w.prepareWrite(e)
-	write.Scheduled, write.Router = scheduled, w.chooseRouter()
+	write.Scheduled, write.Router = scheduled, anyRouter
 	w.runDataCall(ctx, &write.Call, true, func(ctx context.Context, router *client.Client) error {
 		result, err := sendOperation(ctx, router, &operation)
 		if err == nil {

@@ -1,0 +1,88 @@
+// Package balance chooses among equivalent servers, and decides when a request is repeated on another. The Go client uses
+// it for routers, and routers use it for replicas. It performs no I/O and reads no clock. journal/server-choice.md has the measurements.
+//
+// The zero value of each type is ready for use, and safe for concurrent use. Racing updates of an estimate can lose a sample.
+package balance
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A server's slowness is the moving mean of its latencies, each divided by the median of its Class.
+	// Requests differ in size, so servers up to normalSlowness count as equal.
+	normalSlowness = 2
+	sampleWeight   = 1.0 / 16
+	// maxAnsweredSlowness bounds the sample of an answered request, which may have been a large one.
+	maxAnsweredSlowness = 8
+	failedSlowness      = 16
+	// skipDecay is the factor for each turn that a slow server misses. It then gets about 1% of its turns, which detect its recovery.
+	skipDecay = 1 - 1.0/512
+
+	// parallelRequestCount requests in flight double a server's cost.
+	parallelRequestCount = 4
+	// CostTolerance is the ratio to the lowest cost up to which a server is acceptable.
+	CostTolerance = 1.5
+)
+
+// Server is what one caller has measured of one server.
+type Server struct {
+	// RunningCount is the number of the caller's requests in flight.
+	RunningCount atomic.Int64
+	slownessBits atomic.Uint64
+}
+
+func (s *Server) getSlowness() float64 { return max(1, math.Float64frombits(s.slownessBits.Load())) }
+
+func (s *Server) addSample(slowness float64) {
+	mean := s.getSlowness()
+	s.slownessBits.Store(math.Float64bits(mean + sampleWeight*(slowness-mean)))
+}
+
+// RecordAnswer records that the server answered a request of class after latency.
+func (s *Server) RecordAnswer(class *Class, latency time.Duration) {
+	s.addSample(min(float64(latency)/float64(class.updateMedian(latency)), maxAnsweredSlowness))
+	class.decreaseHedgeDelay()
+}
+
+// RecordFailure records that the server refused or failed a request, or that a later attempt on another server overtook it.
+func (s *Server) RecordFailure() { s.addSample(failedSlowness) }
+
+// IsSlow reports whether the server's latency raises its cost.
+func (s *Server) IsSlow() bool { return s.getSlowness() > normalSlowness }
+
+// EstimateCost returns 1 for an idle server of normal speed, and more for any other. It adds
+// extraRequestCount, such as the requests of other callers, to RunningCount.
+func (s *Server) EstimateCost(extraRequestCount float64) float64 {
+	slowness := max(1, s.getSlowness()/normalSlowness)
+	return slowness * slowness * (1 + max(0, float64(s.RunningCount.Load())+extraRequestCount)/parallelRequestCount)
+}
+
+// Candidate is a server that could take a request.
+type Candidate struct {
+	Server *Server
+	// Cost is the result of EstimateCost plus the caller's penalties. An infinite Cost excludes the server.
+	Cost float64
+}
+
+// ChooseCandidate returns the first index from startIndex on, wrapping around, whose cost is within CostTolerance of the
+// lowest. It returns -1 if all are excluded. With the lowest cost alone, all callers would choose the same server.
+func ChooseCandidate(candidates []Candidate, startIndex int) int {
+	minCost := math.Inf(1)
+	for _, candidate := range candidates {
+		minCost = min(minCost, candidate.Cost)
+	}
+	if math.IsInf(minCost, 1) {
+		return -1
+	}
+	for index := startIndex % len(candidates); ; index = (index + 1) % len(candidates) {
+		if candidates[index].Cost <= CostTolerance*minCost {
+			return index
+		}
+		if skipped := candidates[index].Server; skipped.IsSlow() {
+			skipped.slownessBits.Store(math.Float64bits(skipDecay * skipped.getSlowness()))
+		}
+	}
+}
