@@ -63,7 +63,7 @@ func (s *Server) EstimateCost(extraRequestCount float64) float64 {
 // Candidate is a server that could take a request.
 type Candidate struct {
 	Server *Server
-	// Cost is the result of EstimateCost plus the caller's penalties. An infinite Cost excludes the server.
+	// Cost is the result of EstimateCost plus the caller's penalties. An infinite Cost excludes the candidate, whose Server may then be nil.
 	Cost float64
 }
 
@@ -81,7 +81,7 @@ func ChooseCandidate(candidates []Candidate, startIndex int) int {
 		if candidates[index].Cost <= CostTolerance*minCost {
 			return index
 		}
-		if skipped := candidates[index].Server; skipped.IsSlow() {
+		if skipped := candidates[index].Server; skipped != nil && skipped.IsSlow() {
 			skipped.slownessBits.Store(math.Float64bits(skipDecay * skipped.getSlowness()))
 		}
 	}

@@ -127,7 +127,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	host.RegisterService(server)
 	server.RegisterLinkService(changelog.LinkProtocol, func(link *transport.Link) { link.ReceiveFrames(host.NewFrameHandler()) })
 	pb.RegisterDataServer(server, replicas)
-	pb.RegisterQueryServer(server, replicas.NewQueryServer(p.queryMetrics))
+	pb.RegisterQueryServer(server, replicas.NewQueryServer(p.queryMetrics, host.IsRecovering))
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
 	pb.RegisterSegmentsServer(server, replicas)
 	server.RegisterDownloadService(replica.SegmentProtocol, replicas.SendSegments)

@@ -34,13 +34,13 @@ func authorizeProfile(x *exchange) error {
 
 // runTracedSearch is RunSearch for the request of x, which it logs if that is slow. The profile is nil unless x asks for it.
 func runTracedSearch(ctx context.Context, s *server, x *exchange, query *pb.SearchRequest) (*pb.SearchResponse, *api.SearchProfile, error) {
-	trace := new(dispatch.Trace)
-	reply, err := s.searcher.RunSearch(searcher.WithTrace(ctx, trace), query)
+	request := &searcher.ClientRequest{IsRepeated: x.request.Header.Get(api.RepeatedHeader) == "true"}
+	reply, err := s.searcher.RunSearch(searcher.WithClientRequest(ctx, request), query)
 	isLogged := s.slowSearches.admitLine(time.Since(x.startTime))
 	if !isLogged && !x.returnsProfile {
 		return reply, nil, err
 	}
-	profile := trace.BuildProfile(x.startTime, s.routing.GetMap())
+	profile := request.Trace.BuildProfile(x.startTime, s.routing.GetMap())
 	profile.RequestID = x.getRequestID()
 	profile.TokenCheckMS = dispatch.ConvertToMilliseconds(x.steps.authorized)
 	profile.QueueMS = dispatch.ConvertToMilliseconds(x.steps.admitted - x.steps.authorized)

@@ -789,7 +789,9 @@ type NodeReport struct {
 	// Whether searches have recently read their indexes from the disk.
 	IsPaging bool `protobuf:"varint,2,opt,name=is_paging,json=isPaging,proto3" json:"is_paging,omitempty"`
 	// Of the call that this report answers.
-	Timings       *CallTimings `protobuf:"bytes,3,opt,name=timings,proto3" json:"timings,omitempty"`
+	Timings *CallTimings `protobuf:"bytes,3,opt,name=timings,proto3" json:"timings,omitempty"`
+	// The node has not caught up since its start, so routers use it only as a last resort.
+	IsRecovering  bool `protobuf:"varint,4,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +845,13 @@ func (x *NodeReport) GetTimings() *CallTimings {
 		return x.Timings
 	}
 	return nil
+}
+
+func (x *NodeReport) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
 }
 
 type SearchResponse struct {
@@ -1796,12 +1805,13 @@ const file_query_proto_rawDesc = "" +
 	"attributes\"7\n" +
 	"\x05Facet\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"r\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x97\x01\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
 	"\tis_paging\x18\x02 \x01(\bR\bisPaging\x123\n" +
-	"\atimings\x18\x03 \x01(\v2\x19.genswitch.v1.CallTimingsR\atimings\"\xd6\x05\n" +
+	"\atimings\x18\x03 \x01(\v2\x19.genswitch.v1.CallTimingsR\atimings\x12#\n" +
+	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\xd6\x05\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +

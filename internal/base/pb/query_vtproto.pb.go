@@ -268,6 +268,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Load = m.Load
 	r.IsPaging = m.IsPaging
 	r.Timings = m.Timings.CloneVT()
+	r.IsRecovering = m.IsRecovering
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -935,6 +936,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if !this.Timings.EqualVT(that.Timings) {
+		return false
+	}
+	if this.IsRecovering != that.IsRecovering {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2206,6 +2210,16 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRecovering {
+		i--
+		if m.IsRecovering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Timings != nil {
 		size, err := m.Timings.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3394,6 +3408,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.Timings != nil {
 		l = m.Timings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRecovering {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5830,6 +5847,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovering = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,11 +9,11 @@ package dispatch
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -39,8 +39,8 @@ type Dispatcher struct {
 	leaders sync.Map
 	// lookups maps a keyspace.PartitionID to its *leaderLookup.
 	lookups sync.Map
-	// hedgeCredit rises by 1 with each read and falls by hedgeCost with each early hedge.
-	hedgeCredit atomic.Int64
+	// budget bounds early hedges, and the retries of reads after Overloaded.
+	budget balance.Budget
 
 	// ctx ends the probes of suspected nodes.
 	ctx    context.Context
@@ -50,9 +50,7 @@ type Dispatcher struct {
 // New returns a Dispatcher that finds replicas in the result of getMap, which may be nil.
 func New(pool *transport.Pool, getMap func() *clustermap.Map) *Dispatcher {
 	ctx, cancel := context.WithCancel(context.Background())
-	dispatcher := &Dispatcher{pool: pool, getMap: getMap, ctx: ctx, cancel: cancel}
-	dispatcher.hedgeCredit.Store(maxHedgeCredit)
-	return dispatcher
+	return &Dispatcher{pool: pool, getMap: getMap, ctx: ctx, cancel: cancel}
 }
 
 // Close ends the Dispatcher's background probes. It does not close the pool.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -149,7 +150,7 @@ func (c *leaderCall[Reply]) startNextAttempt(ctx context.Context, replicas []clu
 	if !found && len(c.running) == 0 {
 		untried := slices.DeleteFunc(slices.Clone(replicas), func(node clustermap.Node) bool { return !c.isUntried(callPath{node: node}) })
 		path = callPath{}
-		path.node, found = c.dispatcher.chooseNode(untried, nil, nil)
+		path.node, found = c.dispatcher.chooseNode(Target{AffinityKey: rand.Uint64()}, untried)
 	}
 	if found {
 		c.startAttempt(ctx, path)
@@ -186,8 +187,6 @@ func (c *leaderCall[Reply]) findPathToLeader() (callPath, bool) {
 // startAttempt starts an attempt, whose result is dropped once ctx ends.
 func (c *leaderCall[Reply]) startAttempt(ctx context.Context, path callPath) {
 	c.running = append(c.running, path)
-	peer := c.dispatcher.getPeer(path.node.ID)
-	peer.runningCount.Add(1)
 	go func() {
 		result := pathResult[Reply]{path: path}
 		if path.proxy.ID == 0 {
@@ -195,7 +194,6 @@ func (c *leaderCall[Reply]) startAttempt(ctx context.Context, path callPath) {
 		} else {
 			result.attemptResult = c.runForwardedAttempt(ctx, path)
 		}
-		peer.runningCount.Add(-1)
 		select {
 		case c.results <- result:
 		case <-ctx.Done():

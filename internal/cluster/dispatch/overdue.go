@@ -14,7 +14,7 @@ const (
 	replacementTimeout = 2 * time.Second
 )
 
-// overdueReply is the state of a target whose other replicas are asked in turn, without hedge credit.
+// overdueReply is the state of a target whose other replicas are asked in turn, outside the budget.
 type overdueReply struct {
 	lag time.Duration
 	// askedNodes includes the nodes that have yet to reply. The target waits for those until deadline.
@@ -33,7 +33,7 @@ func getLag(reply any) time.Duration {
 // handleOverdueResult keeps the reply with the least lag for the target at batchIndex of result.
 func (c *readCall[Reply]) handleOverdueResult(result batchResult[Reply], batchIndex int) {
 	index := result.indexes[batchIndex]
-	state, target := &c.states[index], &c.targets[index]
+	state, target := &c.states[index], &c.Targets[index]
 	isFirst := state.overdue == nil
 	if isFirst {
 		state.overdue = &overdueReply{askedNodes: slices.Clone(state.running), deadline: time.Now().Add(replacementTimeout)}
@@ -57,8 +57,8 @@ func (c *readCall[Reply]) handleOverdueResult(result batchResult[Reply], batchIn
 // planReplacement asks a further replica. It accepts the overdue reply if there is none, and no attempt is running.
 func (c *readCall[Reply]) planReplacement(index int) {
 	d, state := c.dispatcher, &c.states[index]
-	if replicas, err := d.getReplicas(c.targets[index].PartitionID); err == nil {
-		if node, found := d.chooseNode(replicas, state.overdue.askedNodes, nil); found {
+	if replicas, err := d.getReplicas(c.Targets[index].PartitionID); err == nil {
+		if node, found := d.chooseNode(c.Targets[index], replicas, state.overdue.askedNodes); found {
 			timeout := replacementTimeout
 			if len(state.running) == 0 && d.getPeer(node.ID).suspected.Load() {
 				timeout = lateHedgeDelay

@@ -3,33 +3,31 @@ package dispatch
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 const (
 	probeInterval = 200 * time.Millisecond
-	// suspectedLoad ranks a suspected node behind any other.
-	suspectedLoad = 1 << 40
-	// unreadyLoad ranks a node that has failed a probe behind the other suspected ones. Under load, a
-	// healthy node is often suspected for one probeInterval, because a hedge overtook it.
-	unreadyLoad = 1 << 44
+	// suspectedCost ranks a suspected node behind any other, and unreadyCost one that has also failed a probe behind those.
+	suspectedCost, unreadyCost = 1 << 40, 1 << 44
 	// loadReportLifetime is the time over which a reported load fades to 0, so that a node that was
 	// avoided is tried again.
 	loadReportLifetime = 500 * time.Millisecond
-	// loadNoise is the range of a random addend that keeps routers from all choosing the same node.
-	loadNoise = 0.9
+	// pagingReportLifetime outlasts the gaps between the replies of a node that has little traffic.
+	pagingReportLifetime = 10 * time.Second
 )
 
 // peer is what a Dispatcher knows of one node.
 type peer struct {
-	runningCount atomic.Int64
+	// Server counts reads only, with one request for each partition. A write mostly waits for other nodes.
+	balance.Server
 	// suspected is true from a failure until the node answers a probe.
 	suspected atomic.Bool
 	// isChecked is true while checkNode waits for the node.
@@ -57,20 +55,26 @@ func (p *peer) recordReport(report *pb.NodeReport) {
 	}
 }
 
-// estimateLoad adds this Dispatcher's calls to the node's report. With many routers, each has too
+func (p *peer) isPaging() bool {
+	until := p.pagingUntil.Load()
+	return until != 0 && int64(time.Since(processStartTime)) < until
+}
+
+// estimateCost adds the node's reported load, less ignoredLoad, to this Dispatcher's calls. With many routers, each has too
 // few calls running to tell a busy node.
-func (p *peer) estimateLoad() float64 {
-	load := float64(p.runningCount.Load())
+func (p *peer) estimateCost(ignoredLoad float64) float64 {
+	load := -ignoredLoad
 	if reported := math.Float32frombits(p.reportedLoad.Load()); reported > 0 {
 		age := time.Since(processStartTime) - time.Duration(p.reportTime.Load())
 		load += float64(reported) * max(0, 1-float64(age)/float64(loadReportLifetime))
 	}
+	cost := p.EstimateCost(load)
 	if p.isUnready.Load() {
-		load += unreadyLoad
+		cost += unreadyCost
 	} else if p.suspected.Load() {
-		load += suspectedLoad
+		cost += suspectedCost
 	}
-	return load
+	return cost
 }
 
 func (d *Dispatcher) getPeer(id clustermap.NodeID) *peer {
@@ -124,20 +128,6 @@ func (d *Dispatcher) checkNode(node clustermap.Node) {
 			d.suspectNode(node)
 		}
 	}()
-}
-
-// chooseNode returns the least loaded of replicas that is in neither list.
-func (d *Dispatcher) chooseNode(replicas, running, failed []clustermap.Node) (best clustermap.Node, found bool) {
-	bestLoad := math.Inf(1)
-	for _, node := range replicas {
-		if slices.Contains(running, node) || slices.Contains(failed, node) {
-			continue
-		}
-		if load := d.getPeer(node.ID).estimateLoad() + loadNoise*rand.Float64(); load < bestLoad {
-			best, bestLoad, found = node, load, true
-		}
-	}
-	return best, found
 }
 
 func removeNode(nodes []clustermap.Node, node clustermap.Node) []clustermap.Node {

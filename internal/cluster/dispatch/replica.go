@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/growstack"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -16,19 +17,18 @@ import (
 )
 
 const (
-	// earlyHedgeDelay is when a silent read is repeated elsewhere, if there is credit for it.
-	earlyHedgeDelay = 60 * time.Millisecond
-	// lateHedgeDelay is when it is repeated without credit. A node stops a hedged search that proves long.
+	// lateHedgeDelay is when a silent read is repeated outside the budget. A node stops a hedged search that proves long.
 	lateHedgeDelay = 700 * time.Millisecond
-	// hedgeCost limits early hedges to one read in 20, so that they cannot multiply an overload.
-	hedgeCost      = 20
-	maxHedgeCredit = 100 * hedgeCost
+	// fresherReplyTimeout is how long a reply that is not preferred waits for that of another replica.
+	fresherReplyTimeout = 60 * time.Millisecond
 )
 
 // Target is one partition of a read.
 type Target struct {
 	PartitionID keyspace.PartitionID
-	// NodeID, if not 0, is tried first unless it is suspected. CallReplicas sets it to the node that replied.
+	// AffinityKey, or PartitionID if it is 0, selects the preferred replica.
+	AffinityKey uint64
+	// NodeID, if not 0, is preferred instead. CallReplicas sets it to the node that replied.
 	NodeID clustermap.NodeID
 }
 
@@ -49,12 +49,24 @@ type Batch[Reply any] struct {
 	Node *pb.NodeReport
 }
 
-// CallAnyReplica runs a read on the least loaded replica of a partition, with retries and hedging
-// on the others. The error is an *apierror.Error. It is Overloaded only if all replicas said so.
+// Read describes one CallReplicas. Only Targets is required.
+type Read[Reply any] struct {
+	Targets []Target
+	// Class has the latencies of similar reads. Without it, the read is hedged after balance.InitialHedgeDelay.
+	Class *balance.Class
+	Trace *RoundTrace
+	// A reply that IsPreferred rejects, such as a stale one, is held back briefly while another replica is asked. That counts as a hedge.
+	IsPreferred func(Reply) bool
+	// IsRepeated means that the read is a client's hedge or retry, and so is not retried after Overloaded.
+	IsRepeated bool
+}
+
+// CallAnyReplica runs a read on a replica of a partition, with retries and hedging
+// on the others. The error is an *apierror.Error. It is Overloaded if all replicas said so, or if one did and the budget allows no retry.
 func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID,
 	call func(context.Context, pb.DataClient) (Reply, error),
 ) (reply Reply, err error) {
-	replies, err := CallReplicas(ctx, d, nil, []Target{{PartitionID: id}}, nil, func(ctx context.Context, attempt Attempt) (Batch[Reply], error) {
+	replies, err := CallReplicas(ctx, d, Read[Reply]{Targets: []Target{{PartitionID: id}}}, func(ctx context.Context, attempt Attempt) (Batch[Reply], error) {
 		reply, err := call(ctx, pb.NewDataClient(attempt.Connection))
 		return Batch[Reply]{Replies: []Reply{reply}}, err
 	})
@@ -65,28 +77,24 @@ func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.P
 }
 
 // CallReplicas is CallAnyReplica for each of targets, and fails if one of them does. Targets share calls,
-// except after ReplicaNotReady, so that one partition cannot fail another twice. A reply that isPreferred rejects, such as a
-// stale one, is held back briefly while another replica is asked. That counts as an early hedge. One that lags by more than
-// maxReplyLag is used only if no replica has a better one. trace may be nil.
-func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, trace *RoundTrace, targets []Target, isPreferred func(Reply) bool,
-	call func(context.Context, Attempt) (Batch[Reply], error),
-) ([]Reply, error) {
+// except after ReplicaNotReady, so that one partition cannot fail another twice. A reply that lags by more than
+// maxReplyLag is used only if no replica has a better one.
+func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, read Read[Reply], call func(context.Context, Attempt) (Batch[Reply], error)) ([]Reply, error) {
+	targets, trace := read.Targets, read.Trace
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	if d.hedgeCredit.Load() < maxHedgeCredit {
-		d.hedgeCredit.Add(int64(len(targets)))
-	}
+	d.budget.RecordRequests(len(targets))
 	assignments, err := d.assignTargets(targets)
 	if err != nil {
 		return nil, err
 	}
 	c := readCall[Reply]{
-		dispatcher: d, trace: trace, call: call, isPreferred: isPreferred, targets: targets, pendingCount: len(targets),
+		dispatcher: d, Read: read, call: call, pendingCount: len(targets),
 		states: make([]targetState, len(targets)), replies: make([]Reply, len(targets)),
 		results: make(chan batchResult[Reply], len(assignments)),
 	}
 	now := time.Now()
-	c.timer, c.timerTime = time.NewTimer(earlyHedgeDelay), now.Add(earlyHedgeDelay)
+	c.timer = time.NewTimer(CallTimeout)
 	defer c.timer.Stop()
 	defer trace.recordEnd(targets)
 	for _, assigned := range assignments {
@@ -112,12 +120,10 @@ func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, trace *RoundTra
 
 // readCall is the state of one CallReplicas. Only the calling goroutine uses its methods.
 type readCall[Reply any] struct {
-	dispatcher  *Dispatcher
-	trace       *RoundTrace
-	call        func(context.Context, Attempt) (Batch[Reply], error)
-	isPreferred func(Reply) bool
-	// targets, states and replies are parallel.
-	targets      []Target
+	Read[Reply]
+	dispatcher *Dispatcher
+	call       func(context.Context, Attempt) (Batch[Reply], error)
+	// Targets, states and replies are parallel.
 	states       []targetState
 	replies      []Reply
 	pendingCount int
@@ -134,8 +140,10 @@ type targetState struct {
 	running, failed, overloaded []clustermap.Node
 	lastErr                     *apierror.Error
 	retryDelay                  time.Duration
-	// At wakeTime, a further attempt starts if it is past hedgeTime or there is credit.
+	// At wakeTime, a further attempt starts if it is past hedgeTime or the budget allows it.
 	wakeTime, hedgeTime time.Time
+	// hedgeDelay is that of the first of running.
+	hedgeDelay time.Duration
 	// heldNode, if its ID is not 0, gave a reply that is not preferred, which is used at wakeTime.
 	heldNode clustermap.Node
 	isDone   bool
@@ -149,6 +157,7 @@ type batchResult[Reply any] struct {
 	attemptResult[Batch[Reply]]
 	indexes    []int
 	traceIndex int
+	latency    time.Duration
 }
 
 func (c *readCall[Reply]) scheduleWake(state *targetState, wakeTime time.Time) {
@@ -160,14 +169,20 @@ func (c *readCall[Reply]) scheduleWake(state *targetState, wakeTime time.Time) {
 
 // startAttempt starts an attempt, whose result is dropped once ctx ends.
 func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment, now time.Time) {
+	d, call, class, results, traceIndex := c.dispatcher, c.call, c.Class, c.results, c.Trace.recordStart(assigned, now)
+	peer, weight, hedgeDelay := d.getPeer(assigned.node.ID), int64(len(assigned.indexes)), balance.InitialHedgeDelay
+	if class != nil {
+		hedgeDelay = class.GetHedgeDelay(&peer.Server)
+	}
 	for _, index := range assigned.indexes {
 		state := &c.states[index]
+		if len(state.running) == 0 {
+			state.hedgeDelay = hedgeDelay
+		}
 		state.running, state.hedgeTime = append(state.running, assigned.node), now.Add(lateHedgeDelay)
-		c.scheduleWake(state, now.Add(earlyHedgeDelay))
+		c.scheduleWake(state, now.Add(hedgeDelay))
 	}
-	d, call, results, traceIndex := c.dispatcher, c.call, c.results, c.trace.recordStart(assigned, now)
-	peer, weight := d.getPeer(assigned.node.ID), int64(len(assigned.indexes))
-	peer.runningCount.Add(weight)
+	peer.RunningCount.Add(weight)
 	go func() {
 		growstack.GrowStack()
 		result := runAttempt(ctx, d, assigned.node, transport.InteractiveTraffic, func(ctx context.Context, connection grpc.ClientConnInterface) (Batch[Reply], error) {
@@ -177,10 +192,15 @@ func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment,
 			}
 			return batch, err
 		})
-		peer.runningCount.Add(-weight)
-		peer.recordReport(result.reply.Node)
+		latency := time.Since(now)
+		if peer.RunningCount.Add(-weight); class != nil && result.err == nil {
+			peer.RecordAnswer(class, latency)
+		}
+		if peer.recordReport(result.reply.Node); result.reply.Node.GetIsRecovering() {
+			d.suspectNode(assigned.node)
+		}
 		select {
-		case results <- batchResult[Reply]{result, assigned.indexes, traceIndex}:
+		case results <- batchResult[Reply]{result, assigned.indexes, traceIndex, latency}:
 		case <-ctx.Done():
 		}
 	}()
@@ -198,7 +218,7 @@ func (c *readCall[Reply]) planNextAttempt(index int, mayShareCall bool) error {
 		c.scheduleWake(state, time.Now().Add(probeInterval))
 		return nil
 	}
-	replicas, err := d.getReplicas(c.targets[index].PartitionID)
+	replicas, err := d.getReplicas(c.Targets[index].PartitionID)
 	if err != nil {
 		return err
 	}
@@ -209,17 +229,12 @@ func (c *readCall[Reply]) planNextAttempt(index int, mayShareCall bool) error {
 		c.scheduleWake(state, time.Now().Add(lateHedgeDelay))
 		return nil
 	}
-	for i := range c.planned {
-		open := &c.planned[i]
-		isUntried := slices.Contains(replicas, open.node) &&
-			!slices.Contains(state.running, open.node) && !slices.Contains(state.failed, open.node)
-		if mayShareCall && isUntried && open.isHedge == isHedge && len(open.indexes) < getBatchLimit(len(c.targets)) {
+	if node, found := d.chooseNode(c.Targets[index], replicas, state.running, state.failed); found {
+		if open := findOpenAssignment(c.planned, node.ID, getBatchLimit(len(c.Targets))); mayShareCall && open != nil && open.isHedge == isHedge {
 			open.indexes = append(open.indexes, index)
-			return nil
+		} else {
+			c.planned = append(c.planned, assignment{node, []int{index}, isHedge})
 		}
-	}
-	if node, found := d.chooseNode(replicas, state.running, state.failed); found {
-		c.planned = append(c.planned, assignment{node, []int{index}, isHedge})
 		return nil
 	}
 	state.failed, state.hedgeTime = nil, time.Time{}
@@ -235,12 +250,13 @@ func (c *readCall[Reply]) handleResult(ctx context.Context, result batchResult[R
 		case state.overdue != nil || state.heldNode.ID == 0 && result.err == nil && getLag(result.reply.Replies[i]) > maxReplyLag:
 			c.handleOverdueResult(result, i)
 		case state.heldNode.ID != 0:
-			if result.err == nil && c.isPreferred(result.reply.Replies[i]) {
-				c.dispatcher.getPeer(state.heldNode.ID).markStale(c.targets[index].PartitionID)
-				c.replies[index], c.targets[index].NodeID = result.reply.Replies[i], result.node.ID
+			if result.err == nil && c.IsPreferred(result.reply.Replies[i]) {
+				c.dispatcher.getPeer(state.heldNode.ID).markStale(c.Targets[index].PartitionID)
+				c.replies[index], c.Targets[index].NodeID = result.reply.Replies[i], result.node.ID
 			}
 			c.finishTarget(state)
 		case result.err == nil:
+			c.recordHedgeOutcome(state, result, i == 0)
 			c.acceptReply(ctx, index, result.node, result.reply.Replies[i])
 		default:
 			if err := c.handleFailure(index, result.node, result.err); err != nil {
@@ -256,20 +272,33 @@ func (c *readCall[Reply]) finishTarget(state *targetState) {
 	c.pendingCount--
 }
 
-func (c *readCall[Reply]) acceptReply(ctx context.Context, index int, node clustermap.Node, reply Reply) {
-	d, state := c.dispatcher, &c.states[index]
-	for _, overtaken := range state.running[:slices.Index(state.running, node)] {
-		if d.suspectNode(overtaken); time.Until(state.hedgeTime) > lateHedgeDelay-earlyHedgeDelay {
-			// A hedge that is answered within earlyHedgeDelay has met no overload, so it costs nothing.
-			d.hedgeCredit.Store(min(d.hedgeCredit.Load()+hedgeCost, maxHedgeCredit))
+// recordHedgeOutcome learns from the first answer for a target. A call with several targets counts against a node once.
+func (c *readCall[Reply]) recordHedgeOutcome(state *targetState, answer batchResult[Reply], isFirstOfCall bool) {
+	d, overtakenNodes := c.dispatcher, state.running[:slices.Index(state.running, answer.node)]
+	if len(overtakenNodes) == 0 && (len(state.running) > 1 || state.isLong) && c.Class != nil {
+		c.Class.RecordLostHedge(state.hedgeDelay)
+	}
+	for _, node := range overtakenNodes {
+		if answer.latency <= state.hedgeDelay {
+			d.budget.RefundHedge()
+		}
+		if peer := d.getPeer(node.ID); isFirstOfCall {
+			if peer.RecordFailure(); peer.IsSlow() {
+				d.checkNode(node)
+			}
 		}
 	}
-	c.replies[index], c.targets[index].NodeID = reply, node.ID
-	if c.isPreferred != nil && !c.isPreferred(reply) {
-		if replicas, err := d.getReplicas(c.targets[index].PartitionID); err == nil {
-			if other, found := d.chooseNode(replicas, state.running, nil); found && !d.getPeer(other.ID).suspected.Load() && d.spendHedgeCredit() {
+}
+
+func (c *readCall[Reply]) acceptReply(ctx context.Context, index int, node clustermap.Node, reply Reply) {
+	d, state := c.dispatcher, &c.states[index]
+	c.replies[index], c.Targets[index].NodeID = reply, node.ID
+	if c.IsPreferred != nil && !c.IsPreferred(reply) {
+		if replicas, err := d.getReplicas(c.Targets[index].PartitionID); err == nil {
+			if other, found := d.chooseNode(c.Targets[index], replicas, state.running); found && !d.getPeer(other.ID).suspected.Load() && d.budget.AllowHedge() {
 				state.heldNode = node
 				c.startAttempt(ctx, assignment{node: other, indexes: []int{index}, isHedge: true}, time.Now())
+				c.scheduleWake(state, time.Now().Add(fresherReplyTimeout))
 				return
 			}
 		}
@@ -289,6 +318,12 @@ func (c *readCall[Reply]) handleFailure(index int, node clustermap.Node, err *ap
 		return err
 	}
 	state.running, state.failed, state.lastErr = removeNode(state.running, node), append(state.failed, node), err
+	if err.Code == apierror.Overloaded && (c.IsRepeated || !c.dispatcher.budget.AllowRetry()) {
+		if len(state.running) == 0 {
+			return err
+		}
+		return nil
+	}
 	return c.planNextAttempt(index, err.Code != apierror.ReplicaNotReady)
 }
 
@@ -309,11 +344,11 @@ func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
 			c.finishTarget(state)
 		default:
 			isSuspected := state.retryDelay > 0 && len(state.overloaded) == 0
-			if err := c.dispatcher.checkWaitLimit(ctx, c.targets[index].PartitionID, isSuspected); err != nil {
+			if err := c.dispatcher.checkWaitLimit(ctx, c.Targets[index].PartitionID, isSuspected); err != nil {
 				return err
 			}
-			if state.hedgeTime.After(now) && !c.dispatcher.spendHedgeCredit() {
-				c.scheduleWake(state, now.Add(min(earlyHedgeDelay, state.hedgeTime.Sub(now))))
+			if state.hedgeTime.After(now) && !c.dispatcher.budget.AllowHedge() {
+				c.scheduleWake(state, now.Add(min(balance.InitialHedgeDelay, state.hedgeTime.Sub(now))))
 			} else if err := c.planNextAttempt(index, true); err != nil {
 				return err
 			}
@@ -326,18 +361,9 @@ func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
 func (c *readCall[Reply]) handleTimeout() error {
 	for index := range c.states {
 		if state := &c.states[index]; !state.isDone && state.heldNode.ID == 0 && state.overdue == nil {
-			return buildTimeoutError(c.targets[index].PartitionID, state.lastErr)
+			return buildTimeoutError(c.Targets[index].PartitionID, state.lastErr)
 		}
 	}
 	c.pendingCount = 0
 	return nil
-}
-
-// spendHedgeCredit may overdraw by one hedge for each concurrent caller.
-func (d *Dispatcher) spendHedgeCredit() bool {
-	if d.hedgeCredit.Load() < hedgeCost {
-		return false
-	}
-	d.hedgeCredit.Add(-hedgeCost)
-	return true
 }

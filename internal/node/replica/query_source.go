@@ -12,10 +12,10 @@ import (
 )
 
 // NewQueryServer returns the server of searches on the service's replicas.
-func (s *Service) NewQueryServer(metrics *query.Metrics) *query.Server {
+func (s *Service) NewQueryServer(metrics *query.Metrics, isRecovering func() bool) *query.Server {
 	return query.NewServer(query.Config{
 		Source: s, Store: s.store, CacheBytes: s.config.ResultCacheBytes, Metrics: metrics,
-		Limiter: s.readLimiter, IsPaging: s.config.Pressure.IsPaging,
+		Limiter: s.readLimiter, IsRecovering: isRecovering, IsPaging: s.config.Pressure.IsPaging,
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -18,9 +19,10 @@ const exactScoringTimeout = 500 * time.Millisecond
 
 // searchRounds implements coordinator.Cluster for one search.
 type searchRounds struct {
-	ctx        context.Context
-	dispatcher *dispatch.Dispatcher
-	startTime  time.Time
+	*Searcher
+	ctx       context.Context
+	query     *pb.SearchRequest
+	startTime time.Time
 	// nodeIDs maps a partition ID to the node that answered last, whose caches hold the query's terms.
 	nodeIDs map[uint32]clustermap.NodeID
 }
@@ -28,14 +30,14 @@ type searchRounds struct {
 func (r *searchRounds) IsOverdue() bool { return time.Since(r.startTime) > exactScoringTimeout }
 
 func (r *searchRounds) CollectStatistics(round *pb.StatisticsRequest) ([]*pb.PartitionStatistics, error) {
-	return runRound(r, api.RoundStatistics, round.Partitions, isFresh[*pb.PartitionStatistics], pb.QueryClient.CollectStatistics,
+	return runRound(r, api.RoundStatistics, &r.classes.statistics, round.Partitions, isFresh[*pb.PartitionStatistics], pb.QueryClient.CollectStatistics,
 		func(reads []*pb.PartitionRead, isHedge bool) *pb.StatisticsRequest {
 			return &pb.StatisticsRequest{Partitions: reads, IsHedge: isHedge, Search: round.Search, GuessedGenerationId: round.GuessedGenerationId}
 		})
 }
 
 func (r *searchRounds) Score(round *pb.ScoreRequest) ([]*pb.SearchResponse, error) {
-	return runRound(r, api.RoundScore, round.Partitions, isFresh[*pb.SearchResponse], pb.QueryClient.Score,
+	return runRound(r, api.RoundScore, &r.classes.score, round.Partitions, isFresh[*pb.SearchResponse], pb.QueryClient.Score,
 		func(reads []*pb.PartitionRead, isHedge bool) *pb.ScoreRequest {
 			return &pb.ScoreRequest{
 				Partitions: reads, IsHedge: isHedge, Search: round.Search, Principals: round.Principals, MinScore: round.MinScore,
@@ -45,7 +47,7 @@ func (r *searchRounds) Score(round *pb.ScoreRequest) ([]*pb.SearchResponse, erro
 }
 
 func (r *searchRounds) FetchTexts(round *pb.FetchTextsRequest) ([]*pb.PartitionTexts, error) {
-	return runRound[*pb.PartitionTexts](r, api.RoundTexts, round.Partitions, nil, pb.QueryClient.FetchTexts,
+	return runRound[*pb.PartitionTexts](r, api.RoundTexts, &r.classes.texts, round.Partitions, nil, pb.QueryClient.FetchTexts,
 		func(reads []*pb.TextRead, isHedge bool) *pb.FetchTextsRequest {
 			return &pb.FetchTextsRequest{Partitions: reads, IsHedge: isHedge, Search: round.Search}
 		})
@@ -60,14 +62,16 @@ type roundReply[Answer any] interface {
 
 // runRound divides reads among nodes, and calls method on each with the request for its share.
 func runRound[Answer any, Read interface{ GetPartitionId() uint32 }, Request any, Reply roundReply[Answer]](
-	r *searchRounds, name string, reads []Read, isPreferred func(Answer) bool,
+	r *searchRounds, name string, classes *balance.QueryClasses, reads []Read, isPreferred func(Answer) bool,
 	method func(pb.QueryClient, context.Context, Request, ...grpc.CallOption) (Reply, error), buildRequest func([]Read, bool) Request,
 ) ([]Answer, error) {
-	targets := make([]dispatch.Target, len(reads))
+	targets, orgHash := make([]dispatch.Target, len(reads)), keyspace.HashName(r.query.Org)
 	for i, read := range reads {
-		targets[i] = dispatch.Target{PartitionID: keyspace.PartitionID(read.GetPartitionId()), NodeID: r.nodeIDs[read.GetPartitionId()]}
+		targets[i] = dispatch.Target{PartitionID: keyspace.PartitionID(read.GetPartitionId()), AffinityKey: orgHash, NodeID: r.nodeIDs[read.GetPartitionId()]}
 	}
-	answers, err := dispatch.CallReplicas(r.ctx, r.dispatcher, getTrace(r.ctx).AddRound(name), targets, isPreferred,
+	read := buildRead[Answer](r.ctx, name, classes.GetClass(r.query.Query), targets)
+	read.IsPreferred = isPreferred
+	answers, err := dispatch.CallReplicas(r.ctx, r.Dispatcher, read,
 		func(ctx context.Context, attempt dispatch.Attempt) (dispatch.Batch[Answer], error) {
 			share := make([]Read, len(attempt.Indexes))
 			for i, index := range attempt.Indexes {

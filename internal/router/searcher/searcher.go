@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -27,6 +28,9 @@ type Searcher struct {
 	Watcher    *clustermap.Watcher
 	// RecordThreshold counts a search that used a score threshold. isExact is false if the threshold was too high.
 	RecordThreshold func(isExact bool)
+
+	// classes has the latencies of each kind of round.
+	classes struct{ search, statistics, score, texts balance.QueryClasses }
 }
 
 // RunSearch answers query, which it does not modify. It repeats the search if a partition has split.
@@ -64,7 +68,10 @@ func (s *Searcher) SearchOtherGeneration(ctx context.Context, query *pb.SearchRe
 // searchPartition answers the query of an organization that has one partition, with one call.
 func (s *Searcher) searchPartition(ctx context.Context, partition *clustermap.Partition, query *pb.SearchRequest,
 ) (*pb.SearchResponse, error) {
-	answers, err := dispatch.CallReplicas(ctx, s.Dispatcher, getTrace(ctx).AddRound(api.RoundSearch), []dispatch.Target{{PartitionID: partition.ID}}, isFresh[*pb.SearchResponse],
+	targets := []dispatch.Target{{PartitionID: partition.ID, AffinityKey: keyspace.HashName(query.Org)}}
+	read := buildRead[*pb.SearchResponse](ctx, api.RoundSearch, s.classes.search.GetClass(query.Query), targets)
+	read.IsPreferred = isFresh[*pb.SearchResponse]
+	answers, err := dispatch.CallReplicas(ctx, s.Dispatcher, read,
 		func(ctx context.Context, attempt dispatch.Attempt) (dispatch.Batch[*pb.SearchResponse], error) {
 			request := query.CloneVT()
 			request.PartitionId, request.IsHedge = uint32(partition.ID), attempt.IsHedge
@@ -110,7 +117,7 @@ func followGenerationChanges[Result any](ctx context.Context, query *pb.SearchRe
 
 func (s *Searcher) newDistributedSearch(ctx context.Context, partitions []*clustermap.Partition, query *pb.SearchRequest,
 ) *coordinator.Search {
-	rounds := &searchRounds{ctx: ctx, dispatcher: s.Dispatcher, startTime: time.Now(), nodeIDs: map[uint32]clustermap.NodeID{}}
+	rounds := &searchRounds{ctx: ctx, Searcher: s, query: query, startTime: time.Now(), nodeIDs: map[uint32]clustermap.NodeID{}}
 	return coordinator.NewSearch(rounds, partitions, query)
 }
 

@@ -23,7 +23,9 @@ type Config struct {
 	Store  *store.Store
 	// IsPaging reports whether searches have recently read their indexes from the disk.
 	IsPaging func() bool
-	Limiter  *Limiter
+	// IsRecovering reports whether the node has yet to catch up after its start. It may be nil.
+	IsRecovering func() bool
+	Limiter      *Limiter
 	// CacheBytes bounds the cache of answers. 0 disables it.
 	CacheBytes uint64
 	Metrics    *Metrics
@@ -54,7 +56,7 @@ func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads
 		return nil, apierror.New(apierror.InvalidRequest, "search is unset")
 	}
 	load, count := math.Float32frombits(s.load.Load()), int64(len(reads))
-	s.load.Store(math.Float32bits(load + (float32(s.partitionCount.Add(count))-load)/loadSampleCount))
+	s.load.Store(math.Float32bits(load + (float32(s.partitionCount.Add(count)-count)-load)/loadSampleCount))
 	defer s.partitionCount.Add(-count)
 	start := time.Now()
 	timings := make([]*pb.PartitionTimings, len(reads))
@@ -69,7 +71,7 @@ func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads
 		return handle(c)
 	})
 	return &pb.NodeReport{
-		Load: math.Float32frombits(s.load.Load()), IsPaging: s.config.IsPaging(),
+		Load: math.Float32frombits(s.load.Load()), IsPaging: s.config.IsPaging(), IsRecovering: s.config.IsRecovering != nil && s.config.IsRecovering(),
 		Timings: &pb.CallTimings{StartTime: start.UnixNano(), Duration: int64(time.Since(start)), Partitions: timings},
 	}, err
 }
