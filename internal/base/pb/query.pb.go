@@ -632,7 +632,7 @@ type Hit struct {
 	SortKey []byte `protobuf:"bytes,4,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
 	// The position of the last write to the document.
 	WriteTimestamp uint64 `protobuf:"fixed64,5,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
-	// Score returns reference, from which FetchTexts makes text. Search returns only text.
+	// Score returns reference, from which FetchTexts makes text unless that is set. Search returns only text.
 	Reference *TextReference `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	Text      *HitText       `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
 	// In the encoding of package attribute.
@@ -887,8 +887,10 @@ type SearchResponse struct {
 	OmitsAwaitingDocuments bool `protobuf:"varint,21,opt,name=omits_awaiting_documents,json=omitsAwaitingDocuments,proto3" json:"omits_awaiting_documents,omitempty"`
 	// Only in the reply to Score.
 	GenerationUuid []byte `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in the home partition's reply to Score, if it has passed a read barrier: that of the user's current principals.
+	MembershipTimestamp *uint64 `protobuf:"fixed64,70,opt,name=membership_timestamp,json=membershipTimestamp,proto3,oneof" json:"membership_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -1045,6 +1047,13 @@ func (x *SearchResponse) GetGenerationUuid() []byte {
 		return x.GenerationUuid
 	}
 	return nil
+}
+
+func (x *SearchResponse) GetMembershipTimestamp() uint64 {
+	if x != nil && x.MembershipTimestamp != nil {
+		return *x.MembershipTimestamp
+	}
+	return 0
 }
 
 type PartitionRead struct {
@@ -1363,8 +1372,10 @@ type ScoreRequest struct {
 	MinScore *float64 `protobuf:"fixed64,5,opt,name=min_score,json=minScore,proto3,oneof" json:"min_score,omitempty"`
 	// Once the attributes in a partition's answer exceed this size, those of its further hits are left to FetchTexts.
 	MaxAttributeBytes uint32 `protobuf:"varint,6,opt,name=max_attribute_bytes,json=maxAttributeBytes,proto3" json:"max_attribute_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not 0, the number of partitions that contribute to the page. The hits of this call that are probably on it then have their texts.
+	PagePartitionCount uint32 `protobuf:"varint,7,opt,name=page_partition_count,json=pagePartitionCount,proto3" json:"page_partition_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ScoreRequest) Reset() {
@@ -1435,6 +1446,13 @@ func (x *ScoreRequest) GetMinScore() float64 {
 func (x *ScoreRequest) GetMaxAttributeBytes() uint32 {
 	if x != nil {
 		return x.MaxAttributeBytes
+	}
+	return 0
+}
+
+func (x *ScoreRequest) GetPagePartitionCount() uint32 {
+	if x != nil {
+		return x.PagePartitionCount
 	}
 	return 0
 }
@@ -1811,7 +1829,7 @@ const file_query_proto_rawDesc = "" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
 	"\tis_paging\x18\x02 \x01(\bR\bisPaging\x123\n" +
 	"\atimings\x18\x03 \x01(\v2\x19.genswitch.v1.CallTimingsR\atimings\x12#\n" +
-	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\xd6\x05\n" +
+	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\xa7\x06\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1833,7 +1851,9 @@ const file_query_proto_rawDesc = "" +
 	"\x0fcount_timestamp\x18\x0e \x01(\x06R\x0ecountTimestamp\x12.\n" +
 	"\x13omits_recent_writes\x18\x0f \x01(\bR\x11omitsRecentWrites\x128\n" +
 	"\x18omits_awaiting_documents\x18\x15 \x01(\bR\x16omitsAwaitingDocuments\x12'\n" +
-	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\"\x87\x01\n" +
+	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\x126\n" +
+	"\x14membership_timestamp\x18F \x01(\x06H\x00R\x13membershipTimestamp\x88\x01\x01B\x17\n" +
+	"\x15_membership_timestamp\"\x87\x01\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\x12.\n" +
@@ -1863,7 +1883,7 @@ const file_query_proto_rawDesc = "" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\"\x7f\n" +
 	"\x12StatisticsResponse\x12;\n" +
 	"\aanswers\x18\x01 \x03(\v2!.genswitch.v1.PartitionStatisticsR\aanswers\x12,\n" +
-	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\xb5\x02\n" +
+	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\xe7\x02\n" +
 	"\fScoreRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
@@ -1874,7 +1894,8 @@ const file_query_proto_rawDesc = "" +
 	"principals\x18\x04 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
 	"principals\x12 \n" +
 	"\tmin_score\x18\x05 \x01(\x01H\x00R\bminScore\x88\x01\x01\x12.\n" +
-	"\x13max_attribute_bytes\x18\x06 \x01(\rR\x11maxAttributeBytesB\f\n" +
+	"\x13max_attribute_bytes\x18\x06 \x01(\rR\x11maxAttributeBytes\x120\n" +
+	"\x14page_partition_count\x18\a \x01(\rR\x12pagePartitionCountB\f\n" +
 	"\n" +
 	"_min_score\"u\n" +
 	"\rScoreResponse\x126\n" +
@@ -1999,6 +2020,7 @@ func file_query_proto_init() {
 	file_data_proto_init()
 	file_record_proto_init()
 	file_timings_proto_init()
+	file_query_proto_msgTypes[9].OneofWrappers = []any{}
 	file_query_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -319,6 +319,10 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 		copy(tmpBytes, rhs)
 		r.GenerationUuid = tmpBytes
 	}
+	if rhs := m.MembershipTimestamp; rhs != nil {
+		tmpVal := *rhs
+		r.MembershipTimestamp = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -438,6 +442,7 @@ func (m *ScoreRequest) CloneVT() *ScoreRequest {
 	r.Search = m.Search.CloneVT()
 	r.Principals = m.Principals.CloneVT()
 	r.MaxAttributeBytes = m.MaxAttributeBytes
+	r.PagePartitionCount = m.PagePartitionCount
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionRead, len(rhs))
 		for k, v := range rhs {
@@ -1036,6 +1041,9 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 	if string(this.GenerationUuid) != string(that.GenerationUuid) {
 		return false
 	}
+	if p, q := this.MembershipTimestamp, that.MembershipTimestamp; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.LagMilliseconds != that.LagMilliseconds {
 		return false
 	}
@@ -1234,6 +1242,9 @@ func (this *ScoreRequest) EqualVT(that *ScoreRequest) bool {
 		return false
 	}
 	if this.MaxAttributeBytes != that.MaxAttributeBytes {
+		return false
+	}
+	if this.PagePartitionCount != that.PagePartitionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2286,6 +2297,14 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.MembershipTimestamp != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.MembershipTimestamp))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if len(m.GenerationUuid) > 0 {
 		i -= len(m.GenerationUuid)
 		copy(dAtA[i:], m.GenerationUuid)
@@ -2756,6 +2775,11 @@ func (m *ScoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PagePartitionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PagePartitionCount))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MaxAttributeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxAttributeBytes))
@@ -3484,6 +3508,9 @@ func (m *SearchResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MembershipTimestamp != nil {
+		n += 10
+	}
 	if m.LagMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMilliseconds))
 	}
@@ -3629,6 +3656,9 @@ func (m *ScoreRequest) SizeVT() (n int) {
 	}
 	if m.MaxAttributeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxAttributeBytes))
+	}
+	if m.PagePartitionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PagePartitionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6319,6 +6349,17 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 				m.GenerationUuid = []byte{}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipTimestamp", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MembershipTimestamp = &v
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LagMilliseconds", wireType)
@@ -7226,6 +7267,25 @@ func (m *ScoreRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxAttributeBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PagePartitionCount", wireType)
+			}
+			m.PagePartitionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PagePartitionCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -45,6 +45,8 @@ type Search struct {
 	acceptsStale bool
 	// facetBatchSize is the number of partitions that count facets at a time.
 	facetBatchSize int
+	// pagePartitionCount is that of pb.ScoreRequest.
+	pagePartitionCount int
 }
 
 // part is one partition's share of a Search.
@@ -56,6 +58,8 @@ type part struct {
 	// token, if not 0, is from a read whose barrier began when the current principals were already committed.
 	// Without that condition, new memberships could be applied to an ACL that had been replaced before them.
 	token keyspace.Timestamp
+	// firstToken is the token of the first round, and so was committed before any scoring round began.
+	firstToken keyspace.Timestamp
 	// answer is from the last scoring round, and nil if the partition was left out.
 	answer     *pb.SearchResponse
 	hasNoMatch bool
@@ -79,7 +83,11 @@ func (s *Search) FindPage(guessedGenerationID uint64) (*pb.SearchResponse, error
 	s.query = s.query.CloneVT()
 	s.query.GenerationId, s.query.Statistics = plan.GenerationId, cmp.Or(s.query.Statistics, plan.Statistics)
 	principals := plan.Principals
-	if keyspace.Timestamp(principals.MembershipTimestamp) > s.parts[0].baseline {
+	for _, p := range s.parts {
+		p.firstToken = p.token
+	}
+	// Behind a barrier, the home partition resolves the user again while it scores.
+	if s.parts[0].token = 0; principals.MembershipTimestamp != 0 {
 		s.requireBarriers()
 	}
 	for round := 1; ; round++ {
@@ -90,6 +98,7 @@ func (s *Search) FindPage(guessedGenerationID uint64) (*pb.SearchResponse, error
 		}
 		page.GenerationId, page.GenerationName, page.Statistics = plan.GenerationId, plan.GenerationName, s.query.Statistics
 		page.Stale = page.Stale || plan.Stale
+		s.advanceBaselines(principals)
 		isComplete := s.areACLsAtBaseline()
 		isConfirmed, user := s.areMatchesAtBaseline(page) && (isComplete || s.acceptsStale), s.query.User
 		if isConfirmed {
@@ -112,6 +121,15 @@ func (s *Search) FindPage(guessedGenerationID uint64) (*pb.SearchResponse, error
 			p.baseline = max(p.baseline, p.token)
 		}
 		s.requireBarriers()
+	}
+}
+
+// advanceBaselines makes the first tokens the baselines, if the home partition has found principals unchanged during a scoring round.
+func (s *Search) advanceBaselines(principals *pb.Principals) {
+	if home := s.parts[0].answer; home != nil && home.MembershipTimestamp != nil && *home.MembershipTimestamp == principals.MembershipTimestamp {
+		for _, p := range s.parts {
+			p.baseline = max(p.baseline, p.firstToken)
+		}
 	}
 }
 
@@ -161,9 +179,9 @@ func (s *Search) listReads(parts []*part) []*pb.PartitionRead {
 
 // acceptAnswer takes the range and the read token of an answer.
 func (s *Search) acceptAnswer(p *part, covered *pb.KeyRange, token uint64) error {
-	if p.token = keyspace.Timestamp(token); token != 0 && p.token < p.baseline {
+	if p.token = keyspace.Timestamp(token); token != 0 && p.token < max(p.baseline, p.firstToken) {
 		// A forced recovery has discarded the record at baseline, so new writes can get earlier positions.
-		p.baseline = 0
+		p.baseline, p.firstToken = 0, 0
 	}
 	return CheckRange(p.Partition, covered)
 }

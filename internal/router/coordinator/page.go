@@ -1,10 +1,7 @@
 package coordinator
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
@@ -14,17 +11,6 @@ import (
 // maxCandidateAttributeBytes is shared by the scoring answers of all partitions. Each has a whole page of candidates, so
 // further attributes are fetched only for the merged page.
 const maxCandidateAttributeBytes = document.MaxPageBytes / 2
-
-// CompareHits defines the order of a page.
-func CompareHits(left, right *pb.Hit) int {
-	if len(left.SortKey) > 0 {
-		return cmp.Or(bytes.Compare(left.SortKey, right.SortKey), strings.Compare(left.Id, right.Id))
-	}
-	if left.Score != right.Score {
-		return cmp.Compare(right.Score, left.Score)
-	}
-	return strings.Compare(left.Id, right.Id)
-}
 
 // mergeAnswers returns the page of the answers of parts, with which it shares its hits.
 func (s *Search) mergeAnswers(parts []*part) *pb.SearchResponse {
@@ -39,7 +25,7 @@ func (s *Search) mergeAnswers(parts []*part) *pb.SearchResponse {
 		page.MinScore = max(page.MinScore, p.answer.MinScore)
 		page.Total += p.answer.Total
 	}
-	slices.SortFunc(page.Hits, CompareHits)
+	slices.SortFunc(page.Hits, document.CompareHits)
 	if len(page.Hits) > int(s.query.Limit) {
 		page.Hits, page.HasMore = page.Hits[:s.query.Limit], true
 	}
@@ -50,55 +36,64 @@ func (s *Search) mergeAnswers(parts []*part) *pb.SearchResponse {
 func (p *part) listPageHits(page *pb.SearchResponse) []*pb.Hit {
 	hits := p.answer.GetHits()
 	for i, hit := range hits {
-		if CompareHits(hit, page.Hits[len(page.Hits)-1]) > 0 {
+		if document.CompareHits(hit, page.Hits[len(page.Hits)-1]) > 0 {
 			return hits[:i]
 		}
 	}
 	return hits
 }
 
-// fetchTexts sets the texts of the page's hits. Unless user is empty, the same round resolves that user again.
+// fetchTexts sets the texts that the page's hits lack. Unless user is empty, the same round resolves that user again.
 func (s *Search) fetchTexts(page *pb.SearchResponse, user string) (*pb.Principals, error) {
 	request := &pb.FetchTextsRequest{Search: s.query}
-	var parts []*part
+	var fetchedHits [][]*pb.Hit
 	for i, p := range s.parts {
 		read := &pb.TextRead{PartitionId: uint32(p.ID)}
 		if i == 0 {
 			read.User = user
 		}
+		var hits []*pb.Hit
 		for _, hit := range p.listPageHits(page) {
-			read.References = append(read.References, hit.Reference)
+			if hit.Text == nil {
+				hits, read.References = append(hits, hit), append(read.References, hit.Reference)
+			}
 		}
-		if len(read.References) > 0 || read.User != "" {
-			parts, request.Partitions = append(parts, p), append(request.Partitions, read)
+		if len(hits) > 0 || read.User != "" {
+			fetchedHits, request.Partitions = append(fetchedHits, hits), append(request.Partitions, read)
 		}
 	}
-	if len(parts) == 0 {
-		return nil, nil
+	if len(request.Partitions) == 0 {
+		return nil, checkPageBytes(page)
 	}
 	answers, err := s.cluster.FetchTexts(request)
 	if err != nil {
 		return nil, err
 	}
+	for i, hits := range fetchedHits {
+		if count := len(answers[i].Texts); count != len(hits) {
+			return nil, apierror.New(apierror.Unavailable, "partition %d returned %d texts, expected %d", request.Partitions[i].PartitionId, count, len(hits))
+		}
+		for j, text := range answers[i].Texts {
+			if hits[j].Text = text; len(text.Attributes) > 0 {
+				hits[j].Attributes, text.Attributes = text.Attributes, nil
+			}
+		}
+	}
+	if err := checkPageBytes(page); err != nil || user == "" {
+		return nil, err
+	}
+	return answers[0].Principals, s.parts[0].checkPrincipals(answers[0].Principals)
+}
+
+func checkPageBytes(page *pb.SearchResponse) error {
 	pageBytes := 0
 	for _, facet := range page.Facets {
 		pageBytes += facet.SizeVT()
 	}
-	for i, p := range parts {
-		if count, expected := len(answers[i].Texts), len(request.Partitions[i].References); count != expected {
-			return nil, apierror.New(apierror.Unavailable, "partition %d returned %d texts, expected %d", p.ID, count, expected)
-		}
-		for j, text := range answers[i].Texts {
-			if p.answer.Hits[j].Text = text; len(text.Attributes) > 0 {
-				p.answer.Hits[j].Attributes, text.Attributes = text.Attributes, nil
-			}
-			pageBytes += len(text.Title) + len(p.answer.Hits[j].Attributes)
-		}
+	for _, hit := range page.Hits {
+		pageBytes += len(hit.Text.GetTitle()) + len(hit.Attributes)
 	}
-	if err := document.CheckPageBytes(int64(pageBytes)); err != nil || user == "" {
-		return nil, err
-	}
-	return answers[0].Principals, parts[0].checkPrincipals(answers[0].Principals)
+	return document.CheckPageBytes(int64(pageBytes))
 }
 
 // removeSupersededHits removes the hits whose attributes were replaced before they were fetched, which makes page stale.

@@ -12,6 +12,10 @@ import (
 const (
 	// partsPerSamplePart sets the size of the sample, which is scored first. Fewer partitions have none.
 	partsPerSamplePart = 8
+	// minSampledPostingCount is the number of postings of a query's terms from which a threshold repays the sample's round.
+	minSampledPostingCount = 1 << 20
+	// Up to maxEarlyTextParts partitions return texts with their scores. More would read several times as many texts as the page has.
+	maxEarlyTextParts = 12
 	// maxThresholdMissChance bounds the chance that a threshold is above the page's last score.
 	maxThresholdMissChance = 0.02
 )
@@ -21,6 +25,12 @@ const (
 func (s *Search) scoreParts(principals *pb.Principals) (*pb.SearchResponse, error) {
 	// A partition had no match in the view of its statistics, whatever the principals. That is a valid answer.
 	parts := slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return p.hasNoMatch })
+	if home := s.parts[0]; len(parts) > 0 && home.hasNoMatch {
+		parts = slices.Insert(parts, 0, home) // It resolves the user again.
+	}
+	if s.pagePartitionCount = len(parts); len(parts) > maxEarlyTextParts {
+		s.pagePartitionCount = 0
+	}
 	if len(s.query.Facets) > 0 {
 		return s.scoreWithFacets(parts, principals)
 	}
@@ -50,6 +60,7 @@ func (s *Search) requestScores(parts []*part, principals *pb.Principals, minScor
 	}
 	request := &pb.ScoreRequest{Partitions: s.listReads(parts), Search: s.query, Principals: principals, MinScore: minScore}
 	request.MaxAttributeBytes = uint32(maxCandidateAttributeBytes / len(s.parts))
+	request.PagePartitionCount = uint32(s.pagePartitionCount)
 	answers, err := s.cluster.Score(request)
 	for i := 0; i < len(parts) && err == nil; i++ {
 		p := parts[i]
@@ -62,7 +73,11 @@ func (s *Search) requestScores(parts []*part, principals *pb.Principals, minScor
 // selectSample rotates with the query text, which spreads the samples' work and keeps a repeated query cacheable.
 func (s *Search) selectSample(parts []*part) (sample, others []*part) {
 	sampleCount := len(parts) / partsPerSamplePart
-	if sampleCount == 0 {
+	var postingCount uint64
+	for _, frequency := range s.query.Statistics.GetChunkFrequencies() {
+		postingCount += frequency
+	}
+	if sampleCount == 0 || postingCount < minSampledPostingCount {
 		return nil, parts
 	}
 	offset := keyspace.HashName(s.query.Query) % uint64(len(parts))

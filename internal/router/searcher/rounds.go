@@ -41,7 +41,7 @@ func (r *searchRounds) Score(round *pb.ScoreRequest) ([]*pb.SearchResponse, erro
 		func(reads []*pb.PartitionRead, isHedge bool) *pb.ScoreRequest {
 			return &pb.ScoreRequest{
 				Partitions: reads, IsHedge: isHedge, Search: round.Search, Principals: round.Principals, MinScore: round.MinScore,
-				MaxAttributeBytes: round.MaxAttributeBytes,
+				MaxAttributeBytes: round.MaxAttributeBytes, PagePartitionCount: round.PagePartitionCount,
 			}
 		})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -123,20 +122,7 @@ func (s *Server) Score(ctx context.Context, request *pb.ScoreRequest) (*pb.Score
 		if err := c.pinViews(0); err != nil {
 			return err
 		}
-		encoded := c.encodeForCache(scoreCall, &pb.ScoreRequest{Search: c.request, Principals: request.Principals})
-		threshold := pageThreshold{limit: int(c.request.Limit), minScore: request.GetMinScore()}
-		return c.runTasks(func(w *worker, i int) error {
-			v, answer := &c.views[i], &pb.SearchResponse{}
-			limits := rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, int(request.MaxAttributeBytes)}
-			err := c.fillCached(v.buildCacheKey(encoded, limits), v, answer, func() error {
-				return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(request.Principals) }, limits, answer)
-			})
-			answer.GenerationUuid = v.generation.GetSettings().Uuid
-			if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil {
-				threshold.addAnswer(answer)
-			}
-			return err
-		})
+		return c.scorePartitions(request, answers)
 	})
 	return &pb.ScoreResponse{Answers: answers, Node: report}, err
 }

@@ -1,0 +1,94 @@
+package query
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+const (
+	// A call's share of the page is binomial. It returns the texts of its mean share plus earlyTextDeviations standard deviations.
+	earlyTextDeviations = 1.5
+	// maxEarlyTextBytes bounds one text that may not be on the page.
+	maxEarlyTextBytes = 16 << 10
+)
+
+// scorePartitions sets answers, which is parallel to c.views.
+func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchResponse) error {
+	encoded := c.encodeForCache(scoreCall, &pb.ScoreRequest{Search: c.request, Principals: request.Principals})
+	threshold := pageThreshold{limit: int(c.request.Limit), minScore: request.GetMinScore()}
+	var scoredCount atomic.Int64
+	return c.runTasks(func(w *worker, i int) error {
+		v, answer := &c.views[i], &pb.SearchResponse{}
+		limits := rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, int(request.MaxAttributeBytes)}
+		err := c.fillCached(v.buildCacheKey(encoded, limits), v, answer, func() error {
+			return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(request.Principals) }, limits, answer)
+		})
+		if err == nil && c.reads[i].MinTimestamp == 0 && v.isHome(c.request.Org) {
+			var current *pb.Principals
+			current, err = w.resolvePrincipals(v.Catalog, c.request.User)
+			answer.MembershipTimestamp = new(current.GetMembershipTimestamp())
+		}
+		if err != nil {
+			return err
+		}
+		answer.GenerationUuid = v.generation.GetSettings().Uuid
+		if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil {
+			threshold.addAnswer(answer)
+		}
+		if request.PagePartitionCount == 0 || scoredCount.Add(1) < int64(len(answers)) {
+			return nil
+		}
+		return w.addEarlyTexts(answers, min(1, float64(len(answers))/float64(request.PagePartitionCount)))
+	})
+}
+
+// addEarlyTexts sets the texts of the hits that are probably on the page, to which answers contribute pageShare on average.
+// The router then needs no further round. It fetches any text that is missing.
+func (w *worker) addEarlyTexts(answers []*pb.SearchResponse, pageShare float64) error {
+	var hits []*pb.Hit
+	for _, answer := range answers {
+		hits = append(hits, answer.Hits...)
+	}
+	slices.SortFunc(hits, document.CompareHits)
+	meanCount := float64(w.request.Limit) * pageShare
+	hits = hits[:min(len(hits), int(math.Ceil(meanCount+earlyTextDeviations*math.Sqrt(meanCount*(1-pageShare)))))]
+	for i := 0; i < len(answers) && len(hits) > 0; i++ {
+		err := w.addTextsUpTo(&w.views[i], answers[i].Hits, hits[len(hits)-1])
+		if apierror.HasCode(err, apierror.TooLarge) || apierror.HasCode(err, apierror.Overloaded) {
+			break // The page may not have the large texts.
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addTextsUpTo sets the texts of the hits of v that do not follow lastHit, and that have their attributes.
+func (w *worker) addTextsUpTo(v *view, hits []*pb.Hit, lastHit *pb.Hit) error {
+	var references []*pb.TextReference
+	for _, hit := range hits {
+		if document.CompareHits(hit, lastHit) > 0 || hit.Reference.AttributesTimestamp != 0 {
+			break
+		}
+		references = append(references, hit.Reference)
+	}
+	if len(references) == 0 {
+		return nil
+	}
+	if err := w.acquireSlot(v.generation); err != nil {
+		return err
+	}
+	texts, err := w.readTexts(v.Documents.GetOrg(w.request.Org), references)
+	for i := 0; i < len(texts) && err == nil; i++ {
+		if texts[i].SizeVT() <= maxEarlyTextBytes {
+			hits[i].Text = texts[i]
+		}
+	}
+	return err
+}
