@@ -35,22 +35,25 @@ func newTwoRouterClient(handle handlerTransport) *Client {
 func TestPausedRouterIsLeftAndUsedAgainAfterItResumes(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		var hasResumed atomic.Bool
+		var answerCount atomic.Int64
 		c := newTwoRouterClient(func(request *http.Request) string {
 			if request.Host == "a" && !hasResumed.Load() {
 				return ""
 			}
-			return `{"active":"` + request.Host + `"}`
+			if request.Host == "a" && request.URL.Path != "/readyz" {
+				answerCount.Add(1)
+			}
+			return "{}"
 		})
-		countAnswersFromA := func() (count int) {
+		countAnswersFromA := func() int64 {
 			for range 10 {
-				route, err := c.RollBack(t.Context(), RollbackRequest{From: "g2", IfEpoch: new(uint64(2))})
+				_, err := c.RollBack(t.Context(), RollbackRequest{From: "g2", IfEpoch: new(uint64(2))})
 				if err != nil {
 					t.Fatal(err)
 				}
-				count += strings.Count(route.Active, "a")
 				synctest.Wait()
 			}
-			return count
+			return answerCount.Swap(0)
 		}
 		start := time.Now()
 		if count := countAnswersFromA(); count != 0 || time.Since(start) > probeInterval+probeTimeout+initialBackoff {
@@ -58,8 +61,8 @@ func TestPausedRouterIsLeftAndUsedAgainAfterItResumes(t *testing.T) {
 		}
 		hasResumed.Store(true)
 		time.Sleep(time.Minute)
-		if count := countAnswersFromA(); count < 4 {
-			t.Errorf("the resumed router answered %d of 10 calls, expected at least 4", count)
+		if count := countAnswersFromA(); count < 8 {
+			t.Errorf("the resumed router answered %d of 20 requests, expected at least 8", count)
 		}
 	})
 }

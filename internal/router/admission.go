@@ -100,7 +100,9 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 	if fault.IsInjected(fault.RefuseEdits) && (x.class == classEdit || x.class == classBulk) {
 		return apierror.New(apierror.Overloaded, "the fault plan refuses edits")
 	}
-	x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes)
+	if x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes); err != nil && x.class == classQuery {
+		s.refusalPacer.delayRefusal(ctx)
+	}
 	return err
 }
 

@@ -137,6 +137,7 @@ type server struct {
 	// partialLineMemory is shared by all contentHashers.
 	partialLineMemory *semaphore.Weighted
 	parseLimiter      *admission.Limiter
+	refusalPacer      *refusalPacer
 
 	largeRequests chan struct{}
 	stopWatcher   context.CancelFunc
@@ -155,6 +156,7 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 		partialLineMemory: semaphore.NewWeighted(maxPartialLineBytes),
 
 		parseLimiter: newParseLimiter(),
+		refusalPacer: newRefusalPacer(),
 	}
 	s.handler = console.Mount(http.HandlerFunc(s.serveAPI))
 	s.pool.EnableBatching(batchClock, config.BatchInterval)

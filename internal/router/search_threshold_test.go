@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
 // Scores tie often, and some partitions hold most of the best hits, so that many estimates are too high.
@@ -24,6 +24,7 @@ func TestThresholdsNeverChangePages(t *testing.T) {
 	m.partitionCount = count
 	m.onStatistics = func(request *fakeSearch) (*pb.PartitionStatistics, error) {
 		reply, err := m.answerStatistics(request)
+		reply.Statistics = &pb.Statistics{ChunkFrequencies: []uint64{1 << 20}} // A rare term gets no threshold.
 		reply.HasNoMatch = len(hitsByPartition[request.PartitionId]) == 0 && request.After == nil
 		return reply, err
 	}
@@ -39,7 +40,7 @@ func TestThresholdsNeverChangePages(t *testing.T) {
 		for i, hit := range hitsByPartition[id] {
 			// A replica may return any of the hits below MinScore.
 			isSkipped := hit.Score < request.minScore && i%3 != 2
-			if after := request.After; !isSkipped && (after == nil || coordinator.CompareHits(hit, &pb.Hit{Score: after.Score, Id: after.Id}) > 0) {
+			if after := request.After; !isSkipped && (after == nil || document.CompareHits(hit, &pb.Hit{Score: after.Score, Id: after.Id}) > 0) {
 				reply.Hits = append(reply.Hits, hit)
 			}
 		}
@@ -57,11 +58,11 @@ func TestThresholdsNeverChangePages(t *testing.T) {
 				for i := range random.IntN(2) * random.IntN(9) {
 					hitsByPartition[id] = append(hitsByPartition[id], &pb.Hit{Id: fmt.Sprint(i, "-", id), Score: float64(1 + random.IntN(4) + trial%2*id), Reference: &pb.TextReference{}})
 				}
-				slices.SortFunc(hitsByPartition[id], coordinator.CompareHits)
+				slices.SortFunc(hitsByPartition[id], document.CompareHits)
 				expected = append(expected, hitsByPartition[id]...)
 			}
 		})
-		slices.SortFunc(expected, coordinator.CompareHits)
+		slices.SortFunc(expected, document.CompareHits)
 		query := client.SearchRequest{Query: "q", User: "u", Limit: 1 + trial%12}
 		for isLast := false; !isLast; {
 			m.runLocked(func() { clear(wasBounded[:]) })

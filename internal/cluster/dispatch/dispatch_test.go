@@ -159,17 +159,19 @@ func (f *fixture) expectCode(call func() (uint64, error), expected apierror.Code
 
 func TestReadAvoidsSilentNodesUntilTheyAnswerProbes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.nodes[1].silent.Store(true)
-		f.nodes[2].silent.Store(true)
+		preferred := uint64(f.findFirstNode(Target{PartitionID: 1}))
+		second, live := preferred%3+1, (preferred+1)%3+1
+		f.nodes[preferred].silent.Store(true)
+		f.nodes[second].silent.Store(true)
 		for range 200 {
-			f.expectReply(f.callRead, 3)
+			f.expectReply(f.callRead, live)
 		}
-		// A suspected node is still a last resort for a hedge, if node 3 is slow.
-		if count := f.nodes[1].callCount.Load() + f.nodes[2].callCount.Load(); count > 20 {
+		// A suspected node is still a last resort for a hedge, if the live node is slow.
+		if count := f.nodes[preferred].callCount.Load() + f.nodes[second].callCount.Load(); count > 20 {
 			t.Fatalf("the silent nodes got %d of 200 reads", count)
 		}
-		f.nodes[1].silent.Store(false)
-		for id := uint64(3); id != 1; time.Sleep(time.Millisecond) {
+		f.nodes[preferred].silent.Store(false)
+		for id := live; id != preferred; time.Sleep(time.Millisecond) {
 			var err error
 			if id, err = f.callRead(); err != nil {
 				t.Fatal(err)
@@ -190,12 +192,12 @@ func TestRecoveringNodeRanksBehindOtherSuspectedNodes(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		f.getPeer(2).suspected.Store(true)
-		f.getPeer(2).runningCount.Store(100)
-		if node, _ := f.chooseNode(replicas[:2], nil, nil); node.ID != 2 {
+		f.getPeer(2).RunningCount.Store(100)
+		if node, _ := f.chooseNode(Target{NodeID: 1}, replicas[:2]); node.ID != 2 {
 			t.Fatalf("chose node %d, expected the busy node 2", node.ID)
 		}
 		f.nodes[1].isRecovering.Store(false)
-		for f.getPeer(1).estimateLoad() > 0 {
+		for f.getPeer(1).estimateCost(0) > 1 {
 			time.Sleep(time.Millisecond)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -16,7 +17,7 @@ func (f *fixture) callLongSearch(onAttempt func(ctx context.Context, nodeID uint
 	f.t.Helper()
 	var count atomic.Int64
 	targets := []Target{{PartitionID: 1}}
-	_, err := CallReplicas(f.t.Context(), f.Dispatcher, nil, targets, nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
+	_, err := CallReplicas(f.t.Context(), f.Dispatcher, Read[int]{Targets: targets}, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
 		if attempt.IsHedge {
 			count.Add(1)
 			return Batch[int]{}, apierror.New(apierror.HedgeExpired, "")
@@ -58,7 +59,7 @@ func TestLongSearchLeavesPausedNode(t *testing.T) {
 func TestHedgesShareCalls(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		targets := listAllTargets()[:4]
-		_, err := CallReplicas(t.Context(), f.Dispatcher, nil, targets, nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
+		_, err := CallReplicas(t.Context(), f.Dispatcher, Read[int]{Targets: targets}, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
 			if !attempt.IsHedge {
 				<-ctx.Done()
 			} else if len(attempt.Indexes) == 1 {
@@ -74,16 +75,16 @@ func TestHedgesShareCalls(t *testing.T) {
 
 func TestQuickHedgesDoNotExhaustTheCredit(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		for range 2 * maxHedgeCredit / hedgeCost {
+		for range 2 * balance.MaxRepetitionBurst {
 			start := time.Now()
-			_, err := CallReplicas(t.Context(), f.Dispatcher, nil, listAllTargets()[:1], nil, func(ctx context.Context, a Attempt) (Batch[int], error) {
+			_, err := CallReplicas(t.Context(), f.Dispatcher, Read[int]{Targets: listAllTargets()[:1]}, func(ctx context.Context, a Attempt) (Batch[int], error) {
 				if !a.IsHedge {
 					<-ctx.Done()
 				}
 				return Batch[int]{Replies: []int{0}}, ctx.Err()
 			})
-			if err != nil || time.Since(start) > earlyHedgeDelay {
-				t.Fatalf("error = %v after %s, expected a reply within %s", err, time.Since(start), earlyHedgeDelay)
+			if err != nil || time.Since(start) > balance.InitialHedgeDelay {
+				t.Fatalf("error = %v after %s, expected a reply within %s", err, time.Since(start), balance.InitialHedgeDelay)
 			}
 		}
 	})

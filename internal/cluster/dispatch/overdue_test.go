@@ -24,8 +24,9 @@ func TestOverdueReplyIsUsedOnlyIfNoReplicaHasLessLag(t *testing.T) {
 	} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			for range 20 {
-				f.hedgeCredit.Store(0)
-				replies, err := CallReplicas(t.Context(), f.Dispatcher, nil, listAllTargets(), nil, func(ctx context.Context, attempt Attempt) (batch Batch[*pb.SearchResponse], err error) {
+				for f.budget.AllowHedge() {
+				}
+				replies, err := CallReplicas(t.Context(), f.Dispatcher, Read[*pb.SearchResponse]{Targets: listAllTargets()}, func(ctx context.Context, attempt Attempt) (batch Batch[*pb.SearchResponse], err error) {
 					response, err := pb.NewDataClient(attempt.Connection).GetRevision(ctx, &pb.GetRevisionRequest{})
 					if err != nil {
 						return batch, err

@@ -20,7 +20,7 @@ type targetReply struct {
 func listAllTargets() []Target {
 	targets := make([]Target, partitionCount)
 	for i := range targets {
-		targets[i].PartitionID = keyspace.PartitionID(i + 1)
+		targets[i] = Target{PartitionID: keyspace.PartitionID(i + 1), AffinityKey: 1}
 	}
 	return targets
 }
@@ -29,7 +29,7 @@ func listAllTargets() []Target {
 func (f *fixture) readAll(isPreferred func(targetReply) bool, isReady func(targetReply) bool) []targetReply {
 	f.t.Helper()
 	targets := listAllTargets()
-	replies, err := CallReplicas(f.t.Context(), f.Dispatcher, nil, targets, isPreferred, func(ctx context.Context, attempt Attempt) (batch Batch[targetReply], err error) {
+	replies, err := CallReplicas(f.t.Context(), f.Dispatcher, Read[targetReply]{Targets: targets, IsPreferred: isPreferred}, func(ctx context.Context, attempt Attempt) (batch Batch[targetReply], err error) {
 		response, err := pb.NewDataClient(attempt.Connection).GetRevision(ctx, &pb.GetRevisionRequest{})
 		for _, index := range attempt.Indexes {
 			batch.Replies = append(batch.Replies, targetReply{index, response.GetConfigurationRevision()})
@@ -95,12 +95,15 @@ func TestAssignmentsAreFewAndFollowPreferenceAndLoad(t *testing.T) {
 		if _, callCount := countTargets(targets); callCount != partitionCount/maxBatchTargetCount {
 			t.Errorf("callCount is %d, expected %d", callCount, partitionCount/maxBatchTargetCount)
 		}
-		f.getPeer(1).runningCount.Store(10)
-		f.getPeer(2).runningCount.Store(10)
+		f.getPeer(1).RunningCount.Store(10)
+		f.getPeer(2).RunningCount.Store(10)
 		if counts, _ := countTargets(targets); counts[3] != partitionCount {
 			t.Errorf("counts are %v, expected all on the idle node 3", counts)
 		}
-		targets[0].NodeID, targets[1].NodeID = 1, 2
+		for i := range targets {
+			targets[i].NodeID = clustermap.NodeID(min(i+1, 3))
+		}
+		f.getPeer(3).RunningCount.Store(10)
 		f.getPeer(2).suspected.Store(true)
 		if counts, _ := countTargets(targets); counts[1] != 1 || counts[2] != 0 {
 			t.Errorf("counts are %v, expected one on the preferred node 1, and none on the suspected node 2", counts)
@@ -112,11 +115,11 @@ func TestReportedLoadFades(t *testing.T) {
 	var p peer
 	p.recordReport(&pb.NodeReport{Load: 8})
 	p.reportTime.Add(int64(loadReportLifetime))
-	if load := p.estimateLoad(); load < 8 {
-		t.Errorf("load is %g after a report of 8", load)
+	if cost := p.estimateCost(0); cost < p.EstimateCost(8) {
+		t.Errorf("cost is %g after a report of 8", cost)
 	}
 	p.reportTime.Add(-2 * int64(loadReportLifetime))
-	if load := p.estimateLoad(); load != 0 {
-		t.Errorf("load is %g after the report's lifetime, expected 0", load)
+	if cost := p.estimateCost(0); cost != 1 {
+		t.Errorf("cost is %g after the report's lifetime, expected 1", cost)
 	}
 }

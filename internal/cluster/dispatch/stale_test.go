@@ -7,8 +7,8 @@ import (
 
 func TestStaleReplyDivertsOnlyItsPartition(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.getPeer(2).runningCount.Store(1000)
-		f.getPeer(3).runningCount.Store(1000)
+		f.getPeer(2).RunningCount.Store(1000)
+		f.getPeer(3).RunningCount.Store(1000)
 		f.readAll(func(reply targetReply) bool { return reply != targetReply{index: 0, nodeID: 1} }, nil)
 		for _, reply := range f.readAll(nil, nil) {
 			if (reply.nodeID == 1) == (reply.index == 0) {

@@ -19,7 +19,7 @@ func TestProfileHasFailedCanceledAndAnsweredCalls(t *testing.T) {
 			var trace Trace
 			var attemptCount atomic.Int64
 			start := time.Now()
-			_, err := CallReplicas(t.Context(), f.Dispatcher, trace.AddRound("round"), []Target{{PartitionID: 7, NodeID: 2}}, nil, func(ctx context.Context, _ Attempt) (Batch[int], error) {
+			_, err := CallReplicas(t.Context(), f.Dispatcher, Read[int]{Targets: []Target{{PartitionID: 7, NodeID: 2}}, Trace: trace.AddRound("round")}, func(ctx context.Context, _ Attempt) (Batch[int], error) {
 				time.Sleep(2 * time.Millisecond)
 				switch attemptCount.Add(1) {
 				case 1:
@@ -51,7 +51,7 @@ func TestProfileOfManyCallsIsBounded(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		var trace Trace
 		for range maxTracedAttempts + 3 {
-			_, err := CallReplicas(t.Context(), f.Dispatcher, trace.AddRound("round"), []Target{{PartitionID: 1}}, nil, func(context.Context, Attempt) (Batch[int], error) {
+			_, err := CallReplicas(t.Context(), f.Dispatcher, Read[int]{Targets: []Target{{PartitionID: 1}}, Trace: trace.AddRound("round")}, func(context.Context, Attempt) (Batch[int], error) {
 				return Batch[int]{Replies: []int{1}}, nil
 			})
 			require.NoError(t, err)

@@ -78,3 +78,27 @@ func TestAttributesBeyondTheBudgetComeWithTheTexts(t *testing.T) {
 	require.True(t, text.IsSuperseded)
 	require.Empty(t, text.Attributes)
 }
+
+func TestScoringReturnsProbableTextsAndResolvesTheUserOnlyBehindABarrier(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(20)
+	collected := n.collectParentStatistics()
+	joined := n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewMembership(splitOrg, "staff", "user:u", 1, true)}}).writes[0].Timestamp
+	for _, test := range []struct {
+		pagePartitionCount uint32
+		token              uint64
+		expectedTextCount  int
+		expectedTimestamp  *uint64
+	}{{0, 0, 0, &joined}, {1, collected.Timestamp, 10, nil}, {4, 0, 5, &joined}} {
+		reply, err := n.newQueryServer(isNeverPaging).Score(t.Context(), &pb.ScoreRequest{
+			Partitions: []*pb.PartitionRead{{PartitionId: 1, MinTimestamp: test.token}}, Principals: collected.Principals, PagePartitionCount: test.pagePartitionCount,
+			Search: &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 10, Snippets: true},
+		})
+		require.NoError(t, err)
+		require.Equal(t, test.expectedTimestamp, reply.Answers[0].MembershipTimestamp)
+		require.Len(t, reply.Answers[0].Hits, 10)
+		for i, hit := range reply.Answers[0].Hits {
+			require.Equal(t, i < test.expectedTextCount, n.fetchText(hit, 1).EqualVT(hit.Text), "hit %d of %+v", i, test)
+		}
+	}
+}

@@ -137,3 +137,35 @@ func TestPageNeverMixesGenerationsThatShareAnID(t *testing.T) {
 		require.ErrorContains(t, err, "partition 1 answered from generation 0 with UUID 01, expected 0 with UUID 00")
 	}
 }
+
+// quietCluster resolves the user again and returns texts with the scores.
+type quietCluster struct {
+	busyCluster
+	fetchCount int
+}
+
+func (c *quietCluster) Score(request *pb.ScoreRequest) ([]*pb.SearchResponse, error) {
+	answers, err := c.busyCluster.Score(request)
+	answers[0].MembershipTimestamp = new(request.Principals.MembershipTimestamp)
+	for _, answer := range answers {
+		for _, hit := range answer.Hits {
+			hit.Text = &pb.HitText{}
+		}
+	}
+	return answers, err
+}
+
+func (c *quietCluster) FetchTexts(request *pb.FetchTextsRequest) ([]*pb.PartitionTexts, error) {
+	c.fetchCount++
+	return c.busyCluster.FetchTexts(request)
+}
+
+func TestThirdRoundRunsOnlyIfAHitWasWrittenAfterTheFirst(t *testing.T) {
+	for editCount, expectedFetchCount := range map[uint64]int{1: 0, 2: 1} {
+		cluster := &quietCluster{busyCluster: busyCluster{clock: 1, editCount: editCount}}
+		page, err := NewSearch(cluster, []*clustermap.Partition{{ID: 0}, {ID: 1}}, &pb.SearchRequest{User: "u", Limit: 10}).FindPage(0)
+		require.NoError(t, err)
+		require.Len(t, page.Hits, 4)
+		require.Equal(t, expectedFetchCount, cluster.fetchCount)
+	}
+}

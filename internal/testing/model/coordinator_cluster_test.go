@@ -73,7 +73,7 @@ var writes = []struct {
 
 // replicaDefects are ways in which replicas can break their side of the protocol. The zero value is the design.
 type replicaDefects struct {
-	ignoresTokens, omitsFirstBarrier, omitsLastBarrier, forgetsWriteTimestamps, forgetsACLTimestamps bool
+	ignoresTokens, omitsFirstBarrier, omitsScoringBarrier, omitsLastBarrier, forgetsWriteTimestamps, forgetsACLTimestamps bool
 }
 
 // modelCluster implements coordinator.Cluster. Writes commit during each round, and each answer is from any state that its
@@ -153,8 +153,11 @@ func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResp
 	c.startRound("Score")
 	c.scoredGenerationID = request.Search.GenerationId
 	for _, read := range request.Partitions {
-		id, state := read.PartitionId, c.readReplica(read, false)
+		id, state := read.PartitionId, c.readReplica(read, c.omitsScoringBarrier && read.PartitionId == homeID)
 		answer := &pb.SearchResponse{Range: state.getRange(id).Encode(), Timestamp: state.positions[id], GenerationId: c.scoredGenerationID}
+		if id == homeID && read.MinTimestamp == 0 {
+			answer.MembershipTimestamp = new(state.membershipTimestamp)
+		}
 		if answers = append(answers, answer); id != state.getDocumentPartition() {
 			continue
 		}

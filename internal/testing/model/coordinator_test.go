@@ -130,6 +130,7 @@ func TestReplicaDefectViolatesAProperty(t *testing.T) {
 	for defects, expected := range map[replicaDefects][]property{
 		{ignoresTokens: true}:          {noLeak, freshIsComplete},
 		{omitsFirstBarrier: true}:      {noLeak, freshIsComplete, noEarlierRoute},
+		{omitsScoringBarrier: true}:    {noLeak, freshIsComplete},
 		{omitsLastBarrier: true}:       {noLeak, freshIsComplete},
 		{forgetsWriteTimestamps: true}: {noLeak},
 		{forgetsACLTimestamps: true}:   {freshIsComplete},
