@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/routerspeed"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
@@ -127,6 +128,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	host.RegisterService(server)
 	server.RegisterLinkService(changelog.LinkProtocol, func(link *transport.Link) { link.ReceiveFrames(host.NewFrameHandler()) })
 	pb.RegisterDataServer(server, replicas)
+	pb.RegisterRouterSpeedServer(server, routerspeed.NewRegistry())
 	pb.RegisterQueryServer(server, replicas.NewQueryServer(p.queryMetrics, host.IsRecovering))
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
 	pb.RegisterSegmentsServer(server, replicas)

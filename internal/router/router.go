@@ -24,6 +24,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/cluster/routerspeed"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/router/auth"
@@ -138,6 +139,7 @@ type server struct {
 	partialLineMemory *semaphore.Weighted
 	parseLimiter      *admission.Limiter
 	refusalPacer      *refusalPacer
+	speedMonitor      *routerspeed.Monitor
 
 	largeRequests chan struct{}
 	stopWatcher   context.CancelFunc
@@ -171,6 +173,7 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 		AddRefusalCause: func(err error) error { return s.authorizer.AddRefusalCause(err) },
 	})
 	s.dispatcher = dispatch.New(s.pool, s.routing.GetMap)
+	s.speedMonitor = routerspeed.NewMonitor(routerspeed.NewControlExchange(s.dispatcher))
 	s.writer = ingest.NewWriter(ingest.Config{Dispatcher: s.dispatcher, WaitForMap: s.routing.WaitForMap, LearnSplits: s.routing.LearnSplits})
 	s.authorizer = auth.NewAuthorizer(config.Credentials, s.pool, s.watcher, s.dispatcher)
 	s.searcher = &searcher.Searcher{Dispatcher: s.dispatcher, Routing: s.routing, Watcher: s.watcher, RecordThreshold: s.metrics.recordThreshold}
@@ -186,6 +189,7 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 	s.background.Go(func() { s.watcher.Run(ctx) })
 	s.background.Go(func() { s.reportOvertakenMaps(ctx) })
 	s.background.Go(func() { s.sampler.mirror.repeatQueries(ctx) })
+	s.background.Go(func() { s.speedMonitor.Run(ctx) })
 	s.background.Go(func() { s.authorizer.Lease.Run(ctx) })
 	return s
 }
