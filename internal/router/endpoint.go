@@ -115,7 +115,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: restorePattern + "/activate", access: accessClusterAdmin, class: classAdmin, handle: handleActivateRestore},
 
 	{method: "GET", pattern: "/healthz", access: accessPublic, class: classPublic, handle: (*server).handleHealth},
-	{method: "GET", pattern: "/readyz", access: accessPublic, class: classPublic, handle: (*server).handleReadiness},
+	{method: "GET", pattern: "/readyz", access: accessPublic, class: classPublic, handle: (*server).handleReadiness, queryNames: []string{"check"}},
 })
 
 func compileEndpoints(table []*endpoint) []*endpoint {

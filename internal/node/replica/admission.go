@@ -43,6 +43,7 @@ type requestLimiter struct {
 	aclLookups *admission.Limiter
 	pressure   *pressure.Controller
 	coreCount  int64
+	bulkPause  bulkPause
 }
 
 func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
@@ -53,7 +54,7 @@ func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
 			Capacity: capacity, QueueCapacity: admission.Usage{RequestCount: 1024 * coreCount, ByteCount: maxQueuedBytes},
 		})
 	}
-	l := &requestLimiter{pressure: controller, coreCount: coreCount}
+	l := &requestLimiter{pressure: controller, coreCount: coreCount, bulkPause: bulkPause{coreCount: coreCount}}
 	l.permissions = newWriteLimiter("permission changes", getPermissionCapacity(maxSmallPermissionBytes), maxPermissionWait)
 	l.largePermissions = newWriteLimiter("batches of permission changes", getPermissionCapacity(maxLargePermissionBytes), maxLargeRecordWait)
 	l.aclLookups = newWriteLimiter("ACLs of refused puts", admission.Usage{RequestCount: max(2, coreCount/2), ByteCount: maxQueuedBytes}, maxLargeRecordWait)
@@ -124,5 +125,11 @@ func (l *requestLimiter) admitRecord(ctx context.Context, operations []*pb.Opera
 		return ticket.Release, err
 	}
 	start := time.Now()
-	return func() { time.AfterFunc(l.pressure.GetPause(time.Since(start)), ticket.Release) }, err
+	return func() {
+		pause := l.pressure.GetPause(time.Since(start))
+		if limiter == l.bulk {
+			pause = max(pause, l.bulkPause.getDuration())
+		}
+		time.AfterFunc(pause, ticket.Release)
+	}, err
 }

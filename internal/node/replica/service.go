@@ -114,8 +114,13 @@ func Open(config Config) (*Service, error) {
 	s.storeUsers.Go(s.runSweeper)
 	s.storeUsers.Go(s.runLagReports)
 	s.storeUsers.Go(s.runFeedSnapshotExpiry)
-	s.storeUsers.Go(func() { config.Pressure.Run(s.stop, s.limiter.applyState) })
+	s.storeUsers.Go(func() { config.Pressure.Run(s.stop, s.applyPressure) })
 	return s, nil
+}
+
+func (s *Service) applyPressure(state pressure.State) {
+	s.limiter.applyState(state)
+	s.limiter.bulkPause.endInterval(s.readLimiter.TakeDelayedCount())
 }
 
 func (c *Config) openStore() (*store.Store, error) {

@@ -3,6 +3,8 @@ package query
 import (
 	"context"
 	"math"
+	"sync/atomic"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -14,22 +16,29 @@ const maxReplyBytes = 128 << 20
 // maxLookupBytes bounds the term tables of those running searches that have at least minChargedLookupBytes.
 const maxLookupBytes, minChargedLookupBytes = 256 << 20, 4 << 20
 
+// A call that takes over maxUndelayedWait, besides its own work, is delayed.
+const maxUndelayedWait = 40 * time.Millisecond
+
 // Limiter shares a node's cores and reply memory among the searches and other reads of all organizations.
 type Limiter struct {
 	scheduler        *scheduler
 	replies, lookups *admission.Limiter
+	delayedCount     atomic.Int64
 }
 
 // NewLimiter returns an idle Limiter. isPaging is Config.IsPaging.
 func NewLimiter(coreCount int, isPaging func() bool) *Limiter {
-	return &Limiter{newScheduler(coreCount, isPaging), admission.NewLimiter(admission.Config{
+	return &Limiter{scheduler: newScheduler(coreCount, isPaging), replies: admission.NewLimiter(admission.Config{
 		Refusal:  "the node has no capacity for further large responses",
 		Capacity: admission.Usage{RequestCount: math.MaxInt32, ByteCount: maxReplyBytes},
-	}), admission.NewLimiter(admission.Config{
+	}), lookups: admission.NewLimiter(admission.Config{
 		Refusal:  "the node has no capacity for further long queries",
 		Capacity: admission.Usage{RequestCount: math.MaxInt32, ByteCount: maxLookupBytes},
 	})}
 }
+
+// TakeDelayedCount returns the number of delayed calls of searches since it was last called.
+func (l *Limiter) TakeDelayedCount() int64 { return l.delayedCount.Swap(0) }
 
 // NewReply returns the reservation for a reply to org. Release it after the call's context, which ends when the reply is written.
 func (l *Limiter) NewReply(org string) *admission.Reservation { return l.replies.NewReservation(org) }

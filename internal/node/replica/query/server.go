@@ -69,9 +69,16 @@ func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads
 		defer c.releaseViews()
 		return handle(c)
 	})
+	duration, runTime := time.Since(start), time.Duration(0)
+	for _, partition := range timings {
+		runTime += time.Duration(partition.Run)
+	}
+	if duration-runTime > maxUndelayedWait && (err == nil || apierror.HasCode(err, apierror.Overloaded)) {
+		s.config.Limiter.delayedCount.Add(1)
+	}
 	return &pb.NodeReport{
 		Load: math.Float32frombits(s.load.Load()), IsPaging: s.config.IsPaging(), IsRecovering: s.config.IsRecovering != nil && s.config.IsRecovering(),
-		Timings: &pb.CallTimings{StartTime: start.UnixNano(), Duration: int64(time.Since(start)), Partitions: timings},
+		Timings: &pb.CallTimings{StartTime: start.UnixNano(), Duration: int64(duration), Partitions: timings},
 	}, err
 }
 
