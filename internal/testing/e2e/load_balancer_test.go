@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+)
+
+// startHAProxy runs the configuration of deploy/ in front of the routers.
+func (f *fixture) startHAProxy(binaryPath string) (_ *localcluster.Process, url string) {
+	port, err := localcluster.ReservePorts(1)
+	require.NoError(f.t, err)
+	address := fmt.Sprint("127.0.0.1:", port.BasePort)
+	argv := []string{"/usr/bin/env", "LISTEN_ADDRESS=" + address}
+	for index, router := range f.Routers {
+		argv = append(argv, fmt.Sprintf("ROUTER%d_ADDRESS=%s", index+1, router.Address))
+	}
+	configPath, err := filepath.Abs("../../../deploy/haproxy/haproxy.cfg")
+	require.NoError(f.t, err)
+	proxy, err := localcluster.StartProcess(append(argv, binaryPath, "-db", "-n", "100", "-f", configPath), filepath.Join(f.t.TempDir(), "haproxy.log"),
+		func(exited *localcluster.Process, err error) {
+			f.t.Errorf("HAProxy exited: %v: %s", err, exited.ReadLogTail(4096))
+		})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() {
+		assert.NoError(f.t, proxy.Kill())
+		assert.NoError(f.t, port.Release())
+	})
+	return proxy, "http://" + address
+}
+
+func TestHAProxyLeavesAStallingRouterAndReturnsToIt(t *testing.T) {
+	binaryPath, err := exec.LookPath("haproxy")
+	if err != nil {
+		t.Skip(err)
+	}
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 3, PartitionCount: 1})
+	proxy, url := f.startHAProxy(binaryPath)
+	proxyClient := connectFixture(t, []string{url}, f.Token).api
+	waitUntilLogged := func(pattern string) {
+		waitUntil(t, "HAProxy logs "+pattern, func() error {
+			if log := proxy.ReadLogTail(1 << 20); !regexp.MustCompile(pattern).MatchString(log) {
+				return fmt.Errorf("the log is %q", log)
+			}
+			return discardResult(proxyClient.Search(f.ctx, "acme", client.SearchRequest{Query: "q", User: "u"}))
+		})
+	}
+	ctx, endStalls := context.WithCancel(f.ctx)
+	var stalls sync.WaitGroup
+	defer stalls.Wait()
+	defer endStalls()
+	stalls.Go(func() {
+		for ctxtime.TrySleep(ctx, 50*time.Millisecond) {
+			assert.NoError(t, f.Routers[1].SetGroupPaused(true))
+			ctxtime.TrySleep(ctx, 200*time.Millisecond)
+			assert.NoError(t, f.Routers[1].SetGroupPaused(false))
+		}
+	})
+	const failedCheck = `router2 is DOWN, reason: Layer7 wrong status, code: 503`
+	waitUntilLogged(failedCheck)
+	endStalls()
+	waitUntilLogged(failedCheck + `(?s:.*)router2 is UP`)
+}
