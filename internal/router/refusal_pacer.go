@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -26,8 +25,8 @@ type refusalPacer struct {
 	delayedCount atomic.Int64
 }
 
-func newRefusalPacer() *refusalPacer {
-	perSecond := refusalsPerCoreSecond * runtime.GOMAXPROCS(0)
+func newRefusalPacer(coreCount int) *refusalPacer {
+	perSecond := refusalsPerCoreSecond * coreCount
 	return &refusalPacer{limiter: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
 }
 

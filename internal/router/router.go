@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -158,7 +159,7 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 		partialLineMemory: semaphore.NewWeighted(maxPartialLineBytes),
 
 		parseLimiter: newParseLimiter(),
-		refusalPacer: newRefusalPacer(),
+		refusalPacer: newRefusalPacer(runtime.GOMAXPROCS(0)),
 	}
 	s.handler = console.Mount(http.HandlerFunc(s.serveAPI))
 	s.pool.EnableBatching(batchClock, config.BatchInterval)

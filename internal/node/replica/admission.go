@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
@@ -43,7 +44,7 @@ type requestLimiter struct {
 	aclLookups *admission.Limiter
 	pressure   *pressure.Controller
 	coreCount  int64
-	bulkPause  bulkPause
+	bulkPacer  bulkPacer
 }
 
 func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
@@ -54,7 +55,7 @@ func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
 			Capacity: capacity, QueueCapacity: admission.Usage{RequestCount: 1024 * coreCount, ByteCount: maxQueuedBytes},
 		})
 	}
-	l := &requestLimiter{pressure: controller, coreCount: coreCount, bulkPause: bulkPause{coreCount: coreCount}}
+	l := &requestLimiter{pressure: controller, coreCount: coreCount, bulkPacer: bulkPacer{coreCount: coreCount}}
 	l.permissions = newWriteLimiter("permission changes", getPermissionCapacity(maxSmallPermissionBytes), maxPermissionWait)
 	l.largePermissions = newWriteLimiter("batches of permission changes", getPermissionCapacity(maxLargePermissionBytes), maxLargeRecordWait)
 	l.aclLookups = newWriteLimiter("ACLs of refused puts", admission.Usage{RequestCount: max(2, coreCount/2), ByteCount: maxQueuedBytes}, maxLargeRecordWait)
@@ -121,15 +122,14 @@ func (l *requestLimiter) admitRecord(ctx context.Context, operations []*pb.Opera
 		limiter = l.largeEdits
 	}
 	ticket, err := limiter.AcquireWithWork(ctx, operations[0].Org, cost, aclBytes)
+	if err == nil && limiter == l.bulk {
+		ctxtime.TrySleep(ctx, l.bulkPacer.reserveDelay(cost, maxTextPacingDelay))
+	} else if err == nil && limiter == l.largePermissions {
+		ctxtime.TrySleep(ctx, l.bulkPacer.reserveDelay(cost, maxPermissionPacingDelay))
+	}
 	if limiter != l.bulk && limiter != l.largeEdits {
 		return ticket.Release, err
 	}
 	start := time.Now()
-	return func() {
-		pause := l.pressure.GetPause(time.Since(start))
-		if limiter == l.bulk {
-			pause = max(pause, l.bulkPause.getDuration())
-		}
-		time.AfterFunc(pause, ticket.Release)
-	}, err
+	return func() { time.AfterFunc(l.pressure.GetPause(time.Since(start)), ticket.Release) }, err
 }

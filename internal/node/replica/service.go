@@ -120,7 +120,7 @@ func Open(config Config) (*Service, error) {
 
 func (s *Service) applyPressure(state pressure.State) {
 	s.limiter.applyState(state)
-	s.limiter.bulkPause.endInterval(s.readLimiter.TakeDelayedCount())
+	s.limiter.bulkPacer.endInterval(s.readLimiter.TakeDelayedCount())
 }
 
 func (c *Config) openStore() (*store.Store, error) {
