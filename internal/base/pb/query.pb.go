@@ -1203,8 +1203,11 @@ type PartitionStatistics struct {
 	// The statistics show that no document of the partition matches.
 	HasNoMatch bool `protobuf:"varint,7,opt,name=has_no_match,json=hasNoMatch,proto3" json:"has_no_match,omitempty"`
 	// Set by the home partition.
-	Principals     *Principals `protobuf:"bytes,8,opt,name=principals,proto3" json:"principals,omitempty"`
-	GenerationUuid []byte      `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
+	Principals *Principals `protobuf:"bytes,8,opt,name=principals,proto3" json:"principals,omitempty"`
+	// Set by the home partition: a random value that changes whenever a replica loads or splits its catalog. Two answers with
+	// an equal catalog_id are from one history, so their timestamps can be compared even across a recovery.
+	CatalogId      uint64 `protobuf:"fixed64,9,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	GenerationUuid []byte `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1300,6 +1303,13 @@ func (x *PartitionStatistics) GetPrincipals() *Principals {
 		return x.Principals
 	}
 	return nil
+}
+
+func (x *PartitionStatistics) GetCatalogId() uint64 {
+	if x != nil {
+		return x.CatalogId
+	}
+	return 0
 }
 
 func (x *PartitionStatistics) GetGenerationUuid() []byte {
@@ -1864,7 +1874,7 @@ const file_query_proto_rawDesc = "" +
 	"partitions\x12\x19\n" +
 	"\bis_hedge\x18\x02 \x01(\bR\aisHedge\x123\n" +
 	"\x06search\x18\x03 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\x122\n" +
-	"\x15guessed_generation_id\x18\x04 \x01(\x04R\x13guessedGenerationId\"\xaf\x03\n" +
+	"\x15guessed_generation_id\x18\x04 \x01(\x04R\x13guessedGenerationId\"\xce\x03\n" +
 	"\x13PartitionStatistics\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1879,7 +1889,9 @@ const file_query_proto_rawDesc = "" +
 	"hasNoMatch\x128\n" +
 	"\n" +
 	"principals\x18\b \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\x12'\n" +
+	"principals\x12\x1d\n" +
+	"\n" +
+	"catalog_id\x18\t \x01(\x06R\tcatalogId\x12'\n" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\"\x7f\n" +
 	"\x12StatisticsResponse\x12;\n" +
 	"\aanswers\x18\x01 \x03(\v2!.genswitch.v1.PartitionStatisticsR\aanswers\x12,\n" +

@@ -393,6 +393,7 @@ func (m *PartitionStatistics) CloneVT() *PartitionStatistics {
 	r.Statistics = m.Statistics.CloneVT()
 	r.HasNoMatch = m.HasNoMatch
 	r.Principals = m.Principals.CloneVT()
+	r.CatalogId = m.CatalogId
 	if rhs := m.GenerationUuid; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1152,6 +1153,9 @@ func (this *PartitionStatistics) EqualVT(that *PartitionStatistics) bool {
 		return false
 	}
 	if !this.Principals.EqualVT(that.Principals) {
+		return false
+	}
+	if this.CatalogId != that.CatalogId {
 		return false
 	}
 	if string(this.GenerationUuid) != string(that.GenerationUuid) {
@@ -2620,6 +2624,12 @@ func (m *PartitionStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.CatalogId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CatalogId))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Principals != nil {
 		size, err := m.Principals.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3596,6 +3606,9 @@ func (m *PartitionStatistics) SizeVT() (n int) {
 	if m.Principals != nil {
 		l = m.Principals.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CatalogId != 0 {
+		n += 9
 	}
 	l = len(m.GenerationUuid)
 	if l > 0 {
@@ -6889,6 +6902,16 @@ func (m *PartitionStatistics) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogId", wireType)
+			}
+			m.CatalogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CatalogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 46:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GenerationUuid", wireType)

@@ -98,7 +98,7 @@ func TestScoringReturnsProbableTextsAndResolvesTheUserOnlyBehindABarrier(t *test
 		require.Equal(t, test.expectedTimestamp, reply.Answers[0].MembershipTimestamp)
 		require.Len(t, reply.Answers[0].Hits, 10)
 		for i, hit := range reply.Answers[0].Hits {
-			require.Equal(t, i < test.expectedTextCount, n.fetchText(hit, 1).EqualVT(hit.Text), "hit %d of %+v", i, test)
+			require.Equal(t, i < test.expectedTextCount, n.fetchText(hit, 1).Snippet == hit.Text.GetSnippet(), "hit %d of %+v", i, test)
 		}
 	}
 }

@@ -73,7 +73,7 @@ var writes = []struct {
 
 // replicaDefects are ways in which replicas can break their side of the protocol. The zero value is the design.
 type replicaDefects struct {
-	ignoresTokens, omitsFirstBarrier, omitsScoringBarrier, omitsLastBarrier, forgetsWriteTimestamps, forgetsACLTimestamps bool
+	ignoresTokens, omitsFirstBarrier, omitsScoringBarrier, omitsLastBarrier, forgetsWriteTimestamps, forgetsACLTimestamps, reusesCatalogID bool
 }
 
 // modelCluster implements coordinator.Cluster. Writes commit during each round, and each answer is from any state that its

@@ -60,13 +60,20 @@ func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchReques
 	c := &modelCluster{replicaDefects: defects, choices: decisions, history: []instant{first}, remainingWriteCount: maxWriteCount}
 	c.startRound([...]string{"The document is not readable", "The document is readable"}[first.userGroups])
 	start := len(c.history) - 1
+	// The router's last search has just ended, or it preceded a recovery that discarded many positions.
+	homeToken := coordinator.HomeToken{Timestamp: c.getNewest().positions[homeID]}
+	if decisions.choose(2) == 1 {
+		homeToken = coordinator.HomeToken{CatalogID: uint64(convertToBit(!defects.reusesCatalogID)), Timestamp: 100}
+	}
 	// The router's map is the first one, until a partition answers for another range.
 	for known := first; ; known = *c.getNewest() {
 		var partitions []*clustermap.Partition
 		for id := uint32(homeID); id <= known.getDocumentPartition(); id++ {
 			partitions = append(partitions, &clustermap.Partition{ID: keyspace.PartitionID(id), Range: known.getRange(id)})
 		}
-		page, err := coordinator.NewSearch(c, partitions, query).FindPage(known.generationID)
+		search := coordinator.NewSearch(c, partitions, query)
+		search.HomeToken = homeToken
+		page, err := search.FindPage(known.generationID)
 		if err == nil {
 			return c.checkPage(page, query, c.history[start:])
 		} else if defects != (replicaDefects{}) && known.isSplit {
@@ -131,6 +138,7 @@ func TestReplicaDefectViolatesAProperty(t *testing.T) {
 		{ignoresTokens: true}:          {noLeak, freshIsComplete},
 		{omitsFirstBarrier: true}:      {noLeak, freshIsComplete, noEarlierRoute},
 		{omitsScoringBarrier: true}:    {noLeak, freshIsComplete},
+		{reusesCatalogID: true}:        {noLeak, freshIsComplete},
 		{omitsLastBarrier: true}:       {noLeak, freshIsComplete},
 		{forgetsWriteTimestamps: true}: {noLeak},
 		{forgetsACLTimestamps: true}:   {freshIsComplete},

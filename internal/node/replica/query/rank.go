@@ -39,6 +39,7 @@ func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.Partitio
 		return answer, nil
 	}
 	if v.isHome(w.request.Org) {
+		answer.CatalogId = w.catalogIDOffset + v.CatalogNumber
 		var err error
 		if answer.Principals, err = w.resolvePrincipals(v.Catalog, w.request.User); err != nil {
 			return nil, err

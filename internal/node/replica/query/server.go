@@ -4,6 +4,7 @@ package query
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,8 @@ type Server struct {
 	config    Config
 	cache     *answerCache // nil if disabled
 	scheduler *scheduler
+	// catalogIDOffset is random, and makes State.CatalogNumber unique among processes.
+	catalogIDOffset uint64
 	// partitionCount counts the partitions of the running calls, including those that wait.
 	partitionCount atomic.Int64
 	// load holds the bits of a moving average of partitionCount at arrivals. Racing updates lose a sample.
@@ -44,7 +47,7 @@ type Server struct {
 
 // NewServer returns a Server, which has no goroutine of its own.
 func NewServer(config Config) *Server {
-	return &Server{config: config, cache: newAnswerCache(config.CacheBytes), scheduler: config.Limiter.scheduler}
+	return &Server{config: config, cache: newAnswerCache(config.CacheBytes), scheduler: config.Limiter.scheduler, catalogIDOffset: rand.Uint64()}
 }
 
 // serveCall runs handle behind the read barriers of reads.
