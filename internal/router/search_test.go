@@ -181,6 +181,13 @@ func TestPartitionWithoutMatchIsNotScored(t *testing.T) {
 		reply.HasNoMatch = request.PartitionId != 3
 		return reply, err
 	}
+	m.onSearch = func(request *fakeSearch) (*pb.SearchResponse, error) {
+		reply, err := m.answerSearch(request)
+		if request.PartitionId == 1 {
+			reply.Hits, reply.HasMore = nil, false // The home partition is called to resolve the user again.
+		}
+		return reply, err
+	}
 	page, err := startFixture(t, &m.fakeNode).client.Search(t.Context(), splitOrg, splitQuery)
 	if err != nil || len(page.Hits) != 2 || page.Hits[0].ID != "2-3" || page.Hits[0].Score != 12 || page.NextCursor != "" {
 		t.Errorf("page = %+v, %v, expected the hits of partition 3 with the statistics of all", page, err)
