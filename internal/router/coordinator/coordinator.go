@@ -92,7 +92,7 @@ func (s *Search) FindPage(guessedGenerationID uint64) (*pb.SearchResponse, error
 		p.firstToken = p.token
 	}
 	isOlderThanSearch := principals.MembershipTimestamp == 0 ||
-		plan.CatalogId == s.HomeToken.CatalogID && principals.MembershipTimestamp <= s.HomeToken.Timestamp
+		plan.CatalogId == s.HomeToken.CatalogID && principals.MembershipTimestamp <= s.HomeToken.Timestamp && s.HomeToken.Timestamp <= plan.Timestamp
 	if s.HomeToken = (HomeToken{plan.CatalogId, plan.Timestamp}); !isOlderThanSearch {
 		s.requireBarriers()
 	}

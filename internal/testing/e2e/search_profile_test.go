@@ -15,7 +15,7 @@ import (
 func TestSearchProfileAccountsForEachRoundAndPartition(t *testing.T) {
 	const roundTripMS = 4.0
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 2, SplitOrgs: map[string]int{"split": 2}, RoundTripTime: roundTripMS * time.Millisecond})
-	for org, expectedRounds := range map[string][]string{"whole": {api.RoundSearch}, "split": {api.RoundStatistics, api.RoundScore, api.RoundTexts}} {
+	for org, expectedRounds := range map[string][]string{"whole": {api.RoundSearch}, "split": {api.RoundStatistics, api.RoundScore}} {
 		_, err := f.api.PutDocument(f.ctx, org, "d", client.Document{Version: 1, Body: "printer", ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}}})
 		require.NoError(t, err)
 		page, err := f.api.Search(client.WithRequestID(f.ctx, org), org, client.SearchRequest{Query: "printer", User: "u", Profile: true})
