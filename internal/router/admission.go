@@ -47,9 +47,13 @@ func newLimiters() map[requestClass]*admission.Limiter {
 		if class == classQuery || class == classEdit {
 			minRequestCount = minRequestsPerCore * int64(runtime.GOMAXPROCS(0))
 		}
+		var maxQueueAge time.Duration
+		if class == classQuery {
+			maxQueueAge = maxWait / 2
+		}
 		limiters[class] = admission.NewLimiter(admission.Config{
-			MinRequestCount: minRequestCount,
-			Refusal:         fmt.Sprintf("the router has no capacity for further %s requests", class), MaxWait: maxWait, YieldsTo: yieldsTo,
+			MinRequestCount: minRequestCount, MaxQueueAge: maxQueueAge,
+			Refusal: fmt.Sprintf("the router has no capacity for further %s requests", class), MaxWait: maxWait, YieldsTo: yieldsTo,
 			Capacity: admission.Usage{RequestCount: requestCount, ByteCount: byteCount}, QueueCapacity: admission.Usage{RequestCount: max(requestCount, 256)},
 		})
 		return limiters[class]

@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// refusalsPerCoreSecond take about a twentieth of a core.
-	refusalsPerCoreSecond = 1000
+	// refusalsPerCoreSecond take about 3% of a core.
+	refusalsPerCoreSecond = 250
 	maxRefusalDelay       = 4 * time.Second
 	// maxDelayedRefusals bounds the memory of the connections that wait, at about 24 KiB each.
 	maxDelayedRefusals = 16 << 10
 )
 
-// refusalPacer delays the refusals of searches beyond a rate. A refusal costs a twentieth of a search, so clients that repeat theirs
+// refusalPacer delays the refusals of searches beyond a rate. A refusal costs about a tenth of a small search, so clients that repeat theirs
 // at once would take the cores from all admitted requests. A delayed refusal keeps its connection idle (journal/overload-goodput.md).
 type refusalPacer struct {
 	limiter      *rate.Limiter

@@ -44,6 +44,8 @@ type Config struct {
 	// Organizations with under a sixteenth of it share as much again, so two floods cannot fill the queue.
 	QueueCapacity Usage
 	MaxWait       time.Duration
+	// MaxQueueAge, if not 0, refuses a request at once if one of its organization has waited that long. It would probably wait in vain.
+	MaxQueueAge time.Duration
 	// While any of YieldsTo is congested, the limiter refuses the organizations that cause it.
 	YieldsTo []*Limiter
 }
@@ -204,7 +206,7 @@ func (l *Limiter) enqueueTicket(name string, byteCount, workBytes int64) *Ticket
 		l.forgetIfIdle(org)
 		return nil
 	}
-	t.admitted = make(chan struct{})
+	t.admitted, t.queueTime = make(chan struct{}), time.Now()
 	l.queued, org.queued = l.queued.add(amount), org.queued.add(amount)
 	if org.waiters = append(org.waiters, t); len(org.waiters) == 1 {
 		l.waiting = append(l.waiting, org)
@@ -216,7 +218,7 @@ func (l *Limiter) enqueueTicket(name string, byteCount, workBytes int64) *Ticket
 // hasQueueCapacity exempts the first waiter of an organization from its share, so a request of any size can wait.
 func (l *Limiter) hasQueueCapacity(org *orgState, amount Usage) bool {
 	limit, orgQueued := l.config.QueueCapacity, org.queued.add(amount)
-	if len(org.waiters) > 0 && orgQueued.exceeds(limit.scale(1, 2)) {
+	if len(org.waiters) > 0 && (orgQueued.exceeds(limit.scale(1, 2)) || l.config.MaxQueueAge > 0 && time.Since(org.waiters[0].queueTime) >= l.config.MaxQueueAge) {
 		return false
 	}
 	if !orgQueued.exceeds(limit.scale(1, 16)) {

@@ -20,12 +20,12 @@ const (
 
 // Ticket is one request's share of a Limiter.
 type Ticket struct {
-	limiter             *Limiter
-	org                 *orgState
-	byteCount           int64
-	startTime           time.Time
-	isRefused, isFailed bool
-	transfer            transfer
+	limiter              *Limiter
+	org                  *orgState
+	byteCount            int64
+	queueTime, startTime time.Time
+	isRefused, isFailed  bool
+	transfer             transfer
 	// excessBytes is the part of byteCount that counts toward Limiter.excessBytes.
 	excessBytes int64
 	// workBytes is the part of byteCount that does not count toward Config.QueueCapacity.
