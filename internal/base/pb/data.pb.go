@@ -1673,8 +1673,10 @@ type VerifyRequest struct {
 	ActiveGenerationId    uint64 `protobuf:"varint,5,opt,name=active_generation_id,json=activeGenerationId,proto3" json:"active_generation_id,omitempty"`
 	// How long to wait for the replica to apply the record and for the watermarks to pass it.
 	WaitMilliseconds uint32 `protobuf:"varint,6,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Makes the replica read all rows of its store, not only those written since its last summary.
+	ScansStore    bool `protobuf:"varint,85,opt,name=scans_store,json=scansStore,proto3" json:"scans_store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerifyRequest) Reset() {
@@ -1754,6 +1756,13 @@ func (x *VerifyRequest) GetWaitMilliseconds() uint32 {
 		return x.WaitMilliseconds
 	}
 	return 0
+}
+
+func (x *VerifyRequest) GetScansStore() bool {
+	if x != nil {
+		return x.ScansStore
+	}
+	return false
 }
 
 // A failure is empty if its check passed.
@@ -2422,7 +2431,7 @@ const file_data_proto_rawDesc = "" +
 	"\x11ListSplitsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"8\n" +
 	"\tSplitList\x12+\n" +
-	"\x06splits\x18\x01 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\"\xb7\x02\n" +
+	"\x06splits\x18\x01 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\"\xd8\x02\n" +
 	"\rVerifyRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fverification_id\x18\x02 \x01(\x06R\x0everificationId\x12\x1c\n" +
@@ -2430,7 +2439,9 @@ const file_data_proto_rawDesc = "" +
 	"\x17candidate_generation_id\x18\x04 \x01(\x04R\x15candidateGenerationId\x12%\n" +
 	"\x0ecandidate_uuid\x18. \x01(\fR\rcandidateUuid\x120\n" +
 	"\x14active_generation_id\x18\x05 \x01(\x04R\x12activeGenerationId\x12+\n" +
-	"\x11wait_milliseconds\x18\x06 \x01(\rR\x10waitMilliseconds\"\xb8\x02\n" +
+	"\x11wait_milliseconds\x18\x06 \x01(\rR\x10waitMilliseconds\x12\x1f\n" +
+	"\vscans_store\x18U \x01(\bR\n" +
+	"scansStore\"\xb8\x02\n" +
 	"\x0eVerifyResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rbuilt_failure\x18\x02 \x01(\tR\fbuiltFailure\x12\x1f\n" +

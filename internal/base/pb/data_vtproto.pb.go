@@ -505,6 +505,7 @@ func (m *VerifyRequest) CloneVT() *VerifyRequest {
 	r.CandidateGenerationId = m.CandidateGenerationId
 	r.ActiveGenerationId = m.ActiveGenerationId
 	r.WaitMilliseconds = m.WaitMilliseconds
+	r.ScansStore = m.ScansStore
 	if rhs := m.CandidateUuid; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1415,6 +1416,9 @@ func (this *VerifyRequest) EqualVT(that *VerifyRequest) bool {
 		return false
 	}
 	if string(this.CandidateUuid) != string(that.CandidateUuid) {
+		return false
+	}
+	if this.ScansStore != that.ScansStore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3105,6 +3109,18 @@ func (m *VerifyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ScansStore {
+		i--
+		if m.ScansStore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.CandidateUuid) > 0 {
 		i -= len(m.CandidateUuid)
 		copy(dAtA[i:], m.CandidateUuid)
@@ -4177,6 +4193,9 @@ func (m *VerifyRequest) SizeVT() (n int) {
 	l = len(m.CandidateUuid)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ScansStore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7804,6 +7823,26 @@ func (m *VerifyRequest) UnmarshalVT(dAtA []byte) error {
 				m.CandidateUuid = []byte{}
 			}
 			iNdEx = postIndex
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScansStore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ScansStore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -63,10 +63,14 @@ type gate struct {
 	skipped map[replicaKey]*pb.VerifyResult
 	// nextLateSince replaces the controller's lateSince.
 	nextLateSince map[clustermap.NodeID]time.Time
+	// scansStores is that field of the next round's requests.
+	scansStores bool
 
 	// resultMutex protects the fields below during a round.
 	resultMutex sync.Mutex
 	failures    map[checkName][]string
+	// digestFailureCount is the number of failures that are differences between the replicas' permission digests.
+	digestFailureCount int
 	// passedTimestamp is the least timestamp of the last round's records.
 	passedTimestamp uint64
 	// replicaCount and documentCount are what the round with a verification ID compared.
@@ -169,7 +173,12 @@ func (g *gate) runChecks(ctx context.Context) error {
 		g.runRound(ctx, clusterMap, 0, 0)
 		return context.Cause(ctx)
 	}
-	g.runRound(ctx, clusterMap, rand.Uint64()|1, watermarkTimeout)
+	if g.runRound(ctx, clusterMap, rand.Uint64()|1, watermarkTimeout); g.hasOnlyDigestFailures() {
+		// Only rows that were read at the record may fail a gate.
+		clear(g.failures)
+		g.scansStores, g.replicaCount, g.documentCount = true, 0, 0
+		g.runRound(ctx, clusterMap, rand.Uint64()|1, watermarkTimeout)
+	}
 	for i := 0; i < maxLagRounds && len(g.failures) == 0 && time.Since(g.roundStart) > maxRoundAge; i++ {
 		g.runRound(ctx, clusterMap, 0, watermarkTimeout)
 	}
@@ -181,6 +190,11 @@ func (g *gate) runChecks(ctx context.Context) error {
 		return errGateInvalidated
 	}
 	return context.Cause(ctx)
+}
+
+// hasOnlyDigestFailures reports whether every replica has passed by itself, but some differ in their permission digests.
+func (g *gate) hasOnlyDigestFailures() bool {
+	return g.digestFailureCount > 0 && len(g.failures) == 1 && len(g.failures[checkPermissions]) == g.digestFailureCount
 }
 
 // waitUntilUnreachable tells a silent node from a busy one. A deadline on Verify could not, since
@@ -217,7 +231,7 @@ func (g *gate) runRound(ctx context.Context, clusterMap *clustermap.Map, verific
 		verification := &pb.VerifyRequest{
 			PartitionId: uint32(partition.ID), VerificationId: verificationID, Timestamp: record.Timestamp,
 			CandidateGenerationId: g.candidate.Id, CandidateUuid: g.candidate.Uuid, ActiveGenerationId: g.route.ActiveGenerationId,
-			WaitMilliseconds: uint32(wait.Milliseconds()),
+			WaitMilliseconds: uint32(wait.Milliseconds()), ScansStore: g.scansStores,
 		}
 		g.resultMutex.Lock()
 		defer g.resultMutex.Unlock()
@@ -328,6 +342,7 @@ func (g *gate) judgePartition(partition *clustermap.Partition, verificationID ui
 	}
 	g.documentCount += documentCount
 	if len(distinctDigests) > 1 {
+		g.digestFailureCount++
 		g.recordFailure(fmt.Sprintf("partition %d: the digests of ACLs and memberships differ: %s", partition.ID, strings.Join(digests, ", ")), checkPermissions)
 	}
 	if !isMajority(voterCount, partition) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -25,6 +26,8 @@ type audit struct {
 	generations []*generation.Generation
 	// registers is nil in a gate.
 	registers *registerDigest
+	// summary, unless it is nil, saves reading the rows that have not been written since. compareAll replaces it.
+	summary *storeSummary
 
 	documents, permissions mismatchList
 	permissionsDigest      catalog.Digest
@@ -54,40 +57,53 @@ func (l *mismatchList) String() string {
 }
 
 func (a *audit) compareAll(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	stored, err := a.digestStore(ctx)
-	if err != nil {
-		return err
-	}
-	for name, expected := range stored {
+	enforced := map[string]catalog.Digests{}
+	for name, view := range a.views {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		view := a.views[name]
-		if view == nil {
-			view = catalog.GetEmptyView()
+		enforced[name] = view.ComputeDigests()
+	}
+	stored, isFullScan, err := a.digestStore(ctx)
+	for name, expected := range stored {
+		if !isFullScan && enforced[name] != *expected {
+			// Only rows that were read at the record may fail an audit.
+			a.summary = nil
+			stored, _, err = a.digestStore(ctx)
+			break
 		}
-		if actual := view.ComputeDigests(); actual != *expected {
-			a.isCatalogDamaged = true
-			if err := a.describeCatalogDamage(name, view, actual, *expected); err != nil {
-				return err
-			}
-		} else if org := a.state.catalog.GetOrg(name); org != nil {
-			for _, g := range a.generations {
-				if mismatched := a.compareGeneration(g, org, view); len(mismatched) > 0 {
-					g.ReindexDocuments(org, mismatched)
-				}
+	}
+	for name, expected := range stored {
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			err = a.compareOrg(name, enforced[name], *expected)
+		}
+	}
+	return err
+}
+
+// compareOrg takes the digests of an organization in the catalog and in the store.
+func (a *audit) compareOrg(name string, actual, expected catalog.Digests) error {
+	view := cmp.Or(a.views[name], catalog.GetEmptyView())
+	if actual != expected {
+		a.isCatalogDamaged = true
+		return a.describeCatalogDamage(name, view, actual, expected)
+	}
+	if org := a.state.catalog.GetOrg(name); org != nil {
+		for _, g := range a.generations {
+			if mismatched := a.compareGeneration(g, org, view); len(mismatched) > 0 {
+				g.ReindexDocuments(org, mismatched)
 			}
 		}
 	}
 	return nil
 }
 
-// digestStore returns the digests of every organization of the store or the catalog.
-func (a *audit) digestStore(ctx context.Context) (map[string]*catalog.Digests, error) {
-	stored := map[string]*catalog.Digests{}
+// digestStore advances a.summary to the record, and returns the digests of every organization of the store or the catalog.
+func (a *audit) digestStore(ctx context.Context) (stored map[string]*catalog.Digests, isFullScan bool, err error) {
+	if a.summary, isFullScan, err = (summarizer{a.snapshot, a.state, &a.yielder, a.registers}).summarizeStore(ctx, a.summary); err != nil {
+		return nil, false, err
+	}
+	stored, a.permissionsDigest, a.documentCount = map[string]*catalog.Digests{}, 0, 0
 	getDigests := func(name string) *catalog.Digests {
 		if stored[name] == nil {
 			stored[name] = &catalog.Digests{}
@@ -97,33 +113,21 @@ func (a *audit) digestStore(ctx context.Context) (map[string]*catalog.Digests, e
 	for name := range a.views {
 		getDigests(name)
 	}
-	err := a.snapshot.ScanMemberships(a.state.keys, func(membership store.Membership) {
+	for _, bucket := range a.summary.buckets {
+		digests := getDigests(bucket.org)
+		digests.Documents, digests.ACLs = digests.Documents+bucket.documents, digests.ACLs+bucket.liveACLs
+		a.permissionsDigest, a.documentCount = a.permissionsDigest+bucket.allACLs, a.documentCount+uint64(bucket.liveCount)
+	}
+	err = a.snapshot.ScanMemberships(a.state.keys, func(membership store.Membership) {
 		a.yielder.Yield()
 		edge := getDigests(membership.Org).AddMembership(membership)
 		a.permissionsDigest += edge
 		a.registers.addMembership(membership, edge)
 	})
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	var orgName string
-	var digests *catalog.Digests
-	return stored, a.snapshot.ScanDocumentsInPlace(a.state.keys, func(document store.Document) error {
-		a.yielder.Yield()
-		if digests == nil || document.Org != orgName {
-			orgName, digests = document.Org, getDigests(document.Org)
-		}
-		acl := digests.AddDocument(document)
-		a.permissionsDigest += acl
-		a.registers.addDocument(document, acl)
-		if !document.IsLive() {
-			return nil
-		}
-		if a.documentCount++; a.documentCount%4096 == 0 {
-			return ctx.Err()
-		}
-		return nil
-	})
+	return stored, isFullScan, nil
 }
 
 // describeCatalogDamage names what differs in an organization whose digests do.

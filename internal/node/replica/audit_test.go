@@ -55,8 +55,11 @@ func BenchmarkAudit(b *testing.B) {
 	current := r.state.Load()
 	captured := r.captureCheckpoint(1, current)
 	defer func() { require.NoError(b, captured.snapshot.Close()) }()
+	summary, _, err := summarizer{snapshot: captured.snapshot, state: current}.summarizeStore(b.Context(), nil)
+	require.NoError(b, err)
 	for name, template := range map[string]audit{
-		"gate":             {},
+		"gate":             {summary: summary},
+		"gate_full_scan":   {},
 		"periodic_unpaced": {registers: &registerDigest{}},
 		"periodic":         {registers: &registerDigest{}, yielder: pressure.Yielder{SleepFactor: auditSleepFactor}},
 	} {

@@ -24,12 +24,15 @@ type checkpoint struct {
 	state    *state
 	snapshot *store.Snapshot
 	views    map[string]*catalog.View
+	// previousSummary is from before the record, or nil.
+	previousSummary *storeSummary
 	// referenceCount is guarded by the mutex of the checkpointSet.
 	referenceCount int
 }
 
 func (r *replica) captureCheckpoint(id uint64, current *state) *checkpoint {
 	captured := &checkpoint{id: id, state: current, snapshot: r.registry.store.NewSnapshot(r.id), views: map[string]*catalog.View{}}
+	captured.previousSummary = r.summary.Load()
 	for _, org := range current.catalog.GetOrgs() {
 		captured.views[org.Name] = org.GetView()
 	}

@@ -42,6 +42,8 @@ type replica struct {
 	lags       lagReports
 	// lastAudit is nil until the first periodic audit.
 	lastAudit atomic.Pointer[auditResult]
+	// summary is nil unless a gate is expected or recent.
+	summary atomic.Pointer[storeSummary]
 	// redactedIndex is that of stored, for readers without applyMutex.
 	redactedIndex atomic.Uint64
 	// visibleIndex is that of the last record whose changes a read may have seen.

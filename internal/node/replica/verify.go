@@ -43,7 +43,11 @@ func (s *Service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.Ve
 		if captured == nil {
 			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d has no state of verification %d on this node", r.id, request.VerificationId)
 		}
-		return s.runAudit(ctx, r, &audit{checkpoint: captured, generations: current.getVerifiedGenerations(request)}, response)
+		audit := &audit{checkpoint: captured, generations: current.getVerifiedGenerations(request)}
+		if !request.ScansStore {
+			audit.summary = captured.previousSummary
+		}
+		return s.runAudit(ctx, r, audit, response)
 	})
 }
 
@@ -58,6 +62,7 @@ func (s *Service) runAudit(ctx context.Context, r *replica, audit *audit, respon
 	if err := s.finishAudit(r, audit, err); err != nil {
 		return nil, err
 	}
+	r.summary.Store(audit.summary)
 	response.DocumentsFailure, response.PermissionsFailure = audit.documents.String(), audit.permissions.String()
 	response.PermissionsDigest, response.DocumentCount = uint64(audit.permissionsDigest), audit.documentCount
 	return response, nil
