@@ -91,8 +91,8 @@ func newController(filesystem vfs.FS, directory string, coreCount int, readSyste
 		filesystem: filesystem, directory: directory, coreCount: coreCount, readSystem: readSystem,
 		findMemoryDomains: func() []memoryDomain { return findMemoryDomains("/") },
 		system:            readSystem(), workerLimit: float64(coreCount),
-		disk:    diskBudget{bytesPerSecond: initialBytesPerSecond, syncStarts: map[*time.Time]struct{}{}},
-		network: networkBudget{limiter: rate.NewLimiter(initialBytesPerSecond, maxStepCount*sendChunkBytes)},
+		disk:    diskBudget{bytesPerSecond: initialBytesPerSecond, syncs: map[*runningSync]struct{}{}},
+		network: networkBudget{limiter: rate.NewLimiter(initialBytesPerSecond, sendBurstBytes)},
 	}
 	c.state.Store(&State{WindowBytes: c.getInitialWindow()})
 	c.updateState()
@@ -104,13 +104,19 @@ func (c *Controller) Run(stop <-chan struct{}, onUpdate func(State)) {
 	defer c.disk.removeLimit()
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
-	for {
-		onUpdate(c.GetState())
+	probe := time.NewTimer(probeInterval)
+	defer probe.Stop()
+	for onUpdate(c.GetState()); ; {
 		select {
 		case <-stop:
 			return
+		case <-probe.C:
 		case <-ticker.C:
 			c.updateState()
+			onUpdate(c.GetState())
+		}
+		if c.disk.probeSyncs(); c.disk.isBusy() {
+			probe.Reset(probeInterval)
 		}
 	}
 }
@@ -121,7 +127,7 @@ func (c *Controller) updateState() {
 	isLogStalled := c.disk.adjustRate(&next)
 	waits := c.waits.endInterval()
 	next.WindowBytes = c.adjustWindow(previous.WindowBytes, isLogStalled || waits.isDelayed, waits)
-	next.MeanWait, next.NetworkBytesPerSecond = waits.mean, c.network.adjustRate(waits.mean)
+	next.MeanWait, next.NetworkBytesPerSecond = waits.mean, c.network.adjustRate(waits.median)
 	next.WorkerLimit = c.adjustWorkerLimit(system.throttleCount > c.system.throttleCount)
 	next.Memory = c.adjustMemory()
 	next.WorkerLimit = min(next.WorkerLimit, next.Memory.workerLimit)

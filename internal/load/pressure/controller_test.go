@@ -43,16 +43,16 @@ func (d *simulatedDisk) writeBytes(byteCount int64) error {
 }
 
 // runWorkload runs a log of about 6 MiB/s and 8 writers of each class for duration, and returns the sorted sync times.
-func runWorkload(c *Controller, disk *simulatedDisk, duration time.Duration, classes ...Class) (syncTimes []time.Duration) {
+func runWorkload(c *Controller, writeBytes func(int64) error, duration time.Duration, classes ...Class) (syncTimes []time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), duration)
 	defer cancel()
 	var writers sync.WaitGroup
 	for _, class := range slices.Repeat(classes, 8) {
-		writers.Go(func() { _ = c.disk.runSteps(ctx, class, 1<<50, disk.writeBytes) })
+		writers.Go(func() { _ = c.disk.runSteps(ctx, class, 1<<50, writeBytes) })
 	}
 	for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
 		start := time.Now()
-		_ = c.disk.observeSync(16<<10, func() error { return disk.writeBytes(16 << 10) })
+		_ = c.disk.observeSync(16<<10, func() error { return writeBytes(16 << 10) })
 		syncTimes = append(syncTimes, time.Since(start))
 	}
 	writers.Wait()
@@ -67,7 +67,7 @@ func TestBuildUsesMostOfAChangingDiskWithoutStallingTheLog(t *testing.T) {
 			const seconds = 20
 			disk.bytesPerSecond.Store(mebibytes << 20)
 			spentBytes := c.GetState().SpentBytes[Build]
-			syncTimes := runWorkload(c, disk, seconds*time.Second, Build)
+			syncTimes := runWorkload(c, disk.writeBytes, seconds*time.Second, Build)
 			share := float64(c.GetState().SpentBytes[Build]-spentBytes) / float64(seconds*mebibytes<<20)
 			p99, longest := syncTimes[len(syncTimes)*99/100], syncTimes[len(syncTimes)-1]
 			t.Logf("%d MiB/s: the build used %.2f; sync p99 %s, longest %s", mebibytes, share, p99, longest)
@@ -82,7 +82,7 @@ func TestClassesShareTheBudgetByPriorityWithAFloor(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		c, disk := startController(t, readIdleSystem), &simulatedDisk{}
 		disk.bytesPerSecond.Store(60 << 20)
-		runWorkload(c, disk, 10*time.Second, Store, Merge, Build)
+		runWorkload(c, disk.writeBytes, 10*time.Second, Store, Merge, Build)
 		if spent := c.GetState().SpentBytes; spent[Store] < 4*max(spent[Merge], spent[Build]) || spent[Store] > 8*min(spent[Merge], spent[Build]) {
 			t.Errorf("the classes spent %v, expected about 6:1:1", spent)
 		}

@@ -11,6 +11,9 @@ const (
 	// A sync of the log is late after toleratedSyncDelay plus twice the shortest one of the last one or two baselinePeriods.
 	toleratedSyncDelay = 30 * time.Millisecond
 	baselinePeriod     = 5 * time.Second
+	// A sync also seems late if this process is paused or gets no core. So the disk's part of it is measured in probes, which
+	// stop with the process, and run only during background work.
+	probeInterval = 10 * time.Millisecond
 
 	initialBytesPerSecond = 128 << 20
 	// The rate never falls below minBytesPerSecond plus twice the log's own rate, which the store must keep up with.
@@ -22,12 +25,18 @@ const (
 	maxGrowthFactor = 1.5
 	// rateDecay is the weight of the past in the measured rates.
 	rateDecay = 0.8
+	// Many disks stall now and then at any rate, so a late sync leaves decreaseFactor of the highest rate that the disk has sustained.
+	// That rate decays by sustainedDecay in each interval, and is discarded once a late sync ends in overloadedShare of the intervals.
+	sustainedDecay  = 0.999
+	overloadedShare = 0.42
 
 	// Work proceeds in steps of stepDuration at the current rate, so a sync queues behind at most maxStepCount of them.
 	stepDuration = 4 * time.Millisecond
 	minStepBytes = 256 << 10
-	maxStepBytes = 2 << 20
-	maxStepCount = 4
+	maxStepBytes = 1 << 20
+	maxStepCount = 2
+	// maxBurstDuration is how much of an unused rate may be spent later.
+	maxBurstDuration = 4 * stepDuration
 	// One step in floorDivisor is granted in reverse order of priority, and one to merges.
 	floorDivisor = 8
 )
@@ -48,7 +57,7 @@ type diskBudget struct {
 	timer         *time.Timer
 	spentBytes    [classCount]int64
 
-	syncStarts map[*time.Time]struct{}
+	syncs map[*runningSync]struct{}
 	// shortestSyncs belong to the current period, which began at periodStart, and to the previous one.
 	shortestSyncs [2]time.Duration
 	periodStart   time.Time
@@ -56,6 +65,15 @@ type diskBudget struct {
 	interval diskInterval
 	// peakRate is the decaying maximum of the background bytes a second, and logRate the mean of the log's.
 	peakRate, logRate float64
+	// meanRate is that of background work, and sustainedRate its decaying maximum since the last overload.
+	meanRate, sustainedRate float64
+	// lateShare is the recent share of intervals in which a late sync ended.
+	lateShare float64
+}
+
+type runningSync struct {
+	start      time.Time
+	probeCount int
 }
 
 // diskInterval holds the measurements since the last adjustment.
@@ -147,7 +165,7 @@ func (d *diskBudget) grantStep(class Class, now time.Time) {
 	d.waiters[class] = slices.Delete(d.waiters[class], 0, 1)
 	stepBytes := max(int64(rate*stepDuration.Seconds())/minStepBytes, 1) * minStepBytes
 	request.byteCount = min(request.byteCount, stepBytes, maxStepBytes)
-	if earliest := now.Add(-maxStepCount * stepDuration); d.nextGrantTime.Before(earliest) {
+	if earliest := now.Add(-maxBurstDuration); d.nextGrantTime.Before(earliest) {
 		d.nextGrantTime = earliest
 	}
 	d.nextGrantTime = d.nextGrantTime.Add(time.Duration(float64(request.byteCount) / rate * float64(time.Second)))
@@ -167,30 +185,51 @@ func (d *diskBudget) isLate(syncDuration time.Duration) bool {
 }
 
 func (d *diskBudget) getOldestSyncAge() (age time.Duration) {
-	for start := range d.syncStarts {
-		age = max(age, time.Since(*start))
+	for running := range d.syncs {
+		age = max(age, time.Since(running.start))
 	}
 	return age
+}
+
+// probeSyncs must be called in every probeInterval while isBusy.
+func (d *diskBudget) probeSyncs() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for running := range d.syncs {
+		running.probeCount++
+	}
+}
+
+func (d *diskBudget) isLateOnDisk(running *runningSync) bool {
+	return d.isLate(min(time.Since(running.start), time.Duration(running.probeCount+1)*probeInterval))
+}
+
+// isBusy reports whether background work may be the cause of a late sync.
+func (d *diskBudget) isBusy() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.peakRate > minBytesPerSecond
 }
 
 // observeSync times syncLog, which makes byteCount bytes of the log durable.
 func (d *diskBudget) observeSync(byteCount int64, syncLog func() error) error {
 	start := time.Now()
+	running := &runningSync{start: start}
 	d.mutex.Lock()
-	d.syncStarts[&start] = struct{}{}
+	d.syncs[running] = struct{}{}
 	d.mutex.Unlock()
 	err := syncLog()
 	duration := time.Since(start)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	delete(d.syncStarts, &start)
+	delete(d.syncs, running)
 	if start.Sub(d.periodStart) > baselinePeriod {
 		d.periodStart, d.shortestSyncs = start, [2]time.Duration{duration, d.shortestSyncs[0]}
 	}
 	d.shortestSyncs[0] = min(d.shortestSyncs[0], duration)
 	d.interval.logBytes += byteCount
 	d.interval.longestSync = max(d.interval.longestSync, duration)
-	d.interval.hasLateSync = d.interval.hasLateSync || d.isLate(duration)
+	d.interval.hasLateSync = d.interval.hasLateSync || d.isLateOnDisk(running)
 	return err
 }
 
@@ -199,12 +238,14 @@ func (d *diskBudget) adjustRate(next *State) (isLogStalled bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.peakRate = max(rateDecay*d.peakRate, float64(d.interval.spentBytes)/sampleInterval.Seconds())
-	d.logRate = rateDecay*d.logRate + (1-rateDecay)*float64(d.interval.logBytes)/sampleInterval.Seconds()
+	d.logRate = addToMean(d.logRate, float64(d.interval.logBytes)/sampleInterval.Seconds())
+	d.updateSustainedRate()
 	d.growthCount++
 	switch {
 	// Work below the minimum rate is not the cause. An unused part of the rate is dropped, or a decrease would have no effect.
 	case d.interval.hasLateSync && d.peakRate > minBytesPerSecond:
-		d.bytesPerSecond, d.growthCount = min(decreaseFactor*d.bytesPerSecond, d.peakRate), 0
+		d.bytesPerSecond = min(max(min(decreaseFactor*d.bytesPerSecond, d.peakRate), decreaseFactor*d.sustainedRate), d.bytesPerSecond)
+		d.growthCount = 0
 	case d.interval.isLimited && !d.isLate(d.getOldestSyncAge()):
 		d.bytesPerSecond *= min(1+growthStep*float64(d.growthCount), maxGrowthFactor)
 	}
@@ -214,3 +255,17 @@ func (d *diskBudget) adjustRate(next *State) (isLogStalled bool) {
 	d.interval = diskInterval{}
 	return d.isLate(d.getOldestSyncAge() - sampleInterval)
 }
+
+func (d *diskBudget) updateSustainedRate() {
+	if d.interval.hasLateSync {
+		d.lateShare = addToMean(d.lateShare, 1)
+	} else if !d.isLate(d.getOldestSyncAge()) {
+		d.lateShare = addToMean(d.lateShare, 0)
+	}
+	d.meanRate = addToMean(d.meanRate, float64(d.interval.spentBytes)/sampleInterval.Seconds())
+	if d.sustainedRate = max(sustainedDecay*d.sustainedRate, d.meanRate); d.lateShare > overloadedShare {
+		d.meanRate, d.sustainedRate = 0, 0
+	}
+}
+
+func addToMean(mean, sample float64) float64 { return rateDecay*mean + (1-rateDecay)*sample }

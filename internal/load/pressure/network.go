@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// Copies may lengthen the mean wait of small requests by toleratedWaitDelay, or by half if that is more.
+	// Copies may lengthen the median wait of small requests by toleratedWaitDelay, or by half if that is more. A full link
+	// delays all requests, whereas the mean would also follow one slow peer.
 	toleratedWaitDelay = 6 * time.Millisecond
 	// In one interval the rate rises by at most the share sendGain, and falls by at most twice that. It also rises by
 	// sendIncrement, which makes the rates of nodes that see the same delay converge.
@@ -19,6 +20,7 @@ const (
 	sendIncrement = 2 << 20
 	// sendChunkBytes bounds what a request's message can queue behind.
 	sendChunkBytes = 128 << 10
+	sendBurstBytes = 4 * sendChunkBytes
 )
 
 // networkBudget paces the segments that a build sends. TCP alone sends each file at the speed of the link, and every
@@ -26,7 +28,7 @@ const (
 type networkBudget struct {
 	limiter   *rate.Limiter
 	sentBytes atomic.Int64
-	// baselineWait is the mean wait without copies. Only adjustRate uses it.
+	// baselineWait is the median wait without copies. Only adjustRate uses it.
 	baselineWait time.Duration
 }
 
@@ -55,17 +57,17 @@ func (w pacedWriter) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, nil
 }
 
-// adjustRate ends an interval, and returns the new rate. meanWait is 0 if it had no request.
-func (n *networkBudget) adjustRate(meanWait time.Duration) float64 {
+// adjustRate ends an interval, and returns the new rate. medianWait is 0 if it had no request.
+func (n *networkBudget) adjustRate(medianWait time.Duration) float64 {
 	limit, sentRate := float64(n.limiter.Limit()), float64(n.sentBytes.Swap(0))/sampleInterval.Seconds()
 	// A delay that remains near the minimum rate has another cause, and so becomes the baseline.
 	isIdle := sentRate < sendIncrement/sendGain*decreaseFactor
-	if meanWait > 0 && (isIdle || meanWait < n.baselineWait) {
-		n.baselineWait += time.Duration(sendGain * float64(meanWait-n.baselineWait))
+	if medianWait > 0 && (isIdle || medianWait < n.baselineWait) {
+		n.baselineWait += time.Duration(sendGain * float64(medianWait-n.baselineWait))
 	}
-	headroom := 1 - float64(meanWait-n.baselineWait)/float64(max(toleratedWaitDelay, n.baselineWait/2))
+	headroom := 1 - float64(medianWait-n.baselineWait)/float64(max(toleratedWaitDelay, n.baselineWait/2))
 	switch isLimited := sentRate > decreaseFactor*limit; {
-	case isLimited && meanWait == 0:
+	case isLimited && medianWait == 0:
 		limit *= maxGrowthFactor
 	case isLimited || !isIdle && headroom < 0:
 		limit += limit*sendGain*min(max(headroom, -2), 1) + sendIncrement

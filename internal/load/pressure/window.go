@@ -1,6 +1,7 @@
 package pressure
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -9,6 +10,7 @@ const (
 	// Small requests count as delayed when one wait in slowShareDivisor of an interval exceeds slowWait.
 	slowWait         = 30 * time.Millisecond
 	slowShareDivisor = 20
+	sampledWaitCount = 256
 
 	windowDecreaseFactor = 0.5
 	windowGrowthFactor   = 1.1
@@ -25,6 +27,8 @@ const (
 type waitCounters struct {
 	pendingCount, finishedCount, slowCount, totalDuration atomic.Int64
 	isWindowFull                                          atomic.Bool
+	// durations holds the last waits of the interval.
+	durations [sampledWaitCount]atomic.Int64
 	// previousPendingCount is pendingCount at the start of the interval.
 	previousPendingCount int64
 }
@@ -44,8 +48,8 @@ func (c *Controller) StartWait() Wait {
 // End records the wait.
 func (w Wait) End() {
 	w.counters.pendingCount.Add(-1)
-	w.counters.finishedCount.Add(1)
 	duration := time.Since(w.start)
+	w.counters.durations[(w.counters.finishedCount.Add(1)-1)%sampledWaitCount].Store(int64(duration))
 	// One request to a partition without a leader must not decide the mean.
 	w.counters.totalDuration.Add(int64(min(duration, sampleInterval)))
 	if duration > slowWait {
@@ -53,9 +57,9 @@ func (w Wait) End() {
 	}
 }
 
-// waitInterval summarizes the waits of one interval. mean is 0 if there was none.
+// waitInterval summarizes the waits of one interval. mean and median are 0 if there was none.
 type waitInterval struct {
-	mean time.Duration
+	mean, median time.Duration
 	// isDelayed means that many were slow, or that fewer ended than were pending at its start.
 	isDelayed, isWindowFull bool
 }
@@ -66,9 +70,23 @@ func (c *waitCounters) endInterval() waitInterval {
 	c.previousPendingCount = c.pendingCount.Load()
 	return waitInterval{
 		mean:         time.Duration((c.totalDuration.Swap(0) + stalledCount*int64(sampleInterval)) / max(finishedCount+stalledCount, 1)),
+		median:       c.getMedianWait(finishedCount, stalledCount),
 		isDelayed:    stalledCount > 0 || slowCount > 0 && slowCount*slowShareDivisor >= finishedCount,
 		isWindowFull: c.isWindowFull.Swap(false),
 	}
+}
+
+// getMedianWait counts a stalled wait as sampleInterval.
+func (c *waitCounters) getMedianWait(finishedCount, stalledCount int64) time.Duration {
+	if stalledCount >= finishedCount {
+		return time.Duration(min(stalledCount, 1)) * sampleInterval
+	}
+	durations := make([]time.Duration, min(finishedCount, sampledWaitCount))
+	for i := range durations {
+		durations[i] = time.Duration(c.durations[i].Load())
+	}
+	slices.Sort(durations)
+	return min(durations[len(durations)/2], sampleInterval)
 }
 
 // ReportFullWindow notes that a record is waiting for the window, which may then grow.
