@@ -22,12 +22,12 @@ const (
 )
 
 // A share of a partition's scan: one piece of a large organization, or consecutive small ones.
+// It holds their texts up to last_timestamp that no earlier piece holds.
 type UnitID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstOrgHash  uint64                 `protobuf:"fixed64,1,opt,name=first_org_hash,json=firstOrgHash,proto3" json:"first_org_hash,omitempty"`
-	OrgCount      uint32                 `protobuf:"varint,2,opt,name=org_count,json=orgCount,proto3" json:"org_count,omitempty"`
-	Piece         uint32                 `protobuf:"varint,3,opt,name=piece,proto3" json:"piece,omitempty"`
-	PieceCount    uint32                 `protobuf:"varint,4,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	LastOrgHash   uint64                 `protobuf:"fixed64,2,opt,name=last_org_hash,json=lastOrgHash,proto3" json:"last_org_hash,omitempty"`
+	LastTimestamp uint64                 `protobuf:"fixed64,3,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -69,25 +69,122 @@ func (x *UnitID) GetFirstOrgHash() uint64 {
 	return 0
 }
 
-func (x *UnitID) GetOrgCount() uint32 {
+func (x *UnitID) GetLastOrgHash() uint64 {
 	if x != nil {
-		return x.OrgCount
+		return x.LastOrgHash
 	}
 	return 0
 }
 
-func (x *UnitID) GetPiece() uint32 {
+func (x *UnitID) GetLastTimestamp() uint64 {
 	if x != nil {
-		return x.Piece
+		return x.LastTimestamp
 	}
 	return 0
 }
 
-func (x *UnitID) GetPieceCount() uint32 {
+type ListUnitsRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId    uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	GenerationId   uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	GenerationUuid []byte                 `protobuf:"bytes,3,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListUnitsRequest) Reset() {
+	*x = ListUnitsRequest{}
+	mi := &file_build_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnitsRequest) ProtoMessage() {}
+
+func (x *ListUnitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[1]
 	if x != nil {
-		return x.PieceCount
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnitsRequest.ProtoReflect.Descriptor instead.
+func (*ListUnitsRequest) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListUnitsRequest) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
 	}
 	return 0
+}
+
+func (x *ListUnitsRequest) GetGenerationId() uint64 {
+	if x != nil {
+		return x.GenerationId
+	}
+	return 0
+}
+
+func (x *ListUnitsRequest) GetGenerationUuid() []byte {
+	if x != nil {
+		return x.GenerationUuid
+	}
+	return nil
+}
+
+type ListUnitsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Units         []*UnitID              `protobuf:"bytes,1,rep,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnitsResponse) Reset() {
+	*x = ListUnitsResponse{}
+	mi := &file_build_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnitsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnitsResponse) ProtoMessage() {}
+
+func (x *ListUnitsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnitsResponse.ProtoReflect.Descriptor instead.
+func (*ListUnitsResponse) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListUnitsResponse) GetUnits() []*UnitID {
+	if x != nil {
+		return x.Units
+	}
+	return nil
 }
 
 type ClaimUnitRequest struct {
@@ -96,7 +193,8 @@ type ClaimUnitRequest struct {
 	GenerationId   uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	GenerationUuid []byte                 `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
 	Unit           *UnitID                `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
-	NodeId         uint64                 `protobuf:"fixed64,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// With 0, the request only asks who builds the unit.
+	NodeId uint64 `protobuf:"fixed64,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// A builder from which the caller could not copy the unit, or 0.
 	FailedNodeId  uint64 `protobuf:"fixed64,5,opt,name=failed_node_id,json=failedNodeId,proto3" json:"failed_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -105,7 +203,7 @@ type ClaimUnitRequest struct {
 
 func (x *ClaimUnitRequest) Reset() {
 	*x = ClaimUnitRequest{}
-	mi := &file_build_proto_msgTypes[1]
+	mi := &file_build_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +215,7 @@ func (x *ClaimUnitRequest) String() string {
 func (*ClaimUnitRequest) ProtoMessage() {}
 
 func (x *ClaimUnitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[1]
+	mi := &file_build_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +228,7 @@ func (x *ClaimUnitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimUnitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimUnitRequest) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{1}
+	return file_build_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClaimUnitRequest) GetPartitionId() uint32 {
@@ -176,15 +274,16 @@ func (x *ClaimUnitRequest) GetFailedNodeId() uint64 {
 }
 
 type ClaimUnitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BuilderNodeId uint64                 `protobuf:"fixed64,1,opt,name=builder_node_id,json=builderNodeId,proto3" json:"builder_node_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is 0 if no node has claimed the unit.
+	BuilderNodeId uint64 `protobuf:"fixed64,1,opt,name=builder_node_id,json=builderNodeId,proto3" json:"builder_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimUnitResponse) Reset() {
 	*x = ClaimUnitResponse{}
-	mi := &file_build_proto_msgTypes[2]
+	mi := &file_build_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +295,7 @@ func (x *ClaimUnitResponse) String() string {
 func (*ClaimUnitResponse) ProtoMessage() {}
 
 func (x *ClaimUnitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[2]
+	mi := &file_build_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +308,7 @@ func (x *ClaimUnitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimUnitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimUnitResponse) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{2}
+	return file_build_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClaimUnitResponse) GetBuilderNodeId() uint64 {
@@ -225,9 +324,11 @@ type CopySegmentsRequest struct {
 	PartitionId    uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	GenerationId   uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	GenerationUuid []byte                 `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
-	// If set, the unit's file, as soon as it is built. Otherwise all segments of orgs.
-	Unit *UnitID  `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
-	Orgs []string `protobuf:"bytes,4,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	// If set, one byte as soon as the unit is built, and then its file. Otherwise all segments of orgs.
+	Unit *UnitID `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
+	// Does not wait for the unit. The response is empty if the replica does not have its file.
+	RequiresFinishedUnit bool     `protobuf:"varint,85,opt,name=requires_finished_unit,json=requiresFinishedUnit,proto3" json:"requires_finished_unit,omitempty"`
+	Orgs                 []string `protobuf:"bytes,4,rep,name=orgs,proto3" json:"orgs,omitempty"`
 	// If set, one file of the segments that the leader has recently built for these texts.
 	Round *RoundInterval `protobuf:"bytes,10,opt,name=round,proto3" json:"round,omitempty"`
 	// The receiver.
@@ -238,7 +339,7 @@ type CopySegmentsRequest struct {
 
 func (x *CopySegmentsRequest) Reset() {
 	*x = CopySegmentsRequest{}
-	mi := &file_build_proto_msgTypes[3]
+	mi := &file_build_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +351,7 @@ func (x *CopySegmentsRequest) String() string {
 func (*CopySegmentsRequest) ProtoMessage() {}
 
 func (x *CopySegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[3]
+	mi := &file_build_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +364,7 @@ func (x *CopySegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopySegmentsRequest.ProtoReflect.Descriptor instead.
 func (*CopySegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{3}
+	return file_build_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CopySegmentsRequest) GetPartitionId() uint32 {
@@ -292,6 +393,13 @@ func (x *CopySegmentsRequest) GetUnit() *UnitID {
 		return x.Unit
 	}
 	return nil
+}
+
+func (x *CopySegmentsRequest) GetRequiresFinishedUnit() bool {
+	if x != nil {
+		return x.RequiresFinishedUnit
+	}
+	return false
 }
 
 func (x *CopySegmentsRequest) GetOrgs() []string {
@@ -327,7 +435,7 @@ type RoundInterval struct {
 
 func (x *RoundInterval) Reset() {
 	*x = RoundInterval{}
-	mi := &file_build_proto_msgTypes[4]
+	mi := &file_build_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +447,7 @@ func (x *RoundInterval) String() string {
 func (*RoundInterval) ProtoMessage() {}
 
 func (x *RoundInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[4]
+	mi := &file_build_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +460,7 @@ func (x *RoundInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundInterval.ProtoReflect.Descriptor instead.
 func (*RoundInterval) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{4}
+	return file_build_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RoundInterval) GetOrg() string {
@@ -407,7 +515,7 @@ type BuilderCommand struct {
 
 func (x *BuilderCommand) Reset() {
 	*x = BuilderCommand{}
-	mi := &file_build_proto_msgTypes[5]
+	mi := &file_build_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +527,7 @@ func (x *BuilderCommand) String() string {
 func (*BuilderCommand) ProtoMessage() {}
 
 func (x *BuilderCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[5]
+	mi := &file_build_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +540,7 @@ func (x *BuilderCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderCommand.ProtoReflect.Descriptor instead.
 func (*BuilderCommand) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{5}
+	return file_build_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuilderCommand) GetScheme() []byte {
@@ -539,7 +647,7 @@ type TextList struct {
 
 func (x *TextList) Reset() {
 	*x = TextList{}
-	mi := &file_build_proto_msgTypes[6]
+	mi := &file_build_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +659,7 @@ func (x *TextList) String() string {
 func (*TextList) ProtoMessage() {}
 
 func (x *TextList) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[6]
+	mi := &file_build_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +672,7 @@ func (x *TextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextList.ProtoReflect.Descriptor instead.
 func (*TextList) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{6}
+	return file_build_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TextList) GetDirectory() string {
@@ -592,7 +700,7 @@ type OrgTexts struct {
 
 func (x *OrgTexts) Reset() {
 	*x = OrgTexts{}
-	mi := &file_build_proto_msgTypes[7]
+	mi := &file_build_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +712,7 @@ func (x *OrgTexts) String() string {
 func (*OrgTexts) ProtoMessage() {}
 
 func (x *OrgTexts) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[7]
+	mi := &file_build_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +725,7 @@ func (x *OrgTexts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrgTexts.ProtoReflect.Descriptor instead.
 func (*OrgTexts) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{7}
+	return file_build_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OrgTexts) GetOrg() string {
@@ -643,7 +751,7 @@ type DocumentNumbers struct {
 
 func (x *DocumentNumbers) Reset() {
 	*x = DocumentNumbers{}
-	mi := &file_build_proto_msgTypes[8]
+	mi := &file_build_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +763,7 @@ func (x *DocumentNumbers) String() string {
 func (*DocumentNumbers) ProtoMessage() {}
 
 func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[8]
+	mi := &file_build_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +776,7 @@ func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentNumbers.ProtoReflect.Descriptor instead.
 func (*DocumentNumbers) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{8}
+	return file_build_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DocumentNumbers) GetNumbers() []uint32 {
@@ -690,7 +798,7 @@ type BuilderReply struct {
 
 func (x *BuilderReply) Reset() {
 	*x = BuilderReply{}
-	mi := &file_build_proto_msgTypes[9]
+	mi := &file_build_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +810,7 @@ func (x *BuilderReply) String() string {
 func (*BuilderReply) ProtoMessage() {}
 
 func (x *BuilderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[9]
+	mi := &file_build_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +823,7 @@ func (x *BuilderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderReply.ProtoReflect.Descriptor instead.
 func (*BuilderReply) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{9}
+	return file_build_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuilderReply) GetError() string {
@@ -743,13 +851,17 @@ var File_build_proto protoreflect.FileDescriptor
 
 const file_build_proto_rawDesc = "" +
 	"\n" +
-	"\vbuild.proto\x12\fgenswitch.v1\"\x82\x01\n" +
+	"\vbuild.proto\x12\fgenswitch.v1\"y\n" +
 	"\x06UnitID\x12$\n" +
-	"\x0efirst_org_hash\x18\x01 \x01(\x06R\ffirstOrgHash\x12\x1b\n" +
-	"\torg_count\x18\x02 \x01(\rR\borgCount\x12\x14\n" +
-	"\x05piece\x18\x03 \x01(\rR\x05piece\x12\x1f\n" +
-	"\vpiece_count\x18\x04 \x01(\rR\n" +
-	"pieceCount\"\xec\x01\n" +
+	"\x0efirst_org_hash\x18\x01 \x01(\x06R\ffirstOrgHash\x12\"\n" +
+	"\rlast_org_hash\x18\x02 \x01(\x06R\vlastOrgHash\x12%\n" +
+	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\"\x83\x01\n" +
+	"\x10ListUnitsRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
+	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
+	"\x0fgeneration_uuid\x18\x03 \x01(\fR\x0egenerationUuid\"?\n" +
+	"\x11ListUnitsResponse\x12*\n" +
+	"\x05units\x18\x01 \x03(\v2\x14.genswitch.v1.UnitIDR\x05units\"\xec\x01\n" +
 	"\x10ClaimUnitRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -758,12 +870,13 @@ const file_build_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\x12$\n" +
 	"\x0efailed_node_id\x18\x05 \x01(\x06R\ffailedNodeId\";\n" +
 	"\x11ClaimUnitResponse\x12&\n" +
-	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\x90\x02\n" +
+	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\xc6\x02\n" +
 	"\x13CopySegmentsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\x12(\n" +
-	"\x04unit\x18\x03 \x01(\v2\x14.genswitch.v1.UnitIDR\x04unit\x12\x12\n" +
+	"\x04unit\x18\x03 \x01(\v2\x14.genswitch.v1.UnitIDR\x04unit\x124\n" +
+	"\x16requires_finished_unit\x18U \x01(\bR\x14requiresFinishedUnit\x12\x12\n" +
 	"\x04orgs\x18\x04 \x03(\tR\x04orgs\x121\n" +
 	"\x05round\x18\n" +
 	" \x01(\v2\x1b.genswitch.v1.RoundIntervalR\x05round\x12\x17\n" +
@@ -800,9 +913,10 @@ const file_build_proto_rawDesc = "" +
 	"\fBuilderReply\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x125\n" +
-	"\x06merged\x18\x03 \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\x06merged2X\n" +
+	"\x06merged\x18\x03 \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\x06merged2\xa6\x01\n" +
 	"\bSegments\x12L\n" +
-	"\tClaimUnit\x12\x1e.genswitch.v1.ClaimUnitRequest\x1a\x1f.genswitch.v1.ClaimUnitResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\tClaimUnit\x12\x1e.genswitch.v1.ClaimUnitRequest\x1a\x1f.genswitch.v1.ClaimUnitResponse\x12L\n" +
+	"\tListUnits\x12\x1e.genswitch.v1.ListUnitsRequest\x1a\x1f.genswitch.v1.ListUnitsResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_build_proto_rawDescOnce sync.Once
@@ -816,34 +930,39 @@ func file_build_proto_rawDescGZIP() []byte {
 	return file_build_proto_rawDescData
 }
 
-var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_build_proto_goTypes = []any{
 	(*UnitID)(nil),              // 0: genswitch.v1.UnitID
-	(*ClaimUnitRequest)(nil),    // 1: genswitch.v1.ClaimUnitRequest
-	(*ClaimUnitResponse)(nil),   // 2: genswitch.v1.ClaimUnitResponse
-	(*CopySegmentsRequest)(nil), // 3: genswitch.v1.CopySegmentsRequest
-	(*RoundInterval)(nil),       // 4: genswitch.v1.RoundInterval
-	(*BuilderCommand)(nil),      // 5: genswitch.v1.BuilderCommand
-	(*TextList)(nil),            // 6: genswitch.v1.TextList
-	(*OrgTexts)(nil),            // 7: genswitch.v1.OrgTexts
-	(*DocumentNumbers)(nil),     // 8: genswitch.v1.DocumentNumbers
-	(*BuilderReply)(nil),        // 9: genswitch.v1.BuilderReply
+	(*ListUnitsRequest)(nil),    // 1: genswitch.v1.ListUnitsRequest
+	(*ListUnitsResponse)(nil),   // 2: genswitch.v1.ListUnitsResponse
+	(*ClaimUnitRequest)(nil),    // 3: genswitch.v1.ClaimUnitRequest
+	(*ClaimUnitResponse)(nil),   // 4: genswitch.v1.ClaimUnitResponse
+	(*CopySegmentsRequest)(nil), // 5: genswitch.v1.CopySegmentsRequest
+	(*RoundInterval)(nil),       // 6: genswitch.v1.RoundInterval
+	(*BuilderCommand)(nil),      // 7: genswitch.v1.BuilderCommand
+	(*TextList)(nil),            // 8: genswitch.v1.TextList
+	(*OrgTexts)(nil),            // 9: genswitch.v1.OrgTexts
+	(*DocumentNumbers)(nil),     // 10: genswitch.v1.DocumentNumbers
+	(*BuilderReply)(nil),        // 11: genswitch.v1.BuilderReply
 }
 var file_build_proto_depIdxs = []int32{
-	0, // 0: genswitch.v1.ClaimUnitRequest.unit:type_name -> genswitch.v1.UnitID
-	0, // 1: genswitch.v1.CopySegmentsRequest.unit:type_name -> genswitch.v1.UnitID
-	4, // 2: genswitch.v1.CopySegmentsRequest.round:type_name -> genswitch.v1.RoundInterval
-	6, // 3: genswitch.v1.BuilderCommand.texts:type_name -> genswitch.v1.TextList
-	7, // 4: genswitch.v1.BuilderCommand.orgs:type_name -> genswitch.v1.OrgTexts
-	8, // 5: genswitch.v1.BuilderCommand.deleted:type_name -> genswitch.v1.DocumentNumbers
-	8, // 6: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
-	1, // 7: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
-	2, // 8: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: genswitch.v1.ListUnitsResponse.units:type_name -> genswitch.v1.UnitID
+	0,  // 1: genswitch.v1.ClaimUnitRequest.unit:type_name -> genswitch.v1.UnitID
+	0,  // 2: genswitch.v1.CopySegmentsRequest.unit:type_name -> genswitch.v1.UnitID
+	6,  // 3: genswitch.v1.CopySegmentsRequest.round:type_name -> genswitch.v1.RoundInterval
+	8,  // 4: genswitch.v1.BuilderCommand.texts:type_name -> genswitch.v1.TextList
+	9,  // 5: genswitch.v1.BuilderCommand.orgs:type_name -> genswitch.v1.OrgTexts
+	10, // 6: genswitch.v1.BuilderCommand.deleted:type_name -> genswitch.v1.DocumentNumbers
+	10, // 7: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
+	3,  // 8: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
+	1,  // 9: genswitch.v1.Segments.ListUnits:input_type -> genswitch.v1.ListUnitsRequest
+	4,  // 10: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
+	2,  // 11: genswitch.v1.Segments.ListUnits:output_type -> genswitch.v1.ListUnitsResponse
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_build_proto_init() }
@@ -857,7 +976,7 @@ func file_build_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_build_proto_rawDesc), len(file_build_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

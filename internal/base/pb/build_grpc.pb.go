@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Segments_ClaimUnit_FullMethodName = "/genswitch.v1.Segments/ClaimUnit"
+	Segments_ListUnits_FullMethodName = "/genswitch.v1.Segments/ListUnits"
 )
 
 // SegmentsClient is the client API for Segments service.
@@ -31,6 +32,8 @@ const (
 type SegmentsClient interface {
 	// Returns the node that builds a unit: the first one to ask. The partition's leader arbitrates.
 	ClaimUnit(ctx context.Context, in *ClaimUnitRequest, opts ...grpc.CallOption) (*ClaimUnitResponse, error)
+	// Returns the units of the replica's scan, to a replica that has restarted and so would plan other ones.
+	ListUnits(ctx context.Context, in *ListUnitsRequest, opts ...grpc.CallOption) (*ListUnitsResponse, error)
 }
 
 type segmentsClient struct {
@@ -51,6 +54,16 @@ func (c *segmentsClient) ClaimUnit(ctx context.Context, in *ClaimUnitRequest, op
 	return out, nil
 }
 
+func (c *segmentsClient) ListUnits(ctx context.Context, in *ListUnitsRequest, opts ...grpc.CallOption) (*ListUnitsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListUnitsResponse)
+	err := c.cc.Invoke(ctx, Segments_ListUnits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SegmentsServer is the server API for Segments service.
 // All implementations must embed UnimplementedSegmentsServer
 // for forward compatibility.
@@ -60,6 +73,8 @@ func (c *segmentsClient) ClaimUnit(ctx context.Context, in *ClaimUnitRequest, op
 type SegmentsServer interface {
 	// Returns the node that builds a unit: the first one to ask. The partition's leader arbitrates.
 	ClaimUnit(context.Context, *ClaimUnitRequest) (*ClaimUnitResponse, error)
+	// Returns the units of the replica's scan, to a replica that has restarted and so would plan other ones.
+	ListUnits(context.Context, *ListUnitsRequest) (*ListUnitsResponse, error)
 	mustEmbedUnimplementedSegmentsServer()
 }
 
@@ -72,6 +87,9 @@ type UnimplementedSegmentsServer struct{}
 
 func (UnimplementedSegmentsServer) ClaimUnit(context.Context, *ClaimUnitRequest) (*ClaimUnitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClaimUnit not implemented")
+}
+func (UnimplementedSegmentsServer) ListUnits(context.Context, *ListUnitsRequest) (*ListUnitsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListUnits not implemented")
 }
 func (UnimplementedSegmentsServer) mustEmbedUnimplementedSegmentsServer() {}
 func (UnimplementedSegmentsServer) testEmbeddedByValue()                  {}
@@ -112,6 +130,24 @@ func _Segments_ClaimUnit_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Segments_ListUnits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListUnitsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SegmentsServer).ListUnits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Segments_ListUnits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SegmentsServer).ListUnits(ctx, req.(*ListUnitsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Segments_ServiceDesc is the grpc.ServiceDesc for Segments service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -122,6 +158,10 @@ var Segments_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ClaimUnit",
 			Handler:    _Segments_ClaimUnit_Handler,
+		},
+		{
+			MethodName: "ListUnits",
+			Handler:    _Segments_ListUnits_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

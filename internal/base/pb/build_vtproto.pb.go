@@ -26,9 +26,8 @@ func (m *UnitID) CloneVT() *UnitID {
 	}
 	r := new(UnitID)
 	r.FirstOrgHash = m.FirstOrgHash
-	r.OrgCount = m.OrgCount
-	r.Piece = m.Piece
-	r.PieceCount = m.PieceCount
+	r.LastOrgHash = m.LastOrgHash
+	r.LastTimestamp = m.LastTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -37,6 +36,52 @@ func (m *UnitID) CloneVT() *UnitID {
 }
 
 func (m *UnitID) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ListUnitsRequest) CloneVT() *ListUnitsRequest {
+	if m == nil {
+		return (*ListUnitsRequest)(nil)
+	}
+	r := new(ListUnitsRequest)
+	r.PartitionId = m.PartitionId
+	r.GenerationId = m.GenerationId
+	if rhs := m.GenerationUuid; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.GenerationUuid = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ListUnitsRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ListUnitsResponse) CloneVT() *ListUnitsResponse {
+	if m == nil {
+		return (*ListUnitsResponse)(nil)
+	}
+	r := new(ListUnitsResponse)
+	if rhs := m.Units; rhs != nil {
+		tmpContainer := make([]*UnitID, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Units = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ListUnitsResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -91,6 +136,7 @@ func (m *CopySegmentsRequest) CloneVT() *CopySegmentsRequest {
 	r.PartitionId = m.PartitionId
 	r.GenerationId = m.GenerationId
 	r.Unit = m.Unit.CloneVT()
+	r.RequiresFinishedUnit = m.RequiresFinishedUnit
 	r.Round = m.Round.CloneVT()
 	r.NodeId = m.NodeId
 	if rhs := m.GenerationUuid; rhs != nil {
@@ -285,13 +331,10 @@ func (this *UnitID) EqualVT(that *UnitID) bool {
 	if this.FirstOrgHash != that.FirstOrgHash {
 		return false
 	}
-	if this.OrgCount != that.OrgCount {
+	if this.LastOrgHash != that.LastOrgHash {
 		return false
 	}
-	if this.Piece != that.Piece {
-		return false
-	}
-	if this.PieceCount != that.PieceCount {
+	if this.LastTimestamp != that.LastTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -299,6 +342,64 @@ func (this *UnitID) EqualVT(that *UnitID) bool {
 
 func (this *UnitID) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*UnitID)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ListUnitsRequest) EqualVT(that *ListUnitsRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.PartitionId != that.PartitionId {
+		return false
+	}
+	if this.GenerationId != that.GenerationId {
+		return false
+	}
+	if string(this.GenerationUuid) != string(that.GenerationUuid) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ListUnitsRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ListUnitsRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ListUnitsResponse) EqualVT(that *ListUnitsResponse) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Units) != len(that.Units) {
+		return false
+	}
+	for i, vx := range this.Units {
+		vy := that.Units[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &UnitID{}
+			}
+			if q == nil {
+				q = &UnitID{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ListUnitsResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ListUnitsResponse)
 	if !ok {
 		return false
 	}
@@ -388,6 +489,9 @@ func (this *CopySegmentsRequest) EqualVT(that *CopySegmentsRequest) bool {
 		return false
 	}
 	if string(this.GenerationUuid) != string(that.GenerationUuid) {
+		return false
+	}
+	if this.RequiresFinishedUnit != that.RequiresFinishedUnit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -652,26 +756,118 @@ func (m *UnitID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PieceCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PieceCount))
+	if m.LastTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastTimestamp))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x19
 	}
-	if m.Piece != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Piece))
+	if m.LastOrgHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastOrgHash))
 		i--
-		dAtA[i] = 0x18
-	}
-	if m.OrgCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrgCount))
-		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x11
 	}
 	if m.FirstOrgHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstOrgHash))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ListUnitsRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ListUnitsRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ListUnitsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.GenerationUuid) > 0 {
+		i -= len(m.GenerationUuid)
+		copy(dAtA[i:], m.GenerationUuid)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GenerationUuid)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.GenerationId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.PartitionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ListUnitsResponse) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ListUnitsResponse) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ListUnitsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Units) > 0 {
+		for iNdEx := len(m.Units) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Units[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -818,6 +1014,18 @@ func (m *CopySegmentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiresFinishedUnit {
+		i--
+		if m.RequiresFinishedUnit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.GenerationUuid) > 0 {
 		i -= len(m.GenerationUuid)
@@ -1279,14 +1487,47 @@ func (m *UnitID) SizeVT() (n int) {
 	if m.FirstOrgHash != 0 {
 		n += 9
 	}
-	if m.OrgCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OrgCount))
+	if m.LastOrgHash != 0 {
+		n += 9
 	}
-	if m.Piece != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Piece))
+	if m.LastTimestamp != 0 {
+		n += 9
 	}
-	if m.PieceCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PieceCount))
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ListUnitsRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PartitionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionId))
+	}
+	if m.GenerationId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GenerationId))
+	}
+	l = len(m.GenerationUuid)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ListUnitsResponse) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Units) > 0 {
+		for _, e := range m.Units {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1367,6 +1608,9 @@ func (m *CopySegmentsRequest) SizeVT() (n int) {
 	l = len(m.GenerationUuid)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequiresFinishedUnit {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1569,10 +1813,81 @@ func (m *UnitID) UnmarshalVT(dAtA []byte) error {
 			m.FirstOrgHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OrgCount", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOrgHash", wireType)
 			}
-			m.OrgCount = 0
+			m.LastOrgHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastOrgHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTimestamp", wireType)
+			}
+			m.LastTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ListUnitsRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ListUnitsRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ListUnitsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionId", wireType)
+			}
+			m.PartitionId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1582,16 +1897,35 @@ func (m *UnitID) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OrgCount |= uint32(b&0x7F) << shift
+				m.PartitionId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationId", wireType)
+			}
+			m.GenerationId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GenerationId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Piece", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationUuid", wireType)
 			}
-			m.Piece = 0
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1601,16 +1935,82 @@ func (m *UnitID) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Piece |= uint32(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PieceCount", wireType)
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
 			}
-			m.PieceCount = 0
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GenerationUuid = append(m.GenerationUuid[:0], dAtA[iNdEx:postIndex]...)
+			if m.GenerationUuid == nil {
+				m.GenerationUuid = []byte{}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ListUnitsResponse) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ListUnitsResponse: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ListUnitsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Units", wireType)
+			}
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1620,11 +2020,26 @@ func (m *UnitID) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PieceCount |= uint32(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Units = append(m.Units, &UnitID{})
+			if err := m.Units[len(m.Units)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2102,6 +2517,26 @@ func (m *CopySegmentsRequest) UnmarshalVT(dAtA []byte) error {
 				m.GenerationUuid = []byte{}
 			}
 			iNdEx = postIndex
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresFinishedUnit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresFinishedUnit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

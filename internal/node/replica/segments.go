@@ -69,6 +69,13 @@ func (s *Service) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest) (*p
 	})
 }
 
+// ListUnits implements pb.SegmentsServer.
+func (s *Service) ListUnits(_ context.Context, request *pb.ListUnitsRequest) (*pb.ListUnitsResponse, error) {
+	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Generation) (*pb.ListUnitsResponse, error) {
+		return g.ListUnits(), nil
+	})
+}
+
 // SendSegments is the transport.DownloadHandler of SegmentProtocol.
 func (s *Service) SendSegments(ctx context.Context, encoded []byte, response io.Writer) error {
 	request := &pb.CopySegmentsRequest{}

@@ -40,10 +40,6 @@ const (
 	heapFactorForTasks  = 2
 	heapFactorForText   = 3
 	heapFactorForRounds = 4
-	// unitsPerCore bounds the units that a node is building, copying or syncing, and copiesPerCore those that it
-	// has requested from others. With three replicas, up to 2.5 for each core are still being built there.
-	unitsPerCore  = 6
-	copiesPerCore = 3
 )
 
 // IndexerConfig configures an Indexer.
@@ -68,13 +64,9 @@ type Indexer struct {
 	recentSegments recentSegments
 	builders       idleCache[*builder.Builder]
 	workers        idleCache[*builder.Worker]
-	unitSlots      *semaphore.Weighted
-	// builtUnitCount counts the units that idle-priority workers have finished.
-	builtUnitCount atomic.Uint64
-	// activeUnitCount is the number of unitSlots in use.
+	units          *unitCapacity
+	// activeUnitCount is the number of units.slots in use.
 	activeUnitCount atomic.Int64
-	// freeCopyCount is the number of further copies that may be requested.
-	freeCopyCount atomic.Int64
 	// freeBatchBytes is what may be added to the batches of edits.
 	freeBatchBytes atomic.Int64
 	maxHeapBytes   int64
@@ -104,14 +96,14 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	coreCount := pressure.GetBudgetCoreCount()
 	x := &Indexer{
 		IndexerConfig: config, cache: blockcache.New(), scheduler: startScheduler(coreCount, config.Pressure.GetWorkerLimit),
-		unitSlots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), sendSlots: map[NodeID]*semaphore.Weighted{},
+		sendSlots:          map[NodeID]*semaphore.Weighted{},
 		initialTaskTimeout: workerTaskTimeout, maxHotWait: defaultMaxHotWait,
 		maxHeapBytes: min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), generations: map[*Generation]struct{}{},
 	}
 	config.Pressure.SetIndexCache(x.cache)
 	x.space = diskspace.NewReservationTracker(config.FS, config.Directory)
 	x.context, x.stop = context.WithCancel(context.Background())
-	x.freeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
+	x.units = newUnitCapacity(x.scheduler, coreCount)
 	x.freeBatchBytes.Store(int64(coreCount) * batchBytesPerCore)
 	x.maintainGenerations()
 	x.stopped.Go(x.runScrubber)

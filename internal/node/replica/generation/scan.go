@@ -21,10 +21,8 @@ const (
 	minServingBulkBytes = 64 << 20
 	// A catch-up pass follows while the last one left more than this.
 	minCatchUpBytes = 2 << 20
-	// unitRetention is how long after its scan a replica offers the units that it built.
+	// A replica offers its units until the generation is ready, and no other one has asked for them for unitRetention.
 	unitRetention = time.Minute
-	// passCost is the scheduling cost of a pass of any size, so that all partitions of a node end together.
-	passCost = 1 << 20
 	// buildMarkerName is an empty file in the directory of a generation while a build has units left.
 	buildMarkerName = "building"
 )
@@ -60,6 +58,8 @@ type bulkScan struct {
 	// hadDirectory means that the generation's directory existed at Open. Only its marker then makes the scan a build:
 	// the settings may be from a replayed record that precedes the one that made the generation ready.
 	hadDirectory bool
+	// isInUse is set by each request of another replica.
+	isInUse atomic.Bool
 
 	mutex sync.Mutex
 	units map[unitID]*unit
@@ -98,7 +98,10 @@ func (g *Generation) startScan() {
 			g.submitJob(job{class: backgroundClass, flow: g.files.directory, run: o.startRound})
 		}
 		g.startPersistIfDue()
-		ctxtime.TrySleep(g.context, unitRetention)
+		for isInUse := true; isInUse; {
+			wasReady := g.GetSettings().Ready
+			isInUse = ctxtime.TrySleep(g.context, unitRetention) && (g.bulk.isInUse.Swap(false) || !wasReady)
+		}
 		g.bulk.releaseUnits()
 	})
 }
@@ -111,15 +114,20 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 		threshold = max(minServingBulkBytes, getTotalCost(g.catalog.GetSize())/indexingToCopyCostRatio)
 	}
 	var units []*unit
+	var peerIDs []unitID
 	if g.countUnscannedBytes(views) >= threshold {
-		units = s.planPass(scanned, func(o *orgIndex) plannedOrg { return o.listDocuments(views[o]) })
+		if s.hadDirectory && !isServing {
+			peerIDs = g.listPeerUnits(ctx)
+		}
+		units = s.planPass(scanned, peerIDs, func(o *orgIndex) plannedOrg { return o.listDocuments(views[o]) })
 	}
 	clear(views)
-	s.publishUnits(units, isServing || g.files.getTotalBytes()+g.heapBytes.Load() > 0)
+	copiesOrgs := isServing || g.GetSettings().Ready && len(peerIDs) == 0
+	s.publishUnits(units, copiesOrgs || g.files.getTotalBytes()+g.heapBytes.Load() > 0)
 	if len(units) == 0 {
 		return
 	}
-	if s.setBuildMarker(true); isServing {
+	if s.setBuildMarker(true); copiesOrgs {
 		s.copyOrgs(ctx, units)
 	}
 	_, _, voters := g.peers.GetNodes()
@@ -134,7 +142,8 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	}
 	if ctx.Err() == nil {
 		g.indexer.Logger.Info("finished a scan", "partition", g.partition, "generation", g.GetSettings().Name,
-			"bytes", scannedBytes, "duration", catchUpStart.Sub(start).Round(time.Millisecond),
+			"bytes", scannedBytes, "built_bytes", sumBytes(slices.DeleteFunc(units, func(u *unit) bool { return !u.isBuiltHere.Load() })),
+			"duration", catchUpStart.Sub(start).Round(time.Millisecond),
 			"catch_up_bytes", catchUpBytes, "catch_up_duration", time.Since(catchUpStart).Round(time.Millisecond))
 	}
 }
@@ -169,7 +178,7 @@ func (s *bulkScan) setBuildMarker(isPresent bool) {
 // Each must halve the remainder, or else rounds take over, which have the priority of edits.
 func (s *bulkScan) runCatchUpPasses(scanned []*orgIndex, previousBytes int64) (totalBytes int64) {
 	for {
-		units := s.planPass(scanned, (*orgIndex).listMissingDocuments)
+		units := s.planPass(scanned, nil, (*orgIndex).listMissingDocuments)
 		if missingBytes := sumBytes(units); missingBytes < minCatchUpBytes || missingBytes > previousBytes/2 {
 			return totalBytes
 		}
@@ -179,15 +188,18 @@ func (s *bulkScan) runCatchUpPasses(scanned []*orgIndex, previousBytes int64) (t
 }
 
 // planPass returns nothing after Close. It is a job because it visits every document, and all
-// partitions of a node start their scans together.
-func (s *bulkScan) planPass(scanned []*orgIndex, listDocuments func(*orgIndex) plannedOrg) (units []*unit) {
+// partitions of a node start their scans together. Without ids, it chooses the units itself.
+func (s *bulkScan) planPass(scanned []*orgIndex, ids []unitID, listDocuments func(*orgIndex) plannedOrg) (units []*unit) {
 	g := s.generation
 	_ = g.indexer.scheduler.runJob(g.context, job{class: backgroundClass, flow: g.files.directory, run: func() {
 		orgs := make([]plannedOrg, len(scanned))
 		for i, o := range scanned {
 			orgs[i] = listDocuments(o)
 		}
-		units = planUnits(orgs)
+		if len(ids) == 0 {
+			ids = planUnits(orgs)
+		}
+		units = fillUnits(ids, orgs)
 	}})
 	return units
 }
@@ -223,8 +235,8 @@ func (s *bulkScan) publishUnits(units []*unit, mayBeIndexed bool) {
 // runUnits returns the size of units, once each is built, copied or given up.
 func (s *bulkScan) runUnits(units []*unit) int64 {
 	g, totalBytes := s.generation, sumBytes(units)
-	for _, queued := range units {
-		s.submitUnit(queued, passCost*queued.bytes/totalBytes)
+	for i, cost := range computeUnitCosts(units) {
+		s.submitUnit(units[i], cost)
 	}
 	for _, awaited := range units {
 		select {

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pressure"
@@ -41,53 +43,84 @@ type Peers interface {
 		consume func(io.Reader) error) error
 }
 
-// claimUnit asks the leader who builds a unit. Without an answer, this replica does.
-func (s *bulkScan) claimUnit(claimed *unit, failedNode NodeID) NodeID {
+// findBuilder asks the leader who builds a unit, and claims it for claimant unless that is 0. Without an answer, this replica decides.
+func (s *bulkScan) findBuilder(claimed *unit, claimant, failedNode NodeID) NodeID {
 	g := s.generation
 	self, leader, _ := g.peers.GetNodes()
-	if !claimed.isShared || leader == 0 {
-		return self
+	if !claimed.isShared {
+		return claimant
 	}
 	request := &pb.ClaimUnitRequest{
 		PartitionId: uint32(g.partition), GenerationId: g.GetSettings().Id, GenerationUuid: g.GetSettings().Uuid, Unit: claimed.id.encode(),
-		NodeId: uint64(self), FailedNodeId: uint64(failedNode),
+		NodeId: uint64(claimant), FailedNodeId: uint64(failedNode),
 	}
-	if leader != self {
-		ctx, cancel := context.WithTimeout(g.context, claimTimeout)
-		defer cancel()
-		if client, err := g.peers.DialNode(leader); err == nil {
-			if response, err := client.ClaimUnit(ctx, request); err == nil {
-				// The answer is kept, in case this replica becomes the leader.
-				s.mutex.Lock()
-				s.builders[claimed.id] = NodeID(response.BuilderNodeId)
-				s.mutex.Unlock()
-			}
+	if leader != self && leader != 0 {
+		if response, err := callPeer(g, leader, request, pb.SegmentsClient.ClaimUnit); err == nil {
+			// The answer is kept, in case this replica becomes the leader.
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.builders[claimed.id] = NodeID(response.BuilderNodeId)
+			return NodeID(response.BuilderNodeId)
 		}
 	}
-	return NodeID(g.ClaimUnit(request).BuilderNodeId)
+	return s.decideClaim(request)
 }
 
-// copyUnit returns the uncommitted copy of the file that source has for a unit.
-func (g *Generation) copyUnit(ctx context.Context, source NodeID, id unitID) (*storedFile, error) {
-	return g.files.writeFile(func(output io.Writer) error {
-		return g.downloadSegments(ctx, source, &pb.CopySegmentsRequest{Unit: id.encode()}, func(input io.Reader) error {
-			return copyFile(output, input)
-		})
+func callPeer[Request, Response any](g *Generation, node NodeID, request *Request,
+	method func(pb.SegmentsClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
+) (*Response, error) {
+	client, err := g.peers.DialNode(node)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(g.context, claimTimeout)
+	defer cancel()
+	return method(client, ctx, request)
+}
+
+// listPeers returns the other voters. The leader is last, since it has more to do.
+func (g *Generation) listPeers(ctx context.Context) []NodeID {
+	self, leader, voters := g.peers.GetNodes()
+	for start := time.Now(); leader == 0 && time.Since(start) < leaderTimeout && ctxtime.TrySleep(ctx, leaderTimeout/100); {
+		self, leader, voters = g.peers.GetNodes()
+	}
+	voters = append(slices.DeleteFunc(voters, func(node NodeID) bool { return node == leader }), leader)
+	return slices.DeleteFunc(voters, func(node NodeID) bool { return node == self || node == 0 })
+}
+
+// listPeerUnits returns the units that another replica still offers, if any.
+func (g *Generation) listPeerUnits(ctx context.Context) (ids []unitID) {
+	request := &pb.ListUnitsRequest{PartitionId: uint32(g.partition), GenerationId: g.GetSettings().Id, GenerationUuid: g.GetSettings().Uuid}
+	for _, peer := range g.listPeers(ctx) {
+		if response, err := callPeer(g, peer, request, pb.SegmentsClient.ListUnits); err == nil && len(response.Units) > 0 {
+			for _, encoded := range response.Units {
+				ids = append(ids, decodeUnitID(encoded))
+			}
+			break
+		}
+	}
+	return ids
+}
+
+// copyUnit returns the uncommitted copy of the file that source has for a unit. It calls onBuilt once source has that file.
+func (g *Generation) copyUnit(ctx context.Context, source NodeID, request *pb.CopySegmentsRequest, onBuilt func()) (file *storedFile, err error) {
+	err = g.downloadSegments(ctx, source, request, func(input io.Reader) (err error) {
+		if _, err = io.ReadFull(input, make([]byte, len(unitBuiltSignal))); err != nil {
+			return fmt.Errorf("node %d has not built the unit: %w", source, err)
+		}
+		onBuilt()
+		g.indexer.units.freeCopyCount.Add(-1)
+		defer g.indexer.units.endCopy()
+		file, err = g.files.writeFile(func(output io.Writer) error { return copyFile(output, input) })
+		return err
 	})
+	return file, err
 }
 
 // copyOrgs copies the organizations that this replica mostly lacks from one that serves them.
 func (s *bulkScan) copyOrgs(ctx context.Context, units []*unit) {
 	g := s.generation
-	self, leader, voters := g.peers.GetNodes()
-	for start := time.Now(); leader == 0 && time.Since(start) < leaderTimeout && ctxtime.TrySleep(ctx, leaderTimeout/100); {
-		self, leader, voters = g.peers.GetNodes()
-	}
-	// Followers go first, since the leader has more to do.
-	for _, source := range append(slices.DeleteFunc(voters, func(node NodeID) bool { return node == leader }), leader) {
-		if source == self || source == 0 {
-			continue
-		}
+	for _, source := range g.listPeers(ctx) {
 		orgs := findMissingOrgs(units)
 		if len(orgs) == 0 || ctx.Err() != nil {
 			return

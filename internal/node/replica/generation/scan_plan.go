@@ -2,10 +2,10 @@ package generation
 
 import (
 	"cmp"
-	"math"
-	"math/bits"
+	"iter"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -18,24 +18,28 @@ const (
 	unitsPerPartition = 8
 	minUnitBytes      = 1 << 20
 	maxUnitBytes      = 16 << 20
-	// A partition with work for unitsPerPartition such pieces cuts its organizations into pieces of about largePieceBytes.
-	// Larger ones cost more for each byte to build, and are searched no faster.
-	largePieceBytes = 32 << 20
+	// Organizations are cut into pieces of up to about largePieceBytes. Pieces of up to maxPieceBytes leave fewer segments, but only
+	// a partition with work for minLargestPieceCount of them repays the page faults of the larger workers.
+	largePieceBytes      = 32 << 20
+	maxPieceBytes        = 128 << 20
+	minLargestPieceCount = 32
+	// passCost is the scheduling cost of a pass of any size, so that all partitions of a node end together.
+	passCost = 1 << 20
 )
 
-// unitID names a unit on every replica that planned from the same log record. Replicas that did not
-// may disagree on what an ID holds, which only leaves more for them to index by themselves.
+// unitID names a unit, and says which texts it holds: those of a range of organizations, up to lastTimestamp, that are in no
+// unit of one organization with an earlier lastTimestamp.
 type unitID struct {
-	firstOrgHash                uint64
-	orgCount, piece, pieceCount uint32
+	firstOrgHash, lastOrgHash uint64
+	lastTimestamp             keyspace.Timestamp
 }
 
 func (id unitID) encode() *pb.UnitID {
-	return &pb.UnitID{FirstOrgHash: id.firstOrgHash, OrgCount: id.orgCount, Piece: id.piece, PieceCount: id.pieceCount}
+	return &pb.UnitID{FirstOrgHash: id.firstOrgHash, LastOrgHash: id.lastOrgHash, LastTimestamp: uint64(id.lastTimestamp)}
 }
 
 func decodeUnitID(encoded *pb.UnitID) unitID {
-	return unitID{encoded.GetFirstOrgHash(), encoded.GetOrgCount(), encoded.GetPiece(), encoded.GetPieceCount()}
+	return unitID{encoded.GetFirstOrgHash(), encoded.GetLastOrgHash(), keyspace.Timestamp(encoded.GetLastTimestamp())}
 }
 
 // unitPart is the documents of one organization in a unit.
@@ -46,26 +50,48 @@ type unitPart struct {
 
 func getCost(entry catalog.Entry) int64 { return int64(entry.TextBytes) + documentOverheadBytes }
 
-// plannedOrg is the documents of one organization that a pass indexes.
-type plannedOrg struct {
-	unitPart
-	view  *catalog.View
-	bytes int64
-}
-
 func getTotalCost(size catalog.Size) int64 {
 	return size.TextBytes + size.DocumentCount*documentOverheadBytes
 }
 
-// listDocuments returns all documents of view.
-func (o *orgIndex) listDocuments(view *catalog.View) plannedOrg {
-	planned := plannedOrg{unitPart{o, make([]catalog.Ordinal, 0, view.Size.DocumentCount)}, view, getTotalCost(view.Size)}
-	for ordinal := range view.GetOrdinalCount() {
-		if _, textTimestamp := view.GetIdentity(ordinal); textTimestamp != 0 {
-			planned.ordinals = append(planned.ordinals, ordinal)
+// plannedOrg is the documents of one organization that a pass indexes.
+type plannedOrg struct {
+	orgIndex *orgIndex
+	// texts is in order of timestamp. That is the order of the store's files, and the same on every replica.
+	texts []plannedText
+	bytes int64
+}
+
+type plannedText struct {
+	timestamp keyspace.Timestamp
+	ordinal   catalog.Ordinal
+	bytes     uint32
+}
+
+// planDocuments leaves out the ordinals that are unused in view.
+func (o *orgIndex) planDocuments(view *catalog.View, ordinals iter.Seq[catalog.Ordinal], maxCount int) plannedOrg {
+	planned := plannedOrg{orgIndex: o, texts: make([]plannedText, 0, maxCount)}
+	var yielder pressure.Yielder
+	for ordinal := range ordinals {
+		yielder.Yield()
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 {
+			planned.texts = append(planned.texts, plannedText{entry.TextTimestamp, ordinal, uint32(getCost(entry))})
+			planned.bytes += getCost(entry)
 		}
 	}
+	slices.SortFunc(planned.texts, func(a, b plannedText) int { return cmp.Compare(a.timestamp, b.timestamp) })
 	return planned
+}
+
+// listDocuments returns all documents of view.
+func (o *orgIndex) listDocuments(view *catalog.View) plannedOrg {
+	return o.planDocuments(view, func(yield func(catalog.Ordinal) bool) {
+		for ordinal := range view.GetOrdinalCount() {
+			if !yield(ordinal) {
+				return
+			}
+		}
+	}, int(view.Size.DocumentCount))
 }
 
 // listMissingDocuments may be called only before the first round.
@@ -73,88 +99,119 @@ func (o *orgIndex) listMissingDocuments() plannedOrg {
 	o.mutex.Lock()
 	view, missing := o.takeMissingLocked()
 	o.mutex.Unlock()
-	planned := plannedOrg{unitPart: unitPart{orgIndex: o}, view: view}
-	for _, ordinal := range missing {
-		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 {
-			planned.ordinals, planned.bytes = append(planned.ordinals, ordinal), planned.bytes+getCost(entry)
-		}
-	}
-	return planned
+	return o.planDocuments(view, slices.Values(missing), len(missing))
 }
 
-// planUnits cuts each large organization by document hash, and lets small ones share a unit.
-func planUnits(orgs []plannedOrg) (units []*unit) {
+// planUnits cuts each large organization into pieces, and lets small ones share a unit.
+func planUnits(orgs []plannedOrg) (ids []unitID) {
 	var totalBytes int64
 	for _, planned := range orgs {
 		totalBytes += planned.bytes
 	}
-	unitBytes := min(max(int64(1)<<bits.Len64(uint64(totalBytes/unitsPerPartition)), minUnitBytes), maxUnitBytes)
-	pieceBytes := unitBytes
-	if totalBytes >= unitsPerPartition*largePieceBytes {
-		pieceBytes = largePieceBytes
-	}
+	pieceBytes := max(minUnitBytes, min(totalBytes/unitsPerPartition, largePieceBytes), min(totalBytes/minLargestPieceCount, maxPieceBytes))
+	unitBytes := min(pieceBytes, maxUnitBytes)
 	slices.SortFunc(orgs, func(a, b plannedOrg) int { return cmp.Compare(a.orgIndex.org.Hash, b.orgIndex.org.Hash) })
-	var shared *unit
+	sharedIndex, freeBytes := 0, int64(0)
 	for _, planned := range orgs {
 		if planned.bytes > unitBytes/2 {
-			units = append(units, planned.cutPieces(max(1, int((planned.bytes+pieceBytes*2/3)/pieceBytes)))...)
-		} else if len(planned.ordinals) > 0 {
-			if shared == nil || shared.bytes+planned.bytes > unitBytes {
-				shared = newUnit(unitID{firstOrgHash: planned.orgIndex.org.Hash})
-				units = append(units, shared)
+			ids = planned.appendPieces(ids, max(1, (planned.bytes+pieceBytes*2/3)/pieceBytes))
+		} else if hash := planned.orgIndex.org.Hash; len(planned.texts) > 0 {
+			if planned.bytes > freeBytes {
+				sharedIndex, freeBytes, ids = len(ids), unitBytes, append(ids, unitID{firstOrgHash: hash})
 			}
-			shared.addPart(planned.unitPart, planned.bytes)
+			shared := &ids[sharedIndex]
+			shared.lastOrgHash, shared.lastTimestamp = hash, max(shared.lastTimestamp, planned.texts[len(planned.texts)-1].timestamp)
+			freeBytes -= planned.bytes
 		}
 	}
-	// The smallest go last, so that all workers finish together.
-	slices.SortStableFunc(units, func(a, b *unit) int { return cmp.Compare(b.bytes, a.bytes) })
-	return units
+	return ids
 }
 
-// cutPieces divides the range of the documents' hashes evenly. That needs no sort, and the pieces do not
-// depend on ordinals, which differ between replicas.
-func (p plannedOrg) cutPieces(pieceCount int) (units []*unit) {
-	var yielder pressure.Yielder
-	minHash, maxHash := uint64(math.MaxUint64), uint64(0)
-	for _, ordinal := range p.ordinals {
-		hash, _ := p.view.GetIdentity(ordinal)
-		minHash, maxHash = min(minHash, hash), max(maxHash, hash)
-	}
-	pieces := make([][]catalog.Ordinal, pieceCount)
-	width := max((maxHash-minHash)/uint64(pieceCount), 1)
-	for _, ordinal := range p.ordinals {
-		yielder.Yield()
-		hash, _ := p.view.GetIdentity(ordinal)
-		piece := &pieces[min(int((hash-minHash)/width), pieceCount-1)]
-		*piece = append(*piece, ordinal)
-	}
-	for i, ordinals := range pieces {
-		if len(ordinals) > 0 {
-			piece := newUnit(unitID{firstOrgHash: p.orgIndex.org.Hash, piece: uint32(i), pieceCount: uint32(pieceCount)})
-			piece.addPart(unitPart{p.orgIndex, ordinals}, p.bytes/int64(len(p.ordinals))*int64(len(ordinals)))
-			units = append(units, piece)
+// appendPieces cuts the organization into at most pieceCount units of similar size.
+func (p plannedOrg) appendPieces(ids []unitID, pieceCount int64) []unitID {
+	var cutBytes int64
+	for _, text := range p.texts {
+		piece := cutBytes * pieceCount / p.bytes
+		if cutBytes += int64(text.bytes); cutBytes*pieceCount/p.bytes > piece {
+			ids = append(ids, unitID{p.orgIndex.org.Hash, p.orgIndex.org.Hash, text.timestamp})
 		}
 	}
-	return units
+	return ids
+}
+
+// fillUnits returns those units of ids that hold texts of orgs, the largest first. ids may be planned from an earlier view.
+func fillUnits(ids []unitID, orgs []plannedOrg) (units []*unit) {
+	slices.SortFunc(ids, func(a, b unitID) int {
+		return cmp.Or(cmp.Compare(a.firstOrgHash, b.firstOrgHash), cmp.Compare(a.lastTimestamp, b.lastTimestamp))
+	})
+	var shared []*unit
+	piecesByHash := map[uint64][]*unit{}
+	for _, id := range ids {
+		added := newUnit(id)
+		if units = append(units, added); id.firstOrgHash == id.lastOrgHash {
+			piecesByHash[id.firstOrgHash] = append(piecesByHash[id.firstOrgHash], added)
+		} else {
+			shared = append(shared, added)
+		}
+	}
+	for _, planned := range orgs {
+		hash := planned.orgIndex.org.Hash
+		index, _ := slices.BinarySearchFunc(shared, hash, func(u *unit, hash uint64) int { return cmp.Compare(u.id.lastOrgHash, hash) })
+		if pieces := piecesByHash[hash]; len(pieces) > 0 {
+			planned.distributeTexts(pieces)
+		} else if index < len(shared) && shared[index].id.firstOrgHash <= hash {
+			planned.distributeTexts(shared[index : index+1])
+		}
+	}
+	slices.SortStableFunc(units, func(a, b *unit) int { return cmp.Compare(b.bytes, a.bytes) })
+	return slices.DeleteFunc(units, func(u *unit) bool { return u.bytes == 0 })
+}
+
+// distributeTexts takes units in order of their last timestamps.
+func (p plannedOrg) distributeTexts(units []*unit) {
+	texts := p.texts
+	for _, filled := range units {
+		part, cost := unitPart{orgIndex: p.orgIndex}, int64(0)
+		for ; len(texts) > 0 && texts[0].timestamp <= filled.id.lastTimestamp; texts = texts[1:] {
+			part.ordinals, cost = append(part.ordinals, texts[0].ordinal), cost+int64(texts[0].bytes)
+		}
+		if cost > 0 {
+			filled.addPart(part, cost)
+		}
+	}
 }
 
 func (u *unit) addPart(part unitPart, cost int64) {
 	u.parts, u.bytes = append(u.parts, part), u.bytes+cost
-	u.id.orgCount++
 }
 
-// appendTextKeys appends the keys of the part's current texts, in the order of the store, and subtracts their
+// computeUnitCosts returns the scheduling cost of each of units, which are in decreasing order of size. A unit is due when
+// the previous ones' share of the pass has elapsed. A pass of large units is shorter, so that a node ends with small ones.
+func computeUnitCosts(units []*unit) []int64 {
+	costs, totalBytes := make([]int64, len(units)), sumBytes(units)
+	for i := 1; i < len(units); i++ {
+		costs[i] = (passCost - passCost*units[len(units)-1].bytes/(3*maxPieceBytes)) * units[i-1].bytes / totalBytes
+	}
+	return costs
+}
+
+// listTextKeys returns the keys of the part's current texts, in the order of their segment, and subtracts their
 // cost from freeBytes. It stops when that is used up.
-func (p unitPart) appendTextKeys(keys []store.TextKey, freeBytes *int64) []store.TextKey {
-	view, start := p.orgIndex.org.GetView(), len(keys)
+func (p unitPart) listTextKeys(freeBytes *int64) []store.TextKey {
+	view, keys, order := p.orgIndex.org.GetView(), make([]store.TextKey, 0, len(p.ordinals)), make([]uint64, 0, len(p.ordinals))
 	for _, ordinal := range p.ordinals {
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && *freeBytes > 0 {
+			order = append(order, uint64(view.GetAudienceKey(ordinal))<<32|uint64(len(keys)))
 			keys = append(keys, view.GetTextKey(entry))
 			*freeBytes -= getCost(entry)
 		}
 	}
-	slices.SortFunc(keys[start:], func(a, b store.TextKey) int { return cmp.Compare(a.Key.DocumentHash, b.Key.DocumentHash) })
-	return keys
+	slices.Sort(order)
+	sorted := make([]store.TextKey, len(keys))
+	for i, sortKey := range order {
+		sorted[i] = keys[uint32(sortKey)]
+	}
+	return sorted
 }
 
 // isMissing reports whether the index lacks the text of entry.

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -17,17 +16,36 @@ const (
 	// copyFileBytes is the size after which a copy of whole organizations starts another file.
 	copyFileBytes    = 16 << 20
 	sendsPerReceiver = 2
+	// unitBuiltSignal precedes the file of a unit, and the wait for its turn.
+	unitBuiltSignal = "\x01"
 )
 
 // ClaimUnit gives a unit to the first node that asks, and again if its builder has failed.
 func (g *Generation) ClaimUnit(request *pb.ClaimUnitRequest) *pb.ClaimUnitResponse {
-	s, id := g.bulk, decodeUnitID(request.Unit)
+	g.bulk.isInUse.Store(true)
+	return &pb.ClaimUnitResponse{BuilderNodeId: uint64(g.bulk.decideClaim(request))}
+}
+
+func (s *bulkScan) decideClaim(request *pb.ClaimUnitRequest) NodeID {
+	id := decodeUnitID(request.Unit)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if current := s.builders[id]; current == 0 || current == NodeID(request.FailedNodeId) {
 		s.builders[id] = NodeID(request.NodeId)
 	}
-	return &pb.ClaimUnitResponse{BuilderNodeId: uint64(s.builders[id])}
+	return s.builders[id]
+}
+
+// ListUnits returns the units that this replica offers.
+func (g *Generation) ListUnits() *pb.ListUnitsResponse {
+	g.bulk.isInUse.Store(true)
+	g.bulk.mutex.Lock()
+	defer g.bulk.mutex.Unlock()
+	response := &pb.ListUnitsResponse{}
+	for id := range g.bulk.units {
+		response.Units = append(response.Units, id.encode())
+	}
+	return response
 }
 
 // SendSegments writes the response to request.
@@ -37,7 +55,7 @@ func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsR
 	case request.Round != nil:
 		return g.sendRound(ctx, request.Round, response)
 	case request.Unit != nil:
-		return g.bulk.sendUnit(ctx, decodeUnitID(request.Unit), NodeID(request.NodeId), g.indexer.Pressure.PaceSends(ctx, response))
+		return g.bulk.sendUnit(ctx, request, g.indexer.Pressure.PaceSends(ctx, response))
 	default:
 		return g.sendOrgs(ctx, request.Orgs, g.indexer.Pressure.PaceSends(ctx, response))
 	}
@@ -87,23 +105,43 @@ func (x *Indexer) sendInTurn(ctx context.Context, receiver NodeID, entries []seg
 	return segment.WriteFile(response, entries)
 }
 
-// sendUnit waits for a unit that this replica builds. A peer can learn of a claim up to claimTimeout before its holder.
-func (s *bulkScan) sendUnit(ctx context.Context, id unitID, receiver NodeID, response io.Writer) error {
+func (s *bulkScan) sendUnit(ctx context.Context, request *pb.CopySegmentsRequest, response io.Writer) error {
+	s.isInUse.Store(true)
+	id := decodeUnitID(request.Unit)
 	s.mutex.Lock()
 	awaited := s.units[id]
 	s.mutex.Unlock()
-	for isExpected := awaited != nil; isExpected; {
+	if awaited != nil && !request.RequiresFinishedUnit {
+		awaited.waitUntilObtained(ctx)
+	}
+	if awaited == nil || !awaited.hasFile() {
+		// Unlike an error, an empty response keeps the connection.
+		return nil
+	}
+	if _, err := io.WriteString(response, unitBuiltSignal); err != nil {
+		return err
+	}
+	return s.generation.indexer.sendInTurn(ctx, NodeID(request.NodeId), awaited.file.entries, response)
+}
+
+// waitUntilObtained waits only for a unit that this replica builds. A peer can learn of a claim up to claimTimeout before its holder.
+func (u *unit) waitUntilObtained(ctx context.Context) {
+	for isExpected := true; isExpected; isExpected = u.isBuiltHere.Load() {
 		select {
-		case <-awaited.obtained:
-			if awaited.file != nil {
-				return s.generation.indexer.sendInTurn(ctx, receiver, awaited.file.entries, response)
-			}
-			isExpected = false
-		case <-time.After(2 * claimTimeout):
-			isExpected = awaited.isBuiltHere.Load()
+		case <-u.obtained:
+			return
 		case <-ctx.Done():
-			return ctx.Err()
+			return
+		case <-time.After(2 * claimTimeout):
 		}
 	}
-	return apierror.New(apierror.ReplicaNotReady, "this replica does not build unit %+v", id)
+}
+
+func (u *unit) hasFile() bool {
+	select {
+	case <-u.obtained:
+		return u.file != nil
+	default:
+		return false
+	}
 }

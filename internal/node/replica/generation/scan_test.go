@@ -24,6 +24,8 @@ type replicaSet struct {
 	// copiedFileCount counts responses, and damageCopy may alter or fail each.
 	copiedFileCount atomic.Int64
 	damageCopy      func([]byte) error
+	// lostNode refuses all downloads.
+	lostNode NodeID
 }
 
 // replicaPeers is one node's view of a replicaSet, and peerClient its connection to another.
@@ -53,14 +55,21 @@ func (c peerClient) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest, _
 	return c.target.generation.ClaimUnit(request), nil
 }
 
+func (c peerClient) ListUnits(context.Context, *pb.ListUnitsRequest, ...grpc.CallOption) (*pb.ListUnitsResponse, error) {
+	return c.target.generation.ListUnits(), nil
+}
+
 func (p replicaPeers) Download(ctx context.Context, node NodeID, request *pb.CopySegmentsRequest, _ time.Duration,
 	consume func(io.Reader) error,
 ) error {
+	if node == p.set.lostNode {
+		return errors.New("connection refused")
+	}
 	var response bytes.Buffer
 	if err := p.set.replicas[node-1].generation.SendSegments(ctx, request, &response); err != nil {
 		return err
 	}
-	p.set.copiedFileCount.Add(1)
+	p.set.copiedFileCount.Add(int64(min(response.Len(), 1)))
 	if err := p.set.damageCopy(response.Bytes()); err != nil {
 		return err
 	}
@@ -157,6 +166,14 @@ func TestNewReplicaCopiesAServingGeneration(t *testing.T) {
 	}
 }
 
+// hasCapacity reports whether a job of class would start at once.
+func (s *scheduler) hasCapacity(class jobClass) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := &s.queues[class]
+	return queue.runningCount+len(queue.jobs) < s.getRunningLimit(queue)
+}
+
 // occupyClasses keeps the jobs of classes from starting until the end of the test.
 func (f *fixture) occupyClasses(classes ...jobClass) {
 	for _, class := range classes {
@@ -194,9 +211,33 @@ func TestBuildEndsWhenIdlePriorityGetsNoCPU(t *testing.T) {
 func TestReplicaWhoseCopiesAreBackedUpBuildsUnitsItself(t *testing.T) {
 	set := newReplicaSet(t, 2, 200)
 	buildOnReplicas(false, set.replicas[0])
-	set.replicas[1].indexer.freeCopyCount.Store(0)
+	set.replicas[1].indexer.units.freeCopyCount.Store(0)
 	buildOnReplicas(false, set.replicas[1])
 	if builtCount, unitCount := countBuiltUnits(set.replicas[1]); builtCount != unitCount || set.copiedFileCount.Load() != 0 {
 		t.Errorf("built %d of %d units and copied %d, expected no copy", builtCount, unitCount, set.copiedFileCount.Load())
 	}
+}
+
+func TestUnitsOfALostBuilderAreCopiedFromAnotherReplica(t *testing.T) {
+	set := newReplicaSet(t, 3, 200)
+	buildOnReplicas(false, set.replicas[2])
+	buildOnReplicas(false, set.replicas[0])
+	set.lostNode = 3
+	set.replicas[1].occupyClasses(unitClass, overdueClass, taskClass, catchUpTaskClass)
+	buildOnReplicas(false, set.replicas[1])
+}
+
+func TestRestartedReplicaCopiesTheUnitsThatOthersPlannedBeforeLaterWrites(t *testing.T) {
+	set := newReplicaSet(t, 2, 400)
+	first, restarted := set.replicas[0], set.replicas[1]
+	buildOnReplicas(false, first)
+	for _, f := range set.replicas {
+		for document := range 60 {
+			f.applyOperation(storetest.NewDelete(org, fmt.Sprint(document), 2))
+		}
+	}
+	restarted.generation.bulk.hadDirectory = true
+	restarted.generation.bulk.isBuild.Store(true)
+	restarted.occupyClasses(unitClass, overdueClass, taskClass, catchUpTaskClass)
+	buildOnReplicas(false, restarted)
 }

@@ -1,8 +1,9 @@
 package generation
 
 import (
+	"cmp"
 	"context"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -13,15 +14,10 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
-// A unit is overdue after overdueDelay plus the time that it takes at overdueBytesPerSecond.
 const (
-	overdueDelay          = 500 * time.Millisecond
-	overdueBytesPerSecond = 16 << 20
-)
-
-const (
-	capacityPollInterval = 5 * time.Millisecond
-	spacePollInterval    = 100 * time.Millisecond
+	// claimPollInterval separates the questions about a unit that is unclaimed or overdue.
+	claimPollInterval = 100 * time.Millisecond
+	spacePollInterval = 100 * time.Millisecond
 	// unitSpaceFactor is the disk space that a unit claims for each byte of text. A file of distinct terms is larger than its text.
 	unitSpaceFactor = 3
 )
@@ -31,19 +27,21 @@ const (
 // covers a slow or dead peer, a slow network, and a worker that gets no CPU under SCHED_IDLE.
 type unitAttempts struct {
 	*bulkScan
-	unit *unit
-	// endClaim lets the node claim its next unit.
-	endClaim func()
-	context  context.Context
-	results  chan attemptResult
+	unit    *unit
+	context context.Context
+	results chan attemptResult
 
 	runningCount int
-	// sources holds the nodes whose file has been requested, and lastPeer the last other one.
+	// sources is true for the nodes that were asked as builders, and false for those only asked for a finished file.
+	// lastPeer is the last other builder.
 	sources        map[NodeID]bool
 	self, lastPeer NodeID
 	hasOverdueJob  bool
-	// builtUnitCount is the indexer's at the last check.
-	builtUnitCount uint64
+	// isBuiltByPeer means that the file of a running copy exists.
+	isBuiltByPeer atomic.Bool
+	// copyCount is the number of running copies.
+	copyCount atomic.Int32
+	pollCount int
 }
 
 type attemptResult struct {
@@ -60,10 +58,10 @@ func (s *bulkScan) submitUnit(queued *unit, cost int64) {
 	}})
 }
 
-// startUnit returns once the unit has a worker, or needs none. It fails after Close, and if a build has no space for the unit.
+// startUnit returns once the unit has a builder, or needs none. It fails after Close, and if a build has no space for the unit.
 func (s *bulkScan) startUnit(started *unit) error {
 	g := s.generation
-	if err := g.indexer.unitSlots.Acquire(g.context, 1); err != nil {
+	if err := g.indexer.units.slots.Acquire(g.context, 1); err != nil {
 		return err
 	}
 	claimedBytes := unitSpaceFactor * started.bytes
@@ -74,39 +72,35 @@ func (s *bulkScan) startUnit(started *unit) error {
 		return after.AllowsEdits() && (!s.isBuild.Load() || before.GetBuildBytes() > 0)
 	})
 	if spaceErr != nil && s.isBuild.Load() {
-		g.indexer.unitSlots.Release(1)
+		g.indexer.units.slots.Release(1)
 		return spaceErr
 	}
 	g.indexer.activeUnitCount.Add(1)
-	claimEnded := make(chan struct{})
-	a := &unitAttempts{
-		bulkScan: s, unit: started, endClaim: sync.OnceFunc(func() { close(claimEnded) }),
-		results: make(chan attemptResult), sources: map[NodeID]bool{}, builtUnitCount: g.indexer.builtUnitCount.Load(),
-	}
+	a := &unitAttempts{bulkScan: s, unit: started, results: make(chan attemptResult), sources: map[NodeID]bool{}}
 	a.self, _, _ = g.peers.GetNodes()
+	var source NodeID
+	if spaceErr == nil && (!started.mayBeIndexed || !started.isMostlyIndexed()) {
+		source = a.chooseSource()
+	}
 	g.running.Go(func() {
-		if err := a.indexUnit(spaceErr); err != nil && g.context.Err() == nil {
+		if err := cmp.Or(a.indexUnit(source), spaceErr); err != nil && g.context.Err() == nil {
 			g.indexer.Logger.Warn("a unit of the scan failed and is left to a later pass", "directory", g.files.directory, "error", err)
 		}
 		if spaceErr == nil {
 			g.indexer.space.ReleaseSpace(claimedBytes)
 		}
-		a.endClaim()
 		g.indexer.activeUnitCount.Add(-1)
-		g.indexer.unitSlots.Release(1)
+		g.indexer.units.slots.Release(1)
 		close(started.finished)
 	})
-	<-claimEnded
 	return nil
 }
 
-// indexUnit obtains no file if spaceErr, the result of the unit's space claim, is not nil.
-func (a *unitAttempts) indexUnit(spaceErr error) (err error) {
+// indexUnit takes the result of chooseSource, and obtains no file if that is 0.
+func (a *unitAttempts) indexUnit(source NodeID) (err error) {
 	var file *storedFile
-	if !a.unit.mayBeIndexed || !a.unit.isMostlyIndexed() {
-		if err = spaceErr; err == nil {
-			file, err = a.obtainFile()
-		}
+	if source != 0 {
+		file, err = a.obtainFile(source)
 	}
 	// Peers need not wait for this node's disk.
 	a.unit.file, a.unit.parts = file, nil
@@ -119,7 +113,7 @@ func (a *unitAttempts) indexUnit(spaceErr error) (err error) {
 	return err
 }
 
-func (a *unitAttempts) obtainFile() (*storedFile, error) {
+func (a *unitAttempts) obtainFile(source NodeID) (*storedFile, error) {
 	var cancel context.CancelFunc
 	a.context, cancel = context.WithCancel(a.generation.context)
 	defer func() {
@@ -129,13 +123,18 @@ func (a *unitAttempts) obtainFile() (*storedFile, error) {
 			}
 		}
 	}()
-	a.requestFile(a.chooseSource())
-	overdue := time.NewTicker(overdueDelay + time.Duration(a.unit.bytes)*time.Second/overdueBytesPerSecond)
-	defer overdue.Stop()
+	start, units := time.Now(), a.generation.indexer.units
+	if a.requestFile(source); source == a.self {
+		units.endBuild()
+	}
+	poll := time.NewTicker(claimPollInterval)
+	defer poll.Stop()
 	for {
 		select {
-		case <-overdue.C:
-			a.addAttempt()
+		case <-poll.C:
+			if duration := time.Since(start); duration > units.getOverdueDuration(a.unit.bytes) {
+				a.addAttempt(duration)
+			}
 		case result := <-a.results:
 			a.runningCount--
 			if result.err != nil && a.runningCount == 0 && a.context.Err() == nil && !a.sources[a.self] {
@@ -149,65 +148,102 @@ func (a *unitAttempts) obtainFile() (*storedFile, error) {
 	}
 }
 
-// chooseSource returns the unit's builder, unless copies are backed up while a worker is free. So where the
-// network is the limit, replicas index some units twice, and use both it and their cores fully.
-func (a *unitAttempts) chooseSource() NodeID {
-	x, source := a.generation.indexer, a.claimUnit(a.unit, 0)
-	for source != a.self && x.freeCopyCount.Load() <= 0 && ctxtime.TrySleep(a.context, capacityPollInterval) {
-		if x.scheduler.hasCapacity(unitClass) {
+// chooseSource waits until this node can build the unit, or copy it from another that has claimed it. So a node whose workers
+// are starved still copies, and where the network is the limit, replicas use it and their cores fully by indexing some units twice.
+// It returns 0 after Close. If it returns this node, the caller must end the build that it has reserved.
+func (a *unitAttempts) chooseSource() (source NodeID) {
+	for units := a.generation.indexer.units; a.generation.context.Err() == nil; units.waitForCapacity() {
+		if source == 0 && units.reserveBuild() {
+			if source = a.findBuilder(a.unit, a.self, 0); source == a.self {
+				return source
+			}
+			units.endBuild()
+		} else if source == 0 {
+			source = a.findBuilder(a.unit, 0, 0)
+		}
+		switch {
+		case source != 0 && source != a.self && units.freeCopyCount.Load() > 0:
+			return source
+		case source != 0 && units.hasFreeWorker() && units.reserveBuild():
 			return a.self
 		}
 	}
-	return source
+	return 0
 }
 
-// replacePeer builds the unit, unless the leader has already given it to another replica.
+// replacePeer asks another replica for the unit's file. If none has it, this one builds it, unless the leader has given it to another.
 func (a *unitAttempts) replacePeer() {
-	if source := a.claimUnit(a.unit, a.lastPeer); !a.sources[source] {
+	_, _, voters := a.generation.peers.GetNodes()
+	for _, voter := range voters {
+		if _, isKnown := a.sources[voter]; !isKnown && voter != a.self {
+			a.sources[voter] = false
+			a.startCopy(voter, &pb.CopySegmentsRequest{RequiresFinishedUnit: true})
+			return
+		}
+	}
+	if source := a.findBuilder(a.unit, a.self, a.lastPeer); !a.sources[source] {
 		a.requestFile(source)
 	} else {
 		a.requestFile(a.self)
 	}
 }
 
-func (a *unitAttempts) addAttempt() {
-	x := a.generation.indexer
-	previousCount := a.builtUnitCount
-	a.builtUnitCount = x.builtUnitCount.Load()
-	if !a.sources[a.self] {
-		if x.scheduler.hasCapacity(unitClass) && !a.generation.isBlocked(claimClass) {
-			// The claim lets the slow builder copy the unit from here.
-			a.claimUnit(a.unit, a.lastPeer)
-			a.requestFile(a.self)
+// addAttempt acts on a unit that is overdue after duration.
+func (a *unitAttempts) addAttempt(duration time.Duration) {
+	units, stallDuration := a.generation.indexer.units, getStallDuration(a.unit.bytes)
+	switch {
+	case a.sources[a.self]:
+		a.pollPeers()
+		// One worker above idle priority makes a build end on a saturated node.
+		if min(duration, units.getTimeSinceLastBuild()) > stallDuration && !a.hasOverdueJob && !a.isBuiltByPeer.Load() {
+			a.hasOverdueJob = true
+			a.startAttempt(func() (*storedFile, error) { return a.buildUnit(overdueClass, builder.LowPriority) })
 		}
+	case !units.hasFreeWorker() || a.generation.isBlocked(claimClass):
+	case !a.isBuiltByPeer.Load() && len(a.sources) == 1:
+		// Only one replica takes the unit over, and the slow builder copies it from there.
+		a.requestFile(a.findBuilder(a.unit, a.self, a.lastPeer))
+	case duration > 2*stallDuration:
+		a.requestFile(a.self)
+	}
+}
+
+// pollPeers asks the voters in turn for a unit that this replica is building, since one may have finished it.
+func (a *unitAttempts) pollPeers() {
+	_, _, voters := a.generation.peers.GetNodes()
+	if !a.unit.isShared || len(voters) == 0 || a.copyCount.Load() > 0 || a.generation.indexer.units.freeCopyCount.Load() <= 0 {
 		return
 	}
-	if x.freeCopyCount.Load() > 0 {
-		a.requestFile(a.claimUnit(a.unit, 0))
-	}
-	// One worker above idle priority makes a build end on a saturated node.
-	if a.builtUnitCount == previousCount && !a.hasOverdueJob {
-		a.hasOverdueJob = true
-		a.startAttempt(func() (*storedFile, error) { return a.buildUnit(overdueClass, builder.LowPriority) })
+	if a.pollCount++; voters[a.pollCount%len(voters)] != a.self {
+		a.startCopy(voters[a.pollCount%len(voters)], &pb.CopySegmentsRequest{RequiresFinishedUnit: true})
 	}
 }
 
 func (a *unitAttempts) requestFile(source NodeID) {
-	switch {
+	switch units := a.generation.indexer.units; {
 	case a.sources[source]:
 	case source == a.self:
 		a.unit.isBuiltHere.Store(true)
-		a.startAttempt(func() (*storedFile, error) { return a.buildUnit(unitClass, builder.IdlePriority) })
+		units.buildCount.Add(1)
+		a.startAttempt(func() (*storedFile, error) {
+			defer units.endBuild()
+			return a.buildUnit(unitClass, builder.IdlePriority)
+		})
 	default:
 		a.lastPeer = source
-		a.generation.indexer.freeCopyCount.Add(-1)
-		a.endClaim()
-		a.startAttempt(func() (*storedFile, error) {
-			defer a.generation.indexer.freeCopyCount.Add(1)
-			return a.generation.copyUnit(a.context, source, a.unit.id)
-		})
+		a.startCopy(source, &pb.CopySegmentsRequest{})
 	}
 	a.sources[source] = true
+}
+
+func (a *unitAttempts) startCopy(source NodeID, request *pb.CopySegmentsRequest) {
+	request.Unit = a.unit.id.encode()
+	a.copyCount.Add(1)
+	a.startAttempt(func() (*storedFile, error) {
+		defer a.copyCount.Add(-1)
+		defer a.isBuiltByPeer.Store(false)
+		return a.generation.copyUnit(a.context, source, request, func() { a.isBuiltByPeer.Store(true) })
+	})
 }
 
 func (a *unitAttempts) startAttempt(run func() (*storedFile, error)) {
@@ -230,13 +266,12 @@ func (a *unitAttempts) buildUnit(class jobClass, priority builder.Priority) (*st
 			return worker.BuildFile(a.context, g.GetSettings().Scheme, path, texts, orgs)
 		}
 		if err := g.indexer.scheduler.runJob(a.context, job{class: class, run: func() {
-			a.endClaim()
-			err = g.runWorker(priority, build)
+			start := time.Now()
+			if err = g.runWorker(priority, build); err == nil && class == unitClass {
+				g.indexer.units.recordBuild(a.unit.bytes, time.Since(start))
+			}
 		}}); err != nil {
 			return err
-		}
-		if err == nil && class == unitClass {
-			g.indexer.builtUnitCount.Add(1)
 		}
 		return err
 	})
@@ -247,7 +282,7 @@ func (a *unitAttempts) listTexts() (texts *pb.TextList, orgs []*pb.OrgTexts, err
 	// Texts may have grown since the plan. A later pass indexes those that do not fit.
 	freeBytes := a.unit.bytes + maxUnitBytes
 	for _, part := range a.unit.parts {
-		keys = part.appendTextKeys(keys, &freeBytes)
+		keys = append(keys, part.listTextKeys(&freeBytes)...)
 		orgs = append(orgs, &pb.OrgTexts{Org: part.orgIndex.org.Name, EndIndex: uint32(len(keys))})
 	}
 	texts, err = a.generation.indexer.Store.ListTexts(keys)

@@ -163,12 +163,11 @@ func (s *scheduler) runJob(ctx context.Context, awaited job) error {
 	return nil
 }
 
-// hasCapacity reports whether a job of class would start at once.
-func (s *scheduler) hasCapacity(class jobClass) bool {
+// getLimit returns the number of jobs of class that may run at once.
+func (s *scheduler) getLimit(class jobClass) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	queue := &s.queues[class]
-	return queue.runningCount+len(queue.jobs) < s.getRunningLimit(queue)
+	return s.getRunningLimit(&s.queues[class])
 }
 
 // getCostAhead returns the cost, for each worker of class, of the queued jobs that would start before a new flow's job of cost.

@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -14,31 +17,41 @@ import (
 )
 
 const (
-	// A read that takes longer than slowReadDuration has probably missed the page cache.
+	// A read that takes longer than slowReadDuration has missed the page cache, or was preempted.
 	slowReadDuration = 60 * time.Microsecond
-	// prefetchTextCount is the number of disk reads that ReadListedTexts keeps in flight.
-	prefetchTextCount = 64
-	fieldsPerText     = 5
+	// prefetchTextCount is the number of texts that ReadListedTexts requests from the disk at once.
+	prefetchTextCount = 4096
+	// One request covers records that are up to maxPrefetchGapBytes apart, and ends after maxPrefetchBytes.
+	maxPrefetchGapBytes = 8 << 10
+	maxPrefetchBytes    = 128 << 10
+	fieldsPerText       = 5
 )
 
-// ListTexts finds the texts of keys, which is cheapest if they ascend, so that another process can read them.
+// ListTexts finds the texts of keys, so that another process can read them.
 func (r Reader) ListTexts(keys []TextKey) (*pb.TextList, error) {
 	iterator, err := r.source.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
-	list := &pb.TextList{Directory: r.store.texts.GetDirectory(), Fields: make([]uint64, 0, fieldsPerText*len(keys))}
+	list := &pb.TextList{Directory: r.store.texts.GetDirectory(), Fields: make([]uint64, fieldsPerText*len(keys))}
+	indexes := make([]int, len(keys))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return keys[a].Key.Compare(keys[b].Key) })
 	var encodedKey []byte
 	var yielder pressure.Yielder
-	for _, key := range keys {
+	for _, index := range indexes {
 		yielder.Yield()
+		key := keys[index]
 		encodedKey = key.appendEncoded(encodedKey[:0], tableTexts)
 		location, err := seekLocation(iterator, encodedKey)
 		if err != nil {
 			return nil, errors.Join(err, iterator.Close())
 		}
-		list.Fields = append(list.Fields, key.Key.OrgHash, key.Key.DocumentHash, uint64(key.Timestamp),
-			uint64(location.File), uint64(location.Offset)<<32|uint64(location.Length))
+		copy(list.Fields[index*fieldsPerText:], []uint64{
+			key.Key.OrgHash, key.Key.DocumentHash, uint64(key.Timestamp), uint64(location.File), uint64(location.Offset)<<32 | uint64(location.Length),
+		})
 	}
 	return list, iterator.Close()
 }
@@ -63,21 +76,22 @@ func seekLocation(iterator *pebble.Iterator, key []byte) (textfile.Location, err
 }
 
 // ReadListedTexts passes the texts of list to consume, which must not retain them. It skips those that are absent,
-// inline, relocated or damaged: only Reader.ReadText can tell these apart. It prefetches once a read is slow.
+// inline, relocated or damaged: only Reader.ReadText can tell these apart. Once a read has needed the disk,
+// it prefetches the next texts in the order of the files.
 func ReadListedTexts(list *pb.TextList, consume func(index int, key TextKey, id, text []byte) error) (err error) {
 	files, buffer := textfile.NewReader(list.Directory), textfile.NewBuffer()
 	defer buffer.Release()
 	var encodedKey []byte
-	textCount, prefetchedCount := len(list.Fields)/fieldsPerText, 0
+	textCount, prefetchedCount, initialBlockCount := len(list.Fields)/fieldsPerText, 0, countReadBlocks()
 	for index := 0; index < textCount && err == nil; index++ {
 		key, location := getListedText(list, index)
 		encodedKey = key.appendEncoded(encodedKey[:0], tableTexts)
 		start := time.Now()
 		record, readErr := files.Read(encodedKey, location, buffer)
-		if time.Since(start) > slowReadDuration {
-			for prefetchedCount = max(prefetchedCount, index+1); prefetchedCount < min(index+prefetchTextCount, textCount); prefetchedCount++ {
-				_, next := getListedText(list, prefetchedCount)
-				files.Prefetch(next)
+		if index >= prefetchedCount && time.Since(start) > slowReadDuration && countReadBlocks() > initialBlockCount {
+			prefetchedCount = min(index+prefetchTextCount, textCount)
+			for _, extent := range listExtents(list, index+1, prefetchedCount) {
+				files.Prefetch(extent)
 			}
 		}
 		if readErr == nil {
@@ -85,4 +99,33 @@ func ReadListedTexts(list *pb.TextList, consume func(index int, key TextKey, id,
 		}
 	}
 	return errors.Join(err, files.Close())
+}
+
+// countReadBlocks returns the number of blocks that this process has read from disks.
+func countReadBlocks() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return int64(usage.Inblock)                  //nolint:unconvert // The field has 32 bits on some systems.
+}
+
+// listExtents returns ascending ranges of the files that cover the texts of list from first to end.
+func listExtents(list *pb.TextList, first, end int) (extents []textfile.Location) {
+	locations := make([]textfile.Location, end-first)
+	for i := range locations {
+		_, locations[i] = getListedText(list, first+i)
+	}
+	slices.SortFunc(locations, func(a, b textfile.Location) int {
+		return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
+	})
+	for _, next := range locations {
+		if len(extents) > 0 {
+			last := &extents[len(extents)-1]
+			if length := next.Offset + next.Length - last.Offset; last.File == next.File && length <= min(last.Length+maxPrefetchGapBytes+next.Length, maxPrefetchBytes) {
+				last.Length = length
+				continue
+			}
+		}
+		extents = append(extents, next)
+	}
+	return extents
 }
