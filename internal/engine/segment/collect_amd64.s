@@ -1,17 +1,19 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// func collectFieldsAVX2(positions []uint32, ranks *passageRank, passages *passage, fields *fieldPosting) (fieldCount int, passageCount uint32)
+// func collectFieldsAVX2(positions []uint32, ranks []passageRank, passages *passage, fields *fieldPosting) (fieldCount int, passageCount uint32)
 //
 // Lane 0 of each vector follows the last passage with an even number, and lane 1 the last with an odd number.
 // X4 has their ends, X5 their frequencies, and X6 the negated number of passages with an occurrence.
-TEXT ·collectFieldsAVX2(SB), NOSPLIT, $0-60
+TEXT ·collectFieldsAVX2(SB), NOSPLIT, $0-76
 	MOVQ  positions_base+0(FP), SI
 	MOVQ  positions_len+8(FP), CX
 	LEAQ  (SI)(CX*4), CX
-	MOVQ  ranks+24(FP), R8
-	MOVQ  passages+32(FP), R9
-	MOVQ  fields+40(FP), DI
+	MOVQ  ranks_base+24(FP), R8
+	MOVQ  ranks_len+32(FP), R13
+	DECQ  R13
+	MOVQ  passages+48(FP), R9
+	MOVQ  fields+56(FP), DI
 	MOVQ  $-1, R10                 // the current fieldPosting
 	MOVQ  $-1, R11                 // its field
 	XORL  R12, R12                 // fieldCount
@@ -20,6 +22,19 @@ TEXT ·collectFieldsAVX2(SB), NOSPLIT, $0-60
 	VPXOR X6, X6, X6
 
 loop:
+	// The tables of a large segment exceed the CPU's caches. These prefetches also cover the next terms.
+	MOVL       (4*const_collectLookahead)(SI), AX
+	SHRL       $5, AX
+	PREFETCHT0 (R8)(AX*8)
+	MOVL       (2*const_collectLookahead)(SI), AX
+	SHRL       $5, AX
+	CMPL       AX, R13
+	CMOVLHI    R13, AX
+	MOVL       passageRank_countBefore(R8)(AX*8), AX
+	ADDL       AX, AX
+	PREFETCHT0 (R9)(AX*8)
+	PREFETCHT0 -passage__size(R9)(AX*8)
+
 	// AX is the offset of the last passage that starts at or before the position.
 	MOVL    (SI), AX
 	MOVL    AX, BX
@@ -74,6 +89,21 @@ loop:
 	VPEXTRD $1, X6, BX
 	ADDL    BX, AX
 	NEGL    AX
-	MOVQ    R12, fieldCount+48(FP)
-	MOVL    AX, passageCount+56(FP)
+	MOVQ    R12, fieldCount+64(FP)
+	MOVL    AX, passageCount+72(FP)
+	RET
+
+// func prefetchElements(values, indexes []uint32)
+TEXT ·prefetchElements(SB), NOSPLIT, $0-48
+	MOVQ values_base+0(FP), DI
+	MOVQ indexes_base+24(FP), SI
+	MOVQ indexes_len+32(FP), CX
+	LEAQ (SI)(CX*4), SI
+	NEGQ CX
+
+loop:
+	MOVL       (SI)(CX*4), AX
+	PREFETCHT0 (DI)(AX*4)
+	INCQ       CX
+	JNZ        loop
 	RET

@@ -5,3 +5,5 @@ package segment
 func (w *postingsWriter) collectFields(positions []uint32) uint32 {
 	return w.collectFieldsPortable(positions)
 }
+
+func prefetchElements(_, _ []uint32) {}

@@ -1,6 +1,10 @@
 package segment
 
-import "github.com/genswitch/genswitch/internal/engine/analysis"
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
 
 // An occurrence is a token or variant, as its TermID plus a signed skip in the bits from termBits on. The skip is the
 // number of positions between the previous occurrence and this one, so it is 0 for most tokens and -1 for a variant.
@@ -120,14 +124,37 @@ func (v *inverter) groupPositions(terms []analysis.TermID) []uint32 {
 	if len(v.occurrences) > len(v.positions) {
 		v.positions = make([]uint32, len(v.occurrences)+len(v.occurrences)/8)
 	}
-	position, positions := ^uint32(0), v.positions
-	for _, current := range v.occurrences {
-		position += uint32(int32(current)>>termBits + 1)
-		index := &counts[getCountIndex(current)]
-		positions[*index], *index = position, *index+1
+	position := ^uint32(0)
+	var indexes [512]uint32
+	for part := range slices.Chunk(v.occurrences, len(indexes)) {
+		// In one loop, each store that misses the CPU cache would delay the following ones.
+		assignIndexes(part, counts, indexes[:len(part)])
+		prefetchElements(v.positions, indexes[:len(part)])
+		position = storePositions(part, indexes[:len(part)], v.positions, position)
 	}
 	counts[0], v.occurrences, v.nextPosition = 0, v.occurrences[:0], 0
 	return v.positions
+}
+
+// assignIndexes sets indexes to the next index of each occurrence's term, and advances that in counts.
+//
+//go:noinline
+func assignIndexes(occurrences []occurrence, counts, indexes []uint32) {
+	for i, current := range occurrences[:len(indexes)] {
+		index := &counts[getCountIndex(current)]
+		indexes[i], *index = *index, *index+1
+	}
+}
+
+// storePositions writes the position of each occurrence to its index. It takes the position before them, and returns the last.
+//
+//go:noinline
+func storePositions(occurrences []occurrence, indexes, positions []uint32, position uint32) uint32 {
+	for i, current := range occurrences[:len(indexes)] {
+		position += uint32(int32(current)>>termBits + 1)
+		positions[indexes[i]] = position
+	}
+	return position
 }
 
 // takeEnd returns the index after the last position of term in the result of groupPositions.
