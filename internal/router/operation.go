@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
@@ -128,9 +129,12 @@ func (p *putJSON) buildOperation(org, id string) (*pb.Operation, error) {
 			return nil, err
 		}
 	}
-	operation.Content = document.EncodeContent([]byte(title), []byte(body), getValue(p.Attributes))
+	operation.Content = document.EncodeContent(viewBytes(title), viewBytes(body), getValue(p.Attributes))
 	return operation, nil
 }
+
+// viewBytes returns text without a copy. The caller must not modify the result.
+func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
 // backupFields occur only in the feed, and in the backups of earlier releases.
 var backupFields = []string{"position", "repair", "acl_repair", "past_writes", "acl_past_writes", "deleted_version", "empty_acl_version"}
