@@ -62,7 +62,7 @@ type Update struct {
 // NewBatch starts a batch, which the caller must close.
 func (s *Store) NewBatch(partition keyspace.PartitionID) *Batch {
 	batch := s.db.NewIndexedBatch()
-	return &Batch{Reader: Reader{batch, s}, batch: batch, partition: partition, RecordVersion: RecordFormatVersion}
+	return &Batch{Reader: Reader{s.db.WrapReader(batch), s}, batch: batch, partition: partition, RecordVersion: RecordFormatVersion}
 }
 
 func (b *Batch) addUpdate(update Update) {

@@ -8,7 +8,7 @@ func (s *Store) commitBatch(batch *pebble.Batch) error {
 	// Pebble takes the contents of a large batch away. Nothing reads the rows early, since only their writer uses the cache.
 	err := s.recordWrites(batch)
 	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+		err = s.db.CommitBatch(batch)
 	}
 	if err != nil {
 		s.documentRows.removeAllRows()

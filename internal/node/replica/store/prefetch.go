@@ -28,7 +28,7 @@ func (b *Batch) PrefetchDocuments(operations []*pb.Operation) error {
 		}
 	}
 	slices.Sort(keys)
-	iterator, err := b.batch.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, err := b.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return err
 	}

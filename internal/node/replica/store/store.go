@@ -108,7 +108,7 @@ func Open(config Config) (*Store, error) {
 	s.scrubBudget = pressure.NewScrubBudget()
 	s.documentRows = newRowCache(min(pressure.GetBudgetCoreCount()*rowCacheBytesPerCore, maxRowCacheBytes))
 	s.erasures.byOrg = map[string][]*pb.Erasure{}
-	s.Reader = Reader{db.DB, s}
+	s.Reader = Reader{db, s}
 	if err = s.upgradeFormat(); err == nil {
 		err = errors.Join(db.CheckSyncCount(), s.loadGarbage(), s.loadErasures(), s.loadDetachedACLOrgs())
 	}

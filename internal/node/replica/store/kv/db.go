@@ -56,6 +56,7 @@ type DB struct {
 	filesystem filesystem
 	failure    failure
 	syncs      syncCounter
+	deferred   deferredWrites
 	// tableDamage is set once FindTableDamage or a compaction has met damage.
 	tableDamage atomic.Pointer[error]
 }
@@ -63,6 +64,7 @@ type DB struct {
 // Open opens or creates the database in config.Directory. Call CheckSyncCount before the first Sync.
 func Open(config Config) (*DB, error) {
 	d := &DB{config: config, failure: newFailure(config.OnFatalError), filesystem: filesystem{config.FS, config.SyncTexts, logger{config.Logger}, &removal.Retrier{}}}
+	d.deferred.keyHashes = map[uint64]struct{}{}
 	err := removeOptionsFiles(config.FS, config.Directory)
 	if err == nil {
 		d.DB, err = pebble.Open(config.Directory, d.buildOptions())
@@ -104,6 +106,8 @@ func (d *DB) buildOptions() *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, compactionCount },
 		EventListener: &pebble.EventListener{
 			DataCorruption: d.reportDamage,
+			FlushBegin:     func(pebble.FlushInfo) { d.deferred.isFlushing.Store(true) },
+			FlushEnd:       func(info pebble.FlushInfo) { d.deferred.isFlushing.Store(diskspace.IsFull(info.Err)) },
 			BackgroundError: func(err error) {
 				config.Logger.Warn("store flush or compaction failed", "error", err)
 				if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !diskspace.IsFull(err) {

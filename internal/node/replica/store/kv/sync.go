@@ -95,6 +95,9 @@ func (d *DB) FlushUnlessCanceled(ctx context.Context) error {
 	if d.failure.Err() != nil {
 		return context.Cause(d.failure)
 	}
+	if err := d.deferred.insertAll(); err != nil {
+		return err
+	}
 	flushed, err := d.AsyncFlush()
 	if err != nil {
 		return err
