@@ -9,7 +9,7 @@
 | `operators` | 33 | 447 | 3.9 |
 | `plain` | 14 | 513 | 5.1 |
 
-`similar` took 5.5 ms on average. Its relevance is unmeasured.
+Those 14 issues have no word in their title or body. `similar` took 5.5 ms on average. Its relevance is unmeasured.
 
 | Option | Verdict |
 | --- | --- |
