@@ -15,4 +15,7 @@ in its next pass, so the node rejoins once no majority needs it.
 
 **Options not taken.** Continuing after any damaged read would rely on every reader to handle the error, or else give wrong answers. A replica also cannot apply a write whose register is
 in the damaged block. Pebble's corruption event has no field that tells a compaction from a read. Verifying the tables before each scrub would cover only the compactions that the store starts itself.
-`checks/known_bugs/cases/compaction_meets_table_damage.py` shows the remaining outage, and is expected to fail.
+
+**Compactions, later.** Pebble raises the event on the reader's goroutine, and the stack says whether Pebble started that goroutine. Damage that such a reader meets is now left to the
+verifier too. The compaction fails, and Pebble avoids its tables for a while. If a later Pebble changes that stack, the damage is fatal again, and
+`store.TestDamageThatACompactionMeetsIsLeftToTheVerifier` fails. A request that meets the damage still stops the member: `checks/known_bugs/cases/request_meets_table_damage.py` is expected to fail.

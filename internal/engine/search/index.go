@@ -109,10 +109,13 @@ type Index struct {
 	lookups          *lookupCounter
 	// lastCheckedLookupCount is the last count of lookups at which planCostBasedMerge found no merge.
 	lastCheckedLookupCount uint64
+	maxMergeBytes          int
 }
 
 // NewIndex returns an empty index.
-func NewIndex() *Index { return &Index{id: indexID(lastIndexID.Add(1)), lookups: new(lookupCounter)} }
+func NewIndex() *Index {
+	return &Index{id: indexID(lastIndexID.Add(1)), lookups: new(lookupCounter), maxMergeBytes: maxMergeBytes}
+}
 
 // Add inserts s, whose document i has ordinals[i], or is dead if that is NoOrdinal. Each document
 // replaces any earlier one with its ordinal. Add does not retain ordinals.

@@ -29,6 +29,13 @@ func (v *View) ClaimMergeCheck() bool {
 	return count >= checkedCount+lookupsPerMergeCheck && v.lookups.checkedCount.CompareAndSwap(checkedCount, count)
 }
 
+// LimitMergeMemory keeps the merges that only make queries cheaper within about byteCount of memory.
+func (x *Index) LimitMergeMemory(byteCount int64) {
+	// A merge holds its inputs, its growing buffers and its output.
+	const memoryPerInputByte = 4
+	x.maxMergeBytes = int(min(byteCount/memoryPerInputByte, maxMergeBytes))
+}
+
 // planCostBasedMerge returns the merge of the smallest segments whose savings since they were added would
 // have exceeded its cost by most, or nil if there is none.
 func (x *Index) planCostBasedMerge() *Merge {
@@ -40,7 +47,7 @@ func (x *Index) planCostBasedMerge() *Merge {
 	slices.SortFunc(members, func(left, right *member) int { return cmp.Compare(left.segment.GetSize(), right.segment.GetSize()) })
 	var byteCount, totalLookups, maxLookups, bestGain, bestCount int
 	for i, m := range members[:min(len(members), maxMergeInputs)] {
-		if byteCount += m.estimateLiveBytes(); byteCount > maxMergeBytes {
+		if byteCount += m.estimateLiveBytes(); byteCount > x.maxMergeBytes {
 			break
 		}
 		lookups := int(lookupCount - m.firstLookupCount)

@@ -106,6 +106,10 @@ func TestQueriesMakeMergesDue(t *testing.T) {
 	if first, second := view.ClaimMergeCheck(), view.ClaimMergeCheck(); !first || second {
 		t.Fatalf("ClaimMergeCheck=%t, then %t, expected true only once", first, second)
 	}
+	index.LimitMergeMemory(1)
+	require.Nil(t, index.PlanMerge())
+	index.LimitMergeMemory(1 << 30)
+	searchView(t, view, query, Options{Limit: 1})
 	runMerges(t, index)
 	addDocuments(index, builder, random, 3)
 	runMerges(t, index)

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
@@ -70,6 +71,7 @@ type publication struct {
 
 func newOrgIndex(g *Generation, org *catalog.Org, since keyspace.Timestamp) *orgIndex {
 	o := &orgIndex{generation: g, org: org, subscription: org.Subscribe(since), index: search.NewIndex()}
+	o.index.LimitMergeMemory(pressure.GetWorkerBytes())
 	if since == scanTimestamp {
 		// The first round is held until the bulk scan releases it.
 		o.isScanPending, o.hasRound, o.scanChanges = true, true, roaring.New()

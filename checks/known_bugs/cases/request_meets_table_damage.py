@@ -1,7 +1,8 @@
-"""One node is down, and a compaction on another meets one flipped bit in a table. The cluster must keep serving.
+"""One node is down, and a write on another meets one flipped bit in a table. The cluster must keep serving.
 
 With --control, no bit is flipped.
 """
+import json
 import os
 import sys
 import traceback
@@ -26,8 +27,8 @@ def run_scenario(is_control: bool) -> bool:
             offset = table_path.stat().st_size * 3 // 10  # A block of documents.
             with table_path.open("r+b") as table_file:
                 os.pwrite(table_file.fileno(), bytes([os.pread(table_file.fileno(), 1, offset)[0] ^ 1]), offset)
-        cluster.require_success("DELETE", "/v1/orgs/unused2")
-        assert poll_until(lambda: log_path.read_text().count(SCRUB_MESSAGE) > 1 or "checksum" in log_path.read_text(), 120)
+        edits = [json.dumps({"op": "put", "org": "acme", "id": f"t{index}", "version": 2, "body": "edited"}) for index in range(3000)]
+        cluster.send_request("POST", "/v1/bulk", "\n".join(edits).encode())
         return poll_until(lambda: cluster.summarize_search(org="other")[0] == 200, 20)
 
 
