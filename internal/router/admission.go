@@ -105,7 +105,7 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 		return apierror.New(apierror.Overloaded, "the fault plan refuses edits")
 	}
 	if x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes); err != nil && x.class == classQuery {
-		s.refusalPacer.delayRefusal(ctx)
+		s.refusalPacer.delayRefusal(ctx, x.org)
 	}
 	return err
 }

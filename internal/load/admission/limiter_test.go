@@ -178,3 +178,19 @@ func TestSlowRequestsLowerTheLimitUnlessTheyFailed(t *testing.T) {
 		expectLimit(0, false, 16)
 	})
 }
+
+func TestStandingQueueRefusesOnlyItsOrganizationWithoutWaiting(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		limiter := NewLimiter(Config{Capacity: Usage{RequestCount: 1}, OrgRequestCount: 1, QueueCapacity: Usage{RequestCount: 100}, MaxWait: time.Minute, MaxQueueAge: time.Second})
+		measureWait := func(org string) time.Duration {
+			start := time.Now()
+			_, _ = limiter.Acquire(t.Context(), org, 0)
+			return time.Since(start)
+		}
+		measureWait("flood")
+		go measureWait("flood")
+		time.Sleep(time.Second)
+		require.Zero(t, measureWait("flood"))
+		require.Equal(t, time.Minute, measureWait("another"))
+	})
+}
