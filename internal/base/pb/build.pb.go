@@ -500,6 +500,8 @@ type BuilderCommand struct {
 	// Documents that the worker reads from the store's files, and their organizations.
 	Texts *TextList   `protobuf:"bytes,14,opt,name=texts,proto3" json:"texts,omitempty"`
 	Orgs  []*OrgTexts `protobuf:"bytes,15,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	// The worker ends a segment of these texts early to stay within this memory.
+	MaxMemoryBytes int64 `protobuf:"varint,85,opt,name=max_memory_bytes,json=maxMemoryBytes,proto3" json:"max_memory_bytes,omitempty"`
 	// Ends the file.
 	OutputPath string `protobuf:"bytes,7,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
 	// Ends the file, which the reply then carries.
@@ -597,6 +599,13 @@ func (x *BuilderCommand) GetOrgs() []*OrgTexts {
 		return x.Orgs
 	}
 	return nil
+}
+
+func (x *BuilderCommand) GetMaxMemoryBytes() int64 {
+	if x != nil {
+		return x.MaxMemoryBytes
+	}
+	return 0
 }
 
 func (x *BuilderCommand) GetOutputPath() string {
@@ -884,7 +893,7 @@ const file_build_proto_rawDesc = "" +
 	"\rRoundInterval\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
-	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\"\xc4\x03\n" +
+	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\"\xee\x03\n" +
 	"\x0eBuilderCommand\x12\x16\n" +
 	"\x06scheme\x18\x01 \x01(\fR\x06scheme\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -893,7 +902,8 @@ const file_build_proto_rawDesc = "" +
 	"\x0etext_timestamp\x18\x05 \x01(\x06R\rtextTimestamp\x12\x12\n" +
 	"\x04text\x18\x06 \x01(\fR\x04text\x12,\n" +
 	"\x05texts\x18\x0e \x01(\v2\x16.genswitch.v1.TextListR\x05texts\x12*\n" +
-	"\x04orgs\x18\x0f \x03(\v2\x16.genswitch.v1.OrgTextsR\x04orgs\x12\x1f\n" +
+	"\x04orgs\x18\x0f \x03(\v2\x16.genswitch.v1.OrgTextsR\x04orgs\x12(\n" +
+	"\x10max_memory_bytes\x18U \x01(\x03R\x0emaxMemoryBytes\x12\x1f\n" +
 	"\voutput_path\x18\a \x01(\tR\n" +
 	"outputPath\x12!\n" +
 	"\freturns_file\x18\n" +

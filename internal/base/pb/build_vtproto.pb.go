@@ -189,6 +189,7 @@ func (m *BuilderCommand) CloneVT() *BuilderCommand {
 	r.KeyHash = m.KeyHash
 	r.TextTimestamp = m.TextTimestamp
 	r.Texts = m.Texts.CloneVT()
+	r.MaxMemoryBytes = m.MaxMemoryBytes
 	r.OutputPath = m.OutputPath
 	r.ReturnsFile = m.ReturnsFile
 	r.MergeInputBytes = m.MergeInputBytes
@@ -601,6 +602,9 @@ func (this *BuilderCommand) EqualVT(that *BuilderCommand) bool {
 				return false
 			}
 		}
+	}
+	if this.MaxMemoryBytes != that.MaxMemoryBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1166,6 +1170,13 @@ func (m *BuilderCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxMemoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxMemoryBytes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Orgs) > 0 {
 		for iNdEx := len(m.Orgs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Orgs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1693,6 +1704,9 @@ func (m *BuilderCommand) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxMemoryBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxMemoryBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3052,6 +3066,25 @@ func (m *BuilderCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxMemoryBytes", wireType)
+			}
+			m.MaxMemoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxMemoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,10 @@ const (
 	maxRetainedTextBytes = 2 << 20
 	// fullTermCount exceeds the bound of the analyzer's cache by more than a batch of prose adds to it.
 	fullTermCount = 900_000
+	// A process with one Builder takes about fixedMemoryBytes, and memoryBytesPerOccurrence for each token or variant of a batch.
+	fixedMemoryBytes         = 88 << 20
+	memoryBytesPerOccurrence = 15
+	minFullOccurrenceCount   = 1 << 20
 )
 
 // Document is the input of a Builder.
@@ -41,9 +45,12 @@ func NewBuilder(scheme *analysis.Scheme) *Builder {
 	return b
 }
 
-// IsFull reports whether the batch should end to bound the memory of its terms, which is about 150 bytes for each.
-// Finish then discards them.
-func (b *Builder) IsFull() bool { return b.analyzer.GetTermCount() >= fullTermCount }
+// IsFull reports whether the batch should end to keep the process within about maxMemoryBytes, or to bound the memory of
+// its terms, which is about 150 bytes for each. Finish then discards them.
+func (b *Builder) IsFull(maxMemoryBytes int64) bool {
+	maxOccurrenceCount := max((maxMemoryBytes-fixedMemoryBytes)/memoryBytesPerOccurrence, minFullOccurrenceCount)
+	return b.analyzer.GetTermCount() >= fullTermCount || int64(b.inverter.getOccurrenceCount()) >= maxOccurrenceCount
+}
 
 // Add appends document to the batch. It retains none of document's memory.
 func (b *Builder) Add(document Document) {

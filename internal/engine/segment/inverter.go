@@ -18,6 +18,8 @@ const (
 	variantSkip  = ^occurrence(termMask)
 	// fillerOccurrence has no term. It bridges maxSkip+1 positions of a longer skip.
 	fillerOccurrence = occurrence(maxSkip<<termBits | termMask)
+	// occurrencesPerBlock is the capacity beyond which a batch adds a block. Growing one slice would touch four times the memory.
+	occurrencesPerBlock = 1 << 18
 )
 
 // getCountIndex returns the index of an occurrence's term in inverter.counts, which is 0 for fillerOccurrence.
@@ -25,8 +27,11 @@ func getCountIndex(o occurrence) int { return int((o + 1) & termMask) }
 
 // inverter groups the positions of a batch by term, with a counting sort.
 type inverter struct {
-	occurrences  []occurrence // in text order
-	nextPosition uint32       // after the last occurrence
+	// The occurrences, in text order, are those of fullBlocks and then occurrences. The capacity of fullBlocks holds spare blocks.
+	fullBlocks               [][]occurrence
+	occurrences              []occurrence
+	fullBlockOccurrenceCount int
+	nextPosition             uint32 // after the last occurrence
 	// counts has the occurrences of each term, and later its next index in positions. It is zero between batches.
 	counts    []uint32
 	terms     []analysis.TermID
@@ -38,6 +43,9 @@ func (v *inverter) addField(field *analysis.Field, start uint32) {
 	tokenCount := len(field.Terms)
 	if tokenCount == 0 {
 		return
+	}
+	if count := len(v.occurrences); count+tokenCount+len(field.Variants) > cap(v.occurrences) && count >= occurrencesPerBlock/4 {
+		v.startBlock()
 	}
 	if int(field.Positions[tokenCount-1]) != tokenCount-1 {
 		v.addFieldWithGaps(field, start)
@@ -54,6 +62,15 @@ func (v *inverter) addField(field *analysis.Field, start uint32) {
 	v.occurrences[offset] |= skip
 	v.nextPosition = start + uint32(tokenCount)
 }
+
+func (v *inverter) startBlock() {
+	v.fullBlockOccurrenceCount += len(v.occurrences)
+	v.fullBlocks = resize(v.fullBlocks, len(v.fullBlocks)+1)
+	spare := &v.fullBlocks[len(v.fullBlocks)-1]
+	*spare, v.occurrences = v.occurrences, slices.Grow((*spare)[:0], occurrencesPerBlock)
+}
+
+func (v *inverter) getOccurrenceCount() int { return v.fullBlockOccurrenceCount + len(v.occurrences) }
 
 func (v *inverter) addFieldWithGaps(field *analysis.Field, start uint32) {
 	variants := field.Variants
@@ -91,10 +108,11 @@ func interleaveVariants(output []occurrence, terms []analysis.TermID, variants [
 func (v *inverter) countTerms(termCount int) []analysis.TermID {
 	v.counts = resize(v.counts, termCount+1)
 	counts, distinctCount := v.counts, 0
-	if len(v.occurrences) >= termCount {
-		for _, current := range v.occurrences {
-			counts[getCountIndex(current)]++
+	if len(v.fullBlocks) > 0 || len(v.occurrences) >= termCount {
+		for _, block := range v.fullBlocks {
+			countOccurrences(block, counts)
 		}
+		countOccurrences(v.occurrences, counts)
 		v.terms = resize(v.terms[:0], termCount)
 		for term, count := range counts[1:] {
 			v.terms[distinctCount] = analysis.TermID(term)
@@ -112,6 +130,12 @@ func (v *inverter) countTerms(termCount int) []analysis.TermID {
 	return v.terms[:distinctCount]
 }
 
+func countOccurrences(occurrences []occurrence, counts []uint32) {
+	for _, current := range occurrences {
+		counts[getCountIndex(current)]++
+	}
+}
+
 // groupPositions returns the increasing positions of each of terms in turn, and empties the batch. terms is a
 // permutation of the result of countTerms. The caller must then call takeEnd for each.
 func (v *inverter) groupPositions(terms []analysis.TermID) []uint32 {
@@ -121,19 +145,29 @@ func (v *inverter) groupPositions(terms []analysis.TermID) []uint32 {
 		*count, offset = offset, offset+*count
 	}
 	counts[0] = offset
-	if len(v.occurrences) > len(v.positions) {
-		v.positions = make([]uint32, len(v.occurrences)+len(v.occurrences)/8)
+	if count := v.getOccurrenceCount(); count > len(v.positions) {
+		v.positions = make([]uint32, count+count/8)
 	}
 	position := ^uint32(0)
+	for _, block := range v.fullBlocks {
+		position = v.groupBlock(block, position)
+	}
+	v.groupBlock(v.occurrences, position)
+	counts[0], v.occurrences, v.nextPosition = 0, v.occurrences[:0], 0
+	v.fullBlocks, v.fullBlockOccurrenceCount = v.fullBlocks[:0], 0
+	return v.positions
+}
+
+// groupBlock takes the position before block, and returns its last one.
+func (v *inverter) groupBlock(block []occurrence, position uint32) uint32 {
 	var indexes [512]uint32
-	for part := range slices.Chunk(v.occurrences, len(indexes)) {
+	for part := range slices.Chunk(block, len(indexes)) {
 		// In one loop, each store that misses the CPU cache would delay the following ones.
-		assignIndexes(part, counts, indexes[:len(part)])
+		assignIndexes(part, v.counts, indexes[:len(part)])
 		prefetchElements(v.positions, indexes[:len(part)])
 		position = storePositions(part, indexes[:len(part)], v.positions, position)
 	}
-	counts[0], v.occurrences, v.nextPosition = 0, v.occurrences[:0], 0
-	return v.positions
+	return position
 }
 
 // assignIndexes sets indexes to the next index of each occurrence's term, and advances that in counts.

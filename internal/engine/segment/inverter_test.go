@@ -12,10 +12,14 @@ import (
 func TestInverterGroupsTokensAndVariantsByTerm(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var v inverter
-	for range 300 {
+	for batch := range 300 {
 		termCount, start := 2+random.IntN(2000), uint32(0)
 		expected := map[analysis.TermID][]uint32{}
-		for range random.IntN(8) {
+		fieldCount := random.IntN(8)
+		if batch%100 == 50 {
+			fieldCount = occurrencesPerBlock / 100 // They fill several blocks.
+		}
+		for range fieldCount {
 			var field analysis.Field
 			position, gapLimit, variantPercent := uint32(0), []uint32{1, 1, 3, 200}[random.IntN(4)], 40*random.IntN(3)
 			for i := range random.Uint32N(400) {

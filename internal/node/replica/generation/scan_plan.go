@@ -195,21 +195,24 @@ func computeUnitCosts(units []*unit) []int64 {
 	return costs
 }
 
-// listTextKeys returns the keys of the part's current texts, in the order of their segment, and subtracts their
+// listTexts returns the part's current texts, in the order of their segment, and subtracts their
 // cost from freeBytes. It stops when that is used up.
-func (p unitPart) listTextKeys(freeBytes *int64) []store.TextKey {
-	view, keys, order := p.orgIndex.org.GetView(), make([]store.TextKey, 0, len(p.ordinals)), make([]uint64, 0, len(p.ordinals))
+func (p unitPart) listTexts(freeBytes *int64) []store.HintedText {
+	view, texts, order := p.orgIndex.org.GetView(), make([]store.HintedText, 0, len(p.ordinals)), make([]uint64, 0, len(p.ordinals))
+	var yielder pressure.Yielder
 	for _, ordinal := range p.ordinals {
+		yielder.Yield()
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && *freeBytes > 0 {
-			order = append(order, uint64(view.GetAudienceKey(ordinal))<<32|uint64(len(keys)))
-			keys = append(keys, view.GetTextKey(entry))
+			order = append(order, uint64(view.GetAudienceKey(ordinal))<<32|uint64(len(texts)))
+			key := view.GetTextKey(entry)
+			texts = append(texts, store.HintedText{Key: key, Hint: p.orgIndex.org.FindTextHint(key)})
 			*freeBytes -= getCost(entry)
 		}
 	}
 	slices.Sort(order)
-	sorted := make([]store.TextKey, len(keys))
+	sorted := make([]store.HintedText, len(texts))
 	for i, sortKey := range order {
-		sorted[i] = keys[uint32(sortKey)]
+		sorted[i] = texts[uint32(sortKey)]
 	}
 	return sorted
 }

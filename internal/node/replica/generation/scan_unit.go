@@ -278,13 +278,13 @@ func (a *unitAttempts) buildUnit(class jobClass, priority builder.Priority) (*st
 }
 
 func (a *unitAttempts) listTexts() (texts *pb.TextList, orgs []*pb.OrgTexts, err error) {
-	var keys []store.TextKey
+	var hinted []store.HintedText
 	// Texts may have grown since the plan. A later pass indexes those that do not fit.
 	freeBytes := a.unit.bytes + maxUnitBytes
 	for _, part := range a.unit.parts {
-		keys = append(keys, part.listTextKeys(&freeBytes)...)
-		orgs = append(orgs, &pb.OrgTexts{Org: part.orgIndex.org.Name, EndIndex: uint32(len(keys))})
+		hinted = append(hinted, part.listTexts(&freeBytes)...)
+		orgs = append(orgs, &pb.OrgTexts{Org: part.orgIndex.org.Name, EndIndex: uint32(len(hinted))})
 	}
-	texts, err = a.generation.indexer.Store.ListTexts(keys)
+	texts, err = a.generation.indexer.Store.ListTexts(hinted)
 	return texts, orgs, err
 }

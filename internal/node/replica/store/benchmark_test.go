@@ -143,7 +143,11 @@ func (s *storeBenchmark) measureReads(name string, random *rand.Rand) {
 		start, _ := s.getUsage()
 		for chunk := range slices.Chunk(keys, 4096) {
 			if order == "sequence" {
-				list, err := s.ListTexts(chunk)
+				texts := make([]store.HintedText, len(chunk))
+				for i, key := range chunk {
+					texts[i].Key = key
+				}
+				list, err := s.ListTexts(texts)
 				require.NoError(s.b, err)
 				require.NoError(s.b, store.ReadListedTexts(list, func(int, store.TextKey, []byte, []byte) error { return nil }))
 				continue

@@ -12,7 +12,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
@@ -27,31 +26,23 @@ const (
 	fieldsPerText       = 5
 )
 
-// ListTexts finds the texts of keys, so that another process can read them.
-func (r Reader) ListTexts(keys []TextKey) (*pb.TextList, error) {
+// ListTexts finds texts, so that another process can read them. It looks up only those without a hint.
+func (r Reader) ListTexts(texts []HintedText) (*pb.TextList, error) {
 	iterator, err := r.source.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
-	list := &pb.TextList{Directory: r.store.texts.GetDirectory(), Fields: make([]uint64, fieldsPerText*len(keys))}
-	indexes := make([]int, len(keys))
-	for i := range indexes {
-		indexes[i] = i
-	}
-	slices.SortFunc(indexes, func(a, b int) int { return keys[a].Key.Compare(keys[b].Key) })
-	var encodedKey []byte
-	var yielder pressure.Yielder
-	for _, index := range indexes {
-		yielder.Yield()
-		key := keys[index]
-		encodedKey = key.appendEncoded(encodedKey[:0], tableTexts)
-		location, err := seekLocation(iterator, encodedKey)
-		if err != nil {
-			return nil, errors.Join(err, iterator.Close())
+	list := &pb.TextList{Directory: r.store.texts.GetDirectory(), Fields: make([]uint64, 0, fieldsPerText*len(texts))}
+	lastFile := r.store.texts.GetLastNumber()
+	for _, text := range texts {
+		key, location := text.Key, text.Hint.getLocation(lastFile)
+		if text.Hint == 0 {
+			if location, err = seekLocation(iterator, key.encode(tableTexts)); err != nil {
+				return nil, errors.Join(err, iterator.Close())
+			}
 		}
-		copy(list.Fields[index*fieldsPerText:], []uint64{
-			key.Key.OrgHash, key.Key.DocumentHash, uint64(key.Timestamp), uint64(location.File), uint64(location.Offset)<<32 | uint64(location.Length),
-		})
+		list.Fields = append(list.Fields, key.Key.OrgHash, key.Key.DocumentHash, uint64(key.Timestamp),
+			uint64(location.File), uint64(location.Offset)<<32|uint64(location.Length))
 	}
 	return list, iterator.Close()
 }

@@ -314,10 +314,10 @@ func TestFullDiskStallsSyncAndLosesNothing(t *testing.T) {
 
 func TestListedTextsAreReadUnlessAbsentOrRelocated(t *testing.T) {
 	writer := storetest.OpenWriterOnDisk(t, storetest.TextFileBytes)
-	var keys []store.TextKey
+	var keys []store.HintedText
 	for id := range 100 {
 		_, updates := writer.ApplyOperation(newLongPut(id, 1))
-		keys = append(keys, updates[0].Document.GetTextKey())
+		keys = append(keys, store.HintedText{Key: updates[0].Document.GetTextKey()})
 	}
 	writer.ApplyOperation(storetest.NewDelete("org", "d7", 2))
 	require.NoError(t, writer.SweepTexts(time.Now().Add(time.Hour)))
@@ -325,7 +325,7 @@ func TestListedTextsAreReadUnlessAbsentOrRelocated(t *testing.T) {
 	require.NoError(t, err)
 	countTexts := func() (count int) {
 		require.NoError(t, store.ReadListedTexts(list, func(index int, key store.TextKey, id, text []byte) error {
-			if count++; key != keys[index] || string(id) != newLongPut(index, 1).Id || !bytes.Equal(text, newLongPut(index, 1).Content.Text) {
+			if count++; key != keys[index].Key || string(id) != newLongPut(index, 1).Id || !bytes.Equal(text, newLongPut(index, 1).Content.Text) {
 				t.Errorf("text %d has key %v, ID %q and %d bytes", index, key, id, len(text))
 			}
 			return nil

@@ -85,7 +85,7 @@ func (s *server) applyCommand(command *pb.BuilderCommand) error {
 				orgs = orgs[1:]
 			}
 			// Only a unit may have several segments of one organization. A round's task is one segment.
-			if s.builder.IsFull() {
+			if s.builder.IsFull(command.MaxMemoryBytes) {
 				s.finishSegment()
 			}
 			borrowedID := unsafe.String(unsafe.SliceData(id), len(id)) // AddText does not retain it.

@@ -52,6 +52,9 @@ func lowerPriority(priority Priority) error {
 	return nil
 }
 
+// raiseOutOfMemoryScore makes the kernel kill a worker before its node. It is best effort.
+func raiseOutOfMemoryScore() { _ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0) }
+
 // requestHugePages makes the heap that a worker will use eligible for transparent huge pages. Its
 // tables are probed at random, so small pages cost a TLB miss per probe, and a page fault per 4 KiB.
 // The Go runtime never asks for them, but it reuses the address range of a freed allocation.

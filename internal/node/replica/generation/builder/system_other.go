@@ -29,3 +29,5 @@ func lowerPriority(priority Priority) error {
 func requestHugePages() {}
 
 func growPipe(io.Closer) {}
+
+func raiseOutOfMemoryScore() {}

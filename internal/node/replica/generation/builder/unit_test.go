@@ -19,14 +19,14 @@ import (
 func TestUnitWithAMillionDistinctTermsBecomesSeveralSegments(t *testing.T) {
 	const documentCount, termsPerDocument = 12, 100_000
 	writer := storetest.OpenWriterOnDisk(t, 4<<20)
-	var keys []store.TextKey
+	var keys []store.HintedText
 	for i := range int64(documentCount) {
 		var body []byte
 		for term := range int64(termsPerDocument) {
 			body = strconv.AppendInt(append(body, ' '), i*termsPerDocument+term, 10)
 		}
 		_, updates := writer.ApplyOperation(storetest.NewPut("org", fmt.Sprint(i), 1, string(body), nil))
-		keys = append(keys, updates[0].Document.GetTextKey())
+		keys = append(keys, store.HintedText{Key: updates[0].Document.GetTextKey()})
 	}
 	texts, err := writer.ListTexts(keys)
 	require.NoError(t, err)

@@ -18,6 +18,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/frame"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 // workerVariable marks a process as a worker, and holds its Priority.
@@ -58,6 +59,7 @@ func RunIfWorker() {
 	}
 	// The heap is mostly reused buffers, which the default of 100 would double.
 	debug.SetGCPercent(20)
+	raiseOutOfMemoryScore()
 	requestHugePages()
 	if err := Serve(os.Stdin, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "build worker failed:", err)
@@ -118,7 +120,8 @@ func startChild(stopped context.Context, process *exec.Cmd) error {
 // error or the end of ctx, the worker can only be stopped.
 func (w *Worker) BuildFile(ctx context.Context, scheme []byte, path string, texts *pb.TextList, orgs []*pb.OrgTexts) error {
 	defer context.AfterFunc(ctx, w.killProcess)()
-	if err := frame.WriteMessage(w.commands, &pb.BuilderCommand{Scheme: scheme, Texts: texts, Orgs: orgs}); err != nil {
+	start := &pb.BuilderCommand{Scheme: scheme, Texts: texts, Orgs: orgs, MaxMemoryBytes: pressure.GetWorkerBytes()}
+	if err := frame.WriteMessage(w.commands, start); err != nil {
 		return err
 	}
 	_, err := w.sendLastCommand(ctx, &pb.BuilderCommand{OutputPath: path})
