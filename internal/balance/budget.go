@@ -4,7 +4,7 @@ import "sync/atomic"
 
 const (
 	// RequestsPerRepetition is the number of requests that pay for one hedge or retry.
-	RequestsPerRepetition = 10
+	RequestsPerRepetition = 20
 	// MaxRepetitionBurst is the number of hedges that a full Budget allows at once. Retries may use half of it.
 	MaxRepetitionBurst = 100
 )

@@ -33,8 +33,8 @@ type Cluster interface {
 type Search struct {
 	// HasMissedThreshold means that partitions had to score again, because they had skipped too much.
 	HasMissedThreshold bool
-	// HomeToken may be set to that of a search whose first round has ended. FindPage replaces it.
-	HomeToken HomeToken
+	// HomeTokens may be set to those of a search whose first round has ended. FindPage adds its own.
+	HomeTokens HomeTokens
 
 	cluster Cluster
 	query   *pb.SearchRequest
@@ -50,9 +50,6 @@ type Search struct {
 	// pagePartitionCount is that of pb.ScoreRequest.
 	pagePartitionCount int
 }
-
-// HomeToken is a read token of a home partition. It is valid only for answers with the same CatalogID, because a forced recovery can reuse positions.
-type HomeToken struct{ CatalogID, Timestamp uint64 }
 
 // part is one partition's share of a Search.
 type part struct {
@@ -91,11 +88,10 @@ func (s *Search) FindPage(guessedGenerationID uint64) (*pb.SearchResponse, error
 	for _, p := range s.parts {
 		p.firstToken = p.token
 	}
-	isOlderThanSearch := principals.MembershipTimestamp == 0 ||
-		plan.CatalogId == s.HomeToken.CatalogID && principals.MembershipTimestamp <= s.HomeToken.Timestamp && s.HomeToken.Timestamp <= plan.Timestamp
-	if s.HomeToken = (HomeToken{plan.CatalogId, plan.Timestamp}); !isOlderThanSearch {
+	if !s.HomeTokens.coverPrincipals(plan) {
 		s.requireBarriers()
 	}
+	s.HomeTokens.AddToken(plan)
 	s.parts[0].token = 0 // Behind a barrier, the home partition resolves the user again while it scores.
 	for round := 1; ; round++ {
 		s.acceptsStale = round >= minExactRounds && s.cluster.IsOverdue()

@@ -30,7 +30,7 @@ type Searcher struct {
 	// RecordThreshold counts a search that used a score threshold. isExact is false if the threshold was too high.
 	RecordThreshold func(isExact bool)
 
-	// homeTokens maps the ID of a home partition to the coordinator.HomeToken of its last search.
+	// homeTokens maps the ID of a home partition to the coordinator.HomeTokens of its last search.
 	homeTokens sync.Map
 	// classes has the latencies of each kind of round.
 	classes struct{ search, statistics, score, texts balance.QueryClasses }
@@ -93,10 +93,10 @@ func (s *Searcher) searchPartitions(ctx context.Context, partitions []*clusterma
 	return followGenerationChanges(ctx, query, func() (*pb.SearchResponse, error) {
 		search := s.newDistributedSearch(ctx, partitions, query)
 		if token, isKnown := s.homeTokens.Load(partitions[0].ID); isKnown {
-			search.HomeToken = token.(coordinator.HomeToken)
+			search.HomeTokens = token.(coordinator.HomeTokens)
 		}
 		page, err := search.FindPage(s.guessGenerationID(query))
-		s.homeTokens.Store(partitions[0].ID, search.HomeToken)
+		s.homeTokens.Store(partitions[0].ID, search.HomeTokens)
 		if err == nil && (page.MinScore > 0 || search.HasMissedThreshold) {
 			s.RecordThreshold(!search.HasMissedThreshold)
 		}

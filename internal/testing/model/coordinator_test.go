@@ -61,9 +61,9 @@ func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchReques
 	c.startRound([...]string{"The document is not readable", "The document is readable"}[first.userGroups])
 	start := len(c.history) - 1
 	// The router's last search has just ended, or it preceded a recovery that discarded many positions.
-	homeToken := coordinator.HomeToken{Timestamp: c.getNewest().positions[homeID]}
+	earlierAnswer := &pb.PartitionStatistics{Timestamp: c.getNewest().positions[homeID]}
 	if decisions.choose(2) == 1 {
-		homeToken = coordinator.HomeToken{CatalogID: uint64(convertToBit(!defects.reusesCatalogID)), Timestamp: 100}
+		earlierAnswer = &pb.PartitionStatistics{CatalogId: uint64(convertToBit(!defects.reusesCatalogID)), Timestamp: 100}
 	}
 	// The router's map is the first one, until a partition answers for another range.
 	for known := first; ; known = *c.getNewest() {
@@ -72,7 +72,7 @@ func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchReques
 			partitions = append(partitions, &clustermap.Partition{ID: keyspace.PartitionID(id), Range: known.getRange(id)})
 		}
 		search := coordinator.NewSearch(c, partitions, query)
-		search.HomeToken = homeToken
+		search.HomeTokens.AddToken(earlierAnswer)
 		page, err := search.FindPage(known.generationID)
 		if err == nil {
 			return c.checkPage(page, query, c.history[start:])
