@@ -60,10 +60,10 @@ func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchReques
 	c := &modelCluster{replicaDefects: defects, choices: decisions, history: []instant{first}, remainingWriteCount: maxWriteCount}
 	c.startRound([...]string{"The document is not readable", "The document is readable"}[first.userGroups])
 	start := len(c.history) - 1
-	// The router's last search has just ended, or it preceded a recovery that discarded many positions.
+	// The router's last search has just ended, or it preceded a recovery that discarded a position.
 	earlierAnswer := &pb.PartitionStatistics{Timestamp: c.getNewest().positions[homeID]}
 	if decisions.choose(2) == 1 {
-		earlierAnswer = &pb.PartitionStatistics{CatalogId: uint64(convertToBit(!defects.reusesCatalogID)), Timestamp: 100}
+		earlierAnswer = &pb.PartitionStatistics{CatalogId: uint64(convertToBit(!defects.reusesCatalogID)), Timestamp: earlierAnswer.Timestamp + 1}
 	}
 	// The router's map is the first one, until a partition answers for another range.
 	for known := first; ; known = *c.getNewest() {
