@@ -40,6 +40,10 @@ type Operation struct {
 	AwaitedVersion           int64    `json:"awaited_version,omitzero"`
 	AwaitedAttributesVersion int64    `json:"awaited_attributes_version,omitzero"`
 	ExactText                bool     `json:"exact_text,omitzero"`
+	// RefusedEdits is for OpSetACL and OpAwaitText, which await them like edits of their own request.
+	RefusedEdits []RefusedEdit `json:"refused_edits,omitempty"`
+	// Refused marks a permission change that has failed in an earlier request. It gets 400, and closes its register.
+	Refused bool `json:"refused,omitzero"`
 	// Group and Principal are for OpAddMember and OpRemoveMember.
 	Group     string `json:"group,omitempty"`
 	Principal string `json:"principal,omitempty"`
@@ -61,6 +65,13 @@ type BulkItem struct {
 	SupersededByLaterLine bool   `json:"superseded_by_later_line,omitzero"`
 	Code                  string `json:"code,omitempty"`
 	Detail                string `json:"detail,omitempty"`
+}
+
+// RefusedEdit stands for a put or an attribute update that may be unwritten. `genswitch import` computes ContentHash.
+type RefusedEdit struct {
+	Version           int64  `json:"version"`
+	ContentHash       uint64 `json:"content_hash,string"`
+	IsAttributeUpdate bool   `json:"attribute_update,omitzero"`
 }
 
 // AwaitedEdit has the fields of an OpAwaitText that hides a document until its refused edit has been corrected.

@@ -12,6 +12,7 @@ type (
 	BeginRepairRequest      = api.BeginRepairRequest
 	BulkItem                = api.BulkItem
 	AwaitedEdit             = api.AwaitedEdit
+	RefusedEdit             = api.RefusedEdit
 	BulkResponse            = api.BulkResponse
 	CallProfile             = api.CallProfile
 	ChangesResponse         = api.ChangesResponse

@@ -20,6 +20,7 @@ type invalidLineJSON struct {
 	Principal string         `json:"principal"`
 	Version   jsontext.Value `json:"version"`
 	ACL       jsontext.Value `json:"acl"`
+	Refused   bool           `json:"refused"`
 }
 
 func decodeInvalidLine(text []byte) (line invalidLineJSON) {
@@ -36,24 +37,22 @@ func (l *invalidLineJSON) getVersion() int64 {
 	return int64(parsed)
 }
 
-// newUnknownACL returns an ACL whose lists equal no valid ones.
-func newUnknownACL(version int64) *pb.ACL { return &pb.ACL{Version: version, Deny: []string{""}} }
-
-// identifyPutACL returns the ACL of an invalid put. It may be valid itself.
-func identifyPutACL(text []byte) *pb.ACL {
-	var parsed aclJSON
+// identifyACL returns the ACL that text has, which may be valid although its line is not.
+func identifyACL(text []byte) *pb.ACL {
+	var parsed lineJSON
 	if decodeJSON(text, &parsed) == nil {
-		if acl, err := parsed.buildACL(""); err == nil {
+		if acl, err := (&aclJSON{Version: parsed.Version, Allow: parsed.Allow, Deny: parsed.Deny}).buildACL(""); err == nil {
 			return acl
 		}
 	}
-	return newUnknownACL(new(decodeInvalidLine(text)).getVersion())
+	// These lists equal no valid ones. An unknown field may be a misspelled list.
+	return &pb.ACL{Version: new(decodeInvalidLine(text)).getVersion(), Deny: []string{""}}
 }
 
 // identifyInvalidLine returns an operation with IsInvalid and without Content, or nil if the line names no register.
-func identifyInvalidLine(text []byte) *pb.Operation {
+func identifyInvalidLine(text []byte) (_ *pb.Operation, isMarkedRefused bool) {
 	if len(text) < minLineBytes {
-		return nil
+		return nil, false
 	}
 	line := decodeInvalidLine(text)
 	kind := pb.OperationKind(slices.Index(operationNames, line.Op))
@@ -64,15 +63,14 @@ func identifyInvalidLine(text []byte) *pb.Operation {
 		operation.Id, operation.Principal = line.Group, line.Principal
 		err = cmp.Or(identifier.ValidatePrincipal("principal", line.Principal), rejectPrefixedIDs(operation))
 	case kind == kindSetACL:
-		// An unknown field may be a misspelled list.
-		operation.Acl, operation.Version = newUnknownACL(operation.Version), 0
+		operation.Acl, operation.Version = identifyACL(text), 0
 	case kind == kindPut && len(line.ACL) > 0 && line.ACL.Kind() != 'n':
-		operation.Acl = identifyPutACL(line.ACL)
+		operation.Acl = identifyACL(line.ACL)
 	case kind != kindPut && kind != kindSetAttributes && kind != kindDelete:
-		return nil
+		return nil, false
 	}
 	if cmp.Or(err, identifier.Validate("org", operation.Org), identifier.Validate("id", operation.Id)) != nil {
-		return nil
+		return nil, false
 	}
-	return operation
+	return operation, line.Refused
 }

@@ -70,8 +70,8 @@ func parseItem(x *exchange, text []byte, number int) bulkItem {
 	operation, err := parseLine(text)
 	item := bulkItem{Line: ingest.Line{Number: number, Err: err}}
 	if err != nil {
-		if invalid := identifyInvalidLine(text); invalid != nil && x.authorizeLine(invalid) == nil {
-			if item.Operation = invalid; document.IsEdit(invalid) {
+		if invalid, isMarkedRefused := identifyInvalidLine(text); invalid != nil && x.authorizeLine(invalid) == nil {
+			if item.Operation, item.HasDependent = invalid, isMarkedRefused; document.IsEdit(invalid) {
 				item.ContentHash = document.HashEditJSON(text)
 			}
 		}

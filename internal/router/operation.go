@@ -70,6 +70,8 @@ type lineJSON struct {
 	Allow *principalList `json:"allow,omitzero"`
 	Deny  *principalList `json:"deny,omitzero"`
 	boundsJSON
+	RefusedEdits refusedEditList `json:"refused_edits,omitzero"`
+	Refused      bool            `json:"refused,omitzero"`
 	// Position is only in the feed.
 	Position *string `json:"position,omitzero"`
 }
@@ -157,6 +159,7 @@ func parseLine(data []byte) (*pb.Operation, error) {
 	if err != nil {
 		return nil, err
 	}
+	operation.RefusedEdits = line.RefusedEdits
 	return operation, rejectPrefixedIDs(operation)
 }
 
@@ -167,12 +170,14 @@ func (l *lineJSON) buildLineOperation() (*pb.Operation, error) {
 		return nil, newInvalidError("op is %.40q, expected put, delete, set_attributes, set_acl, await_text, add_member or remove_member", l.Op)
 	case kind == kindResetContent || kind == kindResetACL || kind == kindResetMember:
 		return nil, newBackupLineError("the op " + l.Op)
+	case l.Refused:
+		return nil, newInvalidError("the line is marked as refused, and is not written")
 	case l.Position != nil:
 		return nil, newBackupLineError("the field position")
 	}
 	requiredVersion := l.Version
 	if kind == kindAwaitText {
-		requiredVersion = cmp.Or(l.Version, version(l.AwaitedAttributesVersion))
+		requiredVersion = cmp.Or(l.Version, version(l.AwaitedAttributesVersion), version(len(l.RefusedEdits)))
 	}
 	if err := cmp.Or(l.checkFields(kind), identifier.Validate("org", l.Org), requireVersion("version", requiredVersion)); err != nil {
 		return nil, err
@@ -221,6 +226,7 @@ func (l *lineJSON) checkFields(kind pb.OperationKind) error {
 		{"deny", l.Deny != nil, kind == kindSetACL},
 		{"awaited_version", l.AwaitedVersion != 0, kind == kindSetACL},
 		{"awaited_attributes_version", l.AwaitedAttributesVersion != 0, kind == kindSetACL || kind == kindAwaitText},
+		{"refused_edits", l.RefusedEdits != nil, kind == kindSetACL || kind == kindAwaitText},
 		{"exact_text", l.ExactText, kind == kindSetACL},
 		{"epoch", l.Epoch != 0, kind != kindEraseOrg},
 	} {

@@ -1,7 +1,10 @@
 package router
 
 import (
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // filteredBodyBytes is the first capacity of a filtered body. A request waits for twice as much, so that a flood
@@ -34,4 +37,22 @@ func (s *server) receiveFilteredBody(x *exchange) error {
 	}
 	x.ticket, x.prepaidBytes, x.body = ticket, 2*filteredBodyBytes, append([]byte(nil), received...)
 	return x.receiveBody(x.endpoint.getMaxBodyBytes())
+}
+
+// maxRefusedEditListBytes holds every document.RefusedEdits.
+const maxRefusedEditListBytes = 16 << 10
+
+// refusedEditList is the value of refused_edits.
+type refusedEditList []*pb.RefusedEdit
+
+// UnmarshalJSON accepts an array of api.RefusedEdit.
+func (l *refusedEditList) UnmarshalJSON(text []byte) error {
+	var edits []api.RefusedEdit
+	if len(text) > maxRefusedEditListBytes || decodeJSON(text, &edits) != nil {
+		return newInvalidError("refused_edits must be an array of objects with version and content_hash, of at most %d bytes", maxRefusedEditListBytes)
+	}
+	for _, edit := range edits {
+		*l = append(*l, &pb.RefusedEdit{Version: edit.Version, ContentHash: max(edit.ContentHash, document.InvalidContentHash), IsAttributeUpdate: edit.IsAttributeUpdate})
+	}
+	return nil
 }

@@ -14,11 +14,13 @@ const (
 	UnreadContentHash = iota
 	// InvalidContentHash stands for content that equals no stored one.
 	InvalidContentHash
+	// AnyContentHash stands for the edit that will correct a conflict. Any content of its version does.
+	AnyContentHash
 )
 
 // HashContent identifies the content of a put, or that of an attribute update if textDigest is empty. Fences and backups store the result.
 func HashContent(textDigest, attributes []byte) uint64 {
-	return max(xxh3.HashSeed(attributes, xxh3.Hash(textDigest)), InvalidContentHash+1)
+	return max(xxh3.HashSeed(attributes, xxh3.Hash(textDigest)), AnyContentHash+1)
 }
 
 // HashEditJSON is HashContent for the bulk line of an edit, or the body of a put. It ignores the other members, even invalid ones.

@@ -31,9 +31,11 @@ func (o *batchOrder) addBatch(next *batch) (progress *batchProgress, predecessor
 		permissionsWritten: make(chan struct{}), finished: make(chan struct{}),
 	}
 	for i := range next.records {
-		if line := &next.records[i]; line.isPending() && line.documentHash == 0 {
+		switch line := &next.records[i]; {
+		case !line.isPending() && !line.isInvalidEdit() && line.getRefusedPermission() == nil:
+		case line.documentHash == 0 || line.isMembershipChange():
 			progress.orgs[line.orgHash], progress.wholeOrgs[line.orgHash] = true, true
-		} else if line.isPending() || line.isInvalidEdit() {
+		default:
 			progress.orgs[line.orgHash], progress.documents[line.documentHash] = true, true
 		}
 	}

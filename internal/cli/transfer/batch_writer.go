@@ -30,7 +30,8 @@ type requestLine struct {
 // batchWriter sends the requests of one batch.
 type batchWriter struct {
 	*batch
-	maxRequestBytes int
+	refusedPermissions *refusedPermissions
+	maxRequestBytes    int
 	// hasFailed means that a request has failed transiently, for a line or as a whole.
 	hasFailed bool
 	// lastRefusal is the last such failure that a response has reported.
@@ -42,7 +43,7 @@ type batchWriter struct {
 // writePermissions sends the batch until every record has its outcome, or only edits remain and the cluster has refused one.
 // It returns those. earlierEdits are the refused edits of the batches that this one depends on.
 func (w *batchWriter) writePermissions(ctx context.Context, limiter *concurrencyLimiter, earlierEdits []*refusedEdit) (edits []*refusedEdit, err error) {
-	if err := fillAwaitedVersions(w.records, earlierEdits); err != nil {
+	if err := fillRefusedEdits(w.records, earlierEdits); err != nil {
 		return nil, err
 	}
 	err = w.writeLines(ctx, limiter, func() []requestLine {
@@ -129,6 +130,9 @@ func (w *batchWriter) writeLines(ctx context.Context, limiter *concurrencyLimite
 
 // sendRequest sends the first of lines. Only a single line exceeds maxRequestBytes.
 func (w *batchWriter) sendRequest(ctx context.Context, api *client.Client, lines []requestLine) (isLarge bool, err error) {
+	if lines, err = w.refusedPermissions.insertLines(lines); err != nil {
+		return false, err
+	}
 	body := make([]byte, 0, min(w.byteCount, w.maxRequestBytes))
 	for count, next := range lines {
 		if count > 0 && len(body)+len(next.text) >= w.maxRequestBytes {
@@ -182,6 +186,7 @@ func (w *batchWriter) setOutcomes(lines []requestLine, items []client.BulkItem) 
 			if sent.outcome = item; sent.refusedEdit != nil {
 				sent.outcome.ACLResult = sent.refusedEdit.getACLResult(item.ACLResult)
 			}
+			w.refusedPermissions.addLine(sent.getRefusedPermission())
 			if item.GrantAwaits != nil && sent.isInvalidEdit() {
 				sent.refusedEdit = sent.getInvalidEdit().buildRefusedEdit()
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/cli/transfer/opensearch"
 )
@@ -38,6 +39,8 @@ type checkpoint struct {
 	RefusedBytes int64 `json:"refused_bytes"`
 	// InvalidEdits are those of the prefix, which later grants must await. It ends with the first beyond maxInvalidEditCount.
 	InvalidEdits []invalidEdit `json:"invalid_edits,omitempty"`
+	// RefusedPermissions is the same for permission changes.
+	RefusedPermissions []*client.Operation `json:"refused_permissions,omitempty"`
 }
 
 // lineDigest hashes the lines of records.

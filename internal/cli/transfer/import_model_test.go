@@ -75,6 +75,13 @@ func (s *modelState) applyOperation(operation client.Operation, isContentRefused
 		return
 	}
 	document := &s.documents[slices.Index(modelIDs, operation.ID)]
+	for _, edit := range operation.RefusedEdits {
+		if edit.IsAttributeUpdate {
+			operation.AwaitedAttributesVersion = max(operation.AwaitedAttributesVersion, edit.Version)
+		} else {
+			operation.AwaitedVersion = max(operation.AwaitedVersion, edit.Version)
+		}
+	}
 	if operation.ACL != nil {
 		document.setACL(*operation.ACL, operation.Version, 0)
 	}
@@ -82,7 +89,7 @@ func (s *modelState) applyOperation(operation client.Operation, isContentRefused
 	case operation.Op == client.OpSetACL:
 		document.setACL(client.ACL{Version: operation.Version, Allow: operation.Allow}, operation.AwaitedVersion, operation.AwaitedAttributesVersion)
 	case operation.Op == client.OpAwaitText:
-		document.awaitVersions(operation.Version, operation.AwaitedAttributesVersion)
+		document.awaitVersions(max(operation.Version, operation.AwaitedVersion), operation.AwaitedAttributesVersion)
 	case isContentRefused:
 	case operation.Op == client.OpPut:
 		document.textVersion = max(document.textVersion, operation.Version)

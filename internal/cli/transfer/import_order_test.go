@@ -110,8 +110,8 @@ func TestACLOfARefusedPutIsCountedByItsFirstResult(t *testing.T) {
 func TestGrantAwaitsAnInvalidEditOfAnEarlierBatch(t *testing.T) {
 	for _, fields := range []string{`"title":"refused by the router"`, `"unknown":1`, "\"title\":\"\xff\""} {
 		for grant, expected := range map[string]string{
-			`{"op":"set_acl","id":"t"}`:       `{"op":"set_acl","org":"acme","id":"t","awaited_version":2}`,
-			`{"op":"add_member","group":"g"}`: `{"op":"await_text","org":"acme","version":2,"id":"t"}`,
+			`{"op":"set_acl","id":"t"}`:       `{"op":"set_acl","org":"acme","id":"t","refused_edits":[{"version":2,`,
+			`{"op":"add_member","group":"g"}`: `{"op":"await_text","org":"acme","id":"t","refused_edits":[{"version":2,`,
 		} {
 			mock, options := startMockBulk(t), newImportOptions(t, FormatNDJSON)
 			options.batchRecordLimit, options.Concurrency, mock.getStatus = 1, 1, func(line string) int {
@@ -122,7 +122,7 @@ func TestGrantAwaitsAnInvalidEditOfAnEarlierBatch(t *testing.T) {
 			}
 			_, err := importReader(t.Context(), mock.api, strings.NewReader(`{"id":"t","version":2,`+fields+"}\n"+formatDocuments(0, 3)+grant), options)
 			require.NoError(t, err)
-			require.Contains(t, mock.lines, expected, fields)
+			require.Contains(t, strings.Join(mock.lines, "\n"), expected, fields)
 		}
 	}
 }

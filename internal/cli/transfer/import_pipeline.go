@@ -22,6 +22,7 @@ const (
 type batchPipeline struct {
 	order                 batchOrder
 	invalidEdits          *invalidEdits
+	refusedPermissions    *refusedPermissions
 	slots, memory         *semaphore.Weighted
 	maxMemoryBytes        int64
 	limiter, retryLimiter *concurrencyLimiter
@@ -35,7 +36,8 @@ func (m *importer) newPipeline() *batchPipeline {
 	return &batchPipeline{
 		slots: semaphore.NewWeighted(int64(concurrency)), memory: semaphore.NewWeighted(maxMemoryBytes), maxMemoryBytes: maxMemoryBytes,
 		limiter: newConcurrencyLimiter(m.api, concurrency), retryLimiter: newConcurrencyLimiter(m.api, concurrency),
-		invalidEdits: newInvalidEdits(m.committed.InvalidEdits), started: make(chan *batch, maxUncommittedBatches),
+		refusedPermissions: newRefusedPermissions(m.committed.RefusedPermissions),
+		invalidEdits:       newInvalidEdits(m.committed.InvalidEdits), started: make(chan *batch, maxUncommittedBatches),
 	}
 }
 
@@ -61,7 +63,7 @@ func (p *batchPipeline) startBatch(ctx, inputContext context.Context, stopInput 
 	}
 	progress, predecessors := p.order.addBatch(next)
 	go func() {
-		writer := &batchWriter{batch: next, maxRequestBytes: maxBatchBytes}
+		writer := &batchWriter{batch: next, refusedPermissions: p.refusedPermissions, maxRequestBytes: maxBatchBytes}
 		progress.refusedEdits, progress.err = p.writePermissions(ctx, writer, predecessors)
 		err := progress.err
 		close(progress.permissionsWritten)
@@ -85,6 +87,9 @@ func (p *batchPipeline) writePermissions(ctx context.Context, writer *batchWrite
 	}
 	// No router sees the records that the import itself has found invalid.
 	p.invalidEdits.addRecords(writer.records)
+	for i := range writer.records {
+		p.refusedPermissions.addLine(writer.records[i].getRefusedPermission())
+	}
 	invalidEdits, err := p.invalidEdits.findEdits(writer.records)
 	if err != nil {
 		return nil, err
@@ -131,6 +136,9 @@ func (m *importer) commitBatch(next *batch) error {
 		refused := &next.records[i]
 		if err := m.refuseRecord(&summary, refused); err != nil {
 			return err
+		}
+		if line := refused.getRefusedPermission(); line != nil && len(m.committed.RefusedPermissions) <= maxInvalidEditCount {
+			m.committed.RefusedPermissions = append(m.committed.RefusedPermissions, line)
 		}
 		if refused.isInvalidEdit() && len(m.committed.InvalidEdits) <= maxInvalidEditCount {
 			m.committed.InvalidEdits = append(m.committed.InvalidEdits, refused.getInvalidEdit())

@@ -123,8 +123,7 @@ func TestGrantOfAResumedImportAwaitsTheRefusedEditsBeforeTheCheckpoint(t *testin
 		summary, err := importReader(t.Context(), api, strings.NewReader(input), options)
 		require.NoError(t, err)
 		require.EqualValues(t, 2, summary.ResumedCount)
-		require.Equal(t, []string{
-			`{"op":"await_text","org":"acme","version":2,"id":"invalid"}`, `{"op":"await_text","org":"acme","version":3,"epoch":1,"id":"conflicting"}`,
-		}, otherLines[:len(otherLines)-1])
+		require.Contains(t, otherLines[0], `{"op":"await_text","org":"acme","id":"invalid","refused_edits":[{"version":2,`)
+		require.Equal(t, []string{`{"op":"await_text","org":"acme","version":3,"epoch":1,"id":"conflicting"}`}, otherLines[1:len(otherLines)-1])
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/document"
 )
 
 const maxInvalidEditCount = 100_000
@@ -31,15 +32,16 @@ type invalidEdit struct {
 	ID          string              `json:"id"`
 	Version     int64               `json:"version"`
 	GrantAwaits *client.AwaitedEdit `json:"grant_awaits,omitempty"`
+	ContentHash uint64              `json:"content_hash,string"`
 }
 
 // getInvalidEdit requires isInvalidEdit.
 func (r *record) getInvalidEdit() invalidEdit {
-	return invalidEdit{r.op, r.org, r.id, r.version, r.outcome.GrantAwaits}
+	return invalidEdit{r.op, r.org, r.id, r.version, r.outcome.GrantAwaits, document.HashEditJSON(r.line)}
 }
 
 func (e invalidEdit) buildRefusedEdit() *refusedEdit {
-	return &refusedEdit{recordKey: newRecordKey(e.Op, e.Org, e.ID, e.Version, false), conflict: e.GrantAwaits}
+	return &refusedEdit{recordKey: newRecordKey(e.Op, e.Org, e.ID, e.Version, false), conflict: e.GrantAwaits, contentHash: e.ContentHash}
 }
 
 func newInvalidEdits(resumed []invalidEdit) *invalidEdits {

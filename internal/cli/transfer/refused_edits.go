@@ -8,53 +8,59 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/document"
 )
 
 // refusedEdit is a put or an attribute update that a request has failed to write.
 // A later line may pass it, once the lines of listPrerequisites have made sure that nobody gains access to the previous content.
 type refusedEdit struct {
 	recordKey
-	// line is nil if the edit is invalid.
-	line []byte
+	// An invalid edit has contentHash instead of line.
+	line        []byte
+	contentHash uint64
 	// conflict is set if the edit got 409. The document may have its version already, so a grant awaits this instead.
 	conflict *client.AwaitedEdit
 	// aclOutcome is set once the put's ACL has an outcome, and awaitOutcome once an await_text line for the edit has.
 	aclOutcome, awaitOutcome atomic.Pointer[client.BulkItem]
 }
 
-// awaitedVersions are those of a document's last put and attribute update, or 0.
-type awaitedVersions struct{ text, attributes int64 }
-
-func (v awaitedVersions) addEdit(edit recordKey) awaitedVersions {
-	if edit.op == client.OpPut {
-		v.text = max(v.text, edit.version)
-	} else {
-		v.attributes = max(v.attributes, edit.version)
+// describeEdit hashes the edit's content.
+func (e *refusedEdit) describeEdit() document.RefusedEdit {
+	edit := document.RefusedEdit{Version: e.version, ContentHash: e.contentHash, IsAttributeUpdate: e.op != client.OpPut, IsInvalid: e.line == nil}
+	if e.line != nil {
+		edit.ContentHash = document.HashEditJSON(e.line)
 	}
-	return v
+	return edit
 }
 
-// fillAwaitedVersions makes each set_acl in records await the edits of its document that precede it, there or in earlierEdits.
-func fillAwaitedVersions(records []record, earlierEdits []*refusedEdit) (err error) {
-	versionsByDocument := map[uint64]awaitedVersions{}
+func formatRefusedEdits(edits ...document.RefusedEdit) (formatted []client.RefusedEdit) {
+	for _, edit := range edits {
+		formatted = append(formatted, client.RefusedEdit{Version: edit.Version, ContentHash: edit.ContentHash, IsAttributeUpdate: edit.IsAttributeUpdate})
+	}
+	return formatted
+}
+
+// fillRefusedEdits makes each set_acl in records await the edits of its document that precede it, there or in earlierEdits.
+func fillRefusedEdits(records []record, earlierEdits []*refusedEdit) (err error) {
+	editsByDocument := map[uint64]document.RefusedEdits{}
 	for i := range records {
 		if records[i].op == client.OpSetACL {
-			versionsByDocument[records[i].documentHash] = awaitedVersions{}
+			editsByDocument[records[i].documentHash] = nil
 		}
 	}
-	addEdit := func(edit recordKey) {
-		if versions, hasACL := versionsByDocument[edit.documentHash]; hasACL {
-			versionsByDocument[edit.documentHash] = versions.addEdit(edit)
+	addEdit := func(edit *refusedEdit) {
+		if edits, hasACL := editsByDocument[edit.documentHash]; hasACL {
+			editsByDocument[edit.documentHash] = edits.AddEdit(edit.describeEdit())
 		}
 	}
 	for _, edit := range earlierEdits {
-		addEdit(edit.recordKey)
+		addEdit(edit)
 	}
 	for i := 0; i < len(records) && err == nil; i++ {
 		if next := &records[i]; next.isEdit() {
-			addEdit(next.recordKey)
-		} else if versions := versionsByDocument[next.documentHash]; next.op == client.OpSetACL && versions != (awaitedVersions{}) {
-			next.line, err = addAwaitedVersions(next.line, versions)
+			addEdit(&refusedEdit{recordKey: next.recordKey, line: next.line, contentHash: document.InvalidContentHash})
+		} else if edits := editsByDocument[next.documentHash]; next.op == client.OpSetACL && next.isPending() && len(edits) > 0 {
+			next.line, err = addRefusedEdits(next.line, edits)
 		}
 	}
 	return err
@@ -62,26 +68,20 @@ func fillAwaitedVersions(records []record, earlierEdits []*refusedEdit) (err err
 
 // aclLine is a set_acl line. The router validates its fields.
 type aclLine struct {
-	Op                       string         `json:"op"`
-	Org                      jsontext.Value `json:"org"`
-	ID                       jsontext.Value `json:"id"`
-	AwaitedVersion           jsontext.Value `json:"awaited_version,omitzero"`
-	AwaitedAttributesVersion jsontext.Value `json:"awaited_attributes_version,omitzero"`
-	Others                   jsontext.Value `json:",embed"`
+	Op             string               `json:"op"`
+	Org            jsontext.Value       `json:"org"`
+	ID             jsontext.Value       `json:"id"`
+	AwaitedVersion jsontext.Value       `json:"awaited_version,omitzero"`
+	RefusedEdits   []client.RefusedEdit `json:"refused_edits,omitzero"`
+	Others         jsontext.Value       `json:",embed"`
 }
 
-// addAwaitedVersions keeps a version that the line has already.
-func addAwaitedVersions(line []byte, versions awaitedVersions) ([]byte, error) {
+func addRefusedEdits(line []byte, edits document.RefusedEdits) ([]byte, error) {
 	var acl aclLine
 	if err := json.Unmarshal(line, &acl, verbatimStrings); err != nil {
 		return nil, err
 	}
-	if isAbsent(acl.AwaitedVersion) {
-		acl.AwaitedVersion = formatVersion(versions.text)
-	}
-	if isAbsent(acl.AwaitedAttributesVersion) {
-		acl.AwaitedAttributesVersion = formatVersion(versions.attributes)
-	}
+	acl.RefusedEdits = append(acl.RefusedEdits, formatRefusedEdits(edits...)...)
 	return json.Marshal(&acl, verbatimStrings)
 }
 
@@ -96,13 +96,16 @@ func (e *refusedEdit) listPrerequisites(needsACL, mustHide bool) (lines []reques
 	}
 	var put inputLine
 	if needsACL && e.hasACL && e.aclOutcome.Load() == nil && json.Unmarshal(e.line, &put, verbatimStrings) == nil {
-		appendLine(&aclLine{Op: client.OpSetACL, Org: put.Org, ID: put.ID, AwaitedVersion: put.Version, Others: put.ACL}, &e.aclOutcome)
+		appendLine(&aclLine{Op: client.OpSetACL, Org: put.Org, ID: put.ID, AwaitedVersion: put.Version, RefusedEdits: formatRefusedEdits(e.describeEdit()), Others: put.ACL}, &e.aclOutcome)
 	}
-	if versions := (awaitedVersions{}).addEdit(e.recordKey); mustHide && e.awaitOutcome.Load() == nil {
-		awaited := cmp.Or(e.conflict, &client.AwaitedEdit{Version: versions.text, AwaitedAttributesVersion: versions.attributes})
-		appendLine(&client.Operation{
-			Op: client.OpAwaitText, Org: e.org, ID: e.id, Version: awaited.Version, AwaitedAttributesVersion: awaited.AwaitedAttributesVersion, Epoch: awaited.Epoch,
-		}, &e.awaitOutcome)
+	if mustHide && e.awaitOutcome.Load() == nil {
+		line := &client.Operation{Op: client.OpAwaitText, Org: e.org, ID: e.id}
+		if awaited := e.conflict; awaited != nil {
+			line.Version, line.AwaitedAttributesVersion, line.Epoch = awaited.Version, awaited.AwaitedAttributesVersion, awaited.Epoch
+		} else {
+			line.RefusedEdits = formatRefusedEdits(e.describeEdit())
+		}
+		appendLine(line, &e.awaitOutcome)
 	}
 	return lines
 }

@@ -39,7 +39,7 @@ type failureTracker struct {
 	// mutex guards the fields below.
 	mutex        sync.Mutex
 	failures     map[failureScope]error
-	refusedEdits map[keyspace.Key]refusedEdits
+	refusedEdits map[keyspace.Key]document.RefusedEdits
 }
 
 // addFailure requires mutex.
@@ -103,8 +103,10 @@ func (f *failureTracker) addResult(s *step, refused *pb.VersionBounds, err error
 	defer f.mutex.Unlock()
 	if refused != nil {
 		// PrecedesGrant does not cover a set_acl in a later call of WriteLines.
-		f.addRefusedEdit(s.key, refusedEdit{refused.AwaitedVersion, document.InvalidContentHash, false})
-		f.addRefusedEdit(s.key, refusedEdit{refused.AwaitedAttributesVersion, document.InvalidContentHash, true})
+		correction := document.RefusedEdit{Version: refused.AwaitedVersion, ContentHash: document.AnyContentHash, IsInvalid: true}
+		f.addRefusedEdit(s.key, correction)
+		correction.Version, correction.IsAttributeUpdate = refused.AwaitedAttributesVersion, true
+		f.addRefusedEdit(s.key, correction)
 	}
 	if !isDecided(err) {
 		own, dependent := getOrderScopes(s)
@@ -141,6 +143,9 @@ func (f *failureTracker) appendStep(record []step, s step) []step {
 	}
 	err := cmp.Or(f.failures[failureScope{editLine, partition, own.org}], f.failures[failureScope{editLine, partition, ""}], f.failures[failureScope{kind: editLine}])
 	if err == nil {
+		if refused, found := f.refusedEdits[s.key]; found {
+			f.refusedEdits[s.key] = refused.RemoveCorrected(describeEdit(s.line))
+		}
 		return append(record, s)
 	}
 	s.setError(err)
@@ -158,11 +163,11 @@ func (f *failureTracker) replaceEdit(s step) []step {
 }
 
 // addRefusedEdit requires mutex.
-func (f *failureTracker) addRefusedEdit(key keyspace.Key, edit refusedEdit) {
+func (f *failureTracker) addRefusedEdit(key keyspace.Key, edit document.RefusedEdit) {
 	if f.refusedEdits == nil {
-		f.refusedEdits = map[keyspace.Key]refusedEdits{}
+		f.refusedEdits = map[keyspace.Key]document.RefusedEdits{}
 	}
-	f.refusedEdits[key] = f.refusedEdits[key].addEdit(edit)
+	f.refusedEdits[key] = f.refusedEdits[key].AddEdit(edit)
 }
 
 // takeRecord returns the next record of steps, which is empty if all of them have failed.

@@ -23,6 +23,8 @@ type Line struct {
 	Operation *pb.Operation
 	// ContentHash is that of pb.RefusedEdit, for an edit whose Operation has no Content.
 	ContentHash uint64
+	// HasDependent means that a later request relies on this invalid permission change.
+	HasDependent bool
 
 	// Result has at most ACLResult if Err is set.
 	Result api.WriteResult

@@ -101,7 +101,7 @@ func (r *Request) markPredecessors(steps []step) []step {
 			operation.ClosesAclOnConflict = hasDependent || r.HasLaterLines
 		}
 		switch {
-		case operation.IsInvalid && !isEdit && !hasDependent && !r.HasLaterLines:
+		case operation.IsInvalid && !isEdit && !hasDependent && !r.HasLaterLines && !s.line.HasDependent:
 			steps[i].operation = nil
 		case operation.IsInvalid || i == 0:
 		case operation.Kind == kindSetACL:

@@ -217,3 +217,18 @@ func TestInvalidPermissionChangeAloneWritesNothing(t *testing.T) {
 	writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...))
 	require.Zero(t, cluster.recordCount)
 }
+
+func TestGrantAwaitsNoEditThatALaterLineHasCorrected(t *testing.T) {
+	invalid, conflicting := newPut(wholeOrg, "d", 2, nil), newPut(wholeOrg, "d", 1, nil)
+	invalid.IsInvalid = true
+	for _, refused := range []*pb.Operation{invalid, conflicting} {
+		cluster := newSimulatedCluster(t)
+		cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 1, nil))
+		refused.Content.Attributes = []byte("other")
+		request := startUnlimitedBulk(cluster.newWriter())
+		for _, line := range newLines(refused, newPut(wholeOrg, "d", 2, nil), newSetACL(wholeOrg, "d", 1, testUser)) {
+			request.WriteLines(t.Context(), []*Line{line})
+		}
+		require.True(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "d"}), "%v", refused)
+	}
+}

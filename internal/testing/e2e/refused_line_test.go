@@ -105,3 +105,24 @@ func TestRestoreFencesTheRepairOfAnEarlierRelease(t *testing.T) {
 	_, err := org.api.GetDocument(org.ctx, org.name, "t-1")
 	require.True(t, client.HasCode(err, client.CodeNotFound), "%v", err)
 }
+
+func TestNoGrantOfAnImportPassesARefusedLineOfAnEarlierBatch(t *testing.T) {
+	testcluster.RunInParallel(t)
+	f := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t))
+	var refused, grants strings.Builder
+	for name, test := range refusedLineCases {
+		org := f.newOrganization(name)
+		org.writeOrgLines(secretFields, legalMemberFields+"1")
+		refused.WriteString(org.formatOrgLines(test.refused))
+		grants.WriteString(org.formatOrgLines(test.grant))
+	}
+	otherBatches := strings.Repeat(`{"op":"delete","org":"other","id":"d","version":1}`+"\n", 2100)
+	f.runClientCommand(4, refused.String()+otherBatches+grants.String(), "import", "-", "--format", "ndjson")
+	for name, test := range refusedLineCases {
+		org := f.newOrganization(name)
+		t.Log(name)
+		org.requireReaders("t-1")
+		org.writeOrgLines(test.correction)
+		org.requireReaders("t-1", "eve")
+	}
+}

@@ -56,6 +56,9 @@ func (s *State) getAwaitedVersions(edits ...*pb.RefusedEdit) (awaited Bounds, is
 			stored, bound = s.getVisibleAttributes(), &awaited.AwaitedAttributesVersion
 		}
 		version := s.Content.getReplacingVersion(stored, edit.Version, max(edit.ContentHash, document.InvalidContentHash))
+		if edit.ContentHash == document.AnyContentHash {
+			version = edit.Version
+		}
 		mayBeRepeated := version > edit.Version || version != 0 && findFence(s.Content.Repair.GetFences(), edit.Version) != nil
 		if mayBeRepeated && edit.ContentHash == document.UnreadContentHash {
 			return Bounds{}, false

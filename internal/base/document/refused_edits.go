@@ -1,0 +1,63 @@
+package document
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// MaxRefusedEditsOfKind exceeds the number of a register's fences. So the highest edit that is no repeated mistake is among that many.
+const MaxRefusedEditsOfKind = 65
+
+// RefusedEdit is a pb.RefusedEdit in less memory.
+type RefusedEdit struct {
+	Version           int64
+	ContentHash       uint64
+	IsAttributeUpdate bool
+	// IsInvalid means that no retry will write the edit.
+	IsInvalid bool
+}
+
+func (e RefusedEdit) competesWith(other RefusedEdit) bool {
+	return e.Version == other.Version && e.IsAttributeUpdate == other.IsAttributeUpdate
+}
+
+// RefusedEdits has the highest MaxRefusedEditsOfKind puts and attribute updates of one document, by descending version.
+type RefusedEdits []RefusedEdit
+
+// RemoveCorrected removes the invalid edits whose version a later edit has.
+func (r RefusedEdits) RemoveCorrected(later RefusedEdit) RefusedEdits {
+	return slices.DeleteFunc(r, func(edit RefusedEdit) bool { return edit.IsInvalid && edit.competesWith(later) })
+}
+
+// AddEdit ignores an edit of version 0.
+func (r RefusedEdits) AddEdit(added RefusedEdit) RefusedEdits {
+	if r = r.RemoveCorrected(added); slices.ContainsFunc(r, func(edit RefusedEdit) bool {
+		return edit.competesWith(added) && edit.ContentHash != added.ContentHash && min(edit.ContentHash, added.ContentHash) != UnreadContentHash
+	}) {
+		// The retry will write the earlier edit, and refuse this one.
+		added.Version, added.ContentHash, added.IsInvalid = min(added.Version, math.MaxInt64-1)+1, AnyContentHash, true
+	}
+	if added.Version == 0 || slices.Contains(r, added) {
+		return r
+	}
+	index, _ := slices.BinarySearchFunc(r, added, func(a, b RefusedEdit) int { return cmp.Compare(b.Version, a.Version) })
+	sameKindCount := 0
+	return slices.DeleteFunc(slices.Insert(r, index, added), func(edit RefusedEdit) bool {
+		if edit.IsAttributeUpdate != added.IsAttributeUpdate {
+			return false
+		}
+		sameKindCount++
+		return sameKindCount > MaxRefusedEditsOfKind
+	})
+}
+
+// Encode returns messages that share no memory with r.
+func (r RefusedEdits) Encode() (encoded []*pb.RefusedEdit) {
+	for _, edit := range r {
+		encoded = append(encoded, &pb.RefusedEdit{Version: edit.Version, ContentHash: edit.ContentHash, IsAttributeUpdate: edit.IsAttributeUpdate})
+	}
+	return encoded
+}
