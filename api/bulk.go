@@ -70,7 +70,7 @@ type BulkItem struct {
 // RefusedEdit stands for a put or an attribute update that may be unwritten. `genswitch import` computes ContentHash.
 type RefusedEdit struct {
 	Version           int64  `json:"version"`
-	ContentHash       uint64 `json:"content_hash,string"`
+	ContentHash       string `json:"content_hash"`
 	IsAttributeUpdate bool   `json:"attribute_update,omitzero"`
 }
 

@@ -48,7 +48,7 @@ Three nodes on one busy 32-core machine. Each cell is one bulk request, in three
 | The same in an organization of four partitions | 0.13, 0.18, 0.13 s, unordered | **7.3, 7.5, 7.9 s** |
 
 The last row is the price of order across logs: a round trip for each alternation. Hiding all of those documents first would take three rounds in all, but a lone `set_acl` has no text to
-await, and the model does not cover it. It was not built.
+await. [It is now done for edits](deferred-edits.md).
 
 With the cluster on four cores, 600 clients of one organization flooded it for 10 s, while one more sent a 1.1 MB put and then a revoking put in each request. One run each:
 

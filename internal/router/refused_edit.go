@@ -1,6 +1,8 @@
 package router
 
 import (
+	"strconv"
+
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
@@ -52,7 +54,11 @@ func (l *refusedEditList) UnmarshalJSON(text []byte) error {
 		return newInvalidError("refused_edits must be an array of objects with version and content_hash, of at most %d bytes", maxRefusedEditListBytes)
 	}
 	for _, edit := range edits {
-		*l = append(*l, &pb.RefusedEdit{Version: edit.Version, ContentHash: max(edit.ContentHash, document.InvalidContentHash), IsAttributeUpdate: edit.IsAttributeUpdate})
+		hash, err := strconv.ParseUint(edit.ContentHash, 16, 64)
+		if err != nil || edit.Version < 1 {
+			return newInvalidError("refused_edits has version %d and content_hash %.40q, expected a positive version and a hexadecimal hash", edit.Version, edit.ContentHash)
+		}
+		*l = append(*l, &pb.RefusedEdit{Version: edit.Version, ContentHash: max(hash, document.InvalidContentHash), IsAttributeUpdate: edit.IsAttributeUpdate})
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ const (
 	Outcome_OUTCOME_EPOCH_CONFLICT Outcome = 9
 	// The organization is being restored.
 	Outcome_OUTCOME_RESTORING Outcome = 41
-	// The operation is_invalid, or the leader has not proposed one of WriteRequest.optional_indexes.
+	// The operation is_invalid, or its edits cannot be deferred, or the leader has not proposed one of WriteRequest.optional_indexes.
 	Outcome_OUTCOME_OMITTED Outcome = 30
 	// Nothing has changed, because the effect depends on the unread content of one of Operation.refused_edits.
 	Outcome_OUTCOME_CONTENT_REQUIRED Outcome = 95

@@ -309,6 +309,9 @@ type Operation struct {
 	// For DELETE, SET_ACL, ADD_MEMBER and REMOVE_MEMBER: the line is invalid, and is not written. If it would have changed
 	// its register, that closes. Version 0 stands for the register's next one.
 	IsInvalid bool `protobuf:"varint,97,opt,name=is_invalid,json=isInvalid,proto3" json:"is_invalid,omitempty"`
+	// For AWAIT_TEXT: refused_edits are to follow later membership changes, and acl and exact_text are theirs.
+	// If those would change the access of a reader, the outcome is OMITTED.
+	DefersEdits bool `protobuf:"varint,98,opt,name=defers_edits,json=defersEdits,proto3" json:"defers_edits,omitempty"`
 	// For BEGIN_*_REPAIR: the lowest version to fence, or 0 for stuck_version. Before record version 4, the lowest one to discard.
 	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
 	// The next three fields are set in a change that is replayed from a feed: the repairs of its register,
@@ -493,6 +496,13 @@ func (x *Operation) GetClosesAclOnConflict() bool {
 func (x *Operation) GetIsInvalid() bool {
 	if x != nil {
 		return x.IsInvalid
+	}
+	return false
+}
+
+func (x *Operation) GetDefersEdits() bool {
+	if x != nil {
+		return x.DefersEdits
 	}
 	return false
 }
@@ -2351,7 +2361,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\x8f\t\n" +
+	"listsBytes\"\xb2\t\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -2374,7 +2384,8 @@ const file_record_proto_rawDesc = "" +
 	"\rrefused_edits\x18_ \x03(\v2\x19.genswitch.v1.RefusedEditR\frefusedEdits\x123\n" +
 	"\x16closes_acl_on_conflict\x18` \x01(\bR\x13closesAclOnConflict\x12\x1d\n" +
 	"\n" +
-	"is_invalid\x18a \x01(\bR\tisInvalid\x12*\n" +
+	"is_invalid\x18a \x01(\bR\tisInvalid\x12!\n" +
+	"\fdefers_edits\x18b \x01(\bR\vdefersEdits\x12*\n" +
 	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12,\n" +
 	"\x06repair\x18\n" +
 	" \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x123\n" +

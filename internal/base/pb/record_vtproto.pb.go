@@ -111,6 +111,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.PrecedesGrant = m.PrecedesGrant
 	r.ClosesAclOnConflict = m.ClosesAclOnConflict
 	r.IsInvalid = m.IsInvalid
+	r.DefersEdits = m.DefersEdits
 	r.MinStuckVersion = m.MinStuckVersion
 	r.Repair = m.Repair.CloneVT()
 	r.AclRepair = m.AclRepair.CloneVT()
@@ -916,6 +917,9 @@ func (this *Operation) EqualVT(that *Operation) bool {
 		return false
 	}
 	if this.IsInvalid != that.IsInvalid {
+		return false
+	}
+	if this.DefersEdits != that.DefersEdits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1914,6 +1918,18 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DefersEdits {
+		i--
+		if m.DefersEdits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsInvalid {
 		i--
@@ -3932,6 +3948,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.IsInvalid {
 		n += 3
 	}
+	if m.DefersEdits {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5637,6 +5656,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInvalid = bool(v != 0)
+		case 98:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersEdits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersEdits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10565,6 +10604,26 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsInvalid = bool(v != 0)
+		case 98:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersEdits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersEdits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
@@ -35,7 +36,7 @@ func (e *refusedEdit) describeEdit() document.RefusedEdit {
 
 func formatRefusedEdits(edits ...document.RefusedEdit) (formatted []client.RefusedEdit) {
 	for _, edit := range edits {
-		formatted = append(formatted, client.RefusedEdit{Version: edit.Version, ContentHash: edit.ContentHash, IsAttributeUpdate: edit.IsAttributeUpdate})
+		formatted = append(formatted, client.RefusedEdit{Version: edit.Version, ContentHash: strconv.FormatUint(edit.ContentHash, 16), IsAttributeUpdate: edit.IsAttributeUpdate})
 	}
 	return formatted
 }

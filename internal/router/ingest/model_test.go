@@ -151,6 +151,7 @@ func runSeeds(t *testing.T, faultLimit recordFault, run func(*sourceSystem, *sim
 	for seed := range uint64(seedCount) {
 		source, cluster := newSourceSystem(t, seed), newSimulatedCluster(t)
 		cluster.registers = maps.Clone(source.registers)
+		cluster.maxAlternations = int(seed%2) * maxOrderedAlternations
 		cluster.injectFaults(seed, faultLimit)
 		run(source, cluster)
 		require.False(t, t.Failed(), "seed %d", seed)
@@ -218,6 +219,18 @@ func TestUserNeverReadsContentThatTheSourceNeverAllowed(t *testing.T) {
 		for _, id := range source.documents {
 			assert.Equal(t, source.registers.canRead(id), cluster.registers.canRead(id), "%+v after %v", id, changes)
 			assert.Equal(t, listContentVersions(source.registers, id), listContentVersions(cluster.registers, id))
+		}
+	})
+}
+
+func TestDeferredEditsOfOneDocumentExposeNothing(t *testing.T) {
+	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
+		source.documents, cluster.maxAlternations = source.documents[:1], 0
+		for range 3 {
+			changes := source.drawChanges(changeKindCount)
+			source.requireNoLeak(cluster, changes)
+			source.sendUntilApplied(cluster.newWriter(), changes)
+			assert.Equal(t, source.registers.canRead(source.documents[0]), cluster.registers.canRead(source.documents[0]), "after %v", changes)
 		}
 	})
 }

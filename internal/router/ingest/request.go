@@ -70,7 +70,7 @@ func (r *Request) WriteLines(ctx context.Context, lines []*Line) {
 		}
 	}
 	pending = r.markPredecessors(pending)
-	for len(pending) > 0 {
+	for mayDefer := len(pending) > 1; len(pending) > 0; mayDefer = false {
 		current, err := r.writer.config.WaitForMap(ctx)
 		if err != nil {
 			for i := range pending {
@@ -79,7 +79,11 @@ func (r *Request) WriteLines(ctx context.Context, lines []*Line) {
 			return
 		}
 		r.failures.initialMap = cmp.Or(r.failures.initialMap, current)
-		pending = r.writeByMap(ctx, current, pending)
+		if mayDefer {
+			pending = r.deferEdits(ctx, current, pending)
+		} else {
+			pending = r.writeByMap(ctx, current, pending)
+		}
 	}
 }
 

@@ -232,3 +232,38 @@ func TestGrantAwaitsNoEditThatALaterLineHasCorrected(t *testing.T) {
 		require.True(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "d"}), "%v", refused)
 	}
 }
+
+func TestAlternatingPutsAndMembershipsOfASplitOrgShareRecords(t *testing.T) {
+	const pairCount = maxRecordOperations / 2
+	cluster := newSimulatedCluster(t)
+	// The documents are new, then edited, then repeated.
+	for _, version := range []int64{1, 2, 2} {
+		var operations []*pb.Operation
+		for number := range pairCount {
+			operations = append(operations, newPut(splitOrg, fmt.Sprint(number), version, &pb.ACL{Version: version, Allow: []string{"group:g"}}), newAddition(splitOrg, version))
+		}
+		cluster.recordCount = 0
+		writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...))
+		require.LessOrEqual(t, cluster.recordCount, 4)
+		for number := range pairCount {
+			id := rowID{org: splitOrg, id: fmt.Sprint(number)}
+			require.True(t, cluster.registers.canRead(id) && cluster.registers[id].Content.Version == version, "%+v", id)
+		}
+	}
+}
+
+// Another sender's put would end the wait, and expose the document under the previous ACL.
+func TestPutThatChangesAccessPrecedesALaterMembership(t *testing.T) {
+	cluster := newSimulatedCluster(t)
+	var operations []*pb.Operation
+	for number := range int64(8 * maxOrderedAlternations) {
+		cluster.registers.applyOperation(t, newPut(splitOrg, fmt.Sprint(number), 1, &pb.ACL{Version: 1, Allow: []string{"group:g"}}))
+		operations = append(operations, newPut(splitOrg, fmt.Sprint(number), 2, &pb.ACL{Version: 2}), newAddition(splitOrg, number+1))
+	}
+	cluster.afterOperation = func() {
+		for number := range cluster.registers[rowID{splitOrg, "g", testUser}].Membership.Version {
+			assert.EqualValues(t, 2, cluster.registers[rowID{org: splitOrg, id: fmt.Sprint(number)}].ACL.Version)
+		}
+	}
+	require.NotContains(t, writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...)), "unavailable")
+}

@@ -80,8 +80,9 @@ const (
 type simulatedCluster struct {
 	t *testing.T
 	// drawFault and afterOperation are called under mutex.
-	drawFault      func(*pb.WriteRequest) recordFault
-	afterOperation func()
+	drawFault       func(*pb.WriteRequest) recordFault
+	afterOperation  func()
+	maxAlternations int
 
 	mutex       sync.Mutex
 	registers   registerTable
@@ -94,7 +95,7 @@ type simulatedCluster struct {
 func newSimulatedCluster(t *testing.T) *simulatedCluster {
 	c := &simulatedCluster{t: t, registers: registerTable{}, drawFault: func(*pb.WriteRequest) recordFault { return noFault }, afterOperation: func() {}}
 	c.splitAt(math.MaxUint64 / 2)
-	c.known = c.actual
+	c.known, c.maxAlternations = c.actual, maxOrderedAlternations
 	return c
 }
 
@@ -114,7 +115,7 @@ func (c *simulatedCluster) splitAt(boundary uint64) {
 }
 
 func (c *simulatedCluster) newWriter() *Writer {
-	return &Writer{sendRecord: c.handleRecord, config: Config{
+	return &Writer{maxAlternations: c.maxAlternations, sendRecord: c.handleRecord, config: Config{
 		WaitForMap: func(context.Context) (*clustermap.Map, error) { return c.known, nil },
 		LearnSplits: func(context.Context, []*clustermap.Partition) (hasLearned bool) {
 			hasLearned, c.known = c.known != c.actual, c.actual

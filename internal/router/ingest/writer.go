@@ -35,13 +35,14 @@ type Config struct {
 // Writer starts the writes of requests. It is safe for concurrent use.
 type Writer struct {
 	config Config
-	// sendRecord is callLeader, except in tests.
-	sendRecord func(context.Context, *pb.WriteRequest) (recordOutcome, error)
+	// These are maxOrderedAlternations and callLeader, except in tests.
+	maxAlternations int
+	sendRecord      func(context.Context, *pb.WriteRequest) (recordOutcome, error)
 }
 
 // NewWriter returns a Writer that opens no connection of its own.
 func NewWriter(config Config) *Writer {
-	w := &Writer{config: config}
+	w := &Writer{config: config, maxAlternations: maxOrderedAlternations}
 	w.sendRecord = w.callLeader
 	return w
 }

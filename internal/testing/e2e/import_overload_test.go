@@ -127,7 +127,12 @@ func TestGrantInALaterBatchOfAnImportAwaitsAConflictingEdit(t *testing.T) {
 			_, err = f.api.GetDocumentAsUser(f.ctx, org, "t-1", "eve")
 			assert.True(t, client.HasCode(err, client.CodeNotFound), "%s: the read by eve returned the error %v, expected not_found", org, err)
 
-			_, err = f.api.PutDocument(f.ctx, org, "t-1", client.Document{Version: 4, Body: "redacted"})
+			correction := client.Document{Version: 4, Body: "redacted"}
+			if org == "acl-member" {
+				// The refused ACL was to exclude the agents, so the text alone does not let eve read.
+				correction.ACL = &client.ACL{Version: 2, Allow: []string{"group:agents"}}
+			}
+			_, err = f.api.PutDocument(f.ctx, org, "t-1", correction)
 			require.NoError(t, err)
 			_, err = f.api.GetDocumentAsUser(f.ctx, org, "t-1", "eve")
 			require.NoError(t, err, org)

@@ -117,7 +117,7 @@ func TestNoGrantOfAnImportPassesARefusedLineOfAnEarlierBatch(t *testing.T) {
 		grants.WriteString(org.formatOrgLines(test.grant))
 	}
 	otherBatches := strings.Repeat(`{"op":"delete","org":"other","id":"d","version":1}`+"\n", 2100)
-	f.runClientCommand(4, refused.String()+otherBatches+grants.String(), "import", "-", "--format", "ndjson")
+	f.runClientCommand(5, refused.String()+otherBatches+grants.String(), "import", "-", "--format", "ndjson")
 	for name, test := range refusedLineCases {
 		org := f.newOrganization(name)
 		t.Log(name)

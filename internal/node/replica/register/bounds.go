@@ -50,7 +50,16 @@ func (s *State) raiseAwaitedVersions(textVersion, attributesVersion int64) {
 
 func (s *State) awaitText(operation *pb.Operation) pb.Outcome {
 	refused, isDecided := s.getAwaitedVersions(operation.RefusedEdits...)
-	if !isDecided {
+	hasReaders := len(s.ACL.ACL.GetAllow()) > 0 || len(s.ACL.ACL.GetListsDigest()) > 0
+	changesAccess := operation.Acl != nil && !HaveEqualLists(s.ACL.ACL, operation.Acl) ||
+		operation.ExactText && slices.ContainsFunc(operation.RefusedEdits, func(edit *pb.RefusedEdit) bool { return edit.Version < s.Content.Version })
+	switch {
+	case operation.DefersEdits && (!isDecided || hasReaders && changesAccess):
+		return omitted
+	case operation.DefersEdits && !hasReaders && len(operation.RefusedEdits) == 1:
+		// The edit itself brings the first readers, so there is nothing to hide.
+		return duplicate
+	case !isDecided:
 		return contentRequired
 	}
 	previous := s.Bounds
