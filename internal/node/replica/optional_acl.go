@@ -7,6 +7,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/register"
 )
 
 // findOmittedACLs returns those of request.OptionalIndexes that need not be written. These are the ACLs of refused puts, most of
@@ -56,7 +57,8 @@ func (s *Service) selectOmittedACLs(current *state, request *pb.WriteRequest) (o
 func (s *Service) mayChangeAccess(operation *pb.Operation) (bool, error) {
 	document, err := s.store.GetDocument(operation.Org, operation.Id)
 	switch {
-	case err != nil || !document.IsLive():
+	// Without a text, stored lists still matter: a later ACL that repeats them would not await this put.
+	case err != nil || !document.IsLive() && !register.HasReaders(document.Acl):
 		return false, err
 	case operation.ExactText && document.Version > operation.AwaitedVersion:
 		return true, nil

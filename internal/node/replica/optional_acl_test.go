@@ -14,7 +14,7 @@ func TestOptionalACLIsOmittedOnlyIfItChangesNobodysAccess(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	r, wide := n.loadParent(2), "user:"+strings.Repeat("w", 8<<10)
 	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{
-		storetest.NewPut(splitOrg, "0", 9, "ticket", nil), newACLWrite("0", 5, "user:a", "user:b"), newACLWrite("1", 5, wide),
+		storetest.NewPut(splitOrg, "0", 9, "ticket", nil), newACLWrite("0", 5, "user:a", "user:b"), newACLWrite("1", 5, wide), newACLWrite("textless", 5, "user:a"),
 	}})
 	same, denial, exact := newACLWrite("0", 7, "user:a", "user:b"), newACLWrite("0", 6, "user:a", "user:b"), newACLWrite("0", 6, "user:a", "user:b")
 	denial.Acl.Deny = []string{"user:a"}
@@ -28,6 +28,7 @@ func TestOptionalACLIsOmittedOnlyIfItChangesNobodysAccess(t *testing.T) {
 		"same wide lists":       {[]*pb.Operation{newACLWrite("1", 6, wide)}, true},
 		"older version":         {[]*pb.Operation{newACLWrite("0", 4)}, true},
 		"absent document":       {[]*pb.Operation{newACLWrite("absent", 6, "everyone")}, true},
+		"readers without text":  {[]*pb.Operation{newACLWrite("textless", 6)}, false},
 		"dropped allow":         {[]*pb.Operation{newACLWrite("0", 6, "user:a")}, false},
 		"dropped wide lists":    {[]*pb.Operation{newACLWrite("1", 6)}, false},
 		"added deny":            {[]*pb.Operation{denial}, false},

@@ -161,7 +161,8 @@ func (c *simulatedCluster) applyOperations(request *pb.WriteRequest, count int) 
 	for index, operation := range request.Operations[:count] {
 		stored := c.registers[getRowID(operation)]
 		hasSameLists := slices.Equal(stored.ACL.ACL.GetAllow(), operation.Acl.GetAllow()) && slices.Equal(stored.ACL.ACL.GetDeny(), operation.Acl.GetDeny())
-		if slices.Contains(request.OptionalIndexes, uint32(index)) && (!stored.Content.IsPresent || operation.Acl.Version <= stored.ACL.Version || hasSameLists) {
+		isNew := !stored.Content.IsPresent && !register.HasReaders(stored.ACL.ACL)
+		if slices.Contains(request.OptionalIndexes, uint32(index)) && (isNew || operation.Acl.Version <= stored.ACL.Version || hasSameLists) {
 			results = append(results, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_OMITTED})
 			continue
 		}

@@ -50,7 +50,7 @@ func (s *State) raiseAwaitedVersions(textVersion, attributesVersion int64) {
 
 func (s *State) awaitText(operation *pb.Operation) pb.Outcome {
 	refused, isDecided := s.getAwaitedVersions(operation.RefusedEdits...)
-	hasReaders := len(s.ACL.ACL.GetAllow()) > 0 || len(s.ACL.ACL.GetListsDigest()) > 0
+	hasReaders := HasReaders(s.ACL.ACL)
 	changesAccess := operation.Acl != nil && !HaveEqualLists(s.ACL.ACL, operation.Acl) ||
 		operation.ExactText && slices.ContainsFunc(operation.RefusedEdits, func(edit *pb.RefusedEdit) bool { return edit.Version < s.Content.Version })
 	switch {

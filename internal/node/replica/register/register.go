@@ -54,6 +54,9 @@ func HaveEqualLists(a, b *pb.ACL) bool {
 	return slices.Equal(a.GetAllow(), b.GetAllow()) && slices.Equal(a.GetDeny(), b.GetDeny()) && bytes.Equal(a.GetListsDigest(), b.GetListsDigest())
 }
 
+// HasReaders reports whether acl, which may be nil, can allow anybody.
+func HasReaders(acl *pb.ACL) bool { return len(acl.GetAllow()) > 0 || len(acl.GetListsDigest()) > 0 }
+
 // compareWrite returns the outcome of incoming against v. The higher version wins, and at equal versions a removal does.
 func (v *Value) compareWrite(incoming *Value) pb.Outcome {
 	switch {
