@@ -30,6 +30,8 @@ var (
 		"other documents, whose second-best score is a query's threshold; 0 for none")
 	meanBytes        = flag.Int("mean-bytes", 0, "mean size of a document; 0 for the corpus's default")
 	mergedBatchCount = flag.Int("merged-batches", 16, "batches of 16 MiB of text in a segment; 1 for a fresh build")
+	isOrdered        = flag.Bool("ordered", true, "order each segment by audience")
+	isExtended       = flag.Bool("extended", true, "add chunk lists and phrase filters, as merges do for an organization with many queries")
 	mixName          = flag.String("traffic", string(workload.StandardMix), "standard or helpdesk")
 	warmUpQueryCount = flag.Int("warm-up-queries", 10_000, "other queries that run first")
 	queryCount       = flag.Int("queries", 4000, "measured queries, each of which runs once")

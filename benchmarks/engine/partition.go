@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func openPartition() (_ *partition, err error) {
 		document := source.GetDocument(i, 0)
 		p.textBytes += 16 * (len(document.Title) + len(document.Body))
 	}
-	return p, errors.Join(os.MkdirAll(*dataDirectory, 0o700), p.loadIndex(), p.loadCatalog())
+	return p, errors.Join(os.MkdirAll(*dataDirectory, 0o700), p.loadCatalog(), p.loadIndex())
 }
 
 func listOrdinals(start, end int) (ordinals []search.Ordinal) {
@@ -81,7 +82,8 @@ func (p *partition) loadIndex() error {
 	segments := make([]*segment.Segment, len(parts))
 	for i, part := range parts {
 		group.Go(func() error {
-			path, err := ensureFile(func() ([]byte, error) { return p.encodeSegment(part) }, "segment", *mergedBatchCount, i)
+			p.sortByAudience(part)
+			path, err := ensureFile(func() ([]byte, error) { return p.encodeSegment(part) }, "segment", *mergedBatchCount, *isOrdered, *isExtended, i)
 			if err != nil {
 				return err
 			}
@@ -101,6 +103,15 @@ func (p *partition) loadIndex() error {
 		p.index.Add(s, parts[i])
 	}
 	return nil
+}
+
+// sortByAudience gives ordinals the order that builds and merges do.
+func (p *partition) sortByAudience(ordinals []search.Ordinal) {
+	keys := map[search.Ordinal]uint32{}
+	for i := 0; *isOrdered && i < len(ordinals); i++ {
+		keys[ordinals[i]] = p.documents.GetAudienceKey(catalog.Ordinal(ordinals[i]))
+	}
+	slices.SortStableFunc(ordinals, func(left, right search.Ordinal) int { return cmp.Compare(keys[left], keys[right]) })
 }
 
 // ensureFile returns the path of a file with the result of compute, which depends only on the corpus, the scheme and parameters.
@@ -130,10 +141,10 @@ func (p *partition) encodeSegment(ordinals []search.Ordinal) (_ []byte, err erro
 	var inputs []segment.MergeInput
 	builder := segment.NewBuilder(p.scheme)
 	for batch := range slices.Chunk(ordinals, p.getBatchDocumentCount()) {
-		inputs = append(inputs, segment.MergeInput{Segment: p.buildSegment(builder, batch)})
+		inputs = append(inputs, segment.MergeInput{Segment: p.buildSegment(builder, batch), NeedsExtension: *isExtended})
 	}
 	merged := inputs[0].Segment
-	if len(inputs) > 1 {
+	if len(inputs) > 1 || *isExtended {
 		if merged, _, err = segment.Merge(inputs); err != nil {
 			return nil, err
 		}

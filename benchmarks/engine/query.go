@@ -90,16 +90,7 @@ func (p *partition) buildOptions(q *query, lookup *search.Lookup) (options searc
 			return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(timestamp))
 		},
 		Prefetch: func(ordinals []search.Ordinal) { catalog.PrefetchDocuments(matcher, ordinals) },
-		MaskAccepted: func(maxCount int, buffer []uint64) []uint64 {
-			return p.documents.MaskReadable(subject, maxCount, buffer)
-		},
-		ListAccepted: func(maxCount int) (ordinals []search.Ordinal, isComplete bool) {
-			readable, isComplete := p.documents.ListReadable(subject, maxCount)
-			for _, ordinal := range readable {
-				ordinals = append(ordinals, search.Ordinal(ordinal))
-			}
-			return ordinals, isComplete
-		},
+		Grants:   matcher,
 	}
 	if q.Sort != nil {
 		order := attribute.SortOrder{Name: q.Sort.Attribute, IsDescending: q.Sort.Order == client.OrderDescending}

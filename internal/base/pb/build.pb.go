@@ -509,8 +509,8 @@ type BuilderCommand struct {
 	// The next bytes of a segment file whose segments are to be merged, and an upper bound on its size.
 	MergeInput      []byte `protobuf:"bytes,11,opt,name=merge_input,json=mergeInput,proto3" json:"merge_input,omitempty"`
 	MergeInputBytes uint32 `protobuf:"varint,12,opt,name=merge_input_bytes,json=mergeInputBytes,proto3" json:"merge_input_bytes,omitempty"`
-	// Set with output_path to end a merge: the documents to leave out of each input.
-	Deleted       []*DocumentNumbers `protobuf:"bytes,13,rep,name=deleted,proto3" json:"deleted,omitempty"`
+	// Set with output_path to end a merge: an element for each input.
+	MergeOptions  []*MergeInputOptions `protobuf:"bytes,13,rep,name=merge_options,json=mergeOptions,proto3" json:"merge_options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,9 +636,9 @@ func (x *BuilderCommand) GetMergeInputBytes() uint32 {
 	return 0
 }
 
-func (x *BuilderCommand) GetDeleted() []*DocumentNumbers {
+func (x *BuilderCommand) GetMergeOptions() []*MergeInputOptions {
 	if x != nil {
-		return x.Deleted
+		return x.MergeOptions
 	}
 	return nil
 }
@@ -751,6 +751,67 @@ func (x *OrgTexts) GetEndIndex() uint32 {
 	return 0
 }
 
+// The fields of segment.MergeInput.
+type MergeInputOptions struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Deleted        []uint32               `protobuf:"varint,1,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
+	AudienceKeys   []uint32               `protobuf:"fixed32,2,rep,packed,name=audience_keys,json=audienceKeys,proto3" json:"audience_keys,omitempty"`
+	NeedsExtension bool                   `protobuf:"varint,3,opt,name=needs_extension,json=needsExtension,proto3" json:"needs_extension,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MergeInputOptions) Reset() {
+	*x = MergeInputOptions{}
+	mi := &file_build_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeInputOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeInputOptions) ProtoMessage() {}
+
+func (x *MergeInputOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeInputOptions.ProtoReflect.Descriptor instead.
+func (*MergeInputOptions) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MergeInputOptions) GetDeleted() []uint32 {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
+}
+
+func (x *MergeInputOptions) GetAudienceKeys() []uint32 {
+	if x != nil {
+		return x.AudienceKeys
+	}
+	return nil
+}
+
+func (x *MergeInputOptions) GetNeedsExtension() bool {
+	if x != nil {
+		return x.NeedsExtension
+	}
+	return false
+}
+
 type DocumentNumbers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Numbers       []uint32               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
@@ -760,7 +821,7 @@ type DocumentNumbers struct {
 
 func (x *DocumentNumbers) Reset() {
 	*x = DocumentNumbers{}
-	mi := &file_build_proto_msgTypes[10]
+	mi := &file_build_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +833,7 @@ func (x *DocumentNumbers) String() string {
 func (*DocumentNumbers) ProtoMessage() {}
 
 func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[10]
+	mi := &file_build_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +846,7 @@ func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentNumbers.ProtoReflect.Descriptor instead.
 func (*DocumentNumbers) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{10}
+	return file_build_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DocumentNumbers) GetNumbers() []uint32 {
@@ -807,7 +868,7 @@ type BuilderReply struct {
 
 func (x *BuilderReply) Reset() {
 	*x = BuilderReply{}
-	mi := &file_build_proto_msgTypes[11]
+	mi := &file_build_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +880,7 @@ func (x *BuilderReply) String() string {
 func (*BuilderReply) ProtoMessage() {}
 
 func (x *BuilderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[11]
+	mi := &file_build_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +893,7 @@ func (x *BuilderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderReply.ProtoReflect.Descriptor instead.
 func (*BuilderReply) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{11}
+	return file_build_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BuilderReply) GetError() string {
@@ -893,7 +954,7 @@ const file_build_proto_rawDesc = "" +
 	"\rRoundInterval\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
-	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\"\xee\x03\n" +
+	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\"\xfb\x03\n" +
 	"\x0eBuilderCommand\x12\x16\n" +
 	"\x06scheme\x18\x01 \x01(\fR\x06scheme\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -910,14 +971,18 @@ const file_build_proto_rawDesc = "" +
 	" \x01(\bR\vreturnsFile\x12\x1f\n" +
 	"\vmerge_input\x18\v \x01(\fR\n" +
 	"mergeInput\x12*\n" +
-	"\x11merge_input_bytes\x18\f \x01(\rR\x0fmergeInputBytes\x127\n" +
-	"\adeleted\x18\r \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\adeleted\"@\n" +
+	"\x11merge_input_bytes\x18\f \x01(\rR\x0fmergeInputBytes\x12D\n" +
+	"\rmerge_options\x18\r \x03(\v2\x1f.genswitch.v1.MergeInputOptionsR\fmergeOptions\"@\n" +
 	"\bTextList\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\x06R\x06fields\"9\n" +
 	"\bOrgTexts\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\rR\bendIndex\"+\n" +
+	"\tend_index\x18\x02 \x01(\rR\bendIndex\"{\n" +
+	"\x11MergeInputOptions\x12\x18\n" +
+	"\adeleted\x18\x01 \x03(\rR\adeleted\x12#\n" +
+	"\raudience_keys\x18\x02 \x03(\aR\faudienceKeys\x12'\n" +
+	"\x0fneeds_extension\x18\x03 \x01(\bR\x0eneedsExtension\"+\n" +
 	"\x0fDocumentNumbers\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\rR\anumbers\"o\n" +
 	"\fBuilderReply\x12\x14\n" +
@@ -940,7 +1005,7 @@ func file_build_proto_rawDescGZIP() []byte {
 	return file_build_proto_rawDescData
 }
 
-var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_build_proto_goTypes = []any{
 	(*UnitID)(nil),              // 0: genswitch.v1.UnitID
 	(*ListUnitsRequest)(nil),    // 1: genswitch.v1.ListUnitsRequest
@@ -952,8 +1017,9 @@ var file_build_proto_goTypes = []any{
 	(*BuilderCommand)(nil),      // 7: genswitch.v1.BuilderCommand
 	(*TextList)(nil),            // 8: genswitch.v1.TextList
 	(*OrgTexts)(nil),            // 9: genswitch.v1.OrgTexts
-	(*DocumentNumbers)(nil),     // 10: genswitch.v1.DocumentNumbers
-	(*BuilderReply)(nil),        // 11: genswitch.v1.BuilderReply
+	(*MergeInputOptions)(nil),   // 10: genswitch.v1.MergeInputOptions
+	(*DocumentNumbers)(nil),     // 11: genswitch.v1.DocumentNumbers
+	(*BuilderReply)(nil),        // 12: genswitch.v1.BuilderReply
 }
 var file_build_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.ListUnitsResponse.units:type_name -> genswitch.v1.UnitID
@@ -962,8 +1028,8 @@ var file_build_proto_depIdxs = []int32{
 	6,  // 3: genswitch.v1.CopySegmentsRequest.round:type_name -> genswitch.v1.RoundInterval
 	8,  // 4: genswitch.v1.BuilderCommand.texts:type_name -> genswitch.v1.TextList
 	9,  // 5: genswitch.v1.BuilderCommand.orgs:type_name -> genswitch.v1.OrgTexts
-	10, // 6: genswitch.v1.BuilderCommand.deleted:type_name -> genswitch.v1.DocumentNumbers
-	10, // 7: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
+	10, // 6: genswitch.v1.BuilderCommand.merge_options:type_name -> genswitch.v1.MergeInputOptions
+	11, // 7: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
 	3,  // 8: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
 	1,  // 9: genswitch.v1.Segments.ListUnits:input_type -> genswitch.v1.ListUnitsRequest
 	4,  // 10: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
@@ -986,7 +1052,7 @@ func file_build_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_build_proto_rawDesc), len(file_build_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -215,12 +215,12 @@ func (m *BuilderCommand) CloneVT() *BuilderCommand {
 		copy(tmpBytes, rhs)
 		r.MergeInput = tmpBytes
 	}
-	if rhs := m.Deleted; rhs != nil {
-		tmpContainer := make([]*DocumentNumbers, len(rhs))
+	if rhs := m.MergeOptions; rhs != nil {
+		tmpContainer := make([]*MergeInputOptions, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Deleted = tmpContainer
+		r.MergeOptions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -270,6 +270,33 @@ func (m *OrgTexts) CloneVT() *OrgTexts {
 }
 
 func (m *OrgTexts) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *MergeInputOptions) CloneVT() *MergeInputOptions {
+	if m == nil {
+		return (*MergeInputOptions)(nil)
+	}
+	r := new(MergeInputOptions)
+	r.NeedsExtension = m.NeedsExtension
+	if rhs := m.Deleted; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Deleted = tmpContainer
+	}
+	if rhs := m.AudienceKeys; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AudienceKeys = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *MergeInputOptions) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -566,17 +593,17 @@ func (this *BuilderCommand) EqualVT(that *BuilderCommand) bool {
 	if this.MergeInputBytes != that.MergeInputBytes {
 		return false
 	}
-	if len(this.Deleted) != len(that.Deleted) {
+	if len(this.MergeOptions) != len(that.MergeOptions) {
 		return false
 	}
-	for i, vx := range this.Deleted {
-		vy := that.Deleted[i]
+	for i, vx := range this.MergeOptions {
+		vy := that.MergeOptions[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &DocumentNumbers{}
+				p = &MergeInputOptions{}
 			}
 			if q == nil {
-				q = &DocumentNumbers{}
+				q = &MergeInputOptions{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -661,6 +688,43 @@ func (this *OrgTexts) EqualVT(that *OrgTexts) bool {
 
 func (this *OrgTexts) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*OrgTexts)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *MergeInputOptions) EqualVT(that *MergeInputOptions) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Deleted) != len(that.Deleted) {
+		return false
+	}
+	for i, vx := range this.Deleted {
+		vy := that.Deleted[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.AudienceKeys) != len(that.AudienceKeys) {
+		return false
+	}
+	for i, vx := range this.AudienceKeys {
+		vy := that.AudienceKeys[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.NeedsExtension != that.NeedsExtension {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *MergeInputOptions) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MergeInputOptions)
 	if !ok {
 		return false
 	}
@@ -1199,9 +1263,9 @@ func (m *BuilderCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
-	if len(m.Deleted) > 0 {
-		for iNdEx := len(m.Deleted) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Deleted[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.MergeOptions) > 0 {
+		for iNdEx := len(m.MergeOptions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MergeOptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1371,6 +1435,78 @@ func (m *OrgTexts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.Org)
 		copy(dAtA[i:], m.Org)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Org)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MergeInputOptions) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MergeInputOptions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MergeInputOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsExtension {
+		i--
+		if m.NeedsExtension {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.AudienceKeys) > 0 {
+		for iNdEx := len(m.AudienceKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.AudienceKeys[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AudienceKeys)*4))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Deleted) > 0 {
+		var pksize2 int
+		for _, num := range m.Deleted {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Deleted {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1689,8 +1825,8 @@ func (m *BuilderCommand) SizeVT() (n int) {
 	if m.MergeInputBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergeInputBytes))
 	}
-	if len(m.Deleted) > 0 {
-		for _, e := range m.Deleted {
+	if len(m.MergeOptions) > 0 {
+		for _, e := range m.MergeOptions {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1741,6 +1877,29 @@ func (m *OrgTexts) SizeVT() (n int) {
 	}
 	if m.EndIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndIndex))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *MergeInputOptions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Deleted) > 0 {
+		l = 0
+		for _, e := range m.Deleted {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.AudienceKeys) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AudienceKeys)*4)) + len(m.AudienceKeys)*4
+	}
+	if m.NeedsExtension {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2964,7 +3123,7 @@ func (m *BuilderCommand) UnmarshalVT(dAtA []byte) error {
 			}
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeOptions", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2991,8 +3150,8 @@ func (m *BuilderCommand) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Deleted = append(m.Deleted, &DocumentNumbers{})
-			if err := m.Deleted[len(m.Deleted)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.MergeOptions = append(m.MergeOptions, &MergeInputOptions{})
+			if err := m.MergeOptions[len(m.MergeOptions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3322,6 +3481,205 @@ func (m *OrgTexts) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MergeInputOptions) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MergeInputOptions: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MergeInputOptions: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Deleted = append(m.Deleted, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Deleted) == 0 {
+					m.Deleted = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Deleted = append(m.Deleted, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
+			}
+		case 2:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.AudienceKeys = append(m.AudienceKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.AudienceKeys) == 0 {
+					m.AudienceKeys = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.AudienceKeys = append(m.AudienceKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AudienceKeys", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsExtension", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsExtension = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

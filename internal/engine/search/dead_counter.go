@@ -1,6 +1,7 @@
 package search
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -9,6 +10,8 @@ import (
 const (
 	// Seeking a deleted document costs as much as decoding positionsPerDelete positions.
 	positionsPerDelete = 128
+	// It also costs as much as counting chunksPerDelete elements of a chunk list.
+	chunksPerDelete = 256
 	// Up to maxSearchedDeletes deleted documents are searched for among the positions. For more, the positions' documents are found.
 	maxSearchedDeletes = 96
 )
@@ -24,27 +27,65 @@ type deadCountChange struct {
 // deadCounter counts the postings of deleted documents. It reads those of all segments in batches, so
 // that their cache misses overlap.
 type deadCounter struct {
-	changes []deadCountChange
-	reader  positionReader
-	extents [maxBatchSize]segment.Extent // parallel to reader.requests
+	table    termTable
+	postings []segment.Postings // of one term, by segment
+	changes  []deadCountChange
+	reader   positionReader
+	extents  [maxBatchSize]segment.Extent // parallel to reader.requests
 }
 
 var deadCounterPool = sync.Pool{New: func() any { return new(deadCounter) }}
 
-// countLivePostings returns the document frequencies of a term of l among the live documents. It starts
-// from the cached dead counts, so its cost depends on the deletes since the last query for the term.
-func (c *deadCounter) countLivePostings(l *Lookup, termIndex int) (live segment.TermCounts) {
+// countLivePostings returns the document frequencies of a term of c.table among the live documents. It starts
+// from the cached counts, so its cost depends on the deletes since the last query for the term.
+func (c *deadCounter) countLivePostings(segments []snapshot, termIndex int) (live segment.TermCounts) {
+	entries := c.table.getEntries(termIndex)
 	c.changes = c.changes[:0]
-	for i := range l.view.segments {
-		s, postings := &l.view.segments[i], &l.getPostings(i)[termIndex]
-		if live.Add(postings.Counts); len(s.deleted) == 0 || postings.GetCount() == 0 {
-			continue
-		}
-		entry := l.getEntry(i, termIndex)
-		if live.Subtract(entry.getDeadCounts()); int(entry.deleteCount) != len(s.deleted) {
-			c.changes, l.isCached[termIndex] = append(c.changes, deadCountChange{source: s, postings: postings, cached: entry}), false
+	for i := range entries {
+		if s, entry := &segments[i], &entries[i]; entry.location != segment.NoTerm && int(entry.deleteCount) != len(s.deleted) {
+			c.changes, c.table.isCached[termIndex] = append(c.changes, deadCountChange{source: s, cached: entry}), false
+			s.segment.PrefetchTerm(entry.location)
 		}
 	}
+	if len(c.changes) > 0 {
+		c.postings = extendSlice(c.postings[:0], len(c.changes))
+		c.recountChanges()
+		c.applyChanges()
+		clear(c.postings)
+	}
+	for i := range entries {
+		live.Add(entries[i].getLiveCounts())
+	}
+	return live
+}
+
+// recountChanges reads the headers of c.changes, and finishes those that cost less from the start than from their entries.
+func (c *deadCounter) recountChanges() {
+	for i := range c.changes {
+		change := &c.changes[i]
+		change.postings = &c.postings[i]
+		change.postings.ReadHeader(change.source.segment, change.cached.location)
+		if change.cached.deleteCount == notCounted || len(change.source.deleted) == 0 {
+			change.cached.setLiveCounts(change.postings.Counts, 0)
+		}
+	}
+	c.changes = slices.DeleteFunc(c.changes, func(change deadCountChange) bool {
+		s, postings, live := change.source, change.postings, change.postings.Counts
+		distance := max(len(s.deleted)-int(change.cached.deleteCount), int(change.cached.deleteCount)-len(s.deleted))
+		if !s.segment.IsExtended() || distance*chunksPerDelete < int(live.Chunks+live.Titles) {
+			return distance == 0
+		}
+		postings.RequireCounted()
+		s.dead.readSets(s, func(documents, chunks documentSet) {
+			live.Subtract(segment.TermCounts{Titles: postings.Champions.CountTitles(documents), Chunks: postings.ChunkList.CountChunks(chunks)})
+		})
+		change.cached.setLiveCounts(live, len(s.deleted))
+		return true
+	})
+}
+
+// applyChanges brings the entries of c.changes to the view's deletes.
+func (c *deadCounter) applyChanges() {
 	const prefetchDistance = 4
 	for i := -prefetchDistance; i < len(c.changes); i++ {
 		if i+prefetchDistance < len(c.changes) {
@@ -58,18 +99,15 @@ func (c *deadCounter) countLivePostings(l *Lookup, termIndex int) (live segment.
 	}
 	c.countRequested()
 	for _, change := range c.changes {
-		entry, deleteCount := change.cached, uint32(len(change.source.deleted))
-		if entry.deleteCount > deleteCount {
+		live, deleteCount := change.cached.getLiveCounts(), len(change.source.deleted)
+		if int(change.cached.deleteCount) > deleteCount {
 			live.Add(change.counts)
-			continue
+		} else {
+			live.Subtract(change.counts)
 		}
-		live.Subtract(change.counts)
-		entry.deleteCount = deleteCount
-		entry.deadTitles += uint32(change.counts.Titles)
-		entry.deadChunks += uint32(change.counts.Chunks)
+		change.cached.setLiveCounts(live, deleteCount)
 	}
 	clear(c.changes)
-	return live
 }
 
 // countChange sets the counts of a change, or requests them.

@@ -30,6 +30,7 @@ func (d *documentSet) copyFrom(other documentSet) { *d = append((*d)[:0], other.
 
 func (d documentSet) addDocument(document uint32)    { d[document/64] |= 1 << (document % 64) }
 func (d documentSet) removeDocument(document uint32) { d[document/64] &^= 1 << (document % 64) }
+func (d documentSet) flipBit(document uint32)        { d[document/64] ^= 1 << (document % 64) }
 
 // getBit returns 1 if d has document, and otherwise 0.
 func (d documentSet) getBit(document uint32) int { return int(d[document/64] >> (document % 64) & 1) }

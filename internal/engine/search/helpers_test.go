@@ -137,6 +137,13 @@ func buildIndex(scheme *analysis.Scheme, documents ...reference.Document) *Index
 	return index
 }
 
+func extendSegment(t testing.TB, s *segment.Segment) *segment.Segment {
+	t.Helper()
+	extended, _, err := segment.Merge([]segment.MergeInput{{Segment: s, NeedsExtension: true}})
+	require.NoError(t, err)
+	return extended
+}
+
 // copyToFile returns a file-backed copy of s, in which the bytes that no reader has required are random.
 func copyToFile(t testing.TB, s *segment.Segment) *segment.Segment {
 	return copyToCachedFile(t, blockcache.NewWithBlockSize(1), s)

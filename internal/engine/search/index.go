@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -26,6 +27,10 @@ const NoOrdinal Ordinal = math.MaxUint32
 type membership struct {
 	ordinals      []Ordinal // by document; immutable
 	deleteNumbers deleteNumbers
+	dead          deadSets
+	grants        translatedSets
+	// searchWork is the work of all searches, as far as an extended segment would save it.
+	searchWork atomic.Int64
 }
 
 // indexID is unique in the process. membershipID numbers the segments of one index, from 1.
@@ -60,6 +65,7 @@ type member struct {
 	total segment.Counts
 	// firstLookupCount is the index's count of lookups when the segment was added.
 	firstLookupCount uint64
+	load             searchLoad
 	isMerging        bool
 	isCorrupt        bool
 	// tableError is the first failure to read the document table. live is wrong from then on.
@@ -67,7 +73,7 @@ type member struct {
 }
 
 func newMember(s *segment.Segment, ordinals []Ordinal) *member {
-	shared := &membership{ordinals, newDeleteNumbers(len(ordinals))}
+	shared := &membership{ordinals: ordinals, deleteNumbers: newDeleteNumbers(len(ordinals))}
 	totals := s.GetTotals()
 	return &member{snapshot: snapshot{membership: shared, segment: s}, live: totals, total: totals}
 }
@@ -110,6 +116,8 @@ type Index struct {
 	// lastCheckedLookupCount is the last count of lookups at which planCostBasedMerge found no merge.
 	lastCheckedLookupCount uint64
 	maxMergeBytes          int
+	// extendedLookupRate is the lookups a second that caused the last extension.
+	extendedLookupRate float64
 }
 
 // NewIndex returns an empty index.
@@ -193,12 +201,12 @@ func (x *Index) GetView() *View {
 	if x.view == nil {
 		x.view = &View{
 			segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)),
-			indexID: x.id, locations: x.locations.packed, lookups: x.lookups,
+			slots: make([]uint32, 0, len(x.slots)), indexID: x.id, locations: x.locations.packed, lookups: x.lookups,
 		}
 		for _, m := range x.slots {
 			if m != nil {
 				x.view.segments = append(x.view.segments, m.snapshot)
-				x.view.sources = append(x.view.sources, m.segment)
+				x.view.sources, x.view.slots = append(x.view.sources, m.segment), append(x.view.slots, m.slot)
 				x.view.counts.Add(m.live)
 				x.view.tableError = cmp.Or(x.view.tableError, m.tableError)
 			}
@@ -238,6 +246,7 @@ func (x *Index) attachMember(m *member) {
 	x.lastMembershipID++
 	m.id = x.lastMembershipID
 	m.firstLookupCount = x.lookups.count.Load()
+	m.load = searchLoad{startTime: time.Now(), startLookupCount: m.firstLookupCount}
 }
 
 // detachMember frees m's slot, if it has one. No location may refer to the slot afterwards.

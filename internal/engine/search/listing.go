@@ -11,7 +11,7 @@ import (
 // SearchAndCount is Search, and also returns the number of accepted matches on all pages.
 func (l *Lookup) SearchAndCount(ctx context.Context, options Options) (hits []Hit, count int, err error) {
 	var matched []Ordinal
-	err = l.runSearcher(ctx, &options, func(s *searcher) error {
+	hits, err = l.runSearcher(ctx, &options, func(s *searcher) error {
 		err := s.visitSegments(func() error {
 			segmentCount, err := s.countSegment()
 			count += segmentCount
@@ -20,10 +20,7 @@ func (l *Lookup) SearchAndCount(ctx context.Context, options Options) (hits []Hi
 		if err == nil && !s.collector.ordersByKey && options.Limit > 0 {
 			err = s.rankDocuments()
 		}
-		if err == nil {
-			matched, s.matched = s.matched, nil
-			hits, err = s.buildHits()
-		}
+		matched, s.matched = append(matched, s.matched...), s.matched[:0]
 		return err
 	})
 	for i := 0; i < len(matched) && err == nil; i++ {
@@ -78,7 +75,7 @@ func (s *searcher) removeRejected(documents documentSet) error {
 // Options.Prefetch has announced. It starts with the last ones: attributes such as dates often rise with the document
 // number, and in one pass each document would enter a page that is sorted by them.
 func (s *searcher) visitPlausible(documents documentSet, visit func(batch []uint32) error) error {
-	s.filter.removeImplausible(s.source, documents)
+	s.removeImplausible(documents)
 	tailStart := len(documents) - len(documents)/16
 	for _, part := range [...]struct{ start, end int }{{tailStart, len(documents)}, {0, tailStart}} {
 		for i := part.start; i < part.end; {

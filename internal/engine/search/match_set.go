@@ -40,7 +40,7 @@ func (s *searcher) applyRequiredTerms() error {
 // setPhraseCandidates sets s.matches to the documents that may contain phrase, which has the term of list.
 func (s *searcher) setPhraseCandidates(list *termList, phrase *sequence) error {
 	clear(s.matches.documents)
-	return s.reader.visitParts(s.source.segment, &list.PositionList, func(positions []uint32) error {
+	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		positions = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
 		s.reader.visitByDocument(s.source.segment, positions, false,
 			func(document uint32, _ []uint32) { s.matches.documents.addDocument(document) })
@@ -210,6 +210,10 @@ func (s *searcher) intersectPostings(documents documentSet, postings *segment.Po
 	if postings.Levels != nil {
 		documents.intersectLevels(postings.Levels)
 		return s.lookup.addWork(len(postings.Levels) / 8)
+	}
+	if source := s.source.segment; source.IsExtended() && int(postings.Counts.Chunks) < positionsPerSeek*documents.countDocuments() {
+		documents.retainAll(s.scan.findPresent(source, postings, documentRange{0, uint32(source.GetDocumentCount())}, documents))
+		return s.lookup.addWork(int(postings.Counts.Chunks) + len(documents))
 	}
 	s.selection.reset(documents)
 	err := s.collectSelected(postings)

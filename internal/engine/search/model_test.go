@@ -37,6 +37,7 @@ type model struct {
 	merges           [][]*Merge // unfinished, by index
 	documents        map[Ordinal]modelDocument
 	timestamp        uint64
+	batchNumber      uint64 // every second batch is extended
 }
 
 // modelState is a pinned state of a model.
@@ -51,7 +52,7 @@ func newModel(t *testing.T, seed uint64, ordinalCount, indexCount int) *model {
 	scheme := generateScheme(t, random)
 	t.Logf("seed=%d, scheme=%s", seed, scheme.EncodeJSON())
 	m := &model{
-		t: t, random: random, scheme: scheme, builder: segment.NewBuilder(scheme), ordinalCount: ordinalCount,
+		t: t, random: random, batchNumber: seed, scheme: scheme, builder: segment.NewBuilder(scheme), ordinalCount: ordinalCount,
 		merges: make([][]*Merge, indexCount), documents: map[Ordinal]modelDocument{}, generateDocument: generateDocument,
 	}
 	for range indexCount {
@@ -79,7 +80,11 @@ func (m *model) addBatch(part, documentCount int) {
 			m.documents[ordinals[i]] = modelDocument{document, m.timestamp}
 		}
 	}
-	m.indexes[part].Add(m.builder.Finish(), ordinals)
+	built := m.builder.Finish()
+	if m.batchNumber++; m.batchNumber%2 == 0 {
+		built = extendSegment(m.t, built)
+	}
+	m.indexes[part].Add(built, ordinals)
 }
 
 func (m *model) applyOperation() {
@@ -106,6 +111,7 @@ func (m *model) applyOperation() {
 		merge := m.merges[part][0]
 		m.merges[part] = m.merges[part][1:]
 		if m.random.IntN(8) > 0 {
+			merge.isExtended, merge.GetAudienceKey = m.timestamp%2 == 0, func(ordinal Ordinal) uint32 { return uint32(ordinal) % 11 }
 			require.NoError(m.t, merge.Run())
 		}
 		index.FinishMerge(merge)
@@ -145,26 +151,7 @@ func (s modelState) searchViews(t *testing.T, query *Query, options Options, lis
 	}
 	var hits []Hit
 	for _, view := range s.views {
-		options.MaskAccepted = func(maxWriteCount int, _ []uint64) (mask []uint64) {
-			for document := range view.GetDocuments() {
-				if maxWriteCount%7 < 4 && (options.Accept(document.Ordinal, document.TextTimestamp) || document.Ordinal%3 == 0) {
-					mask = append(mask, make([]uint64, max(int(document.Ordinal/64)+1-len(mask), 0))...)
-					mask[document.Ordinal/64] |= 1 << (document.Ordinal % 64)
-				}
-			}
-			return mask
-		}
-		if listsAccepted {
-			// Every second document is listed even if it is not accepted.
-			options.ListAccepted = func(int) (ordinals []Ordinal, isComplete bool) {
-				for document := range view.GetDocuments() {
-					if options.Accept(document.Ordinal, document.TextTimestamp) || document.Ordinal%2 == 0 {
-						ordinals = append(ordinals, document.Ordinal)
-					}
-				}
-				return ordinals, true
-			}
-		}
+		options.Grants = newTestGrants(view, options.Accept, listsAccepted)
 		page, err := view.NewLookup(query).Search(t.Context(), options)
 		require.NoError(t, err)
 		hits = append(hits, page...)

@@ -86,7 +86,7 @@ func (s *searcher) evaluateBand() error {
 func (s *searcher) setTermBounds() {
 	for _, term := range s.ranked[min(len(s.ranked), 1):] {
 		for _, next := range s.evaluator.remaining {
-			if list := &s.termLists[int(next.sourceIndex)*len(s.ranked)+term.index]; list.Postings != nil {
+			if list := s.getTermList(next.sourceIndex, term.index); list.Postings != nil {
 				bound := float32(list.getQuickBound(next.document))
 				next.occurrences[term.index].bound, next.remainingBound = bound, next.remainingBound+float64(bound)
 			}

@@ -2,7 +2,10 @@ package search
 
 import (
 	"cmp"
+	"math"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 // Intersecting the position lists of a phrase's tokens rules out most documents at a fraction of the evaluator's
@@ -34,6 +37,7 @@ func (s *searcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceTo
 	source, postings := s.lookup.view.sources[sourceIndex], s.lookup.getPostings(int(sourceIndex))
 	known := slices.IndexFunc(tokens, func(token sequenceToken) bool { return token.term == term })
 	offset := tokens[known].offset
+	positions = s.selectByPairs(source, postings, tokens, offset, positions)
 	for i, token := range tokens {
 		if len(positions) == 0 || s.lookup.addWork(positionCost*len(positions)) != nil {
 			return nil
@@ -46,6 +50,52 @@ func (s *searcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceTo
 	return positions
 }
 
+// selectByPairs removes most of the increasing positions, which are those of a token at offset, at which the phrase filter
+// of source lacks a pair of adjacent tokens.
+func (s *searcher) selectByPairs(
+	source *segment.Segment, postings []segment.Postings, tokens []sequenceToken, offset uint32, positions []uint32,
+) []uint32 {
+	var keys [segment.MaxPairOffset + 2]segment.PairKey
+	for _, token := range tokens {
+		if int(token.offset) < len(keys) {
+			keys[token.offset] = cmp.Or(keys[token.offset], postings[token.term].PairKey)
+		}
+	}
+	pairs := make([][2]segment.PairKey, 0, len(keys))
+	for i, key := range keys[1:] {
+		if keys[i] != 0 && key != 0 {
+			pairs = append(pairs, [...]segment.PairKey{keys[i], key})
+		}
+	}
+	if len(pairs) == 0 {
+		return positions
+	}
+	// A group of positions reads all words of the filter between its first and its last.
+	const wordPositions, maxGap = 64 * segment.CellSize, 32 * 64 * segment.CellSize
+	kept, count := positions, 0
+	for positions = positions[countBelow(positions, offset):]; len(positions) > 0; {
+		groupSize := 1
+		for groupSize < len(positions) && positions[groupSize]-positions[groupSize-1] < maxGap {
+			groupSize += countBelow(positions[groupSize:min(groupSize+64, len(positions))], positions[groupSize-1]+maxGap)
+		}
+		firstWord := (positions[0] - offset) / wordPositions
+		s.cells = extendSlice(s.cells[:0], int((positions[groupSize-1]-offset)/wordPositions-firstWord)+1)
+		cells, base := s.cells, firstWord*wordPositions+offset
+		for i := range cells {
+			cells[i] = math.MaxUint64
+		}
+		for _, pair := range pairs {
+			source.RetainPairCells(cells, int(firstWord), pair[0], pair[1])
+		}
+		for _, position := range positions[:groupSize] {
+			kept[count] = position
+			count += cells.getBit((position - base) / segment.CellSize)
+		}
+		positions = positions[groupSize:]
+	}
+	return kept[:count]
+}
+
 // selectByPhrase removes most documents without phrase from band. Their segments must have its terms.
 func (s *searcher) selectByPhrase(band []pendingDocument, phrase *sequence) []pendingDocument {
 	if len(phrase.tokens) < 2 {
@@ -56,7 +106,7 @@ func (s *searcher) selectByPhrase(band []pendingDocument, phrase *sequence) []pe
 		sourceIndex := band[0].sourceIndex
 		source, tokens := s.lookup.view.sources[sourceIndex], s.orderPhrase(phrase, sourceIndex)
 		list := &s.lookup.getPostings(int(sourceIndex))[tokens[0].term].PositionList
-		for i := 0; i < min(len(band), maxBatchSize) && band[i].sourceIndex == sourceIndex; i++ {
+		for i := 0; i < min(len(band), maxBatchSize) && band[i].sourceIndex == sourceIndex && (i == 0 || band[i].document > band[i-1].document); i++ {
 			r.requests = append(r.requests, positionRequest{segment: source, list: list, document: band[i].document})
 		}
 		requests, count := r.prefetchRequests(), 0

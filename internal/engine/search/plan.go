@@ -18,6 +18,10 @@ const (
 	prunedChampionCost, championCost = 2, 30
 	positionCost                     = 8
 	levelCost                        = 0.1
+	// In an extended segment, a scan costs denseChunkCost for each chunk and dense list, and as much by itself.
+	chunkEntryCost, denseChunkCost = 1.2, 0.04
+	// probeCost is that of one document and list there.
+	probeCost = 8
 	// A probe costs as much as documentsPerProbe documents of a window.
 	documentsPerProbe = 4
 	// Levels rule out most documents if the threshold is above prunedShare of the terms' bounds.
@@ -66,10 +70,15 @@ func (l *termList) getQuickBound(document uint32) float64 {
 	return l.computeBound(l.MaxImpacts)
 }
 
-// getScanCost returns the cost of reading the whole list in a segment of documentCount documents.
-func (l *termList) getScanCost(documentCount int) float64 {
-	if l.Levels != nil {
-		return levelCost * float64(documentCount)
+// getScanCost returns the cost of summing the whole list.
+func (l *termList) getScanCost(source *segment.Segment) float64 {
+	switch {
+	case l.ChunkList.IsDense():
+		return denseChunkCost * float64(source.GetChunkCount())
+	case source.IsExtended():
+		return chunkEntryCost * float64(l.Counts.Chunks+l.Counts.Titles)
+	case l.Levels != nil:
+		return levelCost * float64(source.GetDocumentCount())
 	}
 	return positionCost * float64(l.GetCount())
 }
@@ -84,6 +93,10 @@ type segmentPlan struct {
 	listed     []uint64 // if any, the addresses outside which no document is accepted
 	maxScore   float64  // of the terms, and later of a lone prefix
 	isFinished bool
+	// mask is nil until unmaskedCount documents have repaid it.
+	mask          documentSet
+	unmaskedCount int
+	work          int // as in workMeter
 }
 
 func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].term.isRequired }
@@ -96,6 +109,9 @@ func (p *segmentPlan) prefetchLists(minScore float64) {
 	for _, list := range p.lists {
 		if !list.readChampions {
 			list.Champions.Prefetch()
+		}
+		if p.source.segment.IsExtended() {
+			continue
 		}
 		if list.Levels == nil {
 			list.Prefetch()
@@ -112,19 +128,74 @@ func sumBounds(lists []*termList) (sum float64) {
 	return sum
 }
 
-// planSegments sets s.plans to the segments that can hold an accepted match.
-func (s *searcher) planSegments() {
-	l, q := s.lookup, s.query
-	addresses, isListed := l.locateListed(s.filter.options.ListAccepted)
-	s.termLists = resetSlice(s.termLists, len(l.view.segments)*q.scoredCount)
-	s.listPointers = slices.Grow(s.listPointers[:0], len(s.termLists))
-	for i := range l.view.segments {
-		count, _ := slices.BinarySearch(addresses, uint64(i+1)<<32)
-		plan := segmentPlan{source: &l.view.segments[i], sourceIndex: uint32(i), postings: l.getPostings(i), listed: addresses[:count]}
-		if addresses = addresses[count:]; (!isListed || count > 0) && s.planLists(&plan) {
-			s.plans = append(s.plans, plan)
+// readPostings sets the postings of the view's segments from first to end, except in those that lack a required term.
+func (s *searcher) readPostings(first, end int) {
+	l, terms, t := s.lookup, s.query.terms, &s.table
+	segments := l.view.segments[first:end]
+	t.findTerms(l.view.indexID, segments, terms)
+	t.cacheTerms(l.view.indexID, segments, terms)
+	for i := range segments {
+		canMatch := true
+		for index := range terms {
+			canMatch = canMatch && (!terms[index].isRequired || t.entries[index*len(segments)+i].location != segment.NoTerm)
+		}
+		for index := range terms {
+			if entry := &t.entries[index*len(segments)+i]; !canMatch {
+				entry.location = segment.NoTerm
+			} else if entry.location != segment.NoTerm {
+				segments[i].segment.PrefetchTerm(entry.location)
+			}
 		}
 	}
+	s.allPostings = extendSlice(s.allPostings[:0], len(t.entries))
+	l.postings, l.firstSource = s.allPostings, first
+	for i := range segments {
+		for index := range terms {
+			if location := t.entries[index*len(segments)+i].location; location != segment.NoTerm {
+				l.postings[i*len(terms)+index].Reset(segments[i].segment, location)
+			}
+		}
+	}
+}
+
+// estimatePostingCount returns the number of postings that drive a search of the segment which nothing prunes.
+func (p *segmentPlan) estimatePostingCount(q *Query) (count int) {
+	if p.isConjunctive() {
+		return p.lists[0].DocumentCount
+	}
+	if q.matchesUnscored || q.scoredPrefixCount > 0 {
+		count = len(p.source.ordinals)
+	}
+	for _, list := range p.lists {
+		count += list.DocumentCount
+	}
+	return count
+}
+
+// planSegments sets s.plans to those of the view's segments from first to end that can hold an accepted match.
+func (s *searcher) planSegments(first, end int) {
+	l, q, postingCount := s.lookup, s.query, 0
+	s.readPostings(first, end)
+	s.evaluator.reset(l, s.terms, s.ranked)
+	s.prefixBound = float64(q.scoredPrefixCount) * s.prefixes.getMaxScore()
+	s.termLists = extendSlice(s.termLists[:0], (end-first)*q.scoredCount)
+	s.listPointers = slices.Grow(s.listPointers[:0], len(s.termLists))
+	for i := first; i < end; i++ {
+		if plan := (segmentPlan{source: &l.view.segments[i], sourceIndex: uint32(i), postings: l.getPostings(i)}); s.planLists(&plan) {
+			s.plans, postingCount = append(s.plans, plan), postingCount+plan.estimatePostingCount(q)
+		}
+	}
+	if s.masks.listsAll(l.view, postingCount) {
+		for i := range s.plans {
+			s.plans[i].listed = s.masks.getAddresses(s.plans[i].sourceIndex)
+		}
+		s.plans = slices.DeleteFunc(s.plans, func(plan segmentPlan) bool { return len(plan.listed) == 0 })
+	}
+}
+
+// getTermList returns the list of a scored term in one of the segments of the pass.
+func (s *searcher) getTermList(sourceIndex uint32, term int) *termList {
+	return &s.termLists[(int(sourceIndex)-s.lookup.firstSource)*s.query.scoredCount+term]
 }
 
 // planLists sets plan.lists, and reports whether the segment can hold a match.
@@ -132,7 +203,7 @@ func (s *searcher) planLists(plan *segmentPlan) bool {
 	q, start := s.query, len(s.listPointers)
 	titleStep, chunkStep := plan.source.segment.GetImpactSteps(&s.saturations)
 	for i := range q.scoredCount {
-		term, list := &s.terms[i], &s.termLists[int(plan.sourceIndex)*q.scoredCount+i]
+		term, list := &s.terms[i], s.getTermList(plan.sourceIndex, i)
 		if plan.postings[i].GetCount() == 0 {
 			if term.isRequired {
 				return false
@@ -163,9 +234,11 @@ func (s *searcher) visitSegments(visit func() error) error {
 		if s.segmentPlan = &s.plans[i]; i+2 < len(s.plans) {
 			s.plans[i+2].prefetchLists(s.getMinTermScore())
 		}
+		startWork := s.lookup.getTotalWork()
 		if err := visit(); err != nil {
 			return err
 		}
+		s.plans[i].work += s.lookup.getTotalWork() - startWork
 	}
 	return nil
 }

@@ -123,7 +123,7 @@ func (s *searcher) scorePrefixes(minScore float64) error {
 func (s *searcher) scoreCompletion(list *termList, minScore float64) error {
 	p, source := &s.prefixes, s.source.segment
 	raiseScore := func(document uint32, positions []uint32) {
-		if !s.filter.isPlausible(s.source, document) {
+		if !s.isPlausible(document) {
 			return
 		}
 		next := p.weight.weighPositions(s.evaluator.loadLayout(source, document), positions)
@@ -145,7 +145,7 @@ func (s *searcher) scoreCompletion(list *termList, minScore float64) error {
 			isCompetitive[level] = list.computeBound(list.GetLevelImpacts(level)) >= minScore
 		}
 		for document := range s.selection.documents.listDocuments {
-			if isCompetitive[list.Levels.Get(document)] && s.filter.isPlausible(s.source, document) {
+			if isCompetitive[list.Levels.Get(document)] && s.isPlausible(document) {
 				p.documents = append(p.documents, document)
 			}
 		}
@@ -154,7 +154,7 @@ func (s *searcher) scoreCompletion(list *termList, minScore float64) error {
 	}
 	for first := 0; !readsRest && first < list.Champions.GetCount(); {
 		first = s.collectChampions(list, first, 0, minScore)
-		for _, next := range s.filter.selectPlausible(s.source, s.bounded) {
+		for _, next := range s.selectPlausible(s.bounded) {
 			if s.selection.documents.getBit(next.document) != 0 {
 				p.documents = append(p.documents, next.document)
 			}

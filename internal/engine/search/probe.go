@@ -19,7 +19,7 @@ func (s *searcher) getMinTermScore() float64 {
 // of lists but the known one, and it replaces these by the document's own, the cheapest first.
 func (s *searcher) probeDocuments(lists []*termList, known *termList) []pendingDocument {
 	s.lookup.work += positionsPerSeek * len(s.bounded) * len(lists)
-	documents, minScore := s.bounded, s.getMinTermScore()
+	documents, minScore := s.selectPlausible(s.bounded), s.getMinTermScore()
 	for _, index := range s.query.excludedTerms {
 		if levels := s.postings[index].Levels; levels != nil {
 			documents = slices.DeleteFunc(documents, func(next pendingDocument) bool {
@@ -34,7 +34,6 @@ func (s *searcher) probeDocuments(lists []*termList, known *termList) []pendingD
 			documents = selectCompetitive(documents, minScore)
 		}
 	}
-	documents = s.filter.selectPlausible(s.source, documents)
 	for _, list := range lists {
 		if list != known && list.Levels == nil && !list.readChampions && len(documents) > 0 {
 			list.probeChampions(documents)
@@ -113,11 +112,35 @@ func (l *termList) probeChampions(documents []pendingDocument) {
 	}
 }
 
+// probeChunks is probePositions in an extended segment, which also has the term's best level in each document.
+func (l *termList) probeChunks(source *segment.Segment, documents []pendingDocument, absentDelta float64) {
+	index := 0
+	for i := range documents {
+		next := &documents[i]
+		if !l.readChampions {
+			if index = l.Champions.FindIndex(index, next.document); index < l.Champions.GetCount() {
+				if champion, _ := l.Champions.Get(index); champion == next.document {
+					continue
+				}
+			}
+		}
+		if level := l.ChunkList.FindMaxLevel(source.GetFirstChunk(next.document), source.GetFirstChunk(next.document+1)); level == 0 {
+			next.bound += absentDelta
+		} else {
+			next.bound += min(l.ChunkList.GetImpact(level)-float64(l.RestImpact), 0) * l.chunkStep
+		}
+	}
+}
+
 // probePositions lowers the bounds of the documents that lack a sparse term. It must follow probeChampions.
 func (s *searcher) probePositions(list *termList, documents []pendingDocument) {
 	absentDelta, r := -list.getRestBound(), &s.reader
 	if list.term.isRequired {
 		absentDelta = ruledOut
+	}
+	if s.source.segment.IsExtended() {
+		list.probeChunks(s.source.segment, documents, absentDelta)
+		return
 	}
 	ranges := r.findRanges(s.source.segment, documents)
 	if list.IsScanCheaper(ranges[0], ranges[len(ranges)-1], 2*len(documents)) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/genswitch/genswitch/internal/base/grant"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -34,12 +35,8 @@ type Options struct {
 	Accept func(ordinal Ordinal, textTimestamp uint64) bool
 	// Prefetch, if set, announces the documents for which Accept is called next.
 	Prefetch func([]Ordinal)
-	// ListAccepted, if set, may return a superset of the documents that Accept accepts, with about
-	// maxCount elements at most. The search is then driven by that list instead of by postings.
-	ListAccepted func(maxCount int) (ordinals []Ordinal, isComplete bool)
-	// MaskAccepted, if set, may return such a superset as a bitmap of ordinals, built in buffer with
-	// about maxWriteCount writes at most. Documents outside it are dropped before any term is probed.
-	MaskAccepted func(maxWriteCount int, buffer []uint64) []uint64
+	// Grants, if set, names a superset of the documents that Accept accepts. The search skips the others.
+	Grants grant.Source
 	// VisitMatch, if set, is called by SearchAndCount for each match that it counts.
 	VisitMatch func(Ordinal)
 }
@@ -67,20 +64,24 @@ type termScorer struct {
 
 // searcher holds the state and the buffers of one search.
 type searcher struct {
-	lookup    *Lookup
-	query     *Query
-	filter    documentFilter
-	collector collector
-	evaluator evaluator
-	reader    positionReader
-	terms     []termScorer // parallel to query.terms
+	lookup      *Lookup
+	query       *Query
+	table       termTable
+	allPostings []segment.Postings // the buffer of Lookup.postings
+	filter      documentFilter
+	masks       maskBuilder
+	ranges      []documentRange
+	collector   collector
+	evaluator   evaluator
+	reader      positionReader
+	terms       []termScorer // parallel to query.terms
 	// ranked holds the scored terms by descending chunk factor. Scores are summed in this order.
 	ranked      []*termScorer
 	saturations segment.FieldSaturations
 
 	plans        []segmentPlan
 	*segmentPlan            // of the segment that is being searched
-	termLists    []termList // for each segment of the view and scored term
+	termLists    []termList // for each segment of the pass and scored term
 	listPointers []*termList
 
 	prefixes prefixScorer
@@ -94,11 +95,13 @@ type searcher struct {
 	batch        []uint32  // documents
 	matched      []Ordinal // for Options.VisitMatch
 	phraseTokens []sequenceToken
+	cells        documentSet // of the phrase filter
 
 	// These are grouped by segment, and in the order of documents.
 	bounded, pending, band, unbounded    []pendingDocument
 	consideredCount, nextEvaluationCount int
 	window                               window
+	scan                                 chunkScan
 	summer                               chunkSummer
 }
 
@@ -107,49 +110,52 @@ var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
 // Search returns the best options.Limit accepted documents after options.After, by descending score
 // and then by ID. A damaged segment causes a *segment.CorruptionError.
 func (l *Lookup) Search(ctx context.Context, options Options) (hits []Hit, err error) {
-	err = l.runSearcher(ctx, &options, func(s *searcher) (err error) {
+	return l.runSearcher(ctx, &options, func(s *searcher) error {
 		switch {
-		case options.Limit <= 0:
+		case s.collector.limit <= 0:
+			return nil
 		case s.collector.ordersByKey:
-			err = s.visitSegments(s.sortSegment)
-		default:
-			err = s.rankDocuments()
+			return s.visitSegments(s.sortSegment)
 		}
-		if err == nil {
-			hits, err = s.buildHits()
-		}
-		return err
+		return s.rankDocuments()
 	})
-	return hits, err
 }
 
-// runSearcher calls run, unless the query has nothing to find, while the view's segments are readable.
-func (l *Lookup) runSearcher(ctx context.Context, options *Options, run func(*searcher) error) error {
+// runSearcher returns the hits that runPass collects. It calls that for some of the view's segments at a time, which are then s.plans.
+func (l *Lookup) runSearcher(ctx context.Context, options *Options, runPass func(*searcher) error) (hits []Hit, err error) {
 	q := l.query
 	if err := q.checkStatistics(&options.Statistics); err != nil || !q.hasScores() && !q.matchesUnscored {
-		return err
+		return nil, err
 	}
 	l.ctx = ctx
-	return l.readSegments(func() error {
-		for i := range l.postings {
-			l.postings[i].RequireImpacts()
-		}
+	l.view.lookups.count.Add(uint64(len(q.terms)))
+	err = l.readSegments(func() error {
 		s := searcherPool.Get().(*searcher)
 		s.prepareQuery(l, options)
-		s.planSegments()
-		// After an error the buffers may hold partial sums, so s is not reused.
-		if err := run(s); err != nil || l.checkpointError != nil {
-			return cmp.Or(err, l.checkpointError)
+		for first, count := 0, q.countSegmentsPerPass(); first < len(l.view.segments); first += count {
+			s.planSegments(first, min(first+count, len(l.view.segments)))
+			// After an error the buffers may hold partial sums, so s is not reused.
+			if err := runPass(s); err != nil {
+				return err
+			}
+			if err := cmp.Or(s.locateMissingMatches(), l.checkpointError); err != nil {
+				return err
+			}
+			s.finishPass()
 		}
+		hits = s.buildHits()
 		s.release()
 		return nil
 	})
+	return hits, err
 }
 
 // computeMatches sets s.matches to the documents of s.source that have the required terms and words, and
 // satisfy the selected clauses.
 func (s *searcher) computeMatches(isSelected func(*clause) bool) error {
-	s.resetMatches()
+	if s.resetMatches(); s.getMask(len(s.source.ordinals)/8) != nil {
+		s.matches.documents.retainAll(s.mask)
+	}
 	return cmp.Or(s.applyRequiredTerms(), s.applyClauses(isSelected), s.applyMinWordCount())
 }
 
@@ -170,6 +176,7 @@ func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 	q := l.query
 	s.lookup, s.query, s.consideredCount, s.nextEvaluationCount = l, q, 0, 0
 	s.filter.reset(*options)
+	s.masks.reset(options.Grants)
 	s.collector.reset(options, options.GetSortKey != nil || !q.hasScores())
 	s.terms, s.ranked = slices.Grow(s.terms[:0], len(q.terms))[:len(q.terms)], s.ranked[:0]
 	scorer, statistics := &q.scheme.Scorer, &options.Statistics
@@ -186,8 +193,20 @@ func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 	slices.SortStableFunc(s.ranked, func(left, right *termScorer) int { return cmp.Compare(right.chunk.factor, left.chunk.factor) })
 	s.prefixes.weight = newPrefixWeight(scorer, statistics)
 	s.saturations = segment.FieldSaturations{Title: s.prefixes.weight.title.Saturation, Chunk: s.prefixes.weight.chunk.Saturation}
-	s.prefixBound, s.usesMatchSet = float64(q.scoredPrefixCount)*s.prefixes.getMaxScore(), len(q.prefixes)+q.minWordCount > 0 || q.isNested
-	s.evaluator.reset(l, s.terms, s.ranked)
+	s.usesMatchSet = len(q.prefixes)+q.minWordCount > 0 || q.isNested
+}
+
+// finishPass records the work of s.plans, and drops the references to their segments.
+func (s *searcher) finishPass() {
+	for i := range s.plans {
+		if plan := &s.plans[i]; plan.work > 0 && len(plan.lists) > 0 && !plan.source.segment.IsExtended() {
+			plan.source.searchWork.Add(int64(plan.work))
+		}
+	}
+	clear(s.plans)
+	clear(s.termLists)
+	clear(s.allPostings)
+	s.plans, s.lookup.postings = s.plans[:0], nil
 }
 
 // release returns s to the pool without any reference to the query or the view.
@@ -198,22 +217,24 @@ func (s *searcher) release() {
 	for i := range s.terms {
 		s.terms[i].queryTerm = nil
 	}
-	clear(s.plans)
-	clear(s.termLists)
+	s.masks.reset(nil)
 	s.evaluator.release()
 	s.collector.reset(&Options{}, false)
 	s.filter.reset(Options{})
-	s.plans, s.lookup, s.query = s.plans[:0], nil, nil
+	s.lookup, s.query = nil, nil
 	searcherPool.Put(s)
 }
 
-func (s *searcher) buildHits() ([]Hit, error) {
-	candidates := s.collector.heap
-	if s.query.scoredPrefixCount > 0 && slices.ContainsFunc(candidates, func(hit candidate) bool { return !hit.match.isFound }) {
-		if err := s.visitSegments(s.locateCompletions); err != nil {
-			return nil, err
-		}
+// locateMissingMatches finds the matches that only a prefix gives to the collected documents of s.plans.
+func (s *searcher) locateMissingMatches() error {
+	if s.query.scoredPrefixCount == 0 || !slices.ContainsFunc(s.collector.heap, func(hit candidate) bool { return !hit.match.isFound }) {
+		return nil
 	}
+	return s.visitSegments(s.locateCompletions)
+}
+
+func (s *searcher) buildHits() []Hit {
+	candidates := s.collector.heap
 	for _, addToPrefetcher := range [...]func(*segment.Prefetcher, *segment.Segment, uint32){(*segment.Prefetcher).AddRecordOffset,
 		(*segment.Prefetcher).AddRecord} {
 		for i := range candidates {
@@ -226,7 +247,7 @@ func (s *searcher) buildHits() ([]Hit, error) {
 	for i := range candidates {
 		hits[i] = s.buildHit(&candidates[i])
 	}
-	return hits, nil
+	return hits
 }
 
 func (s *searcher) buildHit(best *candidate) Hit {

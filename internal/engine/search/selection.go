@@ -51,6 +51,27 @@ func (s *searcher) visitSelected(postings *segment.Postings, visit func(document
 	})
 }
 
+// visitReadable is positionReader.visitParts for s.source, except that it may omit the documents outside the mask.
+func (s *searcher) visitReadable(list *segment.PositionList, visit func(positions []uint32) error) error {
+	r, source := &s.reader, s.source.segment
+	maxPositionCount := uint32(min(uint64(source.GetPositionCount())*maxDecodedCount/uint64(list.GetCount()), 8*rangePositionCount))
+	if r.positions = r.positions[:0]; list.GetCount() <= maxDecodedCount {
+		maxPositionCount = segment.NoPosition
+	}
+	for _, readable := range s.listReadableRanges(list.GetCount(), positionsPerSeek) {
+		for first, end := range listRanges(source, readable.first, readable.end, maxPositionCount) {
+			if r.positions = list.AppendRange(r.positions, source.GetStart(first), source.GetStart(end)); len(r.positions) < maxDecodedCount/4 {
+				continue
+			}
+			if err := visit(r.positions); err != nil {
+				return err
+			}
+			r.positions = r.positions[:0]
+		}
+	}
+	return visit(r.positions)
+}
+
 // visitDocuments visits those of documents that have positions in list.
 func (r *positionReader) visitDocuments(s *segment.Segment, list *segment.PositionList, documents []uint32, visit func(uint32, []uint32)) {
 	for batch := range slices.Chunk(documents, maxBatchSize) {

@@ -3,6 +3,7 @@ package search
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Statistics are the inputs of a query's scores. Those of disjoint sets of documents add up, field
@@ -36,12 +37,17 @@ func (l *Lookup) CollectStatistics() (Statistics, error) {
 	}
 	counter := deadCounterPool.Get().(*deadCounter)
 	err := l.readSegments(func() error {
-		for index := range q.scoredCount {
-			counts := counter.countLivePostings(l, index)
-			statistics.TitleFrequencies[index], statistics.ChunkFrequencies[index] = counts.Titles, counts.Chunks
-			if err := l.passCheckpoint(); err != nil {
-				return err
+		index := 0
+		for terms := range slices.Chunk(q.terms[:q.scoredCount], max(maxPairCount/(len(v.segments)+1), 1)) {
+			counter.table.findTerms(v.indexID, v.segments, terms)
+			for i := range terms {
+				counts := counter.countLivePostings(v.segments, i)
+				statistics.TitleFrequencies[index], statistics.ChunkFrequencies[index] = counts.Titles, counts.Chunks
+				if index++; l.passCheckpoint() != nil {
+					return l.checkpointError
+				}
 			}
+			counter.table.cacheTerms(v.indexID, v.segments, terms)
 		}
 		return nil
 	})

@@ -11,7 +11,7 @@ func (s *searcher) takeStep() error {
 		return s.searchChampions(list)
 	}
 	if rarest := s.lists[0]; s.isRarestSearchedAlone() {
-		err := s.searchPositions(rarest)
+		err := s.searchList(rarest)
 		s.lists = s.lists[1:]
 		return err
 	}
@@ -19,16 +19,60 @@ func (s *searcher) takeStep() error {
 	switch {
 	case len(s.listed) > 0:
 		return s.searchListed()
-	case s.isConjunctive() && (s.lists[0].Levels == nil || s.hasRarePhrase() && s.getMinTermScore() < prunedShare*sumBounds(s.lists)):
-		return s.searchPositions(s.lists[0])
+	case s.isConjunctive() && (s.isDrivenByPhrase() || s.isDrivenByRarest()):
+		return s.searchList(s.lists[0])
 	}
 	return s.searchWindows()
 }
 
-// isRarestSearchedAlone reports whether probing the other lists for the documents of an optional one costs less than windows.
+// searchListed considers the documents of s.listed.
+func (s *searcher) searchListed() error {
+	s.bounded = s.bounded[:0]
+	for bound, addresses := sumBounds(s.lists), s.listed; len(addresses) > 0; addresses = addresses[1:] {
+		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, uint32(addresses[0]), bound})
+	}
+	return s.addPending(s.probeDocuments(s.lists, nil))
+}
+
+// isDrivenByPhrase reports whether the rarest required term is in a phrase whose occurrences rule out more than bounds do.
+func (s *searcher) isDrivenByPhrase() bool {
+	if s.lists[0].Levels == nil {
+		return s.query.findRequiredPhrase(s.lists[0].term.index) != nil
+	}
+	return s.hasRarePhrase() && s.getMinTermScore() < prunedShare*sumBounds(s.lists)
+}
+
+// estimateProbeCost returns the cost of probing all lists of an extended segment for the documents of the rarest.
+func (s *searcher) estimateProbeCost() float64 {
+	return probeCost * float64(s.lists[0].DocumentCount*len(s.lists))
+}
+
+// isDrivenByRarest reports whether probing the other lists for the documents of the rarest costs less than windows.
+func (s *searcher) isDrivenByRarest() bool {
+	rarest := s.lists[0]
+	if s.source.segment.IsExtended() {
+		return s.estimateProbeCost() < s.estimateScanCost()
+	}
+	return rarest.Levels == nil && (s.isConjunctive() || rarest.DocumentCount*len(s.lists)*documentsPerProbe <= len(s.source.ordinals))
+}
+
+// isRarestSearchedAlone reports whether the next step reads all of the rarest list, which is optional.
 func (s *searcher) isRarestSearchedAlone() bool {
-	return !s.isConjunctive() && len(s.listed) == 0 && len(s.lists) <= maxSteppedTermCount && s.lists[0].Levels == nil &&
-		s.lists[0].DocumentCount*len(s.lists)*documentsPerProbe <= s.source.segment.GetDocumentCount()
+	return !s.isConjunctive() && len(s.listed) == 0 && len(s.lists) <= maxSteppedTermCount && s.isDrivenByRarest()
+}
+
+// estimateFinishCost returns the cost of the next step that reads more than champions.
+func (s *searcher) estimateFinishCost() (cost float64) {
+	if s.source.segment.IsExtended() && len(s.query.requiredPhrases) == 0 {
+		return min(s.estimateProbeCost(), s.estimateScanCost())
+	}
+	if s.isConjunctive() || s.isRarestSearchedAlone() {
+		return positionCost * float64(s.lists[0].GetCount())
+	}
+	for _, list := range s.lists {
+		cost += positionCost * float64(list.GetCount())
+	}
+	return cost
 }
 
 // selectChampions returns the list whose champions lower the bound most for their cost, or nil if finishing is cheaper.
@@ -36,11 +80,9 @@ func (s *searcher) selectChampions() (best *termList) {
 	if len(s.lists) > maxSteppedTermCount || len(s.listed) > 0 {
 		return nil
 	}
-	var restBound, finishCost, bestGain float64
-	for i, list := range s.lists {
-		if restBound += list.getRestBound(); i == 0 || !s.isConjunctive() && !s.isRarestSearchedAlone() {
-			finishCost += positionCost * float64(list.GetCount())
-		}
+	var restBound, bestGain float64
+	for _, list := range s.lists {
+		restBound += list.getRestBound()
 		if gain := (list.bound - list.getRestBound()) / float64(list.Champions.GetCount()); !list.readChampions && gain >= bestGain {
 			best, bestGain = list, gain
 		}
@@ -51,7 +93,7 @@ func (s *searcher) selectChampions() (best *termList) {
 			return nil
 		}
 	}
-	if best == nil || cost*float64(best.Champions.GetCount()) > finishCost {
+	if best == nil || cost*float64(best.Champions.GetCount()) > s.estimateFinishCost() {
 		return nil
 	}
 	return best
@@ -98,11 +140,35 @@ func (s *searcher) collectChampions(list *termList, first int, otherBound, minSc
 	return first + count
 }
 
-// searchPositions considers every document of list.
+// searchList considers every document of list.
+func (s *searcher) searchList(list *termList) error {
+	source := s.source.segment
+	if !source.IsExtended() || s.isDrivenByPhrase() {
+		return s.searchPositions(list)
+	}
+	if !list.readChampions {
+		if err := s.searchChampions(list); err != nil {
+			return err
+		}
+	}
+	const entriesPerRange = 16
+	c, otherBound := &s.scan, sumBounds(s.lists)-list.bound
+	c.levels = c.levels[:0]
+	for _, readable := range s.listReadableRanges(int(list.Counts.Chunks), entriesPerRange) {
+		c.levels = list.ChunkList.AppendDocuments(c.levels, source, readable.first, readable.end)
+	}
+	s.bounded = extendSlice(s.bounded[:0], len(c.levels))
+	for i, next := range c.levels {
+		s.bounded[i] = pendingDocument{s.sourceIndex, next.GetDocument(), otherBound + list.ChunkList.GetImpact(next.GetLevel())*list.chunkStep}
+	}
+	return s.addPending(s.probeDocuments(s.lists, list))
+}
+
+// searchPositions is searchList by the term's positions.
 func (s *searcher) searchPositions(list *termList) error {
 	r, source, totalBound := &s.reader, s.source.segment, sumBounds(s.lists)
 	phrase := s.query.findRequiredPhrase(list.term.index)
-	return r.visitParts(source, &list.PositionList, func(positions []uint32) error {
+	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		if phrase != nil {
 			positions = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
 		}

@@ -20,12 +20,20 @@ const (
 type termEntry struct {
 	membershipID membershipID
 	location     segment.Term
-	// The first deleteCount documents of the segment's delete list have the term in these many titles and chunks.
-	deleteCount, deadTitles, deadChunks uint32
+	// Without the first deleteCount documents of the segment's delete list, these many titles and chunks have the term.
+	deleteCount            int32
+	liveTitles, liveChunks uint32
 }
 
-func (e *termEntry) getDeadCounts() segment.TermCounts {
-	return segment.TermCounts{Titles: uint64(e.deadTitles), Chunks: uint64(e.deadChunks)}
+// notCounted is the deleteCount of an entry that has only its location.
+const notCounted = -1
+
+func (e *termEntry) getLiveCounts() segment.TermCounts {
+	return segment.TermCounts{Titles: uint64(e.liveTitles), Chunks: uint64(e.liveChunks)}
+}
+
+func (e *termEntry) setLiveCounts(live segment.TermCounts, deleteCount int) {
+	e.deleteCount, e.liveTitles, e.liveChunks = int32(deleteCount), uint32(live.Titles), uint32(live.Chunks)
 }
 
 type termKey struct {
@@ -61,16 +69,16 @@ func (s *termCacheSet) getGroupLocked(key termKey) *[slotsPerGroup]termEntry {
 	return &s.groups[way]
 }
 
-// visitCachedTerm calls visit for each segment of v, with its slot's entry for term. That may be of another segment.
-func (v *View) visitCachedTerm(term []byte, visit func(segmentIndex int, cached *termEntry)) {
-	key := termKey{indexID: v.indexID, termHash: maphash.Bytes(termHashSeed, term)}
-	for i := 0; i < len(v.segments); {
+// visitCachedTerm calls visit for each of segments of one index, with its slot's entry for term. That may be of another segment.
+func visitCachedTerm(id indexID, segments []snapshot, term []byte, visit func(segmentIndex int, cached *termEntry)) {
+	key := termKey{indexID: id, termHash: maphash.Bytes(termHashSeed, term)}
+	for i := 0; i < len(segments); {
 		const goldenRatio = 0x9e3779b97f4a7c15
-		key.group = uint64(v.segments[i].slot / slotsPerGroup)
+		key.group = uint64(segments[i].slot / slotsPerGroup)
 		set := &termCache[(key.termHash+uint64(key.indexID)*goldenRatio>>32+key.group)%termCacheSetCount]
 		set.mutex.Lock()
-		for group := set.getGroupLocked(key); i < len(v.segments) && uint64(v.segments[i].slot/slotsPerGroup) == key.group; i++ {
-			visit(i, &group[v.segments[i].slot%slotsPerGroup])
+		for group := set.getGroupLocked(key); i < len(segments) && uint64(segments[i].slot/slotsPerGroup) == key.group; i++ {
+			visit(i, &group[segments[i].slot%slotsPerGroup])
 		}
 		set.mutex.Unlock()
 	}

@@ -12,6 +12,7 @@ type View struct {
 	indexID  indexID
 	segments []snapshot
 	sources  []*segment.Segment // parallel to segments
+	slots    []uint32           // parallel to segments, and increasing
 	counts   segment.Counts     // of live documents
 	// locations is shared with the Index, which goes on changing it.
 	locations packedLocations

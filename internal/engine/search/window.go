@@ -15,6 +15,8 @@ const (
 	// The closer the bound of the probed lists is to the threshold, the fewer documents the summed ones
 	// rule out. With many terms, the further probes cost more than summing another list.
 	longQueryProbedShare = 0.1
+	// windowCost is the fixed cost of a window for each list, in nanoseconds.
+	windowCost = 150
 	// With more terms, the sum of the dense ones' best chunks rules out no long document, so they too are summed by chunk.
 	maxLeveledTermCount = 200
 )
@@ -37,27 +39,52 @@ var excludedLevelBounds = func() (bounds [segment.LevelCount]float32) {
 // searchWindows considers every document of s.source, by MaxScore: the lists that cannot make a document
 // competitive by themselves are probed, and only for the documents that the sum of the others proposes.
 func (s *searcher) searchWindows() error {
-	w, documentCount := &s.window, s.source.segment.GetDocumentCount()
+	w, source := &s.window, s.source.segment
 	w.order = append(w.order[:0], s.lists...)
 	slices.SortFunc(w.order, func(left, right *termList) int {
-		return cmp.Compare(left.bound*right.getScanCost(documentCount), right.bound*left.getScanCost(documentCount))
+		return cmp.Compare(left.bound*right.getScanCost(source), right.bound*left.getScanCost(source))
 	})
-	for first, size := 0, 0; first < documentCount && sumBounds(w.order) >= s.getMinTermScore(); first += size {
-		if size = windowSize; s.collector.threshold == 0 && first == 0 {
-			size = firstWindowSize
-		}
-		size = min(size, documentCount-first)
-		if err := s.searchWindow(uint32(first), uint32(first+size)); err != nil {
-			return err
+	for _, readable := range s.listReadableRanges(int(s.estimateScanCost()), windowCost*len(w.order)) {
+		for window := (documentRange{end: readable.first}); window.end < readable.end && sumBounds(w.order) >= s.getMinTermScore(); {
+			window = s.cutWindow(window.end, readable.end)
+			searchWindow, probedCount := s.searchWindow, s.countProbedLists()
+			if source.IsExtended() {
+				searchWindow = s.scanChunks
+			}
+			if err := searchWindow(window, w.order[:probedCount], w.order[probedCount:]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
+// estimateScanCost returns the cost of summing all of s.lists.
+func (s *searcher) estimateScanCost() float64 {
+	source := s.source.segment
+	cost := denseChunkCost * float64(source.GetChunkCount())
+	for _, list := range s.lists {
+		cost += list.getScanCost(source)
+	}
+	return cost
+}
+
+// cutWindow returns the first window of the documents from first to end.
+func (s *searcher) cutWindow(first, end uint32) documentRange {
+	source, size := s.source.segment, uint32(windowSize)
+	if !source.IsExtended() && s.collector.threshold == 0 && first == 0 {
+		size = firstWindowSize
+	}
+	for source.IsExtended() && size > 64 && source.GetFirstChunk(min(first+size, end))-source.GetFirstChunk(first) > maxWindowChunks {
+		size /= 2
+	}
+	return documentRange{first, min(first+size, end)}
+}
+
 // countProbedLists returns the number of leading lists of s.window.order that are not summed.
 func (s *searcher) countProbedLists() (count int) {
 	order, maxBound := s.window.order, s.getMinTermScore()
-	if len(order) > maxSteppedTermCount {
+	if len(order) > maxSteppedTermCount || s.source.segment.IsExtended() {
 		maxBound *= longQueryProbedShare
 	}
 	for ; count < len(order)-1 && !order[count].term.isRequired && order[count].bound < maxBound; count++ {
@@ -66,8 +93,9 @@ func (s *searcher) countProbedLists() (count int) {
 	return count
 }
 
-func (s *searcher) searchWindow(first, end uint32) error {
-	w, probedCount := &s.window, s.countProbedLists()
+// searchWindow is scanChunks for a segment without chunk lists.
+func (s *searcher) searchWindow(window documentRange, probed, summed []*termList) error {
+	w, first, end := &s.window, window.first, window.end
 	candidates := documentSet(w.candidates[:(end-first+63)/64])
 	clear(w.sums[:64*len(candidates)])
 	sums := w.sums[:(end-first+segment.LevelGroupSize-1)&^(segment.LevelGroupSize-1)]
@@ -76,12 +104,14 @@ func (s *searcher) searchWindow(first, end uint32) error {
 			levels.AddBounds(sums, first, &excludedLevelBounds)
 		}
 	}
-	if len(w.order) > maxSteppedTermCount {
-		s.filter.ruleOutImplausible(s.source, first, w.sums[:end-first])
+	if deltas := [...]float32{float32(ruledOut), 0}; len(w.order) > maxSteppedTermCount && s.mask != nil {
+		for offset := range end - first {
+			sums[offset] += deltas[s.mask.getBit(first+offset)]
+		}
 	}
 	s.summer.lists, s.summer.leveled = s.summer.lists[:0], s.summer.leveled[:0]
-	for i := probedCount; i < len(w.order); i++ {
-		if list := w.order[i]; list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.term.isRequired ||
+	for _, list := range summed {
+		if list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.term.isRequired ||
 			list.term.chunk.factor < 1) {
 			list.Levels.AddBounds(sums, first, new(list.getProbeBounds()))
 			s.summer.leveled = append(s.summer.leveled, list)
@@ -89,7 +119,7 @@ func (s *searcher) searchWindow(first, end uint32) error {
 			s.summer.lists = append(s.summer.lists, list)
 		}
 	}
-	probedBound := sumBounds(w.order[:probedCount])
+	probedBound := sumBounds(probed)
 	minSum := float32(max((s.getMinTermScore()-probedBound)*(1-boundTolerance), minBound/2))
 	if len(s.summer.lists) > 0 {
 		if err := s.sumChunks(first, end, minSum); err != nil {
@@ -101,5 +131,5 @@ func (s *searcher) searchWindow(first, end uint32) error {
 	for offset := range candidates.listDocuments {
 		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, first + offset, probedBound + float64(w.sums[offset])})
 	}
-	return s.addPending(s.probeDocuments(w.order[:probedCount], nil))
+	return s.addPending(s.probeDocuments(probed, nil))
 }

@@ -11,14 +11,17 @@ type workMeter struct {
 	ctx             context.Context
 	checkpointError error
 	work            int // since the last checkpoint, in positions
+	passedWork      int // before it
 }
 
 // Work is counted in decoded positions.
 const workPerCheckpoint, workPerTerm = 1 << 16, 32
 
+func (m *workMeter) getTotalWork() int { return m.passedWork + m.work }
+
 // passCheckpoint returns an error if the search must end.
 func (m *workMeter) passCheckpoint() error {
-	m.work = 0
+	m.work, m.passedWork = 0, m.getTotalWork()
 	if m.checkpointError == nil {
 		m.checkpointError = m.ctx.Err()
 	}

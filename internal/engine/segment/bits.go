@@ -5,7 +5,7 @@ import (
 	"unsafe"
 )
 
-// wordSize is the size of every load and store of packed data. A segment ends with a checksum of
+// wordSize is the size of every load and store of packed data. A segment ends with padding of
 // this size, so a load that starts inside any section stays inside the segment.
 const wordSize = 8
 

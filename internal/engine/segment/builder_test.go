@@ -140,10 +140,12 @@ func TestMergeEqualsBuild(t *testing.T) {
 			for round := range 12 {
 				var inputs []MergeInput
 				var remaining []Document
+				getKey := func(document Document) uint32 { return uint32(len(document.Body) % []int{1, 3, 200}[round%3]) }
 				for range 1 + random.IntN(6) {
 					documents := generateDocuments(random.Uint64(), []int{0, 1, 7, 700}[random.IntN(4)], 40)
 					input, deleteRate := MergeInput{Segment: buildSegment(builder, documents)}, []float64{0, 0.1, 0.9, 1}[random.IntN(4)]
 					for i, document := range documents {
+						input.AudienceKeys = append(input.AudienceKeys, getKey(document))
 						if random.Float64() < deleteRate {
 							input.Deleted = append(input.Deleted, uint32(i))
 						} else {
@@ -152,6 +154,7 @@ func TestMergeEqualsBuild(t *testing.T) {
 					}
 					inputs = append(inputs, input)
 				}
+				slices.SortStableFunc(remaining, func(left, right Document) int { return int(getKey(left)) - int(getKey(right)) })
 				merged, _, err := Merge(inputs)
 				require.NoError(t, err)
 				if expected := buildSegment(builder, remaining); !bytes.Equal(merged.data, expected.data) {

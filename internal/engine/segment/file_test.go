@@ -21,7 +21,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/blockcache"
 )
 
-var updateGolden = flag.Bool("update", false, "rewrite testdata/version3.segments")
+var updateGolden = flag.Bool("update", false, "rewrite testdata/version4.segments")
 
 func requireCorruption(t *testing.T, err error, expectedSegment *Segment, expectedDetail string) {
 	t.Helper()
@@ -37,7 +37,7 @@ func buildSmallSegment(t testing.TB) *Segment {
 
 // TestGoldenFile fails if the encoding changes without a new version.
 func TestGoldenFile(t *testing.T) {
-	const path = "testdata/version3.segments"
+	const path = "testdata/version4.segments"
 	scheme := mustParseScheme(t, "window")
 	orgs, batches := []string{"first", "", "第三"}, [][]Document{generateDocuments(1, 5, 60), nil,
 		slices.Repeat(generateDocuments(2, 1, 9), 130)}

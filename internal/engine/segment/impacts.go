@@ -25,7 +25,7 @@ func getImpactWidth(documentCount int) uint8 {
 }
 
 func encodeChampion(document uint32, impacts Impacts, width uint8) uint32 {
-	return (document<<width|uint32(impacts.Title>>(8-width)))<<width | uint32(impacts.Chunk>>(8-width))
+	return (document<<width|uint32(max(impacts.Title>>(8-width), min(impacts.Title, 1))))<<width | uint32(impacts.Chunk>>(8-width))
 }
 
 // GetCount returns the number of documents.
@@ -49,6 +49,22 @@ func (c *Champions) FindIndex(index int, target uint32) int {
 		index += (count - count/2) & maskBelow(getUint32(c.data, index+count/2), target)
 	}
 	return index
+}
+
+// CutRange returns the champions among the documents from first to end.
+func (c *Champions) CutRange(first, end uint32) Champions {
+	start := c.FindIndex(0, first)
+	return Champions{c.data[championSize*start : championSize*c.FindIndex(start, end)], c.impactWidth}
+}
+
+// CountTitles returns the number of documents in a bitmap that have the term in their title.
+func (c *Champions) CountTitles(documents []uint64) (count uint64) {
+	entries, width := viewRows[uint32Row](c.data), c.impactWidth&15
+	for i := range entries {
+		document, title := entries[i].get()>>(2*width), entries[i].get()>>width&(1<<width-1)
+		count += documents[document/64] >> (document % 64) & uint64(-title>>31)
+	}
+	return count
 }
 
 // Levels has four bits for each document of a segment, which say whether it has a term and bound its impacts.

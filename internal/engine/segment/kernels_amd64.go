@@ -20,6 +20,12 @@ func decodePositionsAVX2(values []uint32, data *byte, bit, lowBit, bucket, width
 //go:noescape
 func intersectAVX2(output, left, right []uint32) int
 
+//go:noescape
+func addChunkBoundsAVX2(sums []uint16, groups []byte, base, step uint16)
+
+//go:noescape
+func markChunkSumsAVX2(words []uint64, sums []uint16, minSum uint16) (maxSum uint16)
+
 // prefetchBytes starts loading data into the CPU cache.
 //
 //go:noescape
@@ -51,6 +57,21 @@ func markSums(words []uint64, sums []float32, minSum float32) {
 	} else {
 		markSumsPortable(words, sums, minSum)
 	}
+}
+
+func addChunkBounds(sums []uint16, groups []byte, base, step uint16) {
+	if cpu.X86.HasAVX2 {
+		addChunkBoundsAVX2(sums, groups, base, step)
+	} else {
+		addChunkBoundsPortable(sums, groups, base, step)
+	}
+}
+
+func markChunkSums(words []uint64, sums []uint16, minSum uint16) uint16 {
+	if cpu.X86.HasAVX2 {
+		return markChunkSumsAVX2(words, sums, minSum)
+	}
+	return markChunkSumsPortable(words, sums, minSum)
 }
 
 func markChampions(words []uint64, entries []byte, width uint8, titleStep, chunkStep, minBound float32) {

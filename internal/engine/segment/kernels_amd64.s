@@ -323,3 +323,84 @@ loop:
 	SUBQ       $64, CX
 	JG         loop
 	RET
+
+// ADD_CHUNK_BOUNDS adds Y0 + Y1*level to each of the 16 sums at offset from DI whose level is not 0.
+#define ADD_CHUNK_BOUNDS(levels, offset) \
+	VPMULLW  Y1, levels, Y5;     \
+	VPADDW   Y0, Y5, Y5;         \
+	VPSIGNW  levels, Y5, Y5;     \
+	VPADDUSW offset(DI), Y5, Y5; \
+	VMOVDQU  Y5, offset(DI)
+
+// func addChunkBoundsAVX2(sums []uint16, groups []byte, base, step uint16)
+TEXT ·addChunkBoundsAVX2(SB), NOSPLIT, $0-52
+	MOVQ         sums_base+0(FP), DI
+	MOVQ         groups_base+24(FP), SI
+	MOVQ         groups_len+32(FP), CX
+	MOVWLZX      base+48(FP), AX
+	VMOVD        AX, X0
+	VPBROADCASTW X0, Y0
+	MOVWLZX      step+50(FP), AX
+	VMOVD        AX, X1
+	VPBROADCASTW X1, Y1
+	VPCMPEQW     Y2, Y2, Y2
+	VPSRLW       $12, Y2, Y2
+	JMP          check
+
+loop:
+	PREFETCHT0 1024(SI)
+	VPMOVZXBW  (SI), Y3
+	VPSRLW     $4, Y3, Y4
+	VPAND      Y2, Y3, Y3
+	ADD_CHUNK_BOUNDS(Y3, 0)
+	ADD_CHUNK_BOUNDS(Y4, 32)
+	ADDQ       $16, SI
+	ADDQ       $64, DI
+
+check:
+	SUBQ $16, CX
+	JGE  loop
+	VZEROUPPER
+	RET
+
+// func markChunkSumsAVX2(words []uint64, sums []uint16, minSum uint16) (maxSum uint16)
+TEXT ·markChunkSumsAVX2(SB), NOSPLIT, $0-58
+	MOVQ         words_base+0(FP), DI
+	MOVQ         sums_base+24(FP), SI
+	MOVQ         sums_len+32(FP), CX
+	MOVWLZX      minSum+48(FP), AX
+	VMOVD        AX, X0
+	VPBROADCASTW X0, Y0
+	VPXOR        Y1, Y1, Y1
+	VPXOR        Y2, Y2, Y2            // the highest sum of each lane
+	JMP          check
+
+loop:
+	VMOVDQU   (SI), Y3
+	VMOVDQU   32(SI), Y4
+	VPMAXUW   Y3, Y4, Y5
+	VPMAXUW   Y5, Y2, Y2
+	VPSUBUSW  Y3, Y0, Y3
+	VPSUBUSW  Y4, Y0, Y4
+	VPCMPEQW  Y1, Y3, Y3
+	VPCMPEQW  Y1, Y4, Y4
+	VPACKSSWB Y4, Y3, Y3
+	VPERMQ    $0xd8, Y3, Y3
+	VPMOVMSKB Y3, AX
+	MOVL      AX, (DI)
+	ADDQ      $64, SI
+	ADDQ      $4, DI
+
+check:
+	SUBQ         $32, CX
+	JGE          loop
+	VEXTRACTI128 $1, Y2, X3
+	VPMAXUW      X3, X2, X2
+	VPCMPEQW     X3, X3, X3
+	VPXOR        X3, X2, X2
+	VPHMINPOSUW  X2, X2
+	VMOVD        X2, AX
+	NOTL         AX
+	MOVW         AX, maxSum+56(FP)
+	VZEROUPPER
+	RET

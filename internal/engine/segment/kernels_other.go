@@ -8,6 +8,14 @@ func addLevelBounds(sums []float32, levels []byte, bounds *[LevelCount]float32) 
 
 func markSums(words []uint64, sums []float32, minSum float32) { markSumsPortable(words, sums, minSum) }
 
+func addChunkBounds(sums []uint16, groups []byte, base, step uint16) {
+	addChunkBoundsPortable(sums, groups, base, step)
+}
+
+func markChunkSums(words []uint64, sums []uint16, minSum uint16) uint16 {
+	return markChunkSumsPortable(words, sums, minSum)
+}
+
 func markChampions(words []uint64, entries []byte, width uint8, titleStep, chunkStep, minBound float32) {
 	markChampionsPortable(words, entries, width, titleStep, chunkStep, minBound)
 }

@@ -38,14 +38,6 @@ func (f *TermFinder) AddTerm(s *Segment, term []byte, location *Term) {
 	}
 }
 
-// AddFound makes FindAll load the header of a term, which may be NoTerm, into the CPU cache.
-func (f *TermFinder) AddFound(s *Segment, location Term) {
-	if location != NoTerm {
-		s.blocks.Prefetch(s.getTermHeader(location))
-		f.prefetcher.addRange(s.postings, int(location), twoLineSpan)
-	}
-}
-
 // FindAll finishes the lookups, and loads the terms' headers into the CPU cache.
 func (f *TermFinder) FindAll() {
 	for remainingBits := 2; remainingBits > 1; {
@@ -72,10 +64,10 @@ func (f *TermFinder) FindAll() {
 	f.prefetcher.LoadAll()
 	for i := range f.batch {
 		next := &f.batch[i]
-		*next.location = next.segment.findTerm(next.term, next.first)
-		f.AddFound(next.segment, *next.location)
+		if *next.location = next.segment.findTerm(next.term, next.first); *next.location != NoTerm {
+			next.segment.PrefetchTerm(*next.location)
+		}
 	}
-	f.prefetcher.LoadAll()
 	clear(f.batch)
 	f.batch = f.batch[:0]
 }

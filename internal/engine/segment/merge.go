@@ -14,6 +14,10 @@ const NoDocument = math.MaxUint32
 type MergeInput struct {
 	Segment *Segment
 	Deleted []uint32 // distinct, in any order
+	// AudienceKeys is empty or has a key for each document, by which the output is ordered.
+	AudienceKeys []uint32
+	// NeedsExtension makes the output an extended segment.
+	NeedsExtension bool
 }
 
 // mergeSource is an input of a running merge.
@@ -21,23 +25,26 @@ type mergeSource struct {
 	segment        *Segment
 	numbers        []uint32 // output number of each document, or NoDocument
 	positionDeltas []uint32 // by document: its output positions less its input positions
+	audiences      []uint32 // by document: the rank of its audience key in the output
 	hasDeletes     bool
 	terms          termIterator
 }
 
 // merger holds the buffers of a merge.
 type merger struct {
-	writer    writer
-	positions []uint32     // of one term
-	documents [1024]uint32 // of some positions
-	layout    Layout
+	writer      writer
+	positions   []uint32     // of one term
+	documents   [1024]uint32 // of some positions
+	layout      Layout
+	isReordered bool
+	sorter      positionSorter
 }
 
 var mergerPool = sync.Pool{New: func() any { return new(merger) }}
 
-// Merge returns a heap-backed segment with the remaining documents of inputs, in order. The inputs
-// must have one scheme. The result equals the segment that a Builder makes from those documents. numbers[i][d] is the new number of
-// document d of input i, or NoDocument. A damaged input causes a *CorruptionError.
+// Merge returns a heap-backed segment with the remaining documents of inputs, by audience key and then in order. The inputs
+// must have one scheme. Unless it is extended, the result equals the segment that a Builder makes from those documents.
+// numbers[i][d] is the new number of document d of input i, or NoDocument. A damaged input causes a *CorruptionError.
 func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error) {
 	segments := make([]*Segment, len(inputs))
 	for i, input := range inputs {
@@ -48,9 +55,10 @@ func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error)
 		sources := make([]*mergeSource, len(inputs))
 		for i, input := range inputs {
 			input.Segment.blocks.Require(input.Segment.data)
-			sources[i] = m.copyDocuments(input)
+			sources[i] = m.addInput(input)
 			numbers = append(numbers, sources[i].numbers)
 		}
+		m.copyDocuments(inputs, sources)
 		merged, err = m.writer.finish(func() { m.mergeTerms(sources) })
 		return err
 	})
@@ -62,11 +70,12 @@ func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error)
 	return merged, numbers, nil
 }
 
-func (m *merger) copyDocuments(input MergeInput) *mergeSource {
+func (m *merger) addInput(input MergeInput) *mergeSource {
 	source := &mergeSource{
 		segment:        input.Segment,
 		numbers:        make([]uint32, input.Segment.GetDocumentCount()),
 		positionDeltas: make([]uint32, input.Segment.GetDocumentCount()),
+		audiences:      make([]uint32, input.Segment.GetDocumentCount()),
 		hasDeletes:     len(input.Deleted) > 0,
 		terms:          termIterator{dictionary: &input.Segment.dictionary},
 	}
@@ -74,13 +83,22 @@ func (m *merger) copyDocuments(input MergeInput) *mergeSource {
 	for _, document := range input.Deleted {
 		source.numbers[document] = NoDocument
 	}
-	for document, number := range source.numbers {
-		if number != NoDocument {
-			source.numbers[document] = uint32(m.writer.documents.table.count)
-			source.positionDeltas[document] = m.writer.documents.copyDocument(input.Segment, document, &m.layout)
-		}
-	}
+	m.writer.isExtended = m.writer.isExtended || input.NeedsExtension
 	return source
+}
+
+func (m *merger) copyDocuments(inputs []MergeInput, sources []*mergeSource) {
+	var documents []mergedDocument
+	documents, m.isReordered = orderDocuments(inputs, sources)
+	m.sorter.audienceCount = 1
+	for number, next := range documents {
+		if number > 0 && next.audienceKey != documents[number-1].audienceKey {
+			m.sorter.audienceCount++
+		}
+		source := sources[next.input]
+		source.numbers[next.document], source.audiences[next.document] = uint32(number), uint32(m.sorter.audienceCount-1)
+		source.positionDeltas[next.document] = m.writer.documents.copyDocument(source.segment, int(next.document), &m.layout)
+	}
 }
 
 // mergeTerms scans all sources for each term, which is faster than a heap for the 16 or fewer
@@ -94,8 +112,11 @@ func (m *merger) mergeTerms(sources []*mergeSource) {
 		for _, source := range lowest {
 			m.copyPositions(source)
 		}
-		if len(m.positions) > 0 {
-			m.writer.addTerm(lowest[0].terms.getTerm(), m.positions)
+		if positions := m.positions; len(positions) > 0 {
+			if m.isReordered {
+				positions = m.sorter.sortPositions(positions)
+			}
+			m.writer.addTerm(lowest[0].terms.getTerm(), positions)
 		}
 		for _, source := range lowest {
 			if !source.terms.advance() {
@@ -137,16 +158,17 @@ func (m *merger) copyPositions(source *mergeSource) {
 	count := len(m.positions)
 	m.positions = postings.AppendRange(m.positions, 0, source.segment.GetPositionCount())
 	added := m.positions[count:]
-	if !source.hasDeletes {
+	if !source.hasDeletes && !m.isReordered {
 		for i, delta := 0, source.positionDeltas[0]; i < len(added); i++ {
 			added[i] += delta
 		}
 		return
 	}
+	m.sorter.audiences = resize(m.sorter.audiences, len(m.positions))
 	for part := range slices.Chunk(added, len(m.documents)) {
 		for i, document := range source.segment.FindDocuments(m.documents[:], part) {
 			if source.numbers[document] != NoDocument {
-				m.positions[count] = part[i] + source.positionDeltas[document]
+				m.positions[count], m.sorter.audiences[count] = part[i]+source.positionDeltas[document], source.audiences[document]
 				count++
 			}
 		}

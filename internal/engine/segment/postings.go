@@ -9,7 +9,7 @@ const (
 	championShare = 32
 	// A term is dense if it is in one of denseShare documents or more, and in minRankedCount.
 	denseShare = 5
-	// maxTermHeaderSize covers five varints and four impacts.
+	// maxTermHeaderSize covers five varints and five impacts.
 	maxTermHeaderSize = 32
 	// maxTermPrefetchBytes covers all of most terms, and the champions of the others.
 	maxTermPrefetchBytes = 32 << 10
@@ -52,6 +52,9 @@ type Postings struct {
 	Champions             Champions
 	// Levels is nil unless the term is dense.
 	Levels Levels
+	// ChunkList and PairKey are zero unless the segment is extended.
+	ChunkList ChunkList
+	PairKey   PairKey
 }
 
 func isDense(termDocumentCount, documentCount int) bool {
@@ -68,6 +71,18 @@ func (p *Postings) Reset(s *Segment, term Term) {
 func (p *Postings) RequireImpacts() {
 	p.blocks.Require(p.Champions.data)
 	p.blocks.Require(p.Levels)
+}
+
+// RequireCounted must precede Champions.CountTitles and ChunkList.CountChunks.
+func (p *Postings) RequireCounted() {
+	p.blocks.Require(p.Champions.data)
+	p.blocks.Require(p.ChunkList.data)
+}
+
+// PrefetchTerm starts loading the header of a term.
+func (s *Segment) PrefetchTerm(term Term) {
+	s.blocks.Prefetch(s.getTermHeader(term))
+	prefetchBytes(s.postings[term:][:twoLineSpan])
 }
 
 func (s *Segment) getTermHeader(term Term) []byte { return s.postings[term:][:maxTermHeaderSize] }
@@ -88,8 +103,12 @@ func (p *Postings) ReadHeader(s *Segment, term Term) {
 		p.MaxImpacts.Title = data[offset]
 		p.Counts.Titles, offset = readUvarint(data, offset+1)
 	}
-	if p.MaxImpacts.Chunk = MaxImpact; first&hasTitlesFlag != 0 || count >= minBoundedCount {
+	if p.MaxImpacts.Chunk = MaxImpact; first&hasTitlesFlag != 0 || count >= minBoundedCount || s.IsExtended() {
 		p.MaxImpacts.Chunk, offset = data[offset], offset+1
+	}
+	var minChunkImpact byte
+	if s.IsExtended() {
+		minChunkImpact, offset = data[offset], offset+1
 	}
 	documentCount, bodyChampionCount := count, uint64(0)
 	if p.RestImpact = p.MaxImpacts.Chunk; count >= minRankedCount {
@@ -103,6 +122,11 @@ func (p *Postings) ReadHeader(s *Segment, term Term) {
 	p.Champions, data = Champions{data[:size], getImpactWidth(s.documents.count)}, data[size:]
 	if size := getLevelsSize(s.documents.count); isDense(p.DocumentCount, s.documents.count) {
 		p.Levels, data = data[:size], data[size:]
+	}
+	if s.IsExtended() {
+		p.PairKey = getPairKey(term, uint32(count), s.documents.positionCount)
+		form, size := getChunkListForm(uint32(p.Counts.Chunks), s.chunks.count)
+		p.ChunkList, data = ChunkList{data[:size], s.blocks, uint32(p.Counts.Chunks), form, minChunkImpact, p.MaxImpacts.Chunk}, data[size:]
 	}
 	p.PositionList = newPositionList(data, uint32(count), s.documents.positionCount)
 	if p.blocks = s.blocks; !s.blocks.IsResident() {

@@ -37,6 +37,7 @@ type postingsWriter struct {
 	counterBase uint32
 	// hasDeepOverlap means that some position is in more than two passages.
 	hasDeepOverlap bool
+	chunks         chunkWriter
 
 	// The term that is being written. documents and impacts are parallel.
 	term      Postings
@@ -189,7 +190,9 @@ func (w *postingsWriter) addTerm(positions []uint32) (location Term, combinedImp
 	if t.Counts.Titles != 0 {
 		header = binary.AppendUvarint(append(header, t.MaxImpacts.Title), t.Counts.Titles)
 	}
-	if t.Counts.Titles != 0 || count >= minBoundedCount {
+	if w.chunks.chunkCount > 0 {
+		header = append(header, t.MaxImpacts.Chunk, w.collectChunkImpacts(positions))
+	} else if t.Counts.Titles != 0 || count >= minBoundedCount {
 		header = append(header, t.MaxImpacts.Chunk)
 	}
 	var bodyChampionCount uint64
@@ -204,6 +207,9 @@ func (w *postingsWriter) addTerm(positions []uint32) (location Term, combinedImp
 	}
 	if isDense(len(w.documents), w.table.count) {
 		w.appendLevels()
+	}
+	if w.chunks.chunkCount > 0 {
+		w.appendChunkList()
 	}
 	w.appendPositionList(positions, w.table.positionCount)
 	return location, combinedImpact

@@ -49,6 +49,7 @@ func requireSearchSections(segments []*Segment) {
 			if !s.blocks.IsResident() {
 				request(s.blocks, s.documents.getSearchColumns())
 				request(s.blocks, s.dictionary.getTermIndex())
+				request(s.blocks, s.chunks.data)
 			}
 		}
 	}

@@ -17,7 +17,7 @@ import (
 
 const (
 	segmentMagic   = "GSSG"
-	segmentVersion = 3
+	segmentVersion = 4
 	// maxSegmentSize keeps every bit offset within 32 bits.
 	maxSegmentSize = 1 << 29
 	// maxPositionCount leaves room for adding the offset of a token to a position.
@@ -27,8 +27,9 @@ const (
 // Byte offsets of the header's fields.
 const (
 	headerVersion          = 4
-	headerTableChecksum    = 8
-	headerDocumentCount    = 16 // the table checksum covers the bytes from here to the postings
+	headerListedChunkCount = 8 // 0 unless the segment is extended
+	headerExtensionOffset  = 12
+	headerDocumentCount    = 16
 	headerPostingsOffset   = 20
 	headerDictionaryOffset = 24
 	headerTermIndexOffset  = 28
@@ -55,6 +56,9 @@ type Segment struct {
 	documents   documentTable
 	dictionary  dictionary
 	postings    []byte // extends to the end of data
+	// These are empty unless the segment is extended.
+	chunks       chunkTable
+	phraseFilter []byte
 
 	corruption           atomic.Pointer[CorruptionError] // the first that has been found
 	keyHashCheck         sync.Once
@@ -75,10 +79,14 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 		}
 		return nil, fmt.Errorf("segment version=%d, expected %d", version, segmentVersion)
 	}
-	documentCount, end := readField(headerDocumentCount), len(data)-wordSize
+	documentCount, end := readField(headerDocumentCount), readField(headerExtensionOffset)
 	postings, terms, termIndex := readField(headerPostingsOffset), readField(headerDictionaryOffset), readField(headerTermIndexOffset)
 	positionCount := uint32(readField(headerPositionCount))
-	if headerSize+getColumnsSize(documentCount, positionCount) > postings || postings > terms || terms > termIndex ||
+	chunkCount, extensionSize := uint32(readField(headerListedChunkCount)), 0
+	if chunkCount > 0 {
+		extensionSize = getChunkTableSize(documentCount, chunkCount) + phraseRowCount*getPhraseRowSize(positionCount)
+	}
+	if end+extensionSize+wordSize != len(data) || headerSize+getColumnsSize(documentCount, positionCount) > postings || postings > terms || terms > termIndex ||
 		termIndex > end || (end-termIndex)%termIndexEntrySize != 0 {
 		return nil, fmt.Errorf("invalid section offsets: documentCount=%d, postings=%d, dictionary=%d, termIndex=%d, size=%d",
 			documentCount, postings, terms, termIndex, len(data))
@@ -97,6 +105,10 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 		documents:  parseDocumentTable(data[headerSize:], documentCount, positionCount, decodeParameters(data[headerParameters:])),
 		dictionary: parseDictionary(blocks, data[terms:termIndex], data[termIndex:end]),
 		postings:   data[postings:],
+	}
+	if chunkCount > 0 {
+		s.chunks = parseChunkTable(data[end:], documentCount, chunkCount)
+		s.phraseFilter = data[end+len(s.chunks.data):]
 	}
 	s.saturations = NewFieldSaturations(s.documents.saturation, s.totals)
 	return s, nil

@@ -3,8 +3,9 @@ package catalog
 import (
 	"math"
 	"runtime"
-	"slices"
+	"sync/atomic"
 
+	"github.com/genswitch/genswitch/internal/base/grant"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
@@ -19,6 +20,8 @@ const (
 	documentsPerRecentGrant = 32
 	minRecentGrants         = 512
 	abandonFactor           = 4
+	// grantLists.minSetSize is minSetSize, and 1 more for every documentsPerSetElement documents.
+	minSetSize, documentsPerSetElement = 16, 8192
 	// A longer allow list is recorded as one grant to anyPrincipal, so the rate of builds does not grow with the width of ACLs.
 	maxRecordedListBytes             = 16
 	anyPrincipal         principalID = math.MaxUint32
@@ -28,22 +31,19 @@ const (
 // query at once, as after a restart or a bulk load.
 var grantBuildSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
-// grant says that a document's ACL allowed a principal at some time.
-type grant struct {
-	principal principalID
-	ordinal   Ordinal
-}
-
-func (g grant) appliesTo(subject *Subject) bool {
-	return g.principal == anyPrincipal || subject.holdsID(g.principal)
-}
+// lastGrantsVersion is the version of the newest grantLists of the process.
+var lastGrantsVersion atomic.Uint64
 
 // grantLists is the documents that allow each principal at one revision. It is immutable.
 type grantLists struct {
 	revision keyspace.Timestamp
+	version  uint64
+	// minSetSize is the number of ordinals from which a grant.Set costs a search less than listing them. It is also
+	// the step in which the recent ones of a set grow, since each step makes searches translate the set again.
+	minSetSize int
 	// The list of principal i is ordinals[starts[i]:starts[i+1]].
 	starts   []uint32
-	ordinals []Ordinal
+	ordinals []uint32
 	common   map[principalID]*grantBitmap
 }
 
@@ -57,14 +57,27 @@ func setBit(words []uint64, ordinal Ordinal) { words[ordinal/64] |= 1 << (ordina
 
 func (v *View) getBitmapLength() int { return (int(v.documents.length) + 63) / 64 }
 
-// grantIndex finds the documents of a user who reads few. Nothing is ever removed from it between
+// grantIndex finds the documents that allow a principal. Nothing is ever removed from it between
 // builds, so it names a superset of the readable documents of every view from lists.revision on.
 // An organization has one only while it is searched. Org.mutex guards it.
 type grantIndex struct {
 	// lists is nil during the first build.
 	lists *grantLists
-	// recent holds the grants since lists.revision. It is append-only.
-	recent []grant
+	// recent holds the grants since lists.revision, and sinceBuild those since the view of the running build.
+	recent, sinceBuild recentGrants
+}
+
+// recentGrants has an append-only list of ordinals for each principal.
+type recentGrants struct {
+	count    int
+	ordinals map[principalID][]uint32
+}
+
+func (g *recentGrants) addGrant(id principalID, ordinal Ordinal) {
+	if g.count++; g.ordinals == nil {
+		g.ordinals = map[principalID][]uint32{}
+	}
+	g.ordinals[id] = append(g.ordinals[id], uint32(ordinal))
 }
 
 func (o *Org) getRecentGrantLimitLocked() int {
@@ -76,29 +89,39 @@ func (o *Org) recordGrantsLocked(ordinal Ordinal, allow principalList) {
 	if o.grants == nil {
 		return
 	}
+	addGrant := func(id principalID) {
+		if o.grants.recent.addGrant(id, ordinal); o.isBuildingGrants {
+			o.grants.sinceBuild.addGrant(id, ordinal)
+		}
+	}
 	if len(allow) > maxRecordedListBytes {
-		o.grants.recent, allow = append(o.grants.recent, grant{anyPrincipal, ordinal}), nil
+		addGrant(anyPrincipal)
+		allow = nil
 	}
 	for id := range allow.listIDs {
-		o.grants.recent = append(o.grants.recent, grant{id, ordinal})
+		addGrant(id)
 	}
-	if len(o.grants.recent) > abandonFactor*o.getRecentGrantLimitLocked() {
+	if o.grants.recent.count > abandonFactor*o.getRecentGrantLimitLocked() {
 		o.grants = nil
 	}
 }
 
-// getGrants returns the state of the index, and starts a build in the background if one is due.
-func (o *Org) getGrants() (*grantLists, []grant) {
+// getGrants returns the lists of the index, and appends the recent grants of each of ids and of anyPrincipal to buffer.
+// It starts a build in the background if one is due.
+func (o *Org) getGrants(ids []principalID, buffer [][]uint32) (lists *grantLists, recent [][]uint32) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.grants == nil {
 		o.grants = &grantIndex{}
 	}
-	if !o.isBuildingGrants && (o.grants.lists == nil || len(o.grants.recent) > o.getRecentGrantLimitLocked()) {
+	if !o.isBuildingGrants && (o.grants.lists == nil || o.grants.recent.count > o.getRecentGrantLimitLocked()) {
 		o.isBuildingGrants = true
 		go o.buildGrants(o.grants)
 	}
-	return o.grants.lists, o.grants.recent
+	for _, id := range ids {
+		buffer = append(buffer, o.grants.recent.ordinals[id])
+	}
+	return o.grants.lists, append(buffer, o.grants.recent.ordinals[anyPrincipal])
 }
 
 // buildGrants takes its view only once it has a slot, and does nothing if index has been dropped by then.
@@ -108,23 +131,24 @@ func (o *Org) buildGrants(index *grantIndex) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.grants == index {
-		view, coveredCount := o.getViewLocked(), len(index.recent)
+		view := o.getViewLocked()
+		index.sinceBuild = recentGrants{}
 		o.mutex.Unlock()
 		lists := view.buildGrantLists()
 		o.mutex.Lock()
-		*index = grantIndex{lists, slices.Clone(index.recent[coveredCount:])}
+		*index = grantIndex{lists: lists, recent: index.sinceBuild}
 	}
 	o.isBuildingGrants = false
 }
 
-func (v *View) visitGrants(visit func(grant)) {
+func (v *View) visitGrants(visit func(principalID, Ordinal)) {
 	var yielder pressure.Yielder
 	for ordinal := range Ordinal(v.documents.length) {
 		yielder.Yield()
 		_, encoded := v.documents.getSlot(uint32(ordinal))
 		allow, _, _ := payload(encoded).cutACL()
 		for id := range allow.listIDs {
-			visit(grant{id, ordinal})
+			visit(id, ordinal)
 		}
 	}
 }
@@ -132,112 +156,73 @@ func (v *View) visitGrants(visit func(grant)) {
 // buildGrantLists is a counting sort by principal.
 func (v *View) buildGrantLists() *grantLists {
 	var counts []uint32
-	v.visitGrants(func(next grant) {
-		if missing := int(next.principal) + 1 - len(counts); missing > 0 {
+	v.visitGrants(func(id principalID, _ Ordinal) {
+		if missing := int(id) + 1 - len(counts); missing > 0 {
 			counts = append(counts, make([]uint32, missing)...)
 		}
-		counts[next.principal]++
+		counts[id]++
 	})
 	lists := &grantLists{revision: v.Revision, starts: make([]uint32, len(counts)+1), common: map[principalID]*grantBitmap{}}
+	lists.version, lists.minSetSize = lastGrantsVersion.Add(1), minSetSize+int(v.Size.DocumentCount/documentsPerSetElement)
 	for id, count := range counts {
 		if int64(count) > v.Size.DocumentCount/commonShare {
 			lists.common[principalID(id)], counts[id] = &grantBitmap{make([]uint64, v.getBitmapLength()), count}, 0
 		}
 		lists.starts[id+1] = lists.starts[id] + counts[id]
 	}
-	lists.ordinals = make([]Ordinal, lists.starts[len(counts)])
-	v.visitGrants(func(next grant) {
-		if counts[next.principal] > 0 {
-			lists.ordinals[lists.starts[next.principal+1]-counts[next.principal]] = next.ordinal
-			counts[next.principal]--
+	lists.ordinals = make([]uint32, lists.starts[len(counts)])
+	v.visitGrants(func(id principalID, ordinal Ordinal) {
+		if counts[id] > 0 {
+			lists.ordinals[lists.starts[id+1]-counts[id]] = uint32(ordinal)
+			counts[id]--
 		} else {
-			setBit(lists.common[next.principal].words, next.ordinal)
+			setBit(lists.common[id].words, ordinal)
 		}
 	})
 	return lists
 }
 
-func (l *grantLists) getList(id principalID) []Ordinal {
+func (l *grantLists) getList(id principalID) []uint32 {
 	if int(id)+1 >= len(l.starts) {
 		return nil
 	}
 	return l.ordinals[l.starts[id]:l.starts[id+1]]
 }
 
-// getGrants returns nil if the view has no usable index.
-func (v *View) getGrants() (*grantLists, []grant) {
-	if v.Size.DocumentCount >= minIndexedDocuments {
-		if lists, recent := v.org.getGrants(); lists != nil && lists.revision <= v.Revision {
-			return lists, recent
-		}
-	}
-	return nil, nil
-}
-
-// ListReadable returns every document that subject can read, possibly repeated. isComplete is false,
-// and the list empty, if that would mean checking more than maxCount documents or the index is not ready.
-func (v *View) ListReadable(subject *Subject, maxCount int) (ordinals []Ordinal, isComplete bool) {
-	lists, recent := v.getGrants()
-	if lists == nil {
-		return nil, false
-	}
-	for _, id := range subject.ids {
-		maxCount -= len(lists.getList(id))
-		if lists.common[id] != nil || maxCount < 0 {
-			return nil, false
-		}
-	}
-	for _, next := range recent {
-		if next.appliesTo(subject) {
-			if ordinals = append(ordinals, next.ordinal); len(ordinals) > maxCount {
-				return nil, false
-			}
-		}
-	}
-	for _, id := range subject.ids {
-		ordinals = append(ordinals, lists.getList(id)...)
-	}
-	return slices.DeleteFunc(ordinals, func(ordinal Ordinal) bool {
-		document := v.GetDocument(ordinal)
-		return !subject.CanRead(&document)
-	}), true
-}
-
-// MaskReadable returns, in buffer, a bitmap of ordinals that has at least the documents that subject
-// can read. It returns nil if that takes more than maxWriteCount writes to the bitmap, one principal
-// allows most documents, or the index is not ready.
-func (v *View) MaskReadable(subject *Subject, maxWriteCount int, buffer []uint64) []uint64 {
-	lists, recent := v.getGrants()
-	if lists == nil {
+// GetGrants implements grant.Source.
+func (m *Matcher) GetGrants() *grant.Snapshot {
+	v, ids := m.view, m.subject.ids
+	if v.Size.DocumentCount < minIndexedDocuments {
 		return nil
 	}
-	writeCount := v.getBitmapLength() + len(recent)
-	for _, id := range subject.ids {
-		if bitmap := lists.common[id]; bitmap == nil {
-			writeCount += len(lists.getList(id))
-		} else if writeCount += len(bitmap.words); int64(bitmap.count) > v.Size.DocumentCount/2 {
-			return nil
-		}
-	}
-	if writeCount > maxWriteCount {
+	lists, recent := v.org.getGrants(ids, make([][]uint32, 0, 16))
+	if lists == nil || lists.revision > v.Revision {
 		return nil
 	}
-	// A table never shrinks while it has documents, so the lists' ordinals are within this view's.
-	mask := append(buffer[:0], make([]uint64, v.getBitmapLength())...)
-	for _, id := range subject.ids {
-		for _, ordinal := range lists.getList(id) {
-			setBit(mask, ordinal)
+	m.grants = grant.Snapshot{Version: lists.version, Sets: make([]grant.Set, 0, min(len(ids), 8))}
+	for i, ordinals := range recent {
+		id := anyPrincipal
+		if i < len(ids) {
+			id = ids[i]
 		}
+		set := grant.Set{Principal: uint32(id), Ordinals: lists.getList(id), Recent: ordinals[:len(ordinals)-len(ordinals)%lists.minSetSize]}
 		if bitmap := lists.common[id]; bitmap != nil {
-			for i, word := range bitmap.words {
-				mask[i] |= word
+			if set.Bitmap = bitmap.words; int64(bitmap.count) > v.Size.DocumentCount*3/4 {
+				return nil
 			}
 		}
-	}
-	for _, next := range recent {
-		if next.appliesTo(subject) && uint32(next.ordinal) < v.documents.length {
-			setBit(mask, next.ordinal)
+		if m.grants.Ordinals = append(m.grants.Ordinals, ordinals[len(set.Recent):]...); set.Bitmap != nil ||
+			len(set.Ordinals)+len(set.Recent) >= lists.minSetSize {
+			m.grants.Sets = append(m.grants.Sets, set)
+		} else {
+			m.grants.Ordinals = append(m.grants.Ordinals, set.Ordinals...)
 		}
 	}
-	return mask
+	return &m.grants
+}
+
+// CanRead implements grant.Source.
+func (m *Matcher) CanRead(ordinal uint32) bool {
+	_, encoded := m.view.documents.getSlot(ordinal)
+	return m.subject.passesACL(encoded)
 }

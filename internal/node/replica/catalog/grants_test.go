@@ -14,7 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
-func TestListReadableEqualsAScanOfAnyView(t *testing.T) {
+func TestGrantsHaveEveryReadableDocumentOfAnyView(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		const idCount, readerCount = 600, 100
 		documents, random := catalog.New(), rand.New(rand.NewPCG(1, 1))
@@ -22,7 +22,7 @@ func TestListReadableEqualsAScanOfAnyView(t *testing.T) {
 		drawUser := func() string { return fmt.Sprint("u", random.IntN(readerCount)*min(random.IntN(8), 1)) }
 		var textTimestamps [idCount]keyspace.Timestamp
 		var views []*catalog.View
-		completeCount, maskCount := 0, 0
+		listCount, snapshotCount := 0, 0
 		for timestamp := uint64(1); timestamp < 12_000; timestamp++ {
 			id := random.IntN(idCount)
 			stored := &pb.StoredDocument{
@@ -43,34 +43,24 @@ func TestListReadableEqualsAScanOfAnyView(t *testing.T) {
 			}
 			views = append(views, documents.GetView(org))
 			view := views[len(views)-1-random.IntN(min(len(views), 10))]
-			if _, isComplete := view.ListReadable(view.ResolveUser("admin"), idCount); isComplete {
-				t.Fatal("the documents of a common principal were listed")
-			}
-			subject := view.ResolveUser(drawUser())
-			listed, isComplete := view.ListReadable(subject, idCount)
-			var expected []catalog.Ordinal
-			for ordinal := range view.GetEntries() {
-				if document := view.GetDocument(ordinal); subject.CanRead(&document) {
-					expected = append(expected, ordinal)
+			matcher := view.NewMatcher(view.ResolveUser(drawUser()), nil)
+			if grants := matcher.GetGrants(); grants != nil {
+				granted := catalog.ListGranted(grants)
+				for ordinal := range view.GetEntries() {
+					if matcher.CanRead(uint32(ordinal)) && !slices.Contains(granted, uint32(ordinal)) {
+						t.Fatalf("timestamp=%d: the grants lack ordinal %d", timestamp, ordinal)
+					}
 				}
-			}
-			if mask := view.MaskReadable(subject, 1<<20, nil); mask != nil {
-				maskCount++
-				if index := slices.IndexFunc(expected, func(o catalog.Ordinal) bool { return mask[o/64]>>(o%64)&1 == 0 }); index >= 0 {
-					t.Fatalf("timestamp=%d: the mask lacks ordinal %d", timestamp, expected[index])
-				}
-			}
-			if slices.Sort(listed); isComplete {
-				if completeCount++; !slices.Equal(slices.Compact(listed), expected) {
-					t.Fatalf("timestamp=%d: listed %v, expected %v", timestamp, listed, expected)
+				if snapshotCount++; len(grants.Sets) == 0 {
+					listCount++
 				}
 			}
 			if random.IntN(2) == 0 {
 				synctest.Wait()
 			}
 		}
-		if completeCount < len(views)/2 || maskCount <= completeCount {
-			t.Errorf("%d lists and %d masks for %d views, expected at least half and more masks", completeCount, maskCount, len(views))
+		if listCount < len(views)/2 || snapshotCount <= listCount {
+			t.Errorf("%d of %d snapshots for %d views have no set, expected at least half and not all", listCount, snapshotCount, len(views))
 		}
 	})
 }

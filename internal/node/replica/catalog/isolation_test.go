@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/genswitch/genswitch/internal/base/grant"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -112,6 +113,20 @@ func TestMembershipWriteCopiesABoundedList(t *testing.T) {
 	}
 }
 
+// ListGranted returns all ordinals of grants.
+func ListGranted(grants *grant.Snapshot) []uint32 {
+	ordinals := append([]uint32(nil), grants.Ordinals...)
+	for _, set := range grants.Sets {
+		ordinals = append(append(ordinals, set.Ordinals...), set.Recent...)
+		for ordinal := range uint32(64 * len(set.Bitmap)) {
+			if set.Bitmap[ordinal/64]>>(ordinal%64)&1 != 0 {
+				ordinals = append(ordinals, ordinal)
+			}
+		}
+	}
+	return ordinals
+}
+
 func TestWideACLsCauseFewBuildsOfTheGrantIndex(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		const documentCount, writeCount = 200, 1200
@@ -120,11 +135,11 @@ func TestWideACLsCauseFewBuildsOfTheGrantIndex(t *testing.T) {
 			number, reader := uint64(1+step%documentCount), fmt.Sprint("user:reader", step)
 			w.setACL(number, append(listUsers(0, 200), reader))
 			view := w.GetView(testOrg)
-			if listed, isComplete := view.ListReadable(view.NewSubject(&pb.Principals{Names: []string{reader}}), writeCount); isComplete && len(listed) == 0 {
+			if grants := view.NewMatcher(view.NewSubject(&pb.Principals{Names: []string{reader}}), nil).GetGrants(); grants != nil && len(ListGranted(grants)) == 0 {
 				t.Fatalf("step %d: the index lacks the new grant", step)
 			}
 			synctest.Wait()
-			lists, _ := view.getGrants()
+			lists, _ := view.org.getGrants(nil, nil)
 			builds[lists] = true
 		}
 		if delete(builds, nil); len(builds) == 0 || len(builds) > 1+writeCount/minRecentGrants {

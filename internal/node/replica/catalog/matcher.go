@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/grant"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
@@ -12,6 +13,7 @@ type Matcher struct {
 	subject    *Subject
 	filter     *attribute.PackedFilter
 	attributes []byte
+	grants     grant.Snapshot
 	// loadedBits keeps the compiler from removing the loads of PrefetchDocuments.
 	loadedBits uint32
 }
@@ -50,7 +52,7 @@ func PrefetchDocuments[T ~uint32](m *Matcher, ordinals []T) {
 // document, and its attributes pass the filter.
 func (m *Matcher) Accept(ordinal Ordinal, textTimestamp keyspace.Timestamp) bool {
 	id, encoded := m.view.documents.getSlot(uint32(ordinal))
-	// Most proposals have passed MaskReadable, so the filter rejects more of them than the ACL.
+	// Most proposals are among the grants, so the filter rejects more of them than the ACL.
 	return id.getTextTimestamp() == textTimestamp && len(encoded) > 0 &&
 		(m.filter == nil || m.filter.Matches(payload(encoded).getPackedAttributes())) && m.subject.passesACL(encoded)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 )
 
@@ -93,6 +94,8 @@ func (o *orgIndex) runMerge(merge *search.Merge, pinned *fileVersion) (succeeded
 	var file *storedFile
 	var err error
 	if merge.GetInputBytes() > maxNodeMergeBytes {
+		view := o.org.GetView()
+		merge.GetAudienceKey = func(ordinal search.Ordinal) uint32 { return view.GetAudienceKey(catalog.Ordinal(ordinal)) }
 		err = g.indexer.writeOutsideReserve(merge.GetInputBytes(), func() (err error) {
 			file, err = o.mergeInWorker(merge)
 			return err

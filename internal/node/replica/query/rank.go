@@ -185,17 +185,7 @@ func setFilters(options *search.Options, request *pb.SearchRequest, documents *c
 		}
 	}
 	options.Prefetch = func(ordinals []search.Ordinal) { catalog.PrefetchDocuments(matcher, ordinals) }
-	options.MaskAccepted = func(maxWriteCount int, buffer []uint64) []uint64 {
-		return documents.MaskReadable(subject, maxWriteCount, buffer)
-	}
-	options.ListAccepted = func(maxCount int) ([]search.Ordinal, bool) {
-		readable, isComplete := documents.ListReadable(subject, maxCount)
-		ordinals := make([]search.Ordinal, len(readable))
-		for i, ordinal := range readable {
-			ordinals[i] = search.Ordinal(ordinal)
-		}
-		return ordinals, isComplete
-	}
+	options.Grants = matcher
 	return nil
 }
 

@@ -40,7 +40,8 @@ func (w *Worker) MergeToFile(ctx context.Context, org string, inputs []segment.M
 	var entries []segment.Entry
 	for _, input := range inputs {
 		entries = append(entries, segment.Entry{Org: org, Segment: input.Segment})
-		end.Deleted = append(end.Deleted, &pb.DocumentNumbers{Numbers: input.Deleted})
+		end.MergeOptions = append(end.MergeOptions,
+			&pb.MergeInputOptions{Deleted: input.Deleted, AudienceKeys: input.AudienceKeys, NeedsExtension: input.NeedsExtension})
 		writer.totalBytes += input.Segment.GetSize() + len(org) + entryOverheadBytes
 	}
 	if err := segment.WriteFile(writer, entries); err != nil {
@@ -59,12 +60,15 @@ func (s *server) mergeSegments(end *pb.BuilderCommand) (merged []*pb.DocumentNum
 	if s.mergeInput = nil; err != nil {
 		return nil, err
 	}
-	if len(entries) != len(end.Deleted) {
-		return nil, fmt.Errorf("the merge has %d inputs and %d lists of deleted documents", len(entries), len(end.Deleted))
+	if len(entries) != len(end.MergeOptions) {
+		return nil, fmt.Errorf("the merge has %d inputs and options for %d", len(entries), len(end.MergeOptions))
 	}
 	inputs := make([]segment.MergeInput, len(entries))
 	for i, entry := range entries {
-		inputs[i] = segment.MergeInput{Segment: entry.Segment, Deleted: end.Deleted[i].Numbers}
+		options := end.MergeOptions[i]
+		inputs[i] = segment.MergeInput{
+			Segment: entry.Segment, Deleted: options.Deleted, AudienceKeys: options.AudienceKeys, NeedsExtension: options.NeedsExtension,
+		}
 	}
 	output, numbers, err := segment.Merge(inputs)
 	if err != nil {

@@ -49,7 +49,7 @@ func Serve(input io.Reader, output io.Writer) error {
 		var reply pb.BuilderReply
 		var err error
 		switch {
-		case len(command.Deleted) > 0:
+		case len(command.MergeOptions) > 0:
 			reply.Merged, err = s.mergeSegments(&command)
 		case command.ReturnsFile:
 			s.returnedFile.Reset()

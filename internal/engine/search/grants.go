@@ -1,0 +1,244 @@
+package search
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/genswitch/genswitch/internal/base/grant"
+)
+
+const (
+	// minMaskedDocuments is the size below which a segment gets no mask.
+	minMaskedDocuments = 64
+	// A segment's mask costs as much as rejecting documentsPerMask documents later, and one more for each set.
+	documentsPerMask = 4
+	// One search translates sets for maxTranslatedDocuments at most. The next search continues.
+	maxTranslatedDocuments = 1 << 22
+	// postingsPerListedDocument is the number of postings that can be searched for the cost of
+	// locating one document and probing the terms in it.
+	postingsPerListedDocument = 32
+	minListedDocuments        = 8
+)
+
+// translatedSet is the documents of one segment that are in a grant.Set, as the words of a documentSet that are not 0.
+type translatedSet struct {
+	recentCount int // elements of grant.Set.Recent that it covers
+	indexes     []uint32
+	words       []uint64
+}
+
+// translatedSets holds the sets that searches have used in one segment. It is safe for concurrent use.
+type translatedSets struct {
+	mutex       sync.Mutex
+	version     uint64
+	byPrincipal map[uint32]translatedSet
+}
+
+func (t *translatedSets) findSet(version uint64, set *grant.Set) (found translatedSet, exists bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	found, exists = t.byPrincipal[set.Principal]
+	return found, exists && t.version == version && found.recentCount >= len(set.Recent)
+}
+
+func (t *translatedSets) storeSet(version uint64, principal uint32, translated translatedSet) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if version > t.version {
+		t.version, t.byPrincipal = version, map[uint32]translatedSet{}
+	}
+	if version == t.version {
+		t.byPrincipal[principal] = translated
+	}
+}
+
+// maskBuilder turns a user's grants into masks, which are the documents of a segment that the user may be able to read.
+type maskBuilder struct {
+	source grant.Source    // nil once it has been asked
+	grants *grant.Snapshot // nil if there are no masks
+	// canRead is nil once addresses is set.
+	canRead func(ordinal uint32) bool
+	// addresses are the sorted documents of grants.Ordinals, each below its segment's index.
+	addresses       []uint64
+	translatedCount int
+	words           []uint64 // of all masks
+	ordinals        documentSet
+}
+
+func (b *maskBuilder) reset(source grant.Source) {
+	*b = maskBuilder{source: source, addresses: b.addresses[:0], words: b.words[:0], ordinals: b.ordinals}
+}
+
+func (b *maskBuilder) getGrants() *grant.Snapshot {
+	if b.source != nil {
+		if b.grants = b.source.GetGrants(); b.grants != nil && len(b.grants.Ordinals) > 0 {
+			b.canRead = b.source.CanRead
+		}
+		b.source = nil
+	}
+	return b.grants
+}
+
+// locateOrdinals sets b.addresses, and reports whether they have every readable document of b.grants.Ordinals.
+func (b *maskBuilder) locateOrdinals(view *View) bool {
+	if b.canRead == nil {
+		return true
+	}
+	for _, ordinal := range b.grants.Ordinals {
+		if address, found := view.locateDocument(Ordinal(ordinal)); found {
+			b.addresses = append(b.addresses, address)
+		} else if b.canRead(ordinal) {
+			b.grants = nil
+			return false
+		}
+	}
+	slices.Sort(b.addresses)
+	b.addresses, b.canRead = slices.Compact(b.addresses), nil
+	return true
+}
+
+// locateDocument uses the index's current location of ordinal, and so fails for a document that has
+// been changed or merged since the view was taken.
+func (v *View) locateDocument(ordinal Ordinal) (address uint64, found bool) {
+	current := v.locations.loadLocation(ordinal)
+	slot, document := current.slot, current.document
+	index, found := slices.BinarySearch(v.slots, slot)
+	if !found {
+		return 0, false
+	}
+	s := &v.segments[index]
+	return uint64(index)<<32 | uint64(document), int(document) < len(s.ordinals) && s.ordinals[document] == ordinal && s.isLive(document)
+}
+
+// getAddresses returns those of b.addresses that are in one segment.
+func (b *maskBuilder) getAddresses(sourceIndex uint32) []uint64 {
+	start, _ := slices.BinarySearch(b.addresses, uint64(sourceIndex)<<32)
+	end, _ := slices.BinarySearch(b.addresses, uint64(sourceIndex+1)<<32)
+	return b.addresses[start:end]
+}
+
+// listsAll reports whether b.addresses has all readable documents, and probing them costs less than searching postingCount postings.
+func (b *maskBuilder) listsAll(view *View, postingCount int) bool {
+	maxCount := postingCount / postingsPerListedDocument
+	return maxCount >= minListedDocuments && b.getGrants() != nil && len(b.grants.Sets) == 0 && len(b.grants.Ordinals) <= maxCount &&
+		b.locateOrdinals(view)
+}
+
+// buildMask returns the mask of a segment, or nil if there is none or it costs more than rejecting documentCount documents.
+func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount int) documentSet {
+	source := &view.segments[sourceIndex]
+	if documentCount < documentsPerMask || len(source.ordinals) < minMaskedDocuments || b.getGrants() == nil ||
+		documentCount < documentsPerMask+len(b.grants.Sets)+len(b.grants.Ordinals)/len(view.segments) || !b.locateOrdinals(view) {
+		return nil
+	}
+	start := len(b.words)
+	b.words = append(b.words, make([]uint64, (len(source.ordinals)+63)/64)...)
+	mask := documentSet(b.words[start:])
+	for i := range b.grants.Sets {
+		set := &b.grants.Sets[i]
+		translated, exists := source.grants.findSet(b.grants.Version, set)
+		if !exists {
+			if b.translatedCount >= maxTranslatedDocuments {
+				b.words, b.grants = b.words[:start], nil
+				return nil
+			}
+			translated = b.translateSet(set, source.ordinals)
+			source.grants.storeSet(b.grants.Version, set.Principal, translated)
+		}
+		for i, index := range translated.indexes {
+			mask[index] |= translated.words[i]
+		}
+	}
+	for _, address := range b.getAddresses(sourceIndex) {
+		mask.addDocument(uint32(address))
+	}
+	return mask
+}
+
+// translateSet takes the ordinal of each document of a segment. Its result holds for every view.
+func (b *maskBuilder) translateSet(set *grant.Set, ordinals []Ordinal) translatedSet {
+	b.ordinals.copyFrom(set.Bitmap)
+	for _, list := range [...][]uint32{set.Ordinals, set.Recent} {
+		for _, ordinal := range list {
+			b.ordinals = append(b.ordinals, make(documentSet, max(int(ordinal/64)+1-len(b.ordinals), 0))...)
+			b.ordinals.addDocument(ordinal)
+		}
+	}
+	translated, members := translatedSet{recentCount: len(set.Recent)}, b.ordinals
+	for first := 0; first < len(ordinals); first += 64 {
+		var word uint64
+		for i, ordinal := range ordinals[first:min(first+64, len(ordinals))] {
+			if int(ordinal/64) < len(members) {
+				word |= uint64(members.getBit(uint32(ordinal))) << (i & 63)
+			}
+		}
+		if word != 0 {
+			translated.indexes, translated.words = append(translated.indexes, uint32(first/64)), append(translated.words, word)
+		}
+	}
+	b.translatedCount += len(ordinals) + len(members)
+	return translated
+}
+
+// getMask returns nil, or the mask of s.source if it pays for documentCount more documents.
+func (s *searcher) getMask(documentCount int) documentSet {
+	if s.mask == nil {
+		s.unmaskedCount += documentCount
+		s.mask = s.masks.buildMask(s.lookup.view, s.sourceIndex, s.unmaskedCount)
+	}
+	return s.mask
+}
+
+// documentRange is the documents from first to end, which is exclusive.
+type documentRange struct{ first, end uint32 }
+
+// listReadableRanges returns increasing ranges of s.source that cover its mask, and start at multiples of 64. A further range
+// costs as much as rangeCost of the workCount units that reading the whole segment takes. The result is valid until the next call.
+func (s *searcher) listReadableRanges(workCount, rangeCost int) []documentRange {
+	documentCount := uint32(len(s.source.ordinals))
+	if s.ranges = s.ranges[:0]; workCount < 2*rangeCost || s.getMask(workCount/4) == nil {
+		s.ranges = append(s.ranges, documentRange{0, documentCount})
+		return s.ranges
+	}
+	maxGap := uint32(int(documentCount) * rangeCost / workCount)
+	for i, word := range s.mask {
+		if word == 0 {
+			continue
+		}
+		first, last := uint32(64*i), len(s.ranges)-1
+		if last < 0 || first > s.ranges[last].end+maxGap {
+			s.ranges, last = append(s.ranges, documentRange{first: first}), last+1
+		}
+		s.ranges[last].end = min(first+64, documentCount)
+	}
+	return s.ranges
+}
+
+// removeImplausible removes the documents of s.source that are dead or outside its mask.
+func (s *searcher) removeImplausible(documents documentSet) {
+	if mask := s.getMask(documents.countDocuments()); mask != nil {
+		documents.retainAll(mask)
+	}
+	if len(s.source.deleted) > 0 {
+		s.source.dead.readSets(s.source, func(dead, _ documentSet) { documents.removeAll(dead) })
+	}
+}
+
+// isPlausible reports whether a document of s.source is inside its mask.
+func (s *searcher) isPlausible(document uint32) bool {
+	mask := s.getMask(1)
+	return mask == nil || mask.getBit(document) != 0
+}
+
+// selectPlausible removes the documents of s.source that are outside its mask.
+func (s *searcher) selectPlausible(documents []pendingDocument) []pendingDocument {
+	mask, count := s.getMask(len(documents)), 0
+	if mask == nil {
+		return documents
+	}
+	for _, next := range documents {
+		documents[count] = next
+		count += mask.getBit(next.document)
+	}
+	return documents[:count]
+}

@@ -1,0 +1,100 @@
+package search
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/grant"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/testing/reference"
+)
+
+var lastTestGrantsVersion atomic.Uint64
+
+// testGrants is a grant.Source with a fixed snapshot.
+type testGrants struct {
+	grant.Snapshot
+	isReadable map[uint32]bool
+}
+
+func (g *testGrants) GetGrants() *grant.Snapshot  { return &g.Snapshot }
+func (g *testGrants) CanRead(ordinal uint32) bool { return g.isReadable[ordinal] }
+
+// newTestGrants spreads the accepted documents of view and some others over all parts of a snapshot, or only lists them.
+func newTestGrants(view *View, accept func(Ordinal, uint64) bool, isListed bool) *testGrants {
+	g := &testGrants{grant.Snapshot{Version: lastTestGrantsVersion.Add(1)}, map[uint32]bool{}}
+	var bitmap documentSet
+	list := grant.Set{Principal: 1}
+	for document := range view.GetDocuments() {
+		ordinal := uint32(document.Ordinal)
+		switch g.isReadable[ordinal] = accept(document.Ordinal, document.TextTimestamp); {
+		case !g.isReadable[ordinal] && ordinal%97 != 0:
+		case isListed || ordinal%16 == 0:
+			g.Ordinals = append(g.Ordinals, ordinal)
+		case ordinal%4 == 1:
+			list.Ordinals = append(list.Ordinals, ordinal)
+		case ordinal%4 == 2:
+			list.Recent = append(list.Recent, ordinal)
+		default:
+			bitmap = extendSlice(bitmap, int(ordinal/64)+1)
+			bitmap.addDocument(ordinal)
+		}
+	}
+	if !isListed {
+		g.Sets = []grant.Set{{Bitmap: bitmap}, list}
+	}
+	return g
+}
+
+// The user reads two ranges of a segment, as after an order by audience, and then gets single documents outside them.
+func TestSearchesOfReadableRangesFindEachNewGrant(t *testing.T) {
+	const documentCount = 3000
+	scheme, random := mustParseScheme(t, analysis.BenchmarkSchemeJSON), rand.New(rand.NewPCG(1, 1))
+	documents, ordinals := make([]reference.Document, documentCount), make([]Ordinal, documentCount)
+	for i := range documents {
+		documents[i], ordinals[i] = generateDocument(random, fmt.Sprint(i)), Ordinal(i)
+	}
+	base := buildIndex(scheme, documents...).GetView()
+	extended := NewIndex()
+	extended.Add(extendSegment(t, base.sources[0]), ordinals)
+	for _, view := range []*View{base, extended.GetView()} {
+		grants := &testGrants{grant.Snapshot{Version: 1, Sets: make([]grant.Set, 1)}, map[uint32]bool{}}
+		set := &grants.Sets[0]
+		for ordinal := range uint32(documentCount) {
+			if ordinal/20 == 7 || ordinal/30 == 70 {
+				set.Ordinals, grants.isReadable[ordinal] = append(set.Ordinals, ordinal), true
+			}
+		}
+		var rejectedCounts [2]int
+		for step := range 240 {
+			granted := random.Uint32N(documentCount)
+			switch grants.isReadable[granted] = true; step % 3 {
+			case 0:
+				grants.Ordinals = append(grants.Ordinals, granted)
+			case 1:
+				set.Recent, grants.Ordinals = append(slices.Concat(set.Recent, grants.Ordinals), granted), nil
+			case 2:
+				set.Ordinals, set.Recent, grants.Version = append(slices.Concat(set.Ordinals, set.Recent), granted), nil, grants.Version+1
+			}
+			text := generateQuery(random)
+			var pages [2][]Hit
+			for i, source := range []grant.Source{nil, grants} {
+				pages[i] = searchView(t, view, ParseQuery(scheme, text, step%2 == 0), Options{
+					Limit: []int{5, 300}[step/2%2], Grants: source, Accept: func(ordinal Ordinal, _ uint64) bool {
+						if !grants.isReadable[uint32(ordinal)] {
+							rejectedCounts[i]++
+						}
+						return grants.isReadable[uint32(ordinal)]
+					},
+				})
+			}
+			require.Equal(t, pages[0], pages[1], "step=%d, query=%q", step, text)
+		}
+		require.Less(t, 10*rejectedCounts[1], rejectedCounts[0], "the grants must keep most documents from Accept")
+	}
+}

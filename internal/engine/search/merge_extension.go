@@ -1,0 +1,63 @@
+package search
+
+import "time"
+
+// An extended segment is twice as large, and a search reads a small part of the positions that it otherwise would. So a
+// segment is extended once the searches of one period have spent as much on its positions as the rewrite costs.
+// An organization with few queries never gets there, however long it exists.
+const (
+	extensionPeriod = 5 * time.Minute
+	// workPerExtendedPosition is the cost of the rewrite for each position, in the units of a workMeter.
+	workPerExtendedPosition = 16
+	// A smaller segment is soon merged again, and its lists are short.
+	minExtendedDocuments = 256
+)
+
+// searchLoad is the work that searches have spent on one segment since startTime.
+type searchLoad struct {
+	startTime time.Time
+	startWork int64
+	// startLookupCount is that of the whole index.
+	startLookupCount uint64
+}
+
+// planExtension returns the rewrite of a segment whose searches have repaid its extension, or nil.
+func (x *Index) planExtension() *Merge {
+	now := time.Now()
+	for _, m := range x.slots {
+		if m == nil || m.isMerging || m.segment.IsExtended() || m.live.Documents < minExtendedDocuments || m.estimateLiveBytes() > x.maxMergeBytes {
+			continue
+		}
+		work := m.searchWork.Load()
+		periodCount := max(float64(now.Sub(m.load.startTime))/float64(extensionPeriod), 1)
+		if float64(work-m.load.startWork) > periodCount*workPerExtendedPosition*float64(m.segment.GetPositionCount()) {
+			x.extendedLookupRate = m.getLookupRate(x, now)
+			merge := &Merge{isExtended: true}
+			merge.addInput(m)
+			return merge
+		}
+		if periodCount > 1 {
+			m.load = searchLoad{now, work, x.lookups.count.Load()}
+		}
+	}
+	return nil
+}
+
+// getLookupRate returns the lookups a second of x since the start of m.load.
+func (m *member) getLookupRate(x *Index, now time.Time) float64 {
+	return float64(x.lookups.count.Load()-m.load.startLookupCount) / max(now.Sub(m.load.startTime).Seconds(), 1)
+}
+
+// keepsExtension reports whether most positions of merge are in extended segments, which have had at least a
+// quarter of the queries a second that caused the last extension.
+func (x *Index) keepsExtension(merge *Merge) bool {
+	now, balance := time.Now(), 0
+	for _, m := range merge.members {
+		if m.segment.IsExtended() && 4*m.getLookupRate(x, now) > x.extendedLookupRate {
+			balance += int(m.segment.GetPositionCount())
+		} else {
+			balance -= int(m.segment.GetPositionCount())
+		}
+	}
+	return balance > 0
+}

@@ -1,0 +1,277 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
+)
+
+const (
+	// ChunkBlockSize is the number of consecutive chunks within which a sparse entry names one.
+	ChunkBlockSize = 1 << 12
+	// ChunkGroupSize is the number of chunks that the kernels process at a time.
+	ChunkGroupSize = 32
+	// A term is dense if it is in one of denseChunkShare chunks or more.
+	denseChunkShare = 8
+	maxChunkLevel   = LevelCount - 1
+	chunkEntrySize  = 2
+	chunkRankSize   = 8
+)
+
+// chunkTable numbers the chunks of an extended segment in the order of its documents. A document without a body has one.
+type chunkTable struct {
+	count       uint32
+	data        []byte // both columns
+	firstChunks []uint32Row
+	// ranks has, for each 32 chunks, the number of documents that start before them, and a bit for each that starts one.
+	ranks [][2]uint32Row
+}
+
+func getChunkTableSize(documentCount int, chunkCount uint32) int {
+	return 4*(documentCount+1) + chunkRankSize*int(chunkCount/32+1)
+}
+
+func parseChunkTable(data []byte, documentCount int, chunkCount uint32) chunkTable {
+	data, ranksOffset := data[:getChunkTableSize(documentCount, chunkCount)], 4*(documentCount+1)
+	return chunkTable{chunkCount, data, viewRows[uint32Row](data[:ranksOffset]), viewRows[[2]uint32Row](data[ranksOffset:])}
+}
+
+// IsExtended reports whether s has chunk lists and a phrase filter.
+func (s *Segment) IsExtended() bool { return s.chunks.count > 0 }
+
+// GetChunkCount returns a number above every chunk of an extended segment.
+func (s *Segment) GetChunkCount() uint32 { return s.chunks.count }
+
+// GetFirstChunk returns the first chunk of document. For the number of documents, it returns GetChunkCount.
+func (s *Segment) GetFirstChunk(document uint32) uint32 { return s.chunks.firstChunks[document].get() }
+
+// GetChunkDocument returns the document of chunk.
+func (s *Segment) GetChunkDocument(chunk uint32) uint32 {
+	rank := &s.chunks.ranks[chunk/32]
+	return rank[0].get() + uint32(bits.OnesCount32(rank[1].get()<<(^chunk%32))) - 1
+}
+
+// chunkEntry is a level from 1 to maxChunkLevel, plus LevelCount times a chunk's index in its block.
+type chunkEntry [chunkEntrySize]byte
+
+func (e *chunkEntry) get() uint32 { return uint32(binary.LittleEndian.Uint16(e[:])) }
+
+type chunkListForm uint8
+
+const (
+	// A short list has its entries and then the block of each.
+	shortChunkList chunkListForm = iota
+	// A sparse list has the index of each block's first entry, the number of entries, and then the entries.
+	sparseChunkList
+	// A dense list has a level for every chunk, which is 0 without the term. In each group of 16 bytes, the low
+	// halves are those of 16 chunks and the high halves those of the next 16.
+	denseChunkList
+)
+
+// getChunkListForm returns the form and the size of a list with count of a segment's chunkCount chunks.
+func getChunkListForm(count, chunkCount uint32) (form chunkListForm, size int) {
+	switch directorySize := 4 * int(chunkCount/ChunkBlockSize+2); {
+	case uint64(count)*denseChunkShare >= uint64(chunkCount) && count >= ChunkGroupSize:
+		return denseChunkList, int(chunkCount+ChunkGroupSize-1) / ChunkGroupSize * ChunkGroupSize / 2
+	case chunkEntrySize*int(count) >= directorySize:
+		return sparseChunkList, directorySize + chunkEntrySize*int(count)
+	}
+	return shortChunkList, 2 * chunkEntrySize * int(count)
+}
+
+// ChunkList is the chunks of an extended segment that have a term, each with a level that bounds its impact there.
+type ChunkList struct {
+	data   []byte
+	blocks *blockcache.File
+	count  uint32
+	form   chunkListForm
+	// The levels from 1 to maxChunkLevel divide the impacts from minImpact to maxImpact evenly.
+	minImpact, maxImpact byte
+}
+
+// IsDense reports whether reading l costs the same for every chunk, with or without the term.
+func (l *ChunkList) IsDense() bool { return l.form == denseChunkList }
+
+// GetImpact bounds the impacts of a level above 0.
+func (l *ChunkList) GetImpact(level uint32) float64 {
+	return float64(l.minImpact) + float64(int32(level)-1)*l.getImpactStep()
+}
+
+func (l *ChunkList) getImpactStep() float64 {
+	return float64(l.maxImpact-l.minImpact) * (1.0 / (maxChunkLevel - 1))
+}
+
+// getGroups returns the bytes of a dense list that cover the chunks from first to end.
+func (l *ChunkList) getGroups(first, end uint32) []byte {
+	const groupBytes = ChunkGroupSize / 2
+	groups := l.data[first/ChunkGroupSize*groupBytes : (end+ChunkGroupSize-1)/ChunkGroupSize*groupBytes]
+	l.blocks.Require(groups)
+	return groups
+}
+
+func (l *ChunkList) getDenseLevel(chunk uint32) uint32 {
+	return uint32(l.data[chunk/32*16+chunk%16]) >> (chunk / 4 & 4) % LevelCount
+}
+
+// getBlock returns the entries of one block of a list that is not dense.
+func (l *ChunkList) getBlock(block uint32) []chunkEntry {
+	if l.form == sparseChunkList {
+		limits := l.data[4*block:][:8]
+		l.blocks.Require(limits)
+		entries := l.data[len(l.data)-chunkEntrySize*int(l.count):][chunkEntrySize*getUint32(limits, 0) : chunkEntrySize*getUint32(limits, 1)]
+		l.blocks.Require(entries)
+		return viewRows[chunkEntry](entries)
+	}
+	l.blocks.Require(l.data)
+	entries := viewRows[chunkEntry](l.data)
+	blocks, first := entries[l.count:], 0
+	for rest := len(blocks); rest > 0; rest /= 2 {
+		first += (rest - rest/2) & maskBelow(blocks[first+rest/2].get(), block)
+	}
+	end := first
+	for end < len(blocks) && blocks[end].get() == block {
+		end++
+	}
+	return entries[first:end]
+}
+
+// skipEntries returns the entries of a block from the chunk with the given index in it on.
+func skipEntries(entries []chunkEntry, index uint32) []chunkEntry {
+	// Chunks are spread evenly enough for an interpolation to end in the right cache line.
+	first, target := len(entries)*int(index)/ChunkBlockSize, index*LevelCount
+	for first > 0 && entries[first-1].get() >= target {
+		first = max(first-4, 0)
+	}
+	for first < len(entries) && entries[first].get() < target {
+		first++
+	}
+	return entries[first:]
+}
+
+// Prefetch starts loading what the chunks from first to end begin with.
+func (l *ChunkList) Prefetch(first, end uint32) {
+	switch l.form {
+	case denseChunkList:
+		Prefetch(l.data[first/2 : end/2])
+	case sparseChunkList:
+		for block := first / ChunkBlockSize; block*ChunkBlockSize < end; block++ {
+			Prefetch(l.getBlock(block))
+		}
+	case shortChunkList:
+	}
+}
+
+// FindMaxLevel returns the highest level of the chunks from first to end, or 0 if none has the term.
+func (l *ChunkList) FindMaxLevel(first, end uint32) (maxLevel uint32) {
+	if l.IsDense() {
+		for l.getGroups(first, end); first < end; first++ {
+			maxLevel = max(maxLevel, l.getDenseLevel(first))
+		}
+		return maxLevel
+	}
+	for ; first < end; first = first | (ChunkBlockSize - 1) + 1 {
+		endIndex := end - first&^(ChunkBlockSize-1)
+		for _, entry := range skipEntries(l.getBlock(first/ChunkBlockSize), first%ChunkBlockSize) {
+			if entry.get()/LevelCount >= endIndex {
+				break
+			}
+			maxLevel = max(maxLevel, entry.get()%LevelCount)
+		}
+	}
+	return maxLevel
+}
+
+// DocumentLevel is a document times LevelCount, plus a term's highest level in its chunks.
+type DocumentLevel uint32
+
+// GetDocument returns the document.
+func (d DocumentLevel) GetDocument() uint32 { return uint32(d) / LevelCount }
+
+// GetLevel returns the level.
+func (d DocumentLevel) GetLevel() uint32 { return uint32(d) % LevelCount }
+
+// AppendDocuments appends the documents of s from firstDocument to endDocument whose body has the term, in increasing order.
+func (l *ChunkList) AppendDocuments(documents []DocumentLevel, s *Segment, firstDocument, endDocument uint32) []DocumentLevel {
+	if l.IsDense() {
+		for document := firstDocument; document < endDocument; document++ {
+			if level := l.FindMaxLevel(s.GetFirstChunk(document), s.GetFirstChunk(document+1)); level > 0 {
+				documents = append(documents, DocumentLevel(document*LevelCount+level))
+			}
+		}
+		return documents
+	}
+	// The loop rewrites the current document instead of branching at its end.
+	best := int32(-1)
+	for first, end := s.GetFirstChunk(firstDocument), s.GetFirstChunk(endDocument); first < end; first = first | (ChunkBlockSize - 1) + 1 {
+		entries, blockStart := skipEntries(l.getBlock(first/ChunkBlockSize), first%ChunkBlockSize), first&^(ChunkBlockSize-1)
+		index := len(documents) - 1
+		documents = resize(documents, len(documents)+len(entries))
+		for _, entry := range entries {
+			chunk := blockStart + entry.get()/LevelCount
+			if chunk >= end {
+				break
+			}
+			next := int32(s.GetChunkDocument(chunk)*LevelCount + entry.get()%LevelCount)
+			index -= int((best | maxChunkLevel - next) >> 31)
+			best = max(best, next)
+			documents[index] = DocumentLevel(best)
+		}
+		documents = documents[:index+1]
+	}
+	return documents
+}
+
+// AddBounds adds at least scale times the term's impact to the sum of each chunk from first to end, up to math.MaxUint16.
+// sums holds all blocks of those chunks, in which it may change other elements too.
+func (l *ChunkList) AddBounds(sums []uint16, first, end uint32, scale float64) {
+	lowest, step := uint32(scale*float64(l.minImpact))+1, uint32(math.Ceil(scale*l.getImpactStep()))
+	if l.IsDense() {
+		groups := l.getGroups(first, end)
+		addChunkBounds(sums[first%ChunkBlockSize&^(ChunkGroupSize-1):][:2*len(groups)], groups, uint16(lowest-step), uint16(step))
+		return
+	}
+	for block := first / ChunkBlockSize; block*ChunkBlockSize < end; block, sums = block+1, sums[ChunkBlockSize:] {
+		addEntryBounds((*[ChunkBlockSize]uint16)(sums), l.getBlock(block), lowest-step, step)
+	}
+}
+
+// MaxScaledImpact limits the product of a scale of AddBounds and an impact, which leaves room for rounding.
+const MaxScaledImpact = math.MaxUint16 - 2*LevelCount
+
+func addEntryBounds(sums *[ChunkBlockSize]uint16, entries []chunkEntry, base, step uint32) {
+	for i := range entries {
+		entry := entries[i].get()
+		sum := uint32(sums[entry/LevelCount%ChunkBlockSize]) + base + entry%LevelCount*step
+		sums[entry/LevelCount%ChunkBlockSize] = uint16(sum | -(sum >> 16))
+	}
+}
+
+// CountChunks returns the number of the term's chunks that are in a bitmap of the segment's chunks, which covers whole blocks.
+func (l *ChunkList) CountChunks(chunks []uint64) (count uint64) {
+	const blockWords = ChunkBlockSize / 64
+	switch l.form {
+	case denseChunkList:
+		for i, word := range chunks {
+			for ; word != 0; word &= word - 1 {
+				count += uint64(min(l.getDenseLevel(uint32(64*i+bits.TrailingZeros64(word))), 1))
+			}
+		}
+	case sparseChunkList:
+		for block := range len(chunks) / blockWords {
+			words, entries := (*[blockWords]uint64)(chunks[block*blockWords:]), l.getBlock(uint32(block))
+			for i := range entries {
+				index := entries[i].get() / LevelCount
+				count += words[index/64%blockWords] >> (index % 64) & 1
+			}
+		}
+	case shortChunkList:
+		entries := viewRows[chunkEntry](l.data)
+		for i, block := range entries[l.count:] {
+			chunk := block.get()*ChunkBlockSize + entries[i].get()/LevelCount
+			count += chunks[chunk/64] >> (chunk % 64) & 1
+		}
+	}
+	return count
+}

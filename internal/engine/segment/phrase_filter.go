@@ -1,0 +1,123 @@
+package segment
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// The phrase filter of an extended segment has a Bloom filter for each cell of positions, which holds the pairs of adjacent
+// frequent terms that start in it. It is stored by bit: row r has bit r of every cell, so a pair reads three rows.
+const (
+	// CellSize is the number of positions in a cell.
+	CellSize = 128
+	// MaxPairOffset is the number of positions after a cell whose pairs it holds too. So the cell in which
+	// a phrase starts has the pairs up to this offset.
+	MaxPairOffset = 3
+
+	phraseRowBits  = 9
+	phraseRowCount = 1 << phraseRowBits
+	// A term is frequent if it has one of frequentShare positions, and minFrequentCount.
+	frequentShare, minFrequentCount = 1 << 16, 16
+	// A position with more than maxPairsPerPosition pairs sets all bits of its cell.
+	maxPairsPerPosition = 256
+)
+
+// PairKey identifies a frequent term to the phrase filter. It is 0 for any other term.
+type PairKey uint16
+
+func getPairKey(term Term, count, positionCount uint32) PairKey {
+	if count < max(positionCount/frequentShare, minFrequentCount) {
+		return 0
+	}
+	return max(PairKey(uint32(term)*0x9e3779b1>>16), 1)
+}
+
+func getPairRows(first, second PairKey) [3]uint32 {
+	hash := (uint64(first)<<16 | uint64(second)) * 0x9e3779b97f4a7c15
+	hash = (hash ^ hash>>32) * 0xd6e8feb86659fd93 >> 32
+	return [...]uint32{uint32(hash % phraseRowCount), uint32(hash >> phraseRowBits % phraseRowCount), uint32(hash >> (2 * phraseRowBits) % phraseRowCount)}
+}
+
+func getPhraseRowSize(positionCount uint32) int { return wordSize * int(positionCount/CellSize/64+1) }
+
+// RetainPairCells clears most bits of cells that lack the pair of two frequent terms. Its first bit is that of cell 64*firstWord.
+func (s *Segment) RetainPairCells(cells []uint64, firstWord int, first, second PairKey) {
+	var rows [3][]byte
+	for i, row := range getPairRows(first, second) {
+		rows[i] = s.phraseFilter[int(row)*getPhraseRowSize(s.GetPositionCount())+wordSize*firstWord:][:wordSize*len(cells)]
+		s.blocks.Require(rows[i])
+		Prefetch(rows[i])
+	}
+	left, middle, right := viewRows[[wordSize]byte](rows[0]), viewRows[[wordSize]byte](rows[1]), viewRows[[wordSize]byte](rows[2])
+	for i := range cells {
+		cells[i] &= binary.LittleEndian.Uint64(left[i][:]) & binary.LittleEndian.Uint64(middle[i][:]) & binary.LittleEndian.Uint64(right[i][:])
+	}
+}
+
+// phraseFilterWriter collects the frequent terms of each position.
+type phraseFilterWriter struct {
+	keys []PairKey // by position, and a final 0
+	// further has the other terms of the positions that have several: a position, and a key in the low 16 bits.
+	further []uint64
+}
+
+func newPhraseFilterWriter(positionCount uint32) *phraseFilterWriter {
+	return &phraseFilterWriter{keys: make([]PairKey, positionCount+1)}
+}
+
+func (w *phraseFilterWriter) addTerm(term Term, positions []uint32) {
+	key := getPairKey(term, uint32(len(positions)), uint32(len(w.keys)-1))
+	for i := 0; key != 0 && i < len(positions); i++ {
+		if position := positions[i]; w.keys[position] == 0 {
+			w.keys[position] = key
+		} else {
+			w.further = append(w.further, uint64(position)<<16|uint64(key))
+		}
+	}
+}
+
+// encodeFilter returns the rows.
+func (w *phraseFilterWriter) encodeFilter() []byte {
+	slices.Sort(w.further)
+	rowSize := getPhraseRowSize(uint32(len(w.keys) - 1))
+	data := make([]byte, phraseRowCount*rowSize)
+	for word := range rowSize / wordSize {
+		for row, cells := range w.encodeCells(64 * CellSize * word) {
+			binary.LittleEndian.PutUint64(data[row*rowSize+wordSize*word:], cells)
+		}
+	}
+	return data
+}
+
+// encodeCells returns each row's bits for the 64 cells from the position start on.
+func (w *phraseFilterWriter) encodeCells(start int) (rows [phraseRowCount]uint64) {
+	index, _ := slices.BinarySearch(w.further, uint64(start)<<16)
+	var previous, current []PairKey
+	var fullCells uint64
+	for position := start; position < min(start+64*CellSize+MaxPairOffset+1, len(w.keys)); position++ {
+		if previous, current = current, previous[:0]; w.keys[position] == 0 {
+			continue
+		}
+		for current = append(current, w.keys[position]); index < len(w.further) && w.further[index]>>16 == uint64(position); index++ {
+			current = append(current, PairKey(w.further[index]))
+		}
+		// A shift by 64 or more, as for a cell of another word, gives 0.
+		offset := uint(position - 1 - start)
+		cells := uint64(1)<<(offset/CellSize) | uint64(1)<<((offset-MaxPairOffset)/CellSize)
+		if len(previous)*len(current) > maxPairsPerPosition {
+			fullCells |= cells
+			continue
+		}
+		for _, first := range previous {
+			for _, second := range current {
+				for _, row := range getPairRows(first, second) {
+					rows[row%phraseRowCount] |= cells
+				}
+			}
+		}
+	}
+	for row := range rows {
+		rows[row] |= fullCells
+	}
+	return rows
+}
