@@ -135,6 +135,11 @@ func (s *Segment) findTerm(term []byte, firstBlock int) (location Term) {
 		common := countCommonBytes(suffix, term[matchedLength:])
 		matchedLength += common
 		if matchedLength == len(term) && common == len(suffix) {
+			if !d.blocks.IsResident() && i+1 < termsPerBlock && offset < len(d.entries) {
+				// The next entry gives the term's size, so one disk read brings its header and what follows.
+				_, _, size, _ := d.readEntry(offset)
+				d.blocks.Prefetch(s.postings[location:][:min(size, maxTermPrefetchBytes)])
+			}
 			return location
 		}
 		if matchedLength == len(term) || common < len(suffix) && suffix[common] > term[matchedLength] {
