@@ -87,10 +87,9 @@ func (p *partition) loadIndex() error {
 			if err != nil {
 				return err
 			}
-			file, entries, err := segment.OpenFile(blockcache.New(), path)
+			_, entries, err := segment.LoadFile(blockcache.New(), path)
 			if err == nil {
 				segments[i] = entries[0].Segment
-				_, err = file.Preload(nil)
 			}
 			return err
 		})

@@ -68,10 +68,7 @@ func (r *engineRun) measureGenswitch(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	file, entries, err := segment.OpenFile(blockcache.New(), path)
-	if err == nil {
-		_, err = file.Preload(nil)
-	}
+	file, entries, err := segment.LoadFile(blockcache.New(), path)
 	if err != nil {
 		return "", err
 	}

@@ -39,8 +39,6 @@ func adviseHugePages(pages []byte, isAllowed bool) {
 
 func populatePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE) }
 
-func collapsePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_COLLAPSE) }
-
 // splitHugePages splits the huge pages that pages covers in part. A freed part would otherwise stay charged to the cgroup.
 func splitHugePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_COLD) }
 

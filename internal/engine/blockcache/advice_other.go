@@ -13,7 +13,6 @@ func dropPageCache(*os.File, int, int)  {}
 func startReadahead(*os.File, int, int) {}
 func adviseHugePages([]byte, bool)      {}
 func populatePages([]byte)              {}
-func collapsePages([]byte)              {}
 func splitHugePages([]byte)             {}
 
 func freePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_FREE) } // It fails only for invalid arguments.

@@ -121,29 +121,24 @@ func (f *File) prefetchBlocks(part []byte) {
 	})
 }
 
-// Preload loads the whole file into huge pages, and reports whether it did. It evicts nothing: it stops if the cache lacks room
-// for the rest. It calls waitForBudget, unless that is nil, before each read.
+// Preload loads the whole file, and reports whether it did. Ranges without a resident block get huge pages. It evicts nothing:
+// it stops if the cache lacks room for the rest. It calls waitForBudget, unless that is nil, before each read.
 func (f *File) Preload(waitForBudget func(byteCount int) error) (bool, error) {
 	blockCount, stepBlockCount := f.countBlocks(), hugePageSize>>f.cache.blockShift
 	for first := f.resident.findBit(0, blockCount, false); first < blockCount; first = f.resident.findBit(first, blockCount, false) {
-		first &^= stepBlockCount - 1
-		end := min(first+stepBlockCount, blockCount)
+		end := min(first|(stepBlockCount-1)+1, blockCount)
 		if !f.preparePreload() {
 			return false, nil
 		}
-		step := f.getBlockBytes(first, end)
 		if waitForBudget != nil {
-			if err := waitForBudget(len(step)); err != nil {
+			if err := waitForBudget(len(f.getBlockBytes(first, end))); err != nil {
 				return false, err
 			}
 		}
-		hasSmallPages := f.resident.findBit(first, end, true) < end
 		if _, err := f.loadBlocks(first, end); err != nil {
 			return false, err
 		}
-		if first = end; hasSmallPages {
-			collapsePages(step)
-		}
+		first = end
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -121,11 +121,30 @@ func WriteFile(w io.Writer, entries []Entry) error {
 // OpenFile opens the file at path and returns its entries in written order. It reads the checksums, the directory
 // and each segment's header, and returns a *CorruptionError if one is damaged. The rest is checked when it is loaded.
 func OpenFile(cache *blockcache.Cache, path string) (*File, []Entry, error) {
+	return openFile(cache, path, func(*blockcache.File) error { return nil })
+}
+
+// LoadFile is OpenFile that verifies the whole file, and keeps it in the cache if that has room.
+func LoadFile(cache *blockcache.Cache, path string) (*File, []Entry, error) {
+	// This precedes the parsing, whose small pages would rule out huge ones.
+	return openFile(cache, path, func(blocks *blockcache.File) error {
+		if isLoaded, err := blocks.Preload(nil); isLoaded || err != nil {
+			return err
+		}
+		return blocks.VerifyPart(blocks.GetContent())
+	})
+}
+
+func openFile(cache *blockcache.Cache, path string, loadBlocks func(*blockcache.File) error) (*File, []Entry, error) {
 	blocks, err := cache.OpenFile(path)
 	if errors.Is(err, blockcache.ErrDamaged) {
 		return nil, nil, &CorruptionError{Path: path, Detail: err.Error()}
 	} else if err != nil {
 		return nil, nil, err
+	}
+	if err := loadBlocks(blocks); err != nil {
+		releaseAddresses(blocks)
+		return nil, nil, &CorruptionError{Path: path, Detail: err.Error()}
 	}
 	file := (&sharedFile{blocks: blocks}).addLink(path)
 	entries, err := file.ReadEntries()

@@ -135,6 +135,13 @@ func TestEveryReaderAttributesDamageToItsSegment(t *testing.T) {
 	offset := large.GetSize() * 7 / 4
 	flipped := slices.Clone(content)
 	flipped[offset] ^= 1
+	for _, limitBytes := range []int64{0, 1 << 30} {
+		cache := blockcache.New()
+		cache.SetLimit(limitBytes)
+		_, _, err := LoadFile(cache, writeTemporaryFile(t, flipped))
+		requireCorruption(t, err, nil, "block checksum")
+		require.Zero(t, cache.GetResidentBytes())
+	}
 	for name, read := range map[string]func(intact, damaged *Segment) error{
 		"decode": func(_, damaged *Segment) error { return decodeSegment(damaged) },
 		"verify": func(_, damaged *Segment) error { return damaged.Verify() },

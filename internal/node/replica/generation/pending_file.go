@@ -37,14 +37,8 @@ func (s *fileSet) createFile(produce func(path string) error) (_ *storedFile, er
 
 // openAndVerify returns no *segment.CorruptionError, which would name a segment of an index.
 func (f *storedFile) openAndVerify(cache *blockcache.Cache) (err error) {
-	isLoaded := false
-	if f.File, f.entries, err = segment.OpenFile(cache, f.path+temporarySuffix); err == nil {
-		isLoaded, err = f.Preload(nil)
-	}
+	f.File, f.entries, err = segment.LoadFile(cache, f.path+temporarySuffix)
 	for _, entry := range f.entries {
-		if !isLoaded {
-			err = errors.Join(err, entry.Segment.Verify())
-		}
 		// The gate asks again, by when the IDs may have left the memory.
 		entry.Segment.HasMatchingKeyHashes()
 	}
