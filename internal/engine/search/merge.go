@@ -13,7 +13,8 @@ const (
 	maxMergeInputs  = 16
 	maxMergeBytes   = 128 << 20
 	// maxDeadFraction is the dead share of a segment's size above which it is rewritten.
-	maxDeadFraction = 1.0 / 3
+	maxDeadFraction   = 1.0 / 3
+	minRewrittenBytes = 384 << 10
 	// tokensPerDocumentRow is the number of tokens that take as much space as a document's table row.
 	tokensPerDocumentRow = 24
 )
@@ -75,15 +76,9 @@ func (x *Index) PlanMerge() *Merge {
 // planCompaction returns the most urgent merge that leaves fewer segments or dead documents, or nil.
 func (x *Index) planCompaction() *Merge {
 	var segmentCounts [tierCount + 1]int
-	var sparse *member
 	for _, m := range x.slots {
-		if m == nil || m.isMerging {
-			continue
-		}
-		tier := m.getTier()
-		segmentCounts[tier]++
-		if m.estimateLiveFraction() < 1-maxDeadFraction {
-			sparse = m
+		if m != nil && !m.isMerging {
+			segmentCounts[m.getTier()]++
 		}
 	}
 	for tier := range tierCount {
@@ -91,12 +86,35 @@ func (x *Index) planCompaction() *Merge {
 			return x.planTierMerge(tier)
 		}
 	}
+	sparse := x.findSparseMember()
 	if sparse == nil {
 		return x.planCostBasedMerge()
 	}
 	merge := &Merge{}
 	merge.addInput(sparse)
 	return merge
+}
+
+// findSparseMember returns a segment that is worth rewriting without its dead documents, or nil. A small one waits for the
+// merge of its tier, unless the whole index is sparse: most of its documents have been edited recently, and many soon are again.
+func (x *Index) findSparseMember() (sparse *member) {
+	var totalBytes, deadBytes float64
+	for _, m := range x.slots {
+		if m == nil {
+			continue
+		}
+		byteCount, deadFraction := float64(m.segment.GetSize()), 1-m.estimateLiveFraction()
+		totalBytes, deadBytes = totalBytes+byteCount, deadBytes+byteCount*deadFraction
+		if deadFraction > maxDeadFraction && !m.isMerging {
+			if sparse = m; byteCount >= minRewrittenBytes {
+				return sparse
+			}
+		}
+	}
+	if deadBytes <= totalBytes*maxDeadFraction {
+		return nil
+	}
+	return sparse
 }
 
 func (x *Index) planTierMerge(tier int) *Merge {

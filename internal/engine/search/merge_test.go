@@ -117,3 +117,19 @@ func TestQueriesMakeMergesDue(t *testing.T) {
 		t.Errorf("segmentCount=%d, expected 2: the merged one, and the new one that no query has read", count)
 	}
 }
+
+func TestSmallSegmentIsRewrittenOnlyInASparseIndex(t *testing.T) {
+	index, builder, random := NewIndex(), segment.NewBuilder(mustParseScheme(t, analysis.InitialSchemeJSON)), rand.New(rand.NewPCG(1, 1))
+	for first := Ordinal(0); first < 40; first += 4 {
+		addDocuments(index, builder, random, first, first+1, first+2, first+3)
+	}
+	for ordinal := range Ordinal(40) {
+		if ordinal%4 != 3 {
+			index.Remove(ordinal)
+		} else if ordinal == 3 {
+			require.Less(t, index.slots[0].estimateLiveFraction(), 1-maxDeadFraction)
+			require.Nil(t, index.PlanMerge())
+		}
+	}
+	require.NotNil(t, index.PlanMerge())
+}
