@@ -19,8 +19,8 @@ const (
 	// is most likely a restarted replica, which should answer again as soon as it can.
 	minBulkBytes        = 64 << 10
 	minServingBulkBytes = 64 << 20
-	// A catch-up pass follows while the last one left more than this.
-	minCatchUpBytes = 2 << 20
+	// A catch-up pass follows while the last one left more than this. Unlike rounds, it uses the scan's warm workers.
+	minCatchUpBytes = 256 << 10
 	// A replica offers its units until the generation is ready, and no other one has asked for them for unitRetention.
 	unitRetention = time.Minute
 	// buildMarkerName is an empty file in the directory of a generation while a build has units left.
@@ -133,6 +133,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	_, _, voters := g.peers.GetNodes()
 	g.indexer.scheduler.registerScan(sumBytes(units) / int64(max(len(voters), 1)))
 	defer g.indexer.scheduler.unregisterScan()
+	g.indexer.units.recordBuild(0, 0) // Idle workers were not starved.
 	start := time.Now()
 	scannedBytes := s.runUnits(units)
 	catchUpStart := time.Now()

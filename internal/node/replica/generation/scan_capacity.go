@@ -21,6 +21,8 @@ const (
 	// Its builder has stalled after stallDelay plus the time that the unit takes at stallBytesPerSecond.
 	stallDelay          = 500 * time.Millisecond
 	stallBytesPerSecond = 16 << 20
+	// Idle priority gets no CPU if no worker has finished a unit for that time plus starvationDelay.
+	starvationDelay = 2 * time.Second
 	// buildRateDecay is the weight of earlier units in the measured rate.
 	buildRateDecay = 0.8
 )

@@ -195,7 +195,7 @@ func (a *unitAttempts) addAttempt(duration time.Duration) {
 	case a.sources[a.self]:
 		a.pollPeers()
 		// One worker above idle priority makes a build end on a saturated node.
-		if min(duration, units.getTimeSinceLastBuild()) > stallDuration && !a.hasOverdueJob && !a.isBuiltByPeer.Load() {
+		if min(duration, units.getTimeSinceLastBuild()-starvationDelay) > stallDuration && !a.hasOverdueJob && !a.isBuiltByPeer.Load() {
 			a.hasOverdueJob = true
 			a.startAttempt(func() (*storedFile, error) { return a.buildUnit(overdueClass, builder.LowPriority) })
 		}

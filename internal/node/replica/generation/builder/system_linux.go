@@ -4,9 +4,11 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"runtime"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,13 +16,25 @@ import (
 // pipeCapacityBytes is the most that Linux grants an unprivileged process by default.
 const pipeCapacityBytes = 1 << 20
 
-const hugePageHeapBytes = 512 << 20
+const (
+	hugePageHeapBytes = 512 << 20
+	timerSlack        = 5 * time.Millisecond
+)
 
 // getExecutable names the running program, even if its file has since been replaced by an upgrade.
 func getExecutable() string { return "/proc/self/exe" }
 
 func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}
+
+// startWithTimerSlack needs a locked thread, whose slack the process inherits. After a slow system call, the runtime's monitor
+// thread would otherwise wake every 20 µs, which takes 3% of a worker's time.
+func startWithTimerSlack(process *exec.Cmd) error {
+	setSlack := func(slack time.Duration) { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) } // It is only a hint.
+	setSlack(timerSlack)
+	defer setSlack(0) // 0 restores the default.
+	return process.Start()
 }
 
 // lowerPriority moves every thread to SCHED_IDLE or SCHED_BATCH. A new thread inherits its creator's policy, so

@@ -5,6 +5,7 @@ package builder
 import (
 	"io"
 	"os"
+	"os/exec"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -31,3 +32,5 @@ func requestHugePages() {}
 func growPipe(io.Closer) {}
 
 func raiseOutOfMemoryScore() {}
+
+func startWithTimerSlack(process *exec.Cmd) error { return process.Start() }

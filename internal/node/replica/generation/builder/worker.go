@@ -109,7 +109,7 @@ func startChild(stopped context.Context, process *exec.Cmd) error {
 	go func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		started <- process.Start()
+		started <- startWithTimerSlack(process)
 		<-stopped.Done()
 		_ = process.Wait() // The error is the signal.
 	}()
