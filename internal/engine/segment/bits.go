@@ -119,17 +119,21 @@ func (w *bitWriter) reserve(bitCount uint) ([]byte, bitStream) {
 // appendValues appends a packedArray of the low width bits of each of values.
 func (w *bitWriter) appendValues(values []uint32, width uint) {
 	buffer, stream := w.reserve(uint(len(values)) * width)
+	stream.putValues(buffer, values, width)
+	w.bitCount += uint(len(values)) * width
+}
+
+func (s bitStream) putValuesPortable(buffer []byte, values []uint32, width uint) {
 	width &= 63
 	mask := uint32(uint64(1)<<width - 1)
 	for ; len(values) >= 4 && 4*width <= maxRunBits; values = values[4:] {
 		low := uint64(values[0]&mask) | uint64(values[1]&mask)<<width
 		high := uint64(values[2]&mask) | uint64(values[3]&mask)<<width
-		stream = stream.put(buffer, low|high<<(2*width&63), 4*width)
+		s = s.put(buffer, low|high<<(2*width&63), 4*width)
 	}
 	for _, value := range values {
-		stream = stream.put(buffer, uint64(value&mask), width)
+		s = s.put(buffer, uint64(value&mask), width)
 	}
-	w.bitCount = stream.bitCount
 }
 
 // extend pads the last byte with zeros and returns size new bytes, which the caller must fill.

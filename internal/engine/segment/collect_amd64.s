@@ -107,3 +107,75 @@ loop:
 	INCQ       CX
 	JNZ        loop
 	RET
+
+// func setBucketBitsBMI2(buckets *byte, positions []uint32, width uint)
+TEXT ·setBucketBitsBMI2(SB), NOSPLIT, $0-40
+	MOVQ buckets+0(FP), DI
+	MOVQ positions_base+8(FP), SI
+	MOVQ positions_len+16(FP), R8
+	MOVQ width+32(FP), R9
+	XORL CX, CX
+	XORL DX, DX                  // the current word
+	XORL R10, R10                // its index
+	XORL R11, R11
+
+loop:
+	MOVL    (SI)(CX*4), AX
+	SHRXQ   R9, AX, AX
+	ADDQ    CX, AX
+	MOVQ    AX, BX
+	SHRQ    $6, BX
+	CMPQ    BX, R10
+	CMOVQNE R11, DX
+	BTSQ    AX, DX
+	MOVQ    DX, (DI)(BX*8)
+	MOVQ    BX, R10
+	INCQ    CX
+	CMPQ    CX, R8
+	JB      loop
+	RET
+
+// func putValuesBMI2(buffer *byte, values []uint32, width, bitCount uint, pending uint64)
+TEXT ·putValuesBMI2(SB), NOSPLIT, $0-56
+	MOVQ  values_base+8(FP), SI
+	MOVQ  values_len+16(FP), R8
+	MOVQ  width+32(FP), R9
+	MOVQ  bitCount+40(FP), CX
+	MOVQ  pending+48(FP), DX
+	MOVQ  CX, DI
+	SHRQ  $3, DI
+	ADDQ  buffer+0(FP), DI
+	ANDL  $7, CX
+	MOVQ  $-1, AX
+	BZHIQ R9, AX, R10
+	RORXQ $32, R10, AX
+	ORQ   AX, R10
+	JMP   check
+
+pair:
+	MOVQ  (SI), AX
+	PEXTQ R10, AX, AX
+	SHLXQ CX, AX, AX
+	ORQ   AX, DX
+	MOVQ  DX, (DI)
+	LEAL  (CX)(R9*2), BX
+	MOVL  BX, CX
+	ANDL  $56, BX
+	SHRXQ BX, DX, DX
+	SHRL  $3, BX
+	ADDQ  BX, DI
+	ANDL  $7, CX
+	ADDQ  $8, SI
+
+check:
+	SUBQ  $2, R8
+	JGE   pair
+	TESTB $1, R8
+	JZ    done
+	BZHIL R9, (SI), AX
+	SHLXQ CX, AX, AX
+	ORQ   AX, DX
+	MOVQ  DX, (DI)
+
+done:
+	RET

@@ -7,3 +7,11 @@ func (w *postingsWriter) collectFields(positions []uint32) uint32 {
 }
 
 func prefetchElements(_, _ []uint32) {}
+
+func setBucketBits(buckets []byte, positions []uint32, width uint) {
+	setBucketBitsPortable(buckets, positions, width)
+}
+
+func (s bitStream) putValues(buffer []byte, values []uint32, width uint) {
+	s.putValuesPortable(buffer, values, width)
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -48,5 +50,27 @@ func TestCollectFieldsEqualsPortable(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestPositionKernelsEqualPortable(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for range 3000 {
+		width, positions := random.UintN(33), make([]uint32, 1+random.IntN(70))
+		for i := range positions {
+			positions[i] = uint32(random.Uint64N(min(uint64(300)<<width, 1<<32)))
+		}
+		slices.Sort(positions)
+		expected, actual := make([]byte, 320), make([]byte, 320)
+		setBucketBitsPortable(expected, positions, width)
+		setBucketBits(actual, positions, width)
+		require.Equal(t, expected, actual, "width=%d, positions=%v", width, positions)
+
+		stream, values := bitStream{bitCount: random.UintN(64)}, positions[1:]
+		stream.pending = random.Uint64N(1 << (stream.bitCount % 8))
+		stream.putValuesPortable(expected, values, width)
+		stream.putValues(actual, values, width)
+		size := (stream.bitCount + uint(len(values))*width + 7) / 8
+		require.Equal(t, expected[:size], actual[:size], "width=%d, values=%v", width, values)
 	}
 }

@@ -44,14 +44,7 @@ func (w *bitWriter) appendPositionList(positions []uint32, positionCount uint32)
 	data := buffer[start:]
 	clear(data[:list.lowOffset/8+1])
 	samples, buckets := data[:list.bucketsOffset/8], data[list.bucketsOffset/8:]
-	var word uint64
-	var wordIndex uint
-	for i, position := range positions {
-		bit := uint(position)>>width + uint(i)
-		// The mask starts a new word without a branch.
-		word, wordIndex = word&^uint64(int64(wordIndex-bit/64)>>63)|1<<(bit%64), bit/64
-		binary.LittleEndian.PutUint64(buckets[wordSize*wordIndex:wordSize*wordIndex+wordSize], word)
-	}
+	setBucketBits(buckets, positions, width)
 	index := 0
 	for sample := range len(samples) / sampleSize {
 		index += countBelow(positions[index:], uint64(sample+1)*bucketsPerSample<<width)
@@ -59,6 +52,18 @@ func (w *bitWriter) appendPositionList(positions []uint32, positionCount uint32)
 	}
 	w.bitCount = 8*uint(start) + uint(list.lowOffset)
 	w.appendValues(positions, width)
+}
+
+// setBucketBitsPortable sets bit i + positions[i]>>width of buckets for each i. It overwrites the words that have such a bit.
+func setBucketBitsPortable(buckets []byte, positions []uint32, width uint) {
+	var word uint64
+	var wordIndex uint
+	for i, position := range positions {
+		bit := uint(position)>>(width&63) + uint(i)
+		// The mask starts a new word without a branch.
+		word, wordIndex = word&^uint64(int64(wordIndex-bit/64)>>63)|1<<(bit%64), bit/64
+		binary.LittleEndian.PutUint64(buckets[wordSize*wordIndex:wordSize*wordIndex+wordSize], word)
+	}
 }
 
 // countBelow returns the number of increasing values that are below limit. It is fastest if they are about a hundred.
