@@ -1,0 +1,38 @@
+# The gate reads only what changed
+
+## Problem
+
+The gate took 0.8 to 1.2 s on `standard`, a tenth of the 9.3 s that 45 MB/s per core allows, and grew with the number of documents. Each replica did three things at the verification record:
+
+| Step | ns for each document |
+| --- | --- |
+| Scan the store, and digest its rows | 675 |
+| Digest the catalog | About 135 |
+| Compare two generations' document tables with the catalog | About 80 |
+
+The figures are from one run and one profile of `go test ./internal/node/replica -run '^$' -bench Audit/gate`: 300,000 documents, one core of a busy AMD EPYC guest.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Audit each partition when its scan ends | All partitions end together by design, so the audit would stay on the critical path. |
+| A running digest, updated by apply | Rejected on paper. It never reads a row back, costs every write, and needs a rule for each split, snapshot, erasure and restore. |
+| Pin a store snapshot and catalog views, and compare what differs | Rejected on paper. The snapshot delays erasures. In a build of 8 minutes at full size, edits copy most catalog pages, so the views would nearly double its memory. It would also miss damage in place. |
+| **Digests for buckets of 16 rows; read a bucket again if the position index names one of its keys** | Chosen. It takes 4 bytes for each document, pins nothing, and does not touch the write path. |
+
+The catalog and the generations are still compared whole at the record. They are what queries use, and they are in memory.
+So the gate is still linear, at a quarter of the slope: **889 ns for each document became 215**, with no write since the summary.
+Ten times `standard` is 45 million document replicas, or 0.8 s on the 12 cores that the gate may use (an extrapolation).
+The full scan now runs during the build, so the gain is in wall time, not in CPU time.
+
+## A summary never fails a gate
+
+If the catalog differs from an advanced summary, the replica scans all rows and judges by those. If only the replicas' permission digests differ, the controller repeats the
+round with full scans. So a change that has no position, such as a canceled restore, costs time and needs no rule of its own.
+
+## What the gate no longer sees
+
+A row, or a detached ACL list, that changes in a running process after the last full scan, without a position and without the catalog following. That scan is at most an hour old,
+and the periodic audit always scans whole. A review of the design found that one condition guards both the position entry and the catalog's update, so one defect could skip both.
+`TestAdvancedSummaryEqualsAFullScan` therefore checks over random writes and repairs that every changed digest has a position.
