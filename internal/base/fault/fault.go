@@ -8,6 +8,7 @@ type Bug string
 // Defects that the history checker must detect.
 const (
 	SkipReadBarrier       Bug = "skip-read-barrier"
+	IgnoreBarrierBounds   Bug = "ignore-barrier-bounds"
 	AcknowledgeBeforeSync Bug = "acknowledge-before-sync"
 	VoteFromOldDisk       Bug = "vote-from-old-disk"
 	SkipFencing           Bug = "skip-fencing"

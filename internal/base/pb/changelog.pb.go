@@ -68,7 +68,7 @@ func (x RaftReplicaState_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftReplicaState_Lifecycle.Descriptor instead.
 func (RaftReplicaState_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{26, 0}
+	return file_changelog_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type RaftEmpty struct {
@@ -612,6 +612,8 @@ type RaftMessage struct {
 	//	*RaftMessage_MemberAbsent
 	//	*RaftMessage_Wake
 	//	*RaftMessage_Conflict
+	//	*RaftMessage_BarrierRequest
+	//	*RaftMessage_BarrierReply
 	Body isRaftMessage_Body `protobuf_oneof:"body"`
 	// A message with a digest may have no body.
 	Digest *RaftDigest `protobuf:"bytes,40,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -737,6 +739,24 @@ func (x *RaftMessage) GetConflict() *RaftConflict {
 	return nil
 }
 
+func (x *RaftMessage) GetBarrierRequest() *RaftBarrierRequest {
+	if x != nil {
+		if x, ok := x.Body.(*RaftMessage_BarrierRequest); ok {
+			return x.BarrierRequest
+		}
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetBarrierReply() *RaftBarrierReply {
+	if x != nil {
+		if x, ok := x.Body.(*RaftMessage_BarrierReply); ok {
+			return x.BarrierReply
+		}
+	}
+	return nil
+}
+
 func (x *RaftMessage) GetDigest() *RaftDigest {
 	if x != nil {
 		return x.Digest
@@ -802,6 +822,14 @@ type RaftMessage_Conflict struct {
 	Conflict *RaftConflict `protobuf:"bytes,59,opt,name=conflict,proto3,oneof"`
 }
 
+type RaftMessage_BarrierRequest struct {
+	BarrierRequest *RaftBarrierRequest `protobuf:"bytes,8,opt,name=barrier_request,json=barrierRequest,proto3,oneof"`
+}
+
+type RaftMessage_BarrierReply struct {
+	BarrierReply *RaftBarrierReply `protobuf:"bytes,9,opt,name=barrier_reply,json=barrierReply,proto3,oneof"`
+}
+
 func (*RaftMessage_Protocol) isRaftMessage_Body() {}
 
 func (*RaftMessage_Query) isRaftMessage_Body() {}
@@ -813,6 +841,152 @@ func (*RaftMessage_MemberAbsent) isRaftMessage_Body() {}
 func (*RaftMessage_Wake) isRaftMessage_Body() {}
 
 func (*RaftMessage_Conflict) isRaftMessage_Body() {}
+
+func (*RaftMessage_BarrierRequest) isRaftMessage_Body() {}
+
+func (*RaftMessage_BarrierReply) isRaftMessage_Body() {}
+
+// Asks a voter for its bound: an entry at or after every one that it has ever known to be committed.
+type RaftBarrierRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each start of the sender's replica.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The reply also answers all rounds with a lower number.
+	RoundNumber uint64 `protobuf:"varint,2,opt,name=round_number,json=roundNumber,proto3" json:"round_number,omitempty"`
+	// Nanoseconds on the sender's monotonic clock. It only measures the round trip.
+	SendTime int64 `protobuf:"varint,3,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The voters of the sender's membership.
+	Voters        []uint64 `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftBarrierRequest) Reset() {
+	*x = RaftBarrierRequest{}
+	mi := &file_changelog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftBarrierRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftBarrierRequest) ProtoMessage() {}
+
+func (x *RaftBarrierRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftBarrierRequest.ProtoReflect.Descriptor instead.
+func (*RaftBarrierRequest) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RaftBarrierRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RaftBarrierRequest) GetRoundNumber() uint64 {
+	if x != nil {
+		return x.RoundNumber
+	}
+	return 0
+}
+
+func (x *RaftBarrierRequest) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *RaftBarrierRequest) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+type RaftBarrierReply struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Request    *RaftBarrierRequest    `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	BoundTerm  uint64                 `protobuf:"varint,2,opt,name=bound_term,json=boundTerm,proto3" json:"bound_term,omitempty"`
+	BoundIndex uint64                 `protobuf:"varint,3,opt,name=bound_index,json=boundIndex,proto3" json:"bound_index,omitempty"`
+	// The latest incarnation that the sender knows of the node of each of request.voters, or 0.
+	Incarnations  []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftBarrierReply) Reset() {
+	*x = RaftBarrierReply{}
+	mi := &file_changelog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftBarrierReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftBarrierReply) ProtoMessage() {}
+
+func (x *RaftBarrierReply) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftBarrierReply.ProtoReflect.Descriptor instead.
+func (*RaftBarrierReply) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RaftBarrierReply) GetRequest() *RaftBarrierRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *RaftBarrierReply) GetBoundTerm() uint64 {
+	if x != nil {
+		return x.BoundTerm
+	}
+	return 0
+}
+
+func (x *RaftBarrierReply) GetBoundIndex() uint64 {
+	if x != nil {
+		return x.BoundIndex
+	}
+	return 0
+}
+
+func (x *RaftBarrierReply) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
 
 // The group has two histories. The recipient stops, unless a later recovery has chosen its history.
 type RaftConflict struct {
@@ -826,7 +1000,7 @@ type RaftConflict struct {
 
 func (x *RaftConflict) Reset() {
 	*x = RaftConflict{}
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +1012,7 @@ func (x *RaftConflict) String() string {
 func (*RaftConflict) ProtoMessage() {}
 
 func (x *RaftConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +1025,7 @@ func (x *RaftConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftConflict.ProtoReflect.Descriptor instead.
 func (*RaftConflict) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{10}
+	return file_changelog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftConflict) GetMaxRecoveryNumber() uint64 {
@@ -876,8 +1050,8 @@ type RaftDigest struct {
 	// The sender's last comparison with the recipient.
 	ComparedIndex uint64 `protobuf:"varint,3,opt,name=compared_index,json=comparedIndex,proto3" json:"compared_index,omitempty"`
 	IsDifferent   bool   `protobuf:"varint,4,opt,name=is_different,json=isDifferent,proto3" json:"is_different,omitempty"`
-	// The recipient is to send its digest once it has applied applied_index.
-	ExpectsReply bool `protobuf:"varint,5,opt,name=expects_reply,json=expectsReply,proto3" json:"expects_reply,omitempty"`
+	// If not 0, the recipient is to send its digest once it has applied this index.
+	RequestedIndex uint64 `protobuf:"varint,5,opt,name=requested_index,json=requestedIndex,proto3" json:"requested_index,omitempty"`
 	// The last index that the sender knows a quorum to have applied with its digest.
 	ConfirmedIndex uint64 `protobuf:"varint,56,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -886,7 +1060,7 @@ type RaftDigest struct {
 
 func (x *RaftDigest) Reset() {
 	*x = RaftDigest{}
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1072,7 @@ func (x *RaftDigest) String() string {
 func (*RaftDigest) ProtoMessage() {}
 
 func (x *RaftDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1085,7 @@ func (x *RaftDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftDigest.ProtoReflect.Descriptor instead.
 func (*RaftDigest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{11}
+	return file_changelog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftDigest) GetAppliedIndex() uint64 {
@@ -942,11 +1116,11 @@ func (x *RaftDigest) GetIsDifferent() bool {
 	return false
 }
 
-func (x *RaftDigest) GetExpectsReply() bool {
+func (x *RaftDigest) GetRequestedIndex() uint64 {
 	if x != nil {
-		return x.ExpectsReply
+		return x.RequestedIndex
 	}
-	return false
+	return 0
 }
 
 func (x *RaftDigest) GetConfirmedIndex() uint64 {
@@ -991,7 +1165,7 @@ type RaftProtocolMessage struct {
 
 func (x *RaftProtocolMessage) Reset() {
 	*x = RaftProtocolMessage{}
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1177,7 @@ func (x *RaftProtocolMessage) String() string {
 func (*RaftProtocolMessage) ProtoMessage() {}
 
 func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1190,7 @@ func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftProtocolMessage.ProtoReflect.Descriptor instead.
 func (*RaftProtocolMessage) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{12}
+	return file_changelog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaftProtocolMessage) GetType() int32 {
@@ -1164,7 +1338,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_changelog_proto_msgTypes[13]
+	mi := &file_changelog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1350,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[13]
+	mi := &file_changelog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1363,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{13}
+	return file_changelog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -1236,7 +1410,7 @@ type RaftStateQuery struct {
 
 func (x *RaftStateQuery) Reset() {
 	*x = RaftStateQuery{}
-	mi := &file_changelog_proto_msgTypes[14]
+	mi := &file_changelog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1422,7 @@ func (x *RaftStateQuery) String() string {
 func (*RaftStateQuery) ProtoMessage() {}
 
 func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[14]
+	mi := &file_changelog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1435,7 @@ func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateQuery.ProtoReflect.Descriptor instead.
 func (*RaftStateQuery) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{14}
+	return file_changelog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftStateQuery) GetNonce() uint64 {
@@ -1320,7 +1494,7 @@ type RaftStateReply struct {
 
 func (x *RaftStateReply) Reset() {
 	*x = RaftStateReply{}
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1506,7 @@ func (x *RaftStateReply) String() string {
 func (*RaftStateReply) ProtoMessage() {}
 
 func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1519,7 @@ func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateReply.ProtoReflect.Descriptor instead.
 func (*RaftStateReply) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{15}
+	return file_changelog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaftStateReply) GetNonce() uint64 {
@@ -1423,7 +1597,7 @@ type RaftCommittedEntry struct {
 
 func (x *RaftCommittedEntry) Reset() {
 	*x = RaftCommittedEntry{}
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1609,7 @@ func (x *RaftCommittedEntry) String() string {
 func (*RaftCommittedEntry) ProtoMessage() {}
 
 func (x *RaftCommittedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1622,7 @@ func (x *RaftCommittedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCommittedEntry.ProtoReflect.Descriptor instead.
 func (*RaftCommittedEntry) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{16}
+	return file_changelog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaftCommittedEntry) GetRecoveryNumber() uint64 {
@@ -1506,7 +1680,7 @@ type RaftMembership struct {
 
 func (x *RaftMembership) Reset() {
 	*x = RaftMembership{}
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1692,7 @@ func (x *RaftMembership) String() string {
 func (*RaftMembership) ProtoMessage() {}
 
 func (x *RaftMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1705,7 @@ func (x *RaftMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMembership.ProtoReflect.Descriptor instead.
 func (*RaftMembership) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{17}
+	return file_changelog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaftMembership) GetIndex() uint64 {
@@ -1645,7 +1819,7 @@ type RaftTermJump struct {
 
 func (x *RaftTermJump) Reset() {
 	*x = RaftTermJump{}
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1831,7 @@ func (x *RaftTermJump) String() string {
 func (*RaftTermJump) ProtoMessage() {}
 
 func (x *RaftTermJump) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1844,7 @@ func (x *RaftTermJump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftTermJump.ProtoReflect.Descriptor instead.
 func (*RaftTermJump) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{18}
+	return file_changelog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaftTermJump) GetIndex() uint64 {
@@ -1709,7 +1883,7 @@ type RaftRecovery struct {
 
 func (x *RaftRecovery) Reset() {
 	*x = RaftRecovery{}
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1895,7 @@ func (x *RaftRecovery) String() string {
 func (*RaftRecovery) ProtoMessage() {}
 
 func (x *RaftRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1908,7 @@ func (x *RaftRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftRecovery.ProtoReflect.Descriptor instead.
 func (*RaftRecovery) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{19}
+	return file_changelog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaftRecovery) GetNumber() uint64 {
@@ -1796,7 +1970,7 @@ type RaftReplicaReport struct {
 
 func (x *RaftReplicaReport) Reset() {
 	*x = RaftReplicaReport{}
-	mi := &file_changelog_proto_msgTypes[20]
+	mi := &file_changelog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1982,7 @@ func (x *RaftReplicaReport) String() string {
 func (*RaftReplicaReport) ProtoMessage() {}
 
 func (x *RaftReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[20]
+	mi := &file_changelog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1995,7 @@ func (x *RaftReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaReport.ProtoReflect.Descriptor instead.
 func (*RaftReplicaReport) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{20}
+	return file_changelog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaftReplicaReport) GetGroupId() uint32 {
@@ -1944,7 +2118,7 @@ type RaftSplit struct {
 
 func (x *RaftSplit) Reset() {
 	*x = RaftSplit{}
-	mi := &file_changelog_proto_msgTypes[21]
+	mi := &file_changelog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2130,7 @@ func (x *RaftSplit) String() string {
 func (*RaftSplit) ProtoMessage() {}
 
 func (x *RaftSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[21]
+	mi := &file_changelog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2143,7 @@ func (x *RaftSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSplit.ProtoReflect.Descriptor instead.
 func (*RaftSplit) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{21}
+	return file_changelog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaftSplit) GetGroupId() uint32 {
@@ -2011,7 +2185,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_changelog_proto_msgTypes[22]
+	mi := &file_changelog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2197,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[22]
+	mi := &file_changelog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2210,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{22}
+	return file_changelog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -2069,7 +2243,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_changelog_proto_msgTypes[23]
+	mi := &file_changelog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2255,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[23]
+	mi := &file_changelog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2268,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{23}
+	return file_changelog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RaftSnapshotHeader) GetEnvelope() *RaftEnvelope {
@@ -2164,7 +2338,7 @@ type RaftCreateReplicaRequest struct {
 
 func (x *RaftCreateReplicaRequest) Reset() {
 	*x = RaftCreateReplicaRequest{}
-	mi := &file_changelog_proto_msgTypes[24]
+	mi := &file_changelog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2350,7 @@ func (x *RaftCreateReplicaRequest) String() string {
 func (*RaftCreateReplicaRequest) ProtoMessage() {}
 
 func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[24]
+	mi := &file_changelog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2363,7 @@ func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{24}
+	return file_changelog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RaftCreateReplicaRequest) GetEnvelope() *RaftEnvelope {
@@ -2222,7 +2396,7 @@ type RaftCreateReplicaResponse struct {
 
 func (x *RaftCreateReplicaResponse) Reset() {
 	*x = RaftCreateReplicaResponse{}
-	mi := &file_changelog_proto_msgTypes[25]
+	mi := &file_changelog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2408,7 @@ func (x *RaftCreateReplicaResponse) String() string {
 func (*RaftCreateReplicaResponse) ProtoMessage() {}
 
 func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[25]
+	mi := &file_changelog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2421,7 @@ func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{25}
+	return file_changelog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RaftCreateReplicaResponse) GetMemberId() uint64 {
@@ -2303,7 +2477,7 @@ type RaftReplicaState struct {
 
 func (x *RaftReplicaState) Reset() {
 	*x = RaftReplicaState{}
-	mi := &file_changelog_proto_msgTypes[26]
+	mi := &file_changelog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2489,7 @@ func (x *RaftReplicaState) String() string {
 func (*RaftReplicaState) ProtoMessage() {}
 
 func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[26]
+	mi := &file_changelog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2502,7 @@ func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaState.ProtoReflect.Descriptor instead.
 func (*RaftReplicaState) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{26}
+	return file_changelog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RaftReplicaState) GetLifecycle() RaftReplicaState_Lifecycle {
@@ -2524,7 +2698,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\asegment\x18\x03 \x01(\x04R\asegment\"\x88\x01\n" +
 	"\x17RaftDepositTokenRequest\x126\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1a.genswitch.v1.RaftEnvelopeR\benvelope\x125\n" +
-	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\x87\x05\n" +
+	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\x9b\x06\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0efrom_member_id\x18\x02 \x01(\x06R\ffromMemberId\x12 \n" +
@@ -2535,26 +2709,40 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05reply\x18\x06 \x01(\v2\x1c.genswitch.v1.RaftStateReplyH\x00R\x05reply\x12>\n" +
 	"\rmember_absent\x18\a \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\fmemberAbsent\x12-\n" +
 	"\x04wake\x18\x14 \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\x04wake\x128\n" +
-	"\bconflict\x18; \x01(\v2\x1a.genswitch.v1.RaftConflictH\x00R\bconflict\x120\n" +
+	"\bconflict\x18; \x01(\v2\x1a.genswitch.v1.RaftConflictH\x00R\bconflict\x12K\n" +
+	"\x0fbarrier_request\x18\b \x01(\v2 .genswitch.v1.RaftBarrierRequestH\x00R\x0ebarrierRequest\x12E\n" +
+	"\rbarrier_reply\x18\t \x01(\v2\x1e.genswitch.v1.RaftBarrierReplyH\x00R\fbarrierReply\x120\n" +
 	"\x06digest\x18( \x01(\v2\x18.genswitch.v1.RaftDigestR\x06digest\x12\x18\n" +
 	"\apadding\x18) \x01(\fR\apadding\x12\x1f\n" +
 	"\vcommit_term\x188 \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
 	"\fcommit_index\x189 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0frecovery_number\x18: \x01(\x04R\x0erecoveryNumberB\x06\n" +
-	"\x04body\"|\n" +
+	"\x04body\"\x82\x01\n" +
+	"\x12RaftBarrierRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12!\n" +
+	"\fround_number\x18\x02 \x01(\x04R\vroundNumber\x12\x1b\n" +
+	"\tsend_time\x18\x03 \x01(\x03R\bsendTime\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\x06R\x06voters\"\xb2\x01\n" +
+	"\x10RaftBarrierReply\x12:\n" +
+	"\arequest\x18\x01 \x01(\v2 .genswitch.v1.RaftBarrierRequestR\arequest\x12\x1d\n" +
+	"\n" +
+	"bound_term\x18\x02 \x01(\x04R\tboundTerm\x12\x1f\n" +
+	"\vbound_index\x18\x03 \x01(\x04R\n" +
+	"boundIndex\x12\"\n" +
+	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\"|\n" +
 	"\fRaftConflict\x12.\n" +
 	"\x13max_recovery_number\x18\x01 \x01(\x04R\x11maxRecoveryNumber\x12<\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
-	"membership\"\xe1\x01\n" +
+	"membership\"\xe5\x01\n" +
 	"\n" +
 	"RaftDigest\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12%\n" +
 	"\x0ecompared_index\x18\x03 \x01(\x04R\rcomparedIndex\x12!\n" +
-	"\fis_different\x18\x04 \x01(\bR\visDifferent\x12#\n" +
-	"\rexpects_reply\x18\x05 \x01(\bR\fexpectsReply\x12'\n" +
+	"\fis_different\x18\x04 \x01(\bR\visDifferent\x12'\n" +
+	"\x0frequested_index\x18\x05 \x01(\x04R\x0erequestedIndex\x12'\n" +
 	"\x0fconfirmed_index\x188 \x01(\x04R\x0econfirmedIndex\"\xc3\x05\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
@@ -2740,7 +2928,7 @@ func file_changelog_proto_rawDescGZIP() []byte {
 }
 
 var file_changelog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_changelog_proto_goTypes = []any{
 	(RaftReplicaState_Lifecycle)(0),   // 0: genswitch.v1.RaftReplicaState.Lifecycle
 	(*RaftEmpty)(nil),                 // 1: genswitch.v1.RaftEmpty
@@ -2753,23 +2941,25 @@ var file_changelog_proto_goTypes = []any{
 	(*RaftShutdownToken)(nil),         // 8: genswitch.v1.RaftShutdownToken
 	(*RaftDepositTokenRequest)(nil),   // 9: genswitch.v1.RaftDepositTokenRequest
 	(*RaftMessage)(nil),               // 10: genswitch.v1.RaftMessage
-	(*RaftConflict)(nil),              // 11: genswitch.v1.RaftConflict
-	(*RaftDigest)(nil),                // 12: genswitch.v1.RaftDigest
-	(*RaftProtocolMessage)(nil),       // 13: genswitch.v1.RaftProtocolMessage
-	(*RaftEntry)(nil),                 // 14: genswitch.v1.RaftEntry
-	(*RaftStateQuery)(nil),            // 15: genswitch.v1.RaftStateQuery
-	(*RaftStateReply)(nil),            // 16: genswitch.v1.RaftStateReply
-	(*RaftCommittedEntry)(nil),        // 17: genswitch.v1.RaftCommittedEntry
-	(*RaftMembership)(nil),            // 18: genswitch.v1.RaftMembership
-	(*RaftTermJump)(nil),              // 19: genswitch.v1.RaftTermJump
-	(*RaftRecovery)(nil),              // 20: genswitch.v1.RaftRecovery
-	(*RaftReplicaReport)(nil),         // 21: genswitch.v1.RaftReplicaReport
-	(*RaftSplit)(nil),                 // 22: genswitch.v1.RaftSplit
-	(*RaftSnapshotChunk)(nil),         // 23: genswitch.v1.RaftSnapshotChunk
-	(*RaftSnapshotHeader)(nil),        // 24: genswitch.v1.RaftSnapshotHeader
-	(*RaftCreateReplicaRequest)(nil),  // 25: genswitch.v1.RaftCreateReplicaRequest
-	(*RaftCreateReplicaResponse)(nil), // 26: genswitch.v1.RaftCreateReplicaResponse
-	(*RaftReplicaState)(nil),          // 27: genswitch.v1.RaftReplicaState
+	(*RaftBarrierRequest)(nil),        // 11: genswitch.v1.RaftBarrierRequest
+	(*RaftBarrierReply)(nil),          // 12: genswitch.v1.RaftBarrierReply
+	(*RaftConflict)(nil),              // 13: genswitch.v1.RaftConflict
+	(*RaftDigest)(nil),                // 14: genswitch.v1.RaftDigest
+	(*RaftProtocolMessage)(nil),       // 15: genswitch.v1.RaftProtocolMessage
+	(*RaftEntry)(nil),                 // 16: genswitch.v1.RaftEntry
+	(*RaftStateQuery)(nil),            // 17: genswitch.v1.RaftStateQuery
+	(*RaftStateReply)(nil),            // 18: genswitch.v1.RaftStateReply
+	(*RaftCommittedEntry)(nil),        // 19: genswitch.v1.RaftCommittedEntry
+	(*RaftMembership)(nil),            // 20: genswitch.v1.RaftMembership
+	(*RaftTermJump)(nil),              // 21: genswitch.v1.RaftTermJump
+	(*RaftRecovery)(nil),              // 22: genswitch.v1.RaftRecovery
+	(*RaftReplicaReport)(nil),         // 23: genswitch.v1.RaftReplicaReport
+	(*RaftSplit)(nil),                 // 24: genswitch.v1.RaftSplit
+	(*RaftSnapshotChunk)(nil),         // 25: genswitch.v1.RaftSnapshotChunk
+	(*RaftSnapshotHeader)(nil),        // 26: genswitch.v1.RaftSnapshotHeader
+	(*RaftCreateReplicaRequest)(nil),  // 27: genswitch.v1.RaftCreateReplicaRequest
+	(*RaftCreateReplicaResponse)(nil), // 28: genswitch.v1.RaftCreateReplicaResponse
+	(*RaftReplicaState)(nil),          // 29: genswitch.v1.RaftReplicaState
 }
 var file_changelog_proto_depIdxs = []int32{
 	3,  // 0: genswitch.v1.RaftEnvelope.sender:type_name -> genswitch.v1.RaftIncarnation
@@ -2778,50 +2968,53 @@ var file_changelog_proto_depIdxs = []int32{
 	6,  // 3: genswitch.v1.RaftProbeResponse.salvaged_log:type_name -> genswitch.v1.RaftSalvagedLog
 	3,  // 4: genswitch.v1.RaftSalvagedLog.owner:type_name -> genswitch.v1.RaftIncarnation
 	7,  // 5: genswitch.v1.RaftSalvagedLog.replicas:type_name -> genswitch.v1.RaftSalvagedReplica
-	16, // 6: genswitch.v1.RaftSalvagedReplica.reply:type_name -> genswitch.v1.RaftStateReply
-	14, // 7: genswitch.v1.RaftSalvagedReplica.tail:type_name -> genswitch.v1.RaftEntry
+	18, // 6: genswitch.v1.RaftSalvagedReplica.reply:type_name -> genswitch.v1.RaftStateReply
+	16, // 7: genswitch.v1.RaftSalvagedReplica.tail:type_name -> genswitch.v1.RaftEntry
 	2,  // 8: genswitch.v1.RaftDepositTokenRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
 	8,  // 9: genswitch.v1.RaftDepositTokenRequest.token:type_name -> genswitch.v1.RaftShutdownToken
-	13, // 10: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
-	15, // 11: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
-	16, // 12: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
+	15, // 10: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
+	17, // 11: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
+	18, // 12: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
 	1,  // 13: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
 	1,  // 14: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
-	11, // 15: genswitch.v1.RaftMessage.conflict:type_name -> genswitch.v1.RaftConflict
-	12, // 16: genswitch.v1.RaftMessage.digest:type_name -> genswitch.v1.RaftDigest
-	18, // 17: genswitch.v1.RaftConflict.membership:type_name -> genswitch.v1.RaftMembership
-	14, // 18: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
-	8,  // 19: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
-	18, // 20: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
-	17, // 21: genswitch.v1.RaftStateReply.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
-	3,  // 22: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
-	22, // 23: genswitch.v1.RaftMembership.splits:type_name -> genswitch.v1.RaftSplit
-	20, // 24: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
-	19, // 25: genswitch.v1.RaftMembership.term_jumps:type_name -> genswitch.v1.RaftTermJump
-	18, // 26: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
-	24, // 27: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 28: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	18, // 29: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 30: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	18, // 31: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 32: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	18, // 33: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	18, // 34: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
-	8,  // 35: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
-	17, // 36: genswitch.v1.RaftReplicaState.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
-	23, // 37: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	25, // 38: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	2,  // 39: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
-	9,  // 40: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
-	1,  // 41: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	26, // 42: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	5,  // 43: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
-	1,  // 44: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
-	41, // [41:45] is the sub-list for method output_type
-	37, // [37:41] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	13, // 15: genswitch.v1.RaftMessage.conflict:type_name -> genswitch.v1.RaftConflict
+	11, // 16: genswitch.v1.RaftMessage.barrier_request:type_name -> genswitch.v1.RaftBarrierRequest
+	12, // 17: genswitch.v1.RaftMessage.barrier_reply:type_name -> genswitch.v1.RaftBarrierReply
+	14, // 18: genswitch.v1.RaftMessage.digest:type_name -> genswitch.v1.RaftDigest
+	11, // 19: genswitch.v1.RaftBarrierReply.request:type_name -> genswitch.v1.RaftBarrierRequest
+	20, // 20: genswitch.v1.RaftConflict.membership:type_name -> genswitch.v1.RaftMembership
+	16, // 21: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
+	8,  // 22: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
+	20, // 23: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
+	19, // 24: genswitch.v1.RaftStateReply.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
+	3,  // 25: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
+	24, // 26: genswitch.v1.RaftMembership.splits:type_name -> genswitch.v1.RaftSplit
+	22, // 27: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
+	21, // 28: genswitch.v1.RaftMembership.term_jumps:type_name -> genswitch.v1.RaftTermJump
+	20, // 29: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
+	26, // 30: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 31: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	20, // 32: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 33: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	20, // 34: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 35: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	20, // 36: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	20, // 37: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	8,  // 38: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
+	19, // 39: genswitch.v1.RaftReplicaState.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
+	25, // 40: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	27, // 41: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	2,  // 42: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
+	9,  // 43: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
+	1,  // 44: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	28, // 45: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	5,  // 46: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
+	1,  // 47: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
+	44, // [44:48] is the sub-list for method output_type
+	40, // [40:44] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -2836,6 +3029,8 @@ func file_changelog_proto_init() {
 		(*RaftMessage_MemberAbsent)(nil),
 		(*RaftMessage_Wake)(nil),
 		(*RaftMessage_Conflict)(nil),
+		(*RaftMessage_BarrierRequest)(nil),
+		(*RaftMessage_BarrierReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2843,7 +3038,7 @@ func file_changelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

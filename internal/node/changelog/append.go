@@ -15,8 +15,8 @@ const largeAppendBytes = 64 << 10
 type appendFlow struct {
 	// acknowledgedIndex is from the peer's last response, and lowPriorityIndex is the last index sent with lowPriority.
 	acknowledgedIndex, lowPriorityIndex uint64
-	// While Raft probes a follower, it reads the entries again at every heartbeat response, and every read
-	// barrier causes one. So after a repeated large append, these are ignored until throttleEndTick.
+	// While Raft probes a follower, it reads the entries again at every heartbeat response.
+	// So after a repeated large append, these are ignored until throttleEndTick.
 	largeAppendIndex uint64
 	throttleEndTick  int64
 	// hasGap means that the link of lowPriority has refused an append, so the peer will reject the later ones.

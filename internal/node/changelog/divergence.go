@@ -1,8 +1,6 @@
 package changelog
 
 import (
-	"math"
-
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/divergence"
 )
@@ -53,37 +51,46 @@ func (d *digestExchange) notifyStateMachine() {
 
 func (d *digestExchange) recordDigests(entries []Entry) {
 	for _, recipient := range d.checker.AddDigests(len(entries), func(offset int) uint64 { return entries[offset].Digest }) {
-		d.sendDigest(recipient, false)
+		d.sendDigest(recipient, 0)
 	}
 	d.updateVerdict()
 }
 
 // describeDigest returns nil for a redacted state, which is compared with no other.
-func (d *digestExchange) describeDigest(recipient memberID, expectsReply bool) *pb.RaftDigest {
+func (d *digestExchange) describeDigest(recipient memberID, requestedIndex uint64) *pb.RaftDigest {
 	if d.group.redaction.isActive() {
 		return nil
 	}
-	return d.checker.DescribeDigest(recipient, expectsReply)
+	return d.checker.DescribeDigest(recipient, requestedIndex)
 }
 
-func (d *digestExchange) sendDigest(recipient memberID, expectsReply bool) {
-	d.group.messages.sendMessage(recipient, &pb.RaftMessage{Digest: d.describeDigest(recipient, expectsReply)})
+func (d *digestExchange) sendDigest(recipient memberID, requestedIndex uint64) {
+	d.group.messages.sendMessage(recipient, &pb.RaftMessage{Digest: d.describeDigest(recipient, requestedIndex)})
 }
 
-// requestDigests asks the other voters to reply once they have caught up, unless a recent request covers index.
-func (d *digestExchange) requestDigests(index uint64) {
-	for _, voter := range d.checker.PlanRequests(d.getStatus(), index) {
-		d.sendDigest(memberID(voter), true)
+// requestQuorumDigests asks the fastest quorum to reply once it has applied index, unless an earlier request covers that.
+func (d *digestExchange) requestQuorumDigests(index uint64) {
+	if d.checker.AdmitRequest(index) {
+		for _, voter := range d.group.quorum.selectVoters(index) {
+			d.sendDigest(voter, index)
+		}
 	}
 }
 
-// receiveDigest ignores a nil remote.
-func (d *digestExchange) receiveDigest(sender memberID, remote *pb.RaftDigest) {
-	if remote == nil || d.group.redaction.isActive() {
+// requestAllDigests asks all other voters to reply once they have caught up.
+func (d *digestExchange) requestAllDigests() {
+	for _, voter := range d.group.quorum.listOtherVoters() {
+		d.sendDigest(voter, d.group.appliedIndex)
+	}
+}
+
+func (d *digestExchange) receiveDigest(sender memberID, message *pb.RaftMessage) {
+	if message.Digest == nil || d.group.redaction.isActive() {
 		return
 	}
-	if d.checker.ReceiveDigest(sender, remote) {
-		d.sendDigest(sender, false)
+	// The reply to a barrier request has a digest.
+	if d.checker.ReceiveDigest(sender, message.Digest) && message.GetBarrierRequest() == nil {
+		d.sendDigest(sender, 0)
 	}
 	d.updateVerdict()
 }
@@ -104,7 +111,7 @@ func (d *digestExchange) updateVerdict() {
 	g.logger.Error("the replica has diverged", "applied_index", g.appliedIndex)
 	g.failRequests(g.findUnreadableReason())
 	g.quiescence.wakeAllReplicas()
-	d.requestDigests(math.MaxUint64)
+	d.requestAllDigests()
 	// A crash must not discard the difference before the operator has seen it.
 	g.host.startGoroutine(func() {
 		if err := g.applier.syncStateMachine(); err != nil {
@@ -115,9 +122,10 @@ func (d *digestExchange) updateVerdict() {
 
 // advanceTick lets a diverged replica find a majority. Followers exchange no other messages.
 func (d *digestExchange) advanceTick() {
-	if d.group.state.Diverged {
-		d.updateVerdict()
-		d.requestDigests(0)
+	if g := d.group; g.state.Diverged {
+		if d.updateVerdict(); g.tick%g.timing.RetryTicks == 0 {
+			d.requestAllDigests()
+		}
 	}
 }
 
@@ -134,7 +142,7 @@ func (d *digestExchange) resetVerdict() {
 // confirmIndex is divergence.Checker.ConfirmIndex, and asks for the digests that are missing.
 func (d *digestExchange) confirmIndex(index uint64) (isConfirmed bool) {
 	if isConfirmed = d.checker.ConfirmIndex(d.getStatus(), index); !isConfirmed {
-		d.requestDigests(index)
+		d.requestQuorumDigests(index)
 	}
 	return isConfirmed
 }
@@ -142,11 +150,11 @@ func (d *digestExchange) confirmIndex(index uint64) (isConfirmed bool) {
 // waitUntilSnapshotIsAllowed must be called without mutex.
 func (d *digestExchange) waitUntilSnapshotIsAllowed(index uint64, recipient memberID) error {
 	g := d.group
-	for range g.timing.RoundTimeoutTicks {
+	for tick := range g.timing.RoundTimeoutTicks {
 		isDiverged, isAllowed := true, false
 		g.update(func() {
-			if isDiverged, isAllowed = g.isDiverged(), d.checker.AllowsSnapshot(d.getStatus(), index, recipient); !isAllowed {
-				d.requestDigests(index)
+			if isDiverged, isAllowed = g.isDiverged(), d.checker.AllowsSnapshot(d.getStatus(), index, recipient); !isAllowed && tick%g.timing.RetryTicks == 0 {
+				d.requestAllDigests()
 			}
 		})
 		if isAllowed && !isDiverged {

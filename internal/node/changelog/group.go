@@ -61,6 +61,7 @@ type Group struct {
 
 	proposals  proposalQueue
 	barrier    readBarrier
+	quorum     quorumSelector
 	applier    applier
 	messages   messageExchange
 	snapshots  snapshotTransfers
@@ -87,6 +88,7 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 	for i, slot := range slots {
 		g.log.putSlot(state.TruncatedIndex+1+uint64(i), slot)
 	}
+	g.barrier.resetFloor()
 	g.digests.loadDigest(appliedIndex)()
 	g.log.recordTermJumps(0)
 	var err error
@@ -95,7 +97,7 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 		ElectionTick: int(g.timing.ElectionTicks), HeartbeatTick: int(g.timing.HeartbeatTicks),
 		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyingBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, ReadOnlyOption: raft.ReadOnlySafe,
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true,
 		DisableProposalForwarding: true, StepDownOnRemoval: true,
 	})
 	if err != nil {
@@ -111,6 +113,7 @@ func (g *Group) createComponents() {
 		g.proposals.admissionLocks[class] = make(chan struct{}, 1)
 	}
 	g.barrier = readBarrier{group: g, nonce: drawNonzeroBits(64)}
+	g.quorum = quorumSelector{group: g}
 	g.applier = applier{group: g}
 	g.messages = messageExchange{group: g}
 	g.snapshots = snapshotTransfers{group: g}
@@ -202,7 +205,7 @@ func (g *Group) advanceTick() {
 	g.freshness.queryPeers()
 	g.digests.advanceTick()
 	g.conflicts.advanceTick()
-	g.barrier.expireRounds()
+	g.barrier.advanceTick()
 	if g.freshness.isAwaitingPeers() {
 		return
 	}

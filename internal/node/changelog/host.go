@@ -41,6 +41,8 @@ type Host struct {
 	messenger     *messenger
 	backlog       backlog.Node
 	ticks         tickLoop
+	hedges        hedgeLoop
+	roundTrips    roundTripTable
 	compactor     compactor
 	snapshotFiles snapshotFiles
 	space         spaceMonitor
@@ -102,6 +104,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.timing, h.delay.Timing = h.config.Timing, h.config.Timing
 	h.ticks = tickLoop{host: h, suspectedNodes: map[NodeID]bool{}, hasWork: make(chan struct{}, 1)}
+	h.hedges, h.roundTrips.startTime = hedgeLoop{host: h, hasWork: make(chan struct{}, 1)}, time.Now()
 	h.snapshotFiles = snapshotFiles{config: &h.config, writeCount: &h.writeCount}
 	h.compactor.host, h.space.host, h.reachability.host = h, h, h
 	h.context, h.cancel = context.WithCancel(context.Background())
@@ -115,6 +118,7 @@ func Open(config Config) (*Host, error) {
 		return nil, errors.Join(h.fatalError, err, closeErr)
 	}
 	h.startGoroutine(h.ticks.runTicks)
+	h.startGoroutine(h.hedges.runHedges)
 	h.space.measureDiskSpace()
 	h.startPeriodicTask(h.compactor.compactLog)
 	h.startPeriodicTask(h.space.measureDiskSpace)
@@ -198,6 +202,9 @@ func (h *Host) GetGroupAddedSignal() <-chan struct{} { return h.groupAdded }
 // SetRecovering says whether the state machines are still busy with the work that follows a start.
 // Meanwhile the replicas vote and can be elected, but no leader transfers its group to them.
 func (h *Host) SetRecovering(isRecovering bool) { h.isRecovering.Store(isRecovering) }
+
+// GetDelay returns how late this node's timers and syncs have been in the last second. From timing.Timing.SlowDelay on, it may count as slow.
+func (h *Host) GetDelay() time.Duration { return h.delay.GetMean() }
 
 // IsRecovering returns the last value of SetRecovering.
 func (h *Host) IsRecovering() bool { return h.isRecovering.Load() }

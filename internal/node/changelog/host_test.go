@@ -76,29 +76,13 @@ func TestIsolatedLeaderServesNothing(t *testing.T) {
 func TestLeaderAndOneFollowerServeOnlyAsMajority(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 5, 5, 1, nil)
-	c.appendValues(1, 1, 0)
+	acknowledged := c.appendValues(1, 1, 0)
 	leader := c.waitForLeader(1)
-	group, _ := c.findReplica(leader, 1)
-	follower, _ := c.findReplica((leader+1)%5, 1)
-	group.update(func() {
-		group.quiescence.wakeReplica()
-		request, all := &pb.RaftProtocolMessage{LogTerm: group.state.Term}, group.state.Membership
-		defer func() { group.state.Membership = all }()
-		if group.barrier.answerReadIndex(follower.memberID, request) {
-			t.Error("two of five voters confirmed a read")
-		}
-		group.state.Membership = &pb.RaftMembership{Voters: []uint64{uint64(group.memberID), 1, 2}}
-		if group.barrier.answerReadIndex(follower.memberID, request) {
-			t.Error("a member that is no voter confirmed a read")
-		}
-		group.state.Membership.Voters[1] = uint64(follower.memberID)
-		if group.barrier.answerReadIndex(follower.memberID, &pb.RaftProtocolMessage{LogTerm: group.state.Term + 1}) {
-			t.Error("a follower in a later term confirmed a read")
-		}
-		if group.isLeader() && !group.barrier.answerReadIndex(follower.memberID, request) {
-			t.Error("two of three voters did not confirm a read")
-		}
-	})
+	c.stopNode((leader+3)%5, (leader+4)%5)
+	c.setIsolated((leader+2)%5, true)
+	c.requireNoService(1, leader, (leader+1)%5)
+	c.setIsolated((leader+2)%5, false)
+	c.requireValues(1, acknowledged, leader, (leader+1)%5)
 }
 
 func (c *testCluster) countSegments(nodeIndex int) int {

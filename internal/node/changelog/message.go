@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/leadership"
+	"github.com/genswitch/genswitch/internal/node/changelog/readround"
 )
 
 // messageExchange filters and completes the messages between the Raft node of a replica and its peers.
@@ -35,7 +36,7 @@ func (m *messageExchange) deliverMessage(message *raftpb.Message) {
 	case recipient == g.memberID:
 		g.stepRaft(message)
 		return
-	case recipient == 0 || g.isDetached():
+	case recipient == 0 || g.isDetached() || messageType == raftpb.MsgHeartbeatResp && len(message.GetContext()) > 0:
 		return // See commitThrough.
 	case g.digests.isOutvoted || g.state.HasConflict:
 		return
@@ -46,9 +47,7 @@ func (m *messageExchange) deliverMessage(message *raftpb.Message) {
 		return // This replica may lack entries that it acknowledged, or the group's initial state.
 	case messageType == raftpb.MsgPreVote && !g.leadership.policy.AllowsCampaign(g.tick):
 		return
-	case messageType == raftpb.MsgHeartbeat && len(message.GetContext()) == 0 && !g.quiescence.recordHeartbeat(g.getPeer(recipient)):
-		return
-	case messageType == raftpb.MsgHeartbeat && g.barrier.soleRecipient != 0 && recipient != g.barrier.soleRecipient:
+	case messageType == raftpb.MsgHeartbeat && !g.quiescence.recordHeartbeat(g.getPeer(recipient)):
 		return
 	case messageType == raftpb.MsgAppResp && !message.GetReject():
 		// An append that only advances the commit index gets the previous response again. A lost
@@ -64,15 +63,7 @@ func (m *messageExchange) deliverMessage(message *raftpb.Message) {
 	body.IsReplicationSuspended = g.space.isReplicationSuspended(g.getPeer(recipient))
 	body.NeedsSnapshot = g.redaction.needsSnapshot(g.state.LastIndex)
 	g.leadership.measureHealth().EncodeInto(body)
-	if messageType == raftpb.MsgReadIndex && memberID(message.GetFrom()) == g.memberID && g.freshness.isProven() && !g.quiescence.needsHeartbeat() {
-		// See answerReadIndex. Raft does not use this field of the request.
-		body.LogTerm = g.node.BasicStatus().GetTerm()
-	}
-	outgoing := m.addressMessage(recipient, &pb.RaftMessage{Body: &pb.RaftMessage_Protocol{Protocol: body}})
-	// A forwarded MsgReadIndex names its origin, not this member.
-	if outgoing.FromMemberId = message.GetFrom(); memberID(message.GetFrom()) == g.memberID {
-		outgoing.Digest = g.digests.describeDigest(recipient, false)
-	}
+	outgoing := m.addressMessage(recipient, &pb.RaftMessage{Body: &pb.RaftMessage_Protocol{Protocol: body}, Digest: g.digests.describeDigest(recipient, 0)})
 	if messageType != raftpb.MsgApp {
 		g.host.messenger.queueMessage(recipient.GetNodeID(), highPriority, outgoing)
 		return
@@ -93,7 +84,7 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 			if h.incarnations.isFenced(origin) || group.isDetached() || !group.conflicts.admitMessage(message) {
 				return
 			}
-			group.digests.receiveDigest(sender, message.Digest)
+			group.digests.receiveDigest(sender, message)
 			switch body := message.Body.(type) {
 			case *pb.RaftMessage_Protocol:
 				if sender == group.leader {
@@ -107,6 +98,8 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 				peer.absentCount, peer.lastHeartbeat.isUnanswered = peer.absentCount+1, false
 			case *pb.RaftMessage_Wake:
 				group.quiescence.wakeReplica()
+			default:
+				group.messages.receiveQuorumMessage(origin, message)
 			}
 		})
 	case raftpb.MessageType(message.GetProtocol().GetType()) == raftpb.MsgHeartbeat:
@@ -121,6 +114,32 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 func (m *messageExchange) acceptsMessagesFrom(sender memberID) bool {
 	g := m.group
 	return !g.freshness.isAwaitingPeers() && !g.digests.isOutvoted && !g.state.HasConflict && !slices.Contains(g.state.Membership.GetExcluded(), uint64(sender))
+}
+
+// receiveQuorumMessage handles a message of a read barrier, or one with only a digest. Any two members exchange those.
+func (m *messageExchange) receiveQuorumMessage(origin *pb.RaftIncarnation, message *pb.RaftMessage) {
+	g, sender := m.group, memberID(message.FromMemberId)
+	if m.acceptsMessagesFrom(sender) && message.RecoveryNumber == g.getRecoveryNumber() {
+		m.learnCommit(entryID{Term: message.CommitTerm, Index: message.CommitIndex})
+	}
+	if !m.acceptsMessagesFrom(sender) {
+		return
+	}
+	if request := message.GetBarrierRequest(); request != nil {
+		g.barrier.answerRequest(sender, request)
+	} else if reply := message.GetBarrierReply(); reply != nil {
+		g.barrier.receiveReply(readround.Reply{RaftBarrierReply: reply, Sender: sender, Origin: incarnation(origin.GetValue())})
+	}
+}
+
+// learnCommit takes the last committed entry of a peer, so that followers can apply and confirm it while their leader is stalled.
+func (m *messageExchange) learnCommit(commit entryID) {
+	switch g := m.group; {
+	case g.log.containsIndex(commit.Index) && g.log.getTerm(commit.Index) == commit.Term:
+		g.commitThrough(commit.Index)
+	case g.isLeader() && commit.Term == g.state.Term && commit.Index > g.state.LastIndex:
+		g.conflicts.recordConflict(g.getRecoveryNumber()) // This leader has lost entries that it committed.
+	}
 }
 
 func (m *messageExchange) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMessage) {
@@ -173,7 +192,6 @@ func (m *messageExchange) receiveProtocolMessage(sender memberID, body *pb.RaftP
 		if g.tick < peer.throttleEndTick {
 			return
 		}
-		g.barrier.lastResponder = sender
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.leadership.policy.RecordVoteRequest(g.tick)
 		if !g.freshness.isProven() && !g.freshness.verifier.IsLogSufficient(entryID{Term: body.LogTerm, Index: body.Index}) {
@@ -183,11 +201,7 @@ func (m *messageExchange) receiveProtocolMessage(sender memberID, body *pb.RaftP
 		if !g.freshness.isProven() {
 			return
 		}
-	case raftpb.MsgReadIndex:
-		if !g.barrier.canRequestReadIndex() || g.barrier.answerReadIndex(sender, body) {
-			return
-		}
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgReadIndexResp:
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 	default:
 		return // No peer sends the other types in a batch.
 	}

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -14,7 +15,10 @@ import (
 type peerState struct {
 	health leadership.Health
 	appendFlow
-	contactTick int64
+	// roundTrip is shared by all groups. unansweredTime is that of the first barrier request since the peer's last reply, or zero.
+	roundTrip      *roundTripMeter
+	unansweredTime time.Time
+	contactTick    int64
 	// healthySinceTick starts the period in which the peer has been responsive and caught up.
 	healthySinceTick int64
 	isCatchingUp     bool
@@ -43,7 +47,7 @@ func (p *peerState) resetHealth(tick int64) {
 func (g *Group) getPeer(member memberID) *peerState {
 	peer := g.peers[member]
 	if peer == nil {
-		peer = &peerState{contactTick: g.tick, healthySinceTick: g.tick, progressTick: g.tick}
+		peer = &peerState{roundTrip: g.host.roundTrips.getMeter(member.GetNodeID()), contactTick: g.tick, healthySinceTick: g.tick, progressTick: g.tick}
 		g.peers[member] = peer
 	}
 	return peer

@@ -16,17 +16,11 @@ func (c *testCluster) dropMessages(isDropped func(link, *pb.RaftProtocolMessage)
 	c.network.filterMessage.Store(new(messageFilter(func(path link, message *pb.RaftMessage) bool { return !isDropped(path, message.GetProtocol()) })))
 }
 
-// blockBarriers drops the requests and confirmations of barriers on their way to a node, but no heartbeat.
+// blockBarriers drops the replies to the barrier requests of a node.
 func (c *testCluster) blockBarriers(nodeIndex int) {
-	c.dropMessages(func(path link, body *pb.RaftProtocolMessage) bool {
-		if path.to != c.nodes[nodeIndex].address {
-			return false
-		}
-		if body.GetType() == int32(raftpb.MsgHeartbeatResp) {
-			body.Context = nil
-		}
-		return body.GetType() == int32(raftpb.MsgReadIndex) || body.GetType() == int32(raftpb.MsgReadIndexResp)
-	})
+	c.network.filterMessage.Store(new(messageFilter(func(path link, message *pb.RaftMessage) bool {
+		return path.to != c.nodes[nodeIndex].address || message.GetBarrierReply() == nil
+	})))
 }
 
 // countTermsDuring proposes on every node for tickCount ticks, and returns the number of new terms.
@@ -72,10 +66,15 @@ func TestOverdueLeaderResignsDespitePenaltiesOfItsPredecessors(t *testing.T) {
 			leaderIndex := c.waitForLeader(1)
 			leaderIndexes = append(leaderIndexes, leaderIndex)
 			c.blockBarriers(leaderIndex)
+			leader, _ := c.findReplica(leaderIndex, 1)
 			c.waitUntil("the leader resigns", func() bool {
-				c.readValues(leaderIndex, 1)
+				leader.update(func() { leader.barrier.openReadRound() })
 				return !c.getStatus(leaderIndex, 1).IsLeader
 			})
+			if len(leaderIndexes) == 1 {
+				// Its blocked barriers extend its penalty beyond the resignation of its successor.
+				time.Sleep(testTiming.ConvertToDuration(testTiming.RoundTimeoutTicks))
+			}
 		}
 		require.ElementsMatch(t, []int{nodeA, nodeB, nodeC}, leaderIndexes, "a voter without a penalty is the preferred successor")
 	})

@@ -201,6 +201,7 @@ func (f *freshnessCheck) finishProof() {
 		if g.state.Stale && f.verifier.RecoveryNumber == 0 {
 			g.state.StaleIndex = g.state.LastIndex
 		}
+		g.barrier.resetFloor()
 		g.state.Stale, g.state.MarkedCommit = false, nil
 		f.verifier, g.state.Unproven, g.state.ProvenIndex = nil, false, g.state.LastIndex
 		g.writeState(nil)

@@ -11,8 +11,8 @@ import (
 )
 
 // An idle group is quiescent: its replicas receive no ticks, so they send nothing and no timeout
-// advances. Raft's safety does not depend on ticks, and a read barrier still confirms the leader with
-// messages, so quiescence affects only when a failure is noticed. These events end it:
+// advances. Raft's safety does not depend on ticks, and a read barrier asks a quorum in any
+// case, so quiescence affects only when a failure is noticed. These events end it:
 // a proposal, a barrier without an answer, a new placement, a broken link to a member's node, and a
 // silent leader in another group. journal/coordination.md has the alternatives.
 
@@ -72,19 +72,13 @@ func (q *quiescenceTracker) scheduleTick() {
 // needsTick is true for a quiescent leader until every follower has confirmed its own quiescence.
 func (q *quiescenceTracker) needsTick() bool {
 	g := q.group
-	if !q.isQuiescent || len(g.pendingWrites) > 0 || len(g.proposals.pending) > 0 || g.barrier.hasRounds() {
+	if !q.isQuiescent || len(g.pendingWrites) > 0 || len(g.proposals.pending) > 0 || g.barrier.hasHedgedRound() {
 		return true
 	}
 	isAwake := func(member uint64) bool {
 		return memberID(member) != g.memberID && !g.getPeer(memberID(member)).isQuiescent
 	}
 	return g.isLeader() && (slices.ContainsFunc(g.state.Membership.Voters, isAwake) || slices.ContainsFunc(g.state.Membership.Learners, isAwake))
-}
-
-// needsHeartbeat is true for a quiescent follower that has ticked while it waited for a barrier. Its
-// next barrier asks for heartbeats, since nothing else would reset its election timeout.
-func (q *quiescenceTracker) needsHeartbeat() bool {
-	return q.isQuiescent && q.group.tick > q.group.leaderContactTick
 }
 
 // updateQuiescence runs at every tick.
@@ -119,7 +113,7 @@ func (q *quiescenceTracker) canQuiesceGroup() bool {
 	return isIdle
 }
 
-// recordHeartbeat reports whether a heartbeat that no read barrier waits for is due. It is delayed if the
+// recordHeartbeat reports whether a heartbeat is due. It is delayed if the
 // last one is unanswered, if the peer is quiescent already, or if the group has just woken and may
 // soon quiesce again.
 func (q *quiescenceTracker) recordHeartbeat(peer *peerState) (isDue bool) {
@@ -133,7 +127,7 @@ func (q *quiescenceTracker) recordHeartbeat(peer *peerState) (isDue bool) {
 	return true
 }
 
-// followQuiescence runs before Raft sees the message. Reads leave a group quiescent.
+// followQuiescence runs before Raft sees the message.
 func (q *quiescenceTracker) followQuiescence(peer *peerState, body *pb.RaftProtocolMessage) {
 	g := q.group
 	switch raftpb.MessageType(body.Type) {
@@ -148,7 +142,6 @@ func (q *quiescenceTracker) followQuiescence(peer *peerState, body *pb.RaftProto
 		if len(body.Entries) > 0 || body.Term != g.state.Term || body.Index > g.state.LastIndex {
 			q.wakeReplica()
 		}
-	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
 	default:
 		q.wakeReplica()
 	}

@@ -162,19 +162,3 @@ func TestOvertakenCommitIndexLeavesFollowerQuiescent(t *testing.T) {
 		}
 	}
 }
-
-func TestLeaderReadsWithoutItsFastestFollower(t *testing.T) {
-	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
-		leader, _ := c.findReplica(0, 1)
-		c.requireValues(1, nil, 0)
-		var fastest NodeID
-		leader.update(func() { fastest = leader.barrier.fastestFollower.GetNodeID() })
-		c.setIsolated(slices.Index(c.collectNodeIDs(0, 1, 2), fastest), true)
-		c.requireNoError(leader.WaitForReadBarrier(t.Context()))
-		leader.update(func() {
-			if leader.barrier.fastestFollower.GetNodeID() == fastest {
-				t.Errorf("fastestFollower is still the isolated node %d", fastest)
-			}
-		})
-	})
-}

@@ -20,10 +20,12 @@ type pendingWrite struct {
 // processReady dispatches all that Raft has to send, write and apply.
 func (g *Group) processReady() {
 	for !g.isStopped {
-		g.barrier.requestReadIndex()
 		if !g.node.HasReady() {
 			g.freshness.finishProof()
-			g.barrier.releaseRounds()
+			if g.isLeader() {
+				g.digests.requestQuorumDigests(g.state.CommitIndex)
+			}
+			g.barrier.advanceRounds()
 			g.applier.startApplying()
 			g.proposals.backlog.SetSizes(g.proposals.measureBacklog())
 			return
@@ -45,13 +47,9 @@ func (g *Group) processReady() {
 				g.messages.deliverMessage(message)
 			}
 		}
-		g.barrier.soleRecipient = 0
 		// Raft would send these before the candidate's term is durable. An unproven voter relies on the
 		// candidate to remember every term in which it may have voted.
 		g.deliverWhenDurable(voteRequests)
-		for _, readState := range ready.ReadStates {
-			g.barrier.confirmRound(readState)
-		}
 	}
 }
 
@@ -151,8 +149,10 @@ func (g *Group) appendWithoutLeader(entries []*pb.RaftEntry) {
 
 // commitThrough tells Raft that the entry of this log at index is committed. Raft takes a commit index only
 // from a leader's message, so this is a heartbeat in the name of the current leader, or of none.
+// Its context marks the response, which is not sent.
 func (g *Group) commitThrough(index uint64) {
 	if index > g.state.CommitIndex && !g.isLeader() {
-		g.stepRaft(convertToRaftMessage(g.leader, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeat), Term: g.state.Term, Commit: index}))
+		heartbeat := &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeat), Term: g.state.Term, Commit: index, Context: []byte("local")}
+		g.stepRaft(convertToRaftMessage(g.leader, g.memberID, heartbeat))
 	}
 }

@@ -100,8 +100,8 @@ func TestRedactedReplicaKeepsItsVoteAndContinuesOnlyFromASnapshot(t *testing.T) 
 	var sentDigest *pb.RaftDigest
 	peer := c.getHost(nodeB).GetGroup(1).memberID
 	redacted.update(func() {
-		redacted.digests.receiveDigest(peer, &pb.RaftDigest{AppliedIndex: secretIndex.Load()})
-		sentDigest = redacted.digests.describeDigest(peer, false)
+		redacted.digests.receiveDigest(peer, &pb.RaftMessage{Digest: &pb.RaftDigest{AppliedIndex: secretIndex.Load()}})
+		sentDigest = redacted.digests.describeDigest(peer, 0)
 	})
 	require.Nil(t, sentDigest)
 	values = c.requireValues(1, values, nodeA, nodeB)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -148,9 +149,18 @@ func writeUntilOutcomeIsKnown(s *defectScript) error {
 	})
 }
 
-func searchLaggingReplica(s *defectScript) error {
-	lagging, others := s.cluster.Nodes[0], s.cluster.Nodes[1:]
-	reachOnlyLagging := blockTraffic(s.cluster.Routers, others)
+func searchIsolatedReplica(s *defectScript) error {
+	return s.searchLaggingReplica(blockTraffic(s.cluster.Nodes[:1], s.cluster.Nodes))
+}
+
+// searchReplicaWithSlowDisk reaches a replica that gets the replies to its barrier, but has not applied the put.
+func searchReplicaWithSlowDisk(s *defectScript) error {
+	return s.searchLaggingReplica(editPlans(s.cluster.Nodes[:1], func(plan *fault.Plan) { plan.SyncDelay = 5 * time.Second }))
+}
+
+// searchLaggingReplica searches the first node, which impairment delays. Of its two puts, the first moves the leadership away.
+func (s *defectScript) searchLaggingReplica(impairment overlay) error {
+	reachOnlyLagging := blockTraffic(s.cluster.Routers, s.cluster.Nodes[1:])
 	search := func() error {
 		return s.attemptUnsafeRequest(func(ctx context.Context) error {
 			_, err := s.document.SearchUntilAnswered(ctx, nil)
@@ -158,9 +168,9 @@ func searchLaggingReplica(s *defectScript) error {
 		})
 	}
 	return runInOrder(func() error { return s.runWithOverlay(reachOnlyLagging, s.newSearchStep(nil)) }, s.injectBugs, func() error {
-		return s.isolateNodes(func() error {
-			return runInOrder(s.newWriteStep(s.document.NewPut()), func() error { return s.runWithOverlay(reachOnlyLagging, search) })
-		}, lagging)
+		return s.runWithOverlay(impairment, func() error {
+			return runInOrder(s.newWriteStep(s.document.NewPut()), s.newWriteStep(s.document.NewPut()), func() error { return s.runWithOverlay(reachOnlyLagging, search) })
+		})
 	})
 }
 

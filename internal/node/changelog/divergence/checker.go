@@ -40,9 +40,8 @@ type Checker struct {
 	hasSeenDifference bool
 	// confirmedIndex is the greatest index for which ConfirmIndex has returned true.
 	confirmedIndex uint64
-	// The applied index and the tick of the last request for the voters' digests.
+	// requestIndex is the greatest argument of AdmitRequest.
 	requestIndex uint64
-	requestTick  int64
 }
 
 // ResetDigests starts from a state that was opened or restored.
@@ -69,15 +68,18 @@ func (c *Checker) getComparison(peer raftgroup.MemberID) *digestComparison {
 
 // AddDigests records the digests of the next entryCount applied entries. It returns the peers that wait for a reply.
 func (c *Checker) AddDigests(entryCount int, getDigest func(offset int) uint64) (recipients []raftgroup.MemberID) {
+	for peer, comparison := range c.comparisons {
+		if comparison.requestedIndex > c.own.lastIndex {
+			recipients = append(recipients, peer)
+		}
+	}
 	for offset := range entryCount {
 		c.own.addDigest(c.own.lastIndex+1, getDigest(offset))
 		if addedCount := offset + 1; addedCount < entryCount && addedCount%retainedDigestCount != 0 {
 			continue
 		}
-		for peer, comparison := range c.comparisons {
-			if c.comparePending(comparison) && !slices.Contains(recipients, peer) {
-				recipients = append(recipients, peer)
-			}
+		for _, comparison := range c.comparisons {
+			c.comparePending(comparison)
 		}
 	}
 	return recipients
@@ -86,35 +88,33 @@ func (c *Checker) AddDigests(entryCount int, getDigest func(offset int) uint64) 
 // ReceiveDigest compares remote now, or once its index is applied. It retains remote.
 func (c *Checker) ReceiveDigest(sender raftgroup.MemberID, remote *pb.RaftDigest) (isReplyDue bool) {
 	comparison := c.getComparison(sender)
-	comparison.confirmedIndex = remote.ConfirmedIndex
+	comparison.confirmedIndex, comparison.requestedIndex = remote.ConfirmedIndex, max(comparison.requestedIndex, remote.RequestedIndex)
 	comparison.recordResult(&c.own, remote.ComparedIndex, remote.IsDifferent)
 	comparison.addPending(remote)
-	return c.comparePending(comparison)
+	c.comparePending(comparison)
+	return remote.RequestedIndex != 0 && remote.RequestedIndex <= c.own.lastIndex
 }
 
-func (c *Checker) comparePending(comparison *digestComparison) (isReplyDue bool) {
-	isReplyDue = comparison.comparePending(&c.own)
+func (c *Checker) comparePending(comparison *digestComparison) {
+	comparison.comparePending(&c.own)
 	c.hasSeenDifference = c.hasSeenDifference || comparison.isDifferent
-	return isReplyDue
 }
 
-// DescribeDigest returns the attachment of a message to recipient.
-func (c *Checker) DescribeDigest(recipient raftgroup.MemberID, expectsReply bool) *pb.RaftDigest {
+// DescribeDigest returns the attachment of a message to recipient. requestedIndex is as in pb.RaftDigest.
+func (c *Checker) DescribeDigest(recipient raftgroup.MemberID, requestedIndex uint64) *pb.RaftDigest {
 	comparison := c.getComparison(recipient)
 	digest, _ := c.own.findDigest(c.own.lastIndex)
 	return &pb.RaftDigest{
 		AppliedIndex: c.own.lastIndex, Digest: digest, ConfirmedIndex: c.confirmedIndex,
-		ComparedIndex: comparison.index, IsDifferent: comparison.isDifferent, ExpectsReply: expectsReply,
+		ComparedIndex: comparison.index, IsDifferent: comparison.isDifferent, RequestedIndex: requestedIndex,
 	}
 }
 
-// PlanRequests returns the voters to ask for their digests, or nil if a recent request covers index.
-func (c *Checker) PlanRequests(status Status, index uint64) (voters []uint64) {
-	if index <= c.requestIndex && status.Tick-c.requestTick < c.Timing.RetryTicks {
-		return nil
-	}
-	c.requestIndex, c.requestTick = c.own.lastIndex, status.Tick
-	return raftgroup.SubtractMembers(status.Membership.GetVoters(), uint64(status.MemberID))
+// AdmitRequest reports whether to ask voters for their digests at index: it is unconfirmed, and no earlier request covers it.
+func (c *Checker) AdmitRequest(index uint64) bool {
+	isNew := index > max(c.requestIndex, c.confirmedIndex)
+	c.requestIndex = max(c.requestIndex, index)
+	return isNew
 }
 
 // Evaluate returns the verdict of the comparisons so far.

@@ -35,6 +35,8 @@ type digestComparison struct {
 	isDifferent bool
 	// confirmedIndex is the last RaftDigest.ConfirmedIndex of the peer.
 	confirmedIndex uint64
+	// requestedIndex is the greatest RaftDigest.RequestedIndex of the peer.
+	requestedIndex uint64
 	// pending holds the peer's digests that are ahead of this replica.
 	pending []*pb.RaftDigest
 	// awaitedIndex has been waited for since awaitedTick.
@@ -53,13 +55,13 @@ func (c *digestComparison) awaitIndex(index uint64, tick, timeoutTicks int64) bo
 // addPending keeps the oldest digests, so that a replica which stays behind compares some, and the newest.
 func (c *digestComparison) addPending(remote *pb.RaftDigest) {
 	if last := len(c.pending) - 1; last >= 0 && (c.pending[last].AppliedIndex == remote.AppliedIndex || last+1 == maxPendingDigestCount) {
-		remote.ExpectsReply, c.pending = remote.ExpectsReply || c.pending[last].ExpectsReply, c.pending[:last]
+		c.pending = c.pending[:last]
 	}
 	c.pending = append(c.pending, remote)
 }
 
-// comparePending consumes the digests that own has reached, and reports whether any of them expects a reply.
-func (c *digestComparison) comparePending(own *digestHistory) (isReplyDue bool) {
+// comparePending consumes the digests that own has reached.
+func (c *digestComparison) comparePending(own *digestHistory) {
 	c.pending = slices.DeleteFunc(c.pending, func(remote *pb.RaftDigest) bool {
 		if remote.AppliedIndex > own.lastIndex {
 			return false
@@ -67,10 +69,8 @@ func (c *digestComparison) comparePending(own *digestHistory) (isReplyDue bool) 
 		if digest, isFound := own.findDigest(remote.AppliedIndex); isFound {
 			c.recordResult(own, remote.AppliedIndex, digest != remote.Digest)
 		}
-		isReplyDue = isReplyDue || remote.ExpectsReply
 		return true
 	})
-	return isReplyDue
 }
 
 // recordResult ignores a result about a state that this replica has replaced, or lost in a crash.

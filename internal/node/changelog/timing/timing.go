@@ -48,6 +48,8 @@ type Timing struct {
 
 	// The remaining fields concern the latency that clients see, and do not scale with TickInterval.
 
+	// HedgeInterval is the least time after which a request to the fastest quorum goes to all voters, and the precision of that timeout.
+	HedgeInterval time.Duration
 	// SlowDelay is the mean delay of ticks and syncs from which a node may count as slow. MaxDelaySample bounds one
 	// sample, so that one pause is not enough.
 	SlowDelay, MaxDelaySample time.Duration
@@ -77,7 +79,8 @@ func New(tickInterval time.Duration, heartbeatTicks, electionTicks int64) *Timin
 		MinPenaltyTicks: inactiveTicks, MaxPenaltyTicks: 16 * inactiveTicks,
 		MinTransferDelayTicks: electionTicks, MaxTransferDelayTicks: 64 * electionTicks,
 
-		SlowDelay: 30 * time.Millisecond, MaxDelaySample: 200 * time.Millisecond, MinSlowDuration: time.Second, LateIndexingLag: 3 * time.Second,
+		HedgeInterval: 3 * time.Millisecond,
+		SlowDelay:     30 * time.Millisecond, MaxDelaySample: 200 * time.Millisecond, MinSlowDuration: time.Second, LateIndexingLag: 3 * time.Second,
 	}
 }
 

@@ -1,0 +1,132 @@
+package changelog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/readround"
+)
+
+// One in broadcastInterval rounds asks all voters, to find the fastest again.
+const broadcastInterval = 32
+
+// resetFloor follows a start or a proof. Either loses the commit index, but leaves a log with every entry that
+// an earlier run or copy of the replica has applied.
+func (b *readBarrier) resetFloor() { b.floor = b.group.log.getLastID() }
+
+// getBound returns an ID at or after every entry that this member has ever known to be committed.
+func (b *readBarrier) getBound() entryID {
+	g := b.group
+	if g.id == ControlGroupID {
+		// The cluster map is published before it is confirmed. Every committed entry is in the logs of a quorum.
+		return g.log.getLastID()
+	}
+	bound := g.log.getCommitID()
+	if g.isLeader() && bound.Term < g.state.Term {
+		return entryID{Term: g.state.Term} // A leader's barrier also settles the entries of all earlier terms.
+	}
+	if bound.IsBefore(b.floor) {
+		return b.floor
+	}
+	return bound
+}
+
+// startRound sends the collecting round.
+func (b *readBarrier) startRound() {
+	g, round := b.group, b.collecting
+	b.roundCount++
+	round.Round, round.creationTick = readround.Round{Reader: g.memberID, Nonce: b.nonce, Number: b.roundCount, OwnBound: b.getBound()}, g.tick
+	b.requested, b.collecting = append(b.requested, round), nil
+	if b.scheduleHedge(round); b.roundCount%broadcastInterval == 0 {
+		b.sendRequests(g.quorum.listOtherVoters())
+	} else {
+		b.sendRequests(g.quorum.selectVoters(0))
+	}
+}
+
+// sendRequests asks voters for their bounds. The replies answer all rounds so far.
+func (b *readBarrier) sendRequests(voters []memberID) {
+	g, now := b.group, time.Now()
+	body := &pb.RaftMessage_BarrierRequest{BarrierRequest: &pb.RaftBarrierRequest{
+		Nonce: b.nonce, RoundNumber: b.roundCount, SendTime: int64(now.Sub(g.host.roundTrips.startTime)), Voters: g.state.Membership.GetVoters(),
+	}}
+	requestedIndex := uint64(0)
+	if g.digests.checker.AdmitRequest(g.state.CommitIndex) {
+		requestedIndex = g.state.CommitIndex
+	}
+	for _, voter := range voters {
+		if peer := g.getPeer(voter); peer.unansweredTime.IsZero() {
+			peer.unansweredTime = now
+		}
+		g.messages.sendMessage(voter, &pb.RaftMessage{Body: body, Digest: g.digests.describeDigest(voter, requestedIndex)})
+	}
+}
+
+// answerRequest is silent if the replica has no bound: its disk may be old, or it has no state, and its node may then
+// hold that of a group which was split from this one.
+func (b *readBarrier) answerRequest(sender memberID, request *pb.RaftBarrierRequest) {
+	g := b.group
+	if !g.freshness.isProven() || g.isEmpty() {
+		return
+	}
+	bound := b.getBound()
+	reply := &pb.RaftBarrierReply{Request: request, BoundTerm: bound.Term, BoundIndex: bound.Index, Incarnations: make([]uint64, len(request.Voters))}
+	for i, voter := range request.Voters {
+		reply.Incarnations[i] = g.host.incarnations.getLatest(memberID(voter).GetNodeID()).GetValue()
+	}
+	g.messages.sendMessage(sender, &pb.RaftMessage{Body: &pb.RaftMessage_BarrierReply{BarrierReply: reply}, Digest: g.digests.describeDigest(sender, 0)})
+}
+
+func (b *readBarrier) receiveReply(reply readround.Reply) {
+	if g := b.group; reply.Request.GetNonce() == b.nonce {
+		peer := g.getPeer(reply.Sender)
+		peer.unansweredTime = time.Time{}
+		peer.roundTrip.recordSample(time.Since(g.host.roundTrips.startTime) - time.Duration(reply.Request.SendTime))
+	}
+	for _, round := range b.requested {
+		round.RecordReply(reply)
+	}
+}
+
+// scheduleHedge starts the time that the fastest quorum has for the next step of round.
+func (b *readBarrier) scheduleHedge(round *readRound) {
+	g := b.group
+	round.hedgeTime, round.isHedged = time.Now().Add(min(max(2*g.quorum.roundTrip, g.timing.HedgeInterval), g.timing.TickInterval)), false
+	if !b.isHedgeScheduled {
+		b.isHedgeScheduled = true
+		g.host.hedges.addGroup(g)
+	}
+}
+
+// hedgeRounds is called by the hedgeLoop, until every round has ended or is hedged.
+func (b *readBarrier) hedgeRounds(now time.Time) {
+	g, isDue := b.group, false
+	b.isHedgeScheduled = false
+	for _, round := range slices.Concat(b.requested, b.confirming) {
+		if !round.isHedged {
+			round.isHedged = !now.Before(round.hedgeTime)
+			isDue, b.isHedgeScheduled = isDue || round.isHedged, b.isHedgeScheduled || !round.isHedged
+		}
+	}
+	if isDue {
+		b.askAllVoters()
+	} else if leader := g.peers[g.leader]; leader != nil && leader.measureSilence(now) > g.timing.ConvertToDuration(g.timing.RetryTicks) {
+		g.quiescence.wakeAllReplicas() // Reads pass without the leader, so nothing else would notice its failure.
+	}
+	if b.isHedgeScheduled {
+		g.host.hedges.addGroup(g)
+	}
+}
+
+// askAllVoters requests whatever the rounds lack. It wakes the group, since the leader may have failed.
+func (b *readBarrier) askAllVoters() {
+	g := b.group
+	g.quiescence.wakeAllReplicas()
+	if len(b.confirming) > 0 {
+		g.digests.requestAllDigests()
+	}
+	if len(b.requested) > 0 {
+		b.sendRequests(slices.DeleteFunc(g.quorum.listOtherVoters(), b.requested[len(b.requested)-1].HasReplyFrom))
+	}
+}

@@ -1,0 +1,128 @@
+package changelog
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// requireFastRead checks that a read has expected, and takes far less than an election timeout of the fake clock.
+func (c *testCluster) requireFastRead(nodeIndex int, expected []uint64) {
+	c.t.Helper()
+	start := time.Now()
+	values, isServed := c.readValues(nodeIndex, 1)
+	require.True(c.t, isServed)
+	require.Subset(c.t, values, expected)
+	require.LessOrEqual(c.t, time.Since(start), 4*testTiming.HedgeInterval)
+}
+
+func getCommitIndex(message *pb.RaftMessage) uint64 {
+	return max(message.CommitIndex, message.GetProtocol().GetCommit())
+}
+
+func TestAnyTwoVotersReadWithoutThirdAndWithoutElection(t *testing.T) {
+	for silent := range 3 {
+		runWithQuiescentCluster(t, 3, 1, func(_ *testing.T, c *testCluster) {
+			acknowledged := c.appendValues(1, 1, 0)
+			synctest.Wait()
+			c.setIsolated(silent, true)
+			c.requireFastRead((silent+2)%3, acknowledged)
+			c.requireFastRead((silent+1)%3, acknowledged)
+		})
+	}
+}
+
+func TestFollowerLearnsCommitFromOtherFollower(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		commitIndex := c.getStatus(nodeC, 1).CommitIndex
+		c.network.filterMessage.Store(new(messageFilter(func(path link, message *pb.RaftMessage) bool {
+			return path != link{c.nodes[nodeA].address, c.nodes[nodeC].address} || getCommitIndex(message) == commitIndex
+		})))
+		acknowledged := c.appendValues(1, 1, 0)
+		synctest.Wait()
+		require.Equal(t, commitIndex, c.getStatus(nodeC, 1).CommitIndex)
+		c.requireFastRead(nodeC, acknowledged)
+	})
+}
+
+func TestVoterThatLacksAcknowledgedEntryServesNothing(t *testing.T) {
+	for _, restartsOtherVoter := range []bool{false, true} {
+		runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+			c.dropMessages(func(path link, body *pb.RaftProtocolMessage) bool {
+				return body != nil && path.to == c.nodes[nodeC].address
+			})
+			acknowledged := c.appendValues(1, 1, 0)
+			commitIndex := c.getStatus(nodeA, 1).CommitIndex
+			if c.setIsolated(nodeA, true); restartsOtherVoter {
+				c.stopNode(nodeB)
+				c.startNode(nodeB)
+				require.Less(t, c.getStatus(nodeB, 1).CommitIndex, commitIndex, "the restart loses the commit index")
+			}
+			_, isServed := c.readValues(nodeC, 1)
+			require.False(t, isServed, "restartsOtherVoter=%t", restartsOtherVoter)
+			c.network.filterMessage.Store(nil)
+			c.requireValues(1, acknowledged, nodeC)
+		})
+	}
+}
+
+func TestRoundIsSentWhileEarlierOneWaits(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.network.filterMessage.Store(new(messageFilter(func(_ link, message *pb.RaftMessage) bool {
+			return message.GetBarrierRequest() == nil
+		})))
+		group, _ := c.findReplica(nodeB, 1)
+		start, firstResult := time.Now(), make(chan error)
+		go func() { firstResult <- group.WaitForReadBarrier(t.Context()) }()
+		synctest.Wait()
+		c.network.filterMessage.Store(nil)
+		require.NoError(t, group.WaitForReadBarrier(t.Context()))
+		require.NoError(t, <-firstResult)
+		require.Zero(t, time.Since(start))
+	})
+}
+
+func TestControlGroupReadsWaitForUnconfirmedEntries(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+		for nodeIndex := range c.nodes {
+			require.NoError(t, c.getHost(nodeIndex).Bootstrap(map[GroupID][]NodeID{ControlGroupID: c.placement}))
+		}
+		c.requireValues(ControlGroupID, c.appendValues(ControlGroupID, 1, 0), nodeA, nodeB, nodeC)
+		leader := c.waitForLeader(ControlGroupID)
+		commitIndex := c.getStatus(leader, ControlGroupID).CommitIndex
+		c.network.filterMessage.Store(new(messageFilter(func(path link, message *pb.RaftMessage) bool {
+			return path.from != c.nodes[leader].address || getCommitIndex(message) == commitIndex
+		})))
+		c.proposalTimeout = testTickInterval
+		value, _, err := c.proposeValue(leader, ControlGroupID, 0)
+		require.Error(t, err)
+		require.Greater(t, c.getStatus(leader, ControlGroupID).AppliedIndex, commitIndex)
+		c.requireValues(ControlGroupID, []uint64{value}, (leader+1)%3)
+	})
+}
+
+func TestReadTakesTwoMessagesAndWriteAsksOneFollowerForItsDigest(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		var messageCount atomic.Int64
+		c.dropMessages(func(_ link, body *pb.RaftProtocolMessage) bool {
+			if body.GetType() != int32(raftpb.MsgApp) && body.GetType() != int32(raftpb.MsgAppResp) {
+				messageCount.Add(1)
+			}
+			return false
+		})
+		for nodeIndex := range c.nodes {
+			c.requireFastRead(nodeIndex, nil)
+			synctest.Wait()
+			require.EqualValues(t, 2, messageCount.Swap(0), "a read on node %d", nodeIndex)
+		}
+		c.appendValues(1, 1, 0)
+		synctest.Wait()
+		require.EqualValues(t, 2, messageCount.Load())
+	})
+}
