@@ -1155,6 +1155,7 @@ type RaftProtocolMessage struct {
 	DelayMilliseconds     uint32 `protobuf:"varint,21,opt,name=delay_milliseconds,json=delayMilliseconds,proto3" json:"delay_milliseconds,omitempty"`
 	UnreachableVoterCount uint32 `protobuf:"varint,22,opt,name=unreachable_voter_count,json=unreachableVoterCount,proto3" json:"unreachable_voter_count,omitempty"`
 	HearsCandidate        bool   `protobuf:"varint,23,opt,name=hears_candidate,json=hearsCandidate,proto3" json:"hears_candidate,omitempty"`
+	RoundTripMilliseconds uint32 `protobuf:"varint,24,opt,name=round_trip_milliseconds,json=roundTripMilliseconds,proto3" json:"round_trip_milliseconds,omitempty"`
 	// The sender reports the maximum delay only because it has resigned the leadership.
 	HasOnlyPenalty bool `protobuf:"varint,72,opt,name=has_only_penalty,json=hasOnlyPenalty,proto3" json:"has_only_penalty,omitempty"`
 	// The sender's state is redacted, so it takes no entries before a snapshot.
@@ -1310,6 +1311,13 @@ func (x *RaftProtocolMessage) GetHearsCandidate() bool {
 		return x.HearsCandidate
 	}
 	return false
+}
+
+func (x *RaftProtocolMessage) GetRoundTripMilliseconds() uint32 {
+	if x != nil {
+		return x.RoundTripMilliseconds
+	}
+	return 0
 }
 
 func (x *RaftProtocolMessage) GetHasOnlyPenalty() bool {
@@ -2743,7 +2751,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x0ecompared_index\x18\x03 \x01(\x04R\rcomparedIndex\x12!\n" +
 	"\fis_different\x18\x04 \x01(\bR\visDifferent\x12'\n" +
 	"\x0frequested_index\x18\x05 \x01(\x04R\x0erequestedIndex\x12'\n" +
-	"\x0fconfirmed_index\x188 \x01(\x04R\x0econfirmedIndex\"\xc3\x05\n" +
+	"\x0fconfirmed_index\x188 \x01(\x04R\x0econfirmedIndex\"\xfb\x05\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2764,7 +2772,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\fis_quiescent\x18\x14 \x01(\bR\visQuiescent\x12-\n" +
 	"\x12delay_milliseconds\x18\x15 \x01(\rR\x11delayMilliseconds\x126\n" +
 	"\x17unreachable_voter_count\x18\x16 \x01(\rR\x15unreachableVoterCount\x12'\n" +
-	"\x0fhears_candidate\x18\x17 \x01(\bR\x0ehearsCandidate\x12(\n" +
+	"\x0fhears_candidate\x18\x17 \x01(\bR\x0ehearsCandidate\x126\n" +
+	"\x17round_trip_milliseconds\x18\x18 \x01(\rR\x15roundTripMilliseconds\x12(\n" +
 	"\x10has_only_penalty\x18H \x01(\bR\x0ehasOnlyPenalty\x12%\n" +
 	"\x0eneeds_snapshot\x18= \x01(\bR\rneedsSnapshot\"]\n" +
 	"\tRaftEntry\x12\x12\n" +

@@ -417,6 +417,7 @@ func (m *RaftProtocolMessage) CloneVT() *RaftProtocolMessage {
 	r.DelayMilliseconds = m.DelayMilliseconds
 	r.UnreachableVoterCount = m.UnreachableVoterCount
 	r.HearsCandidate = m.HearsCandidate
+	r.RoundTripMilliseconds = m.RoundTripMilliseconds
 	r.HasOnlyPenalty = m.HasOnlyPenalty
 	r.NeedsSnapshot = m.NeedsSnapshot
 	if rhs := m.Entries; rhs != nil {
@@ -1530,6 +1531,9 @@ func (this *RaftProtocolMessage) EqualVT(that *RaftProtocolMessage) bool {
 		return false
 	}
 	if this.HearsCandidate != that.HearsCandidate {
+		return false
+	}
+	if this.RoundTripMilliseconds != that.RoundTripMilliseconds {
 		return false
 	}
 	if this.NeedsSnapshot != that.NeedsSnapshot {
@@ -3250,6 +3254,13 @@ func (m *RaftProtocolMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.RoundTripMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMilliseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HearsCandidate {
 		i--
@@ -5081,6 +5092,9 @@ func (m *RaftProtocolMessage) SizeVT() (n int) {
 	}
 	if m.HearsCandidate {
 		n += 3
+	}
+	if m.RoundTripMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoundTripMilliseconds))
 	}
 	if m.NeedsSnapshot {
 		n += 3
@@ -8099,6 +8113,25 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HearsCandidate = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMilliseconds", wireType)
+			}
+			m.RoundTripMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 61:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSnapshot", wireType)

@@ -178,13 +178,10 @@ func (l *leadershipDriver) reportUnreachableLeader() {
 	}
 }
 
-// markVotersActive makes a new leader pass its first quorum check, since a majority has just voted for it. Raft counts
-// only responses to the leader's own messages, so with a round trip of ElectionTicks every new leader would step down.
-// A heartbeat response without a context confirms no barrier and no entry. It only repeats the first append.
-func (l *leadershipDriver) markVotersActive() {
+// markActive counts member for this leader's next quorum check, after an election or quiescence. Raft counts only responses to
+// the leader's own messages, so with a round trip of ElectionTicks it would step down before the first one.
+// A heartbeat response confirms no entry. It only repeats a new leader's first append.
+func (l *leadershipDriver) markActive(member memberID) {
 	g := l.group
-	response := &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: g.node.BasicStatus().GetTerm()}
-	for _, voter := range raftgroup.SubtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)) {
-		g.stepRaft(convertToRaftMessage(memberID(voter), g.memberID, response))
-	}
+	g.stepRaft(convertToRaftMessage(member, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: g.node.BasicStatus().GetTerm()}))
 }

@@ -35,6 +35,8 @@ type testNetwork struct {
 	hosts       map[string]*Host
 	connections map[link]*grpc.ClientConn
 	cutLinks    map[link]bool
+	// frameDelay, of type time.Duration, is added to every frame of a link.
+	frameDelay atomic.Int64
 	// faultPercent is the probability of each kind of fault, for each message.
 	faultPercent int
 	// filterMessage, if set, sees a copy of each Raft message. It may change it, and returns false to drop it.
@@ -142,12 +144,13 @@ func (s *faultyStream) SendMsg(request any) error {
 
 // faultyLink implements Link. It delivers nothing without a Flush, and ends with either host.
 type faultyLink struct {
-	ctx              context.Context
-	refusalCountdown *atomic.Int64
-	hasFrames        chan struct{}
+	ctx       context.Context
+	network   *testNetwork
+	hasFrames chan struct{}
 
 	mutex           sync.Mutex
 	queued, flushed []transport.Message
+	flushedCount    int
 }
 
 func (n *testNetwork) dialLink(ctx context.Context, path link) Link {
@@ -155,7 +158,7 @@ func (n *testNetwork) dialLink(ctx context.Context, path link) Link {
 	recipient := n.hosts[path.to]
 	n.mutex.Unlock()
 	ctx, cancel := context.WithCancelCause(ctx)
-	dialed := &faultyLink{ctx: ctx, refusalCountdown: &n.refusalCountdown, hasFrames: make(chan struct{}, 1)}
+	dialed := &faultyLink{ctx: ctx, network: n, hasFrames: make(chan struct{}, 1)}
 	go func() { cancel(dialed.deliverFrames(n, path, recipient)) }()
 	return dialed
 }
@@ -163,7 +166,7 @@ func (n *testNetwork) dialLink(ctx context.Context, path link) Link {
 func (l *faultyLink) GetContext() context.Context { return l.ctx }
 
 func (l *faultyLink) QueueMessage(message transport.Message) bool {
-	if message.SizeVT() >= largeAppendBytes && l.refusalCountdown.Add(-1) == 0 {
+	if message.SizeVT() >= largeAppendBytes && l.network.refusalCountdown.Add(-1) == 0 {
 		return false
 	}
 	l.mutex.Lock()
@@ -175,7 +178,23 @@ func (l *faultyLink) QueueMessage(message transport.Message) bool {
 func (l *faultyLink) Flush() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.flushed, l.queued = append(l.flushed, l.queued...), nil
+	endCount := l.flushedCount + len(l.queued)
+	delay := time.Duration(l.network.frameDelay.Load())
+	if delay == 0 {
+		l.releaseMessagesLocked(endCount)
+		return
+	}
+	time.AfterFunc(delay, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.releaseMessagesLocked(endCount)
+	})
+}
+
+// releaseMessagesLocked lets the first endCount messages of the link arrive.
+func (l *faultyLink) releaseMessagesLocked(endCount int) {
+	count := max(endCount-l.flushedCount, 0)
+	l.flushed, l.queued, l.flushedCount = append(l.flushed, l.queued[:count]...), l.queued[count:], l.flushedCount+count
 	select {
 	case l.hasFrames <- struct{}{}:
 	default:

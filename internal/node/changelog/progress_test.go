@@ -140,6 +140,23 @@ func TestEquallyStalledLinksCauseOneElectionPerPenalty(t *testing.T) {
 	})
 }
 
+// The first write lasts until the followers have measured their own round trips.
+func TestEquallySlowLinksCauseNoElectionAndFailNoRequest(t *testing.T) {
+	for _, roundTripTicks := range []int64{electionTicks, electionTicks * 5 / 4} {
+		runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+			term := c.getStatus(nodeA, 1).Term
+			c.network.frameDelay.Store(int64(testTiming.ConvertToDuration(roundTripTicks) / 2))
+			for range 20 {
+				_, _, err := c.proposeValue(nodeA, 1, 0)
+				require.NoError(t, err)
+				_, isServed := c.readValues(nodeA, 1)
+				require.True(t, isServed)
+			}
+			require.Equal(t, term, c.getStatus(nodeA, 1).Term, "with a round trip of %d ticks", roundTripTicks)
+		})
+	}
+}
+
 func TestCutVoterIsListedUntilItAnswers(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 		group, _ := c.findReplica(nodeA, 1)

@@ -45,7 +45,10 @@ func (q *quiescenceTracker) wakeAllReplicas() {
 // wakeReplica resumes the ticks of this replica. A leader's next heartbeat wakes its followers.
 func (q *quiescenceTracker) wakeReplica() {
 	q.isQuiescent, q.activityTick = false, q.group.tick
-	for _, peer := range q.group.peers {
+	for member, peer := range q.group.peers {
+		if peer.isQuiescent && q.group.isLeader() {
+			q.group.leadership.markActive(member)
+		}
 		peer.isQuiescent = false
 	}
 }

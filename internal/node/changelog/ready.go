@@ -63,7 +63,9 @@ func (g *Group) setLeader(role raft.StateType, leader memberID) {
 			peer.resetHealth(g.tick)
 		}
 		if role == raft.StateLeader {
-			g.leadership.markVotersActive()
+			for _, voter := range g.quorum.listOtherVoters() {
+				g.leadership.markActive(voter)
+			}
 		}
 	}
 	g.role, g.leader = role, leader

@@ -59,7 +59,10 @@ func (l *tickLoop) runTicks() {
 		if !h.waitForTicks(1) {
 			return
 		}
-		h.delay.RecordSample(max(time.Since(start)-h.timing.TickInterval, h.wal.GetSyncDelay()))
+		wasSlow := h.delay.IsPersistent()
+		if h.delay.RecordSample(max(time.Since(start)-h.timing.TickInterval, h.wal.GetSyncDelay())); !wasSlow && h.delay.IsPersistent() {
+			h.wakeGroups((*Group).isLeader) // A quiescent group would move only after its next write.
+		}
 		groups, suspectedNodes := l.takeWork()
 		for _, group := range groups {
 			group.updateWithoutFlush(func() {

@@ -14,7 +14,9 @@ const slownessRatio = 4
 type Health struct {
 	// Delay is the mean of the node's DelayMeter, or Timing.MaxDelaySample if the replica is late.
 	Delay time.Duration
-	Space diskspace.Level
+	// RoundTrip is the longest time that a recent read barrier of the replica has waited for the replies of a quorum.
+	RoundTrip time.Duration
+	Space     diskspace.Level
 	// UnreachableCount is the number of voters whose nodes fail this node's probes.
 	UnreachableCount uint32
 	// HearsCandidate means that the replica has a leader, but is asked for votes by a voter that has none.
@@ -28,6 +30,7 @@ type Health struct {
 // EncodeInto sets the fields of body that DecodeHealth reads.
 func (h Health) EncodeInto(body *pb.RaftProtocolMessage) {
 	body.DelayMilliseconds, body.SpaceLevel = uint32(h.Delay.Milliseconds()), int32(h.Space)
+	body.RoundTripMilliseconds = uint32(h.RoundTrip.Milliseconds())
 	body.UnreachableVoterCount, body.HearsCandidate, body.HasOnlyPenalty = h.UnreachableCount, h.HearsCandidate, h.HasOnlyPenalty
 }
 
@@ -35,6 +38,7 @@ func (h Health) EncodeInto(body *pb.RaftProtocolMessage) {
 func DecodeHealth(body *pb.RaftProtocolMessage) Health {
 	return Health{
 		Delay: time.Duration(body.DelayMilliseconds) * time.Millisecond, Space: diskspace.Level(body.SpaceLevel),
+		RoundTrip:        time.Duration(body.RoundTripMilliseconds) * time.Millisecond,
 		UnreachableCount: body.UnreachableVoterCount, HearsCandidate: body.HearsCandidate, HasOnlyPenalty: body.HasOnlyPenalty,
 	}
 }
@@ -42,6 +46,7 @@ func DecodeHealth(body *pb.RaftProtocolMessage) Health {
 // CompleteHealth adds to the health of a node what the policy knows of its replica.
 func (p *Policy) CompleteHealth(health Health, tick int64, hasLeader bool) Health {
 	health.HearsCandidate = hasLeader && p.hasPersistentVoteRequests(tick)
+	health.RoundTrip = p.timing.ConvertToDuration(p.peakBarrierTicks)
 	if !p.lateEndTime.IsZero() && p.getTime().Before(p.lateEndTime) {
 		health.Delay = p.timing.MaxDelaySample
 	} else if p.hasPenalty() {

@@ -31,7 +31,7 @@ func (m *LagMeter) IsLagging(tick, maxTicks int64) bool {
 }
 
 // delayWindow is the inverse of the weight that a DelayMeter gives its last sample.
-const delayWindow = 8
+const delayWindow = 16
 
 // DelayMeter measures how late a node's ticks and syncs are. One goroutine records, and any may read.
 type DelayMeter struct {

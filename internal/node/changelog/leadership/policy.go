@@ -1,6 +1,6 @@
 // Package leadership decides when a replica gives up or seeks the leadership of its group. It does no I/O, and has no locks.
 //
-// Every read barrier and every write of a group waits for its leader, so routers cannot avoid one whose process is
+// Every write of a group waits for its leader, so routers cannot avoid one whose process is
 // starved or whose disk is slow. It passes its leadership on, and does not get it back until it has recovered.
 package leadership
 
@@ -74,6 +74,9 @@ type Policy struct {
 	// leadershipStartTime is zero unless the replica leads.
 	leadershipStartTime time.Time
 
+	// peakBarrierTicks follows each rise of Progress.BarrierTicks, and halves in each election timeout after peakTick.
+	peakBarrierTicks, peakTick int64
+
 	lastTransferTick int64
 	lastReturnTime   time.Time
 	returnDelayTicks int64
@@ -104,7 +107,7 @@ func (p *Policy) isOlderThan(start time.Time, tickCount int64) bool {
 func (p *Policy) hasPenalty() bool { return p.penaltyTicks > 0 && p.getTime().Before(p.penaltyEndTime) }
 
 // RecordProgress is called at every tick, before any plan. It reports whether the replica should start a read barrier:
-// heartbeats that are all equally late look punctual, so only its own barriers show whether a former leader has recovered.
+// heartbeats that are all equally late look punctual, so only its own barriers measure its round trip, and show whether a former leader has recovered.
 func (p *Policy) RecordProgress(progress Progress) (needsBarrier bool) {
 	p.applyLag.RecordIndexes(progress.Tick, progress.AppliedIndex, progress.CommitIndex)
 	if progress.IsLeader {
@@ -118,10 +121,13 @@ func (p *Policy) RecordProgress(progress Progress) (needsBarrier bool) {
 	if max(p.applyLag.getAge(progress.Tick), progress.WriteTicks) > p.timing.LateTicks {
 		p.lateEndTime = p.getTimeAfter(p.timing.OverdueTicks)
 	}
-	if progress.IsLeader || !p.hasPenalty() {
+	if progress.IsLeader {
 		return false
 	}
-	if progress.BarrierTicks > p.timing.LateTicks {
+	if progress.BarrierTicks >= p.peakBarrierTicks || progress.Tick-p.peakTick > p.timing.ElectionTicks {
+		p.peakBarrierTicks, p.peakTick = max(progress.BarrierTicks, p.peakBarrierTicks/2), progress.Tick
+	}
+	if p.hasPenalty() && progress.BarrierTicks > p.timing.LateTicks {
 		p.penaltyEndTime = p.getTimeAfter(p.penaltyTicks)
 	}
 	return progress.Tick%p.timing.ElectionTicks == 0
@@ -150,9 +156,9 @@ func (p *Policy) PlanYield(status Status) Action {
 }
 
 // planResignation covers a leader that exchanges heartbeats, and still commits or confirms nothing. Whatever the cause, it
-// leaves the group to voters that are not late themselves, and then counts as late. It cannot tell its own latency from
-// that of its leader, so a leader ignores such penalties once it has led for the length of one. A network that is slow
-// for all thus costs one election for each penalty.
+// leaves the group to voters that are not late themselves, and then counts as late. A voter whose own round trip explains the
+// wait would do no better. A leader ignores penalties once it has led for the length of one, so any other cause that is common
+// to all costs one election for each penalty.
 func (p *Policy) planResignation(status Status) Action {
 	if p.commitLag.getAge(status.Tick) <= p.timing.OverdueTicks && status.BarrierTicks <= p.timing.LateTicks {
 		return Action{}
@@ -162,9 +168,10 @@ func (p *Policy) planResignation(status Status) Action {
 		recentPenaltyTicks = 0
 	}
 	ignoresPenalties := p.isOlderThan(p.leadershipStartTime, max(recentPenaltyTicks, p.timing.MinPenaltyTicks))
+	waitDuration := p.timing.ConvertToDuration(max(p.commitLag.getAge(status.Tick), status.BarrierTicks))
 	canLead := func(voter uint64) bool {
 		follower, isFound := status.findFollower(voter)
-		return isFound && follower.SilentTicks < 2*p.timing.ElectionTicks && !follower.IsCatchingUp &&
+		return isFound && follower.SilentTicks < 2*p.timing.ElectionTicks && !follower.IsCatchingUp && waitDuration > slownessRatio*follower.Health.RoundTrip &&
 			(!p.isLate(follower.Health) || ignoresPenalties && follower.Health.HasOnlyPenalty) &&
 			follower.Health.Space <= max(status.Health.Space, diskspace.LevelEdits)
 	}

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -70,6 +71,8 @@ func TestLeaderYieldsOnlyToVoterThatWouldServeBetter(t *testing.T) {
 		"all applies are stuck":       {changes: []change{stuckApply, setFollowerHealth(late)}},
 		"an overdue commit":           {[]change{stuckCommit}, resignation},
 		"an overdue barrier":          {[]change{func(s *Status) { s.BarrierTicks = defaults.LateTicks + 1 }}, resignation},
+		"equally slow links":          {changes: []change{stuckCommit, setFollowerHealth(Health{RoundTrip: 1500 * time.Millisecond})}},
+		"stuck despite slow links":    {[]change{stuckCommit, setFollowerHealth(Health{RoundTrip: time.Second})}, resignation},
 		"overdue with late followers": {changes: []change{stuckCommit, setFollowerHealth(late)}},
 		"overdue with a silent voter": {changes: []change{stuckCommit, func(s *Status) { s.Followers[0].SilentTicks = 2 * defaults.ElectionTicks }}},
 	} {
@@ -148,7 +151,7 @@ func TestOnlyPersistentDelayMakesLeaderYield(t *testing.T) {
 		tickCount  int
 		isYielding bool
 	}{
-		{maxDelay, 4, false}, {0, 20, false}, {maxDelay, 4, false}, {maxDelay, 4, true}, {0, 20, false},
+		{maxDelay, 4, false}, {0, 40, false}, {maxDelay, 4, false}, {maxDelay, 4, true}, {0, 40, false},
 		// A process that is throttled in periods of 100 ms yields within 2 s.
 		{50 * time.Millisecond, 20, true},
 	} {
@@ -158,5 +161,55 @@ func TestOnlyPersistentDelayMakesLeaderYield(t *testing.T) {
 		leader := newTestLeader()
 		leader.status.Health.Delay, leader.status.IsDelayPersistent = meter.GetMean(), meter.IsPersistent()
 		require.Equal(t, step.isYielding, leader.runTicks(1).Successor != 0, "step %d, with a mean delay of %s", i, meter.GetMean())
+	}
+}
+
+// newStallingMachine returns the delays of consecutive ticks on a machine that runs for runShare of the time, between stalls of 20 to 100 ms.
+func newStallingMachine(random *rand.Rand, runShare float64) (drawDelay func() time.Duration) {
+	var now, stallStart, stallEnd time.Duration
+	return func() time.Duration {
+		for now += defaults.TickInterval; stallEnd <= now; {
+			stall := time.Duration(20+random.IntN(81)) * time.Millisecond
+			stallStart = stallEnd + time.Duration(float64(stall)*runShare/(1-runShare))
+			stallEnd = stallStart + stall
+		}
+		delay := time.Millisecond
+		if now >= stallStart {
+			delay += stallEnd - now
+		}
+		now += delay
+		return delay
+	}
+}
+
+func TestLeadershipLeavesStallingMachineOnceUnlessAllStall(t *testing.T) {
+	const slow, fast = 1.0 / 3, 0.999
+	for name, test := range map[string]struct {
+		runShares             [2]float64
+		expectedTransferCount int
+	}{
+		"the preferred leader stalls": {[2]float64{slow, fast}, 1},
+		"it loses half of its time":   {[2]float64{0.5, fast}, 1},
+		"all stall":                   {[2]float64{slow, slow}, 0},
+		"none stalls":                 {[2]float64{fast, fast}, 0},
+	} {
+		for seed := range uint64(20) {
+			random, leader := rand.New(rand.NewPCG(seed, 0)), newTestLeader()
+			meters := [2]DelayMeter{{Timing: defaults}, {Timing: defaults}}
+			machines := [2]func() time.Duration{newStallingMachine(random, test.runShares[0]), newStallingMachine(random, test.runShares[1])}
+			transferCount, leaderIndex := 0, 0
+			for tick := range 2400 {
+				for i, drawDelay := range machines {
+					meters[i].RecordSample(drawDelay())
+				}
+				leader.status.Health.Delay, leader.status.IsDelayPersistent = meters[leaderIndex].GetMean(), meters[leaderIndex].IsPersistent()
+				leader.status.Followers = []Follower{{ID: 2, HealthyTicks: 1000, Health: Health{Delay: meters[1-leaderIndex].GetMean()}}}
+				if leader.runTicks(1).Successor != 0 || leaderIndex == 1 && leader.policy.PlanReturn(leader.status, []uint64{2}, true).Successor != 0 {
+					transferCount, leaderIndex = transferCount+1, 1-leaderIndex
+					require.Less(t, tick, 60, "%s, seed %d, transfer %d", name, seed, transferCount)
+				}
+			}
+			require.Equal(t, test.expectedTransferCount, transferCount, "%s, seed %d", name, seed)
+		}
 	}
 }

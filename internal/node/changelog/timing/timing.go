@@ -80,7 +80,7 @@ func New(tickInterval time.Duration, heartbeatTicks, electionTicks int64) *Timin
 		MinTransferDelayTicks: electionTicks, MaxTransferDelayTicks: 64 * electionTicks,
 
 		HedgeInterval: 3 * time.Millisecond,
-		SlowDelay:     30 * time.Millisecond, MaxDelaySample: 200 * time.Millisecond, MinSlowDuration: time.Second, LateIndexingLag: 3 * time.Second,
+		SlowDelay:     8 * time.Millisecond, MaxDelaySample: 200 * time.Millisecond, MinSlowDuration: time.Second, LateIndexingLag: 3 * time.Second,
 	}
 }
 
