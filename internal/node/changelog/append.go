@@ -15,6 +15,8 @@ const largeAppendBytes = 64 << 10
 type appendFlow struct {
 	// acknowledgedIndex is from the peer's last response, and lowPriorityIndex is the last index sent with lowPriority.
 	acknowledgedIndex, lowPriorityIndex uint64
+	// sentCommitIndex is that of the last append.
+	sentCommitIndex uint64
 	// While Raft probes a follower, it reads the entries again at every heartbeat response.
 	// So after a repeated large append, these are ignored until throttleEndTick.
 	largeAppendIndex uint64
@@ -52,10 +54,13 @@ func (m *messageExchange) sendAppend(recipient memberID, message *pb.RaftMessage
 		if !messenger.queueMessage(recipient.GetNodeID(), lowPriority, message) && len(body.Entries) > 0 {
 			flow.hasGap = true
 		}
+	case len(body.Entries) == 0 && body.Commit > flow.sentCommitIndex:
+		// The followers that confirm the commit get a request for their digests, and a read learns it from its barrier.
+		isReachable = messenger.deferMessage(recipient.GetNodeID(), message)
 	default:
 		isReachable = messenger.queueMessage(recipient.GetNodeID(), highPriority, message)
 	}
-	if !isReachable {
+	if flow.sentCommitIndex = body.Commit; !isReachable {
 		g.node.ReportUnreachable(uint64(recipient))
 	}
 }

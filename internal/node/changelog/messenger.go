@@ -52,8 +52,8 @@ type outgoingLink struct {
 	address string
 	cancel  context.CancelCauseFunc
 	// messenger.mutex guards these.
-	isUnflushed     bool
-	lastPaddingTime time.Time
+	isUnflushed, hasDeferred bool
+	lastPaddingTime          time.Time
 }
 
 // nodeAddress is the address that a node last reported as its own.
@@ -84,7 +84,15 @@ func newMessenger(host *Host) *messenger {
 
 // queueMessage keeps message for the next flushMessages. It returns false if the link is down or full.
 func (m *messenger) queueMessage(nodeID NodeID, priority linkPriority, message *pb.RaftMessage) bool {
-	key := linkKey{nodeID, priority}
+	return m.addMessage(linkKey{nodeID, priority}, message, false)
+}
+
+// deferMessage is queueMessage for a message that does not justify a frame. It leaves with the link's next one, or at the next tick.
+func (m *messenger) deferMessage(nodeID NodeID, message *pb.RaftMessage) bool {
+	return m.addMessage(linkKey{nodeID, highPriority}, message, true)
+}
+
+func (m *messenger) addMessage(key linkKey, message *pb.RaftMessage, isDeferred bool) bool {
 	// A membership can tell this copy both that it is fenced and of a new voter that does not know it yet.
 	if m.host.isFenced.Load() {
 		return false
@@ -98,6 +106,13 @@ func (m *messenger) queueMessage(nodeID NodeID, priority linkPriority, message *
 	if outgoing.link == nil || !outgoing.link.QueueMessage(message) {
 		return false
 	}
+	if outgoing.hasDeferred = isDeferred; !isDeferred {
+		m.markUnflushedLocked(outgoing)
+	}
+	return true
+}
+
+func (m *messenger) markUnflushedLocked(outgoing *outgoingLink) {
 	if !outgoing.isUnflushed {
 		outgoing.isUnflushed, m.unflushed = true, append(m.unflushed, outgoing)
 		m.hasUnflushed.Store(true)
@@ -105,7 +120,19 @@ func (m *messenger) queueMessage(nodeID NodeID, priority linkPriority, message *
 			outgoing.lastPaddingTime = time.Now()
 		}
 	}
-	return true
+}
+
+// flushDeferredMessages is flushMessages for those of deferMessage too.
+func (m *messenger) flushDeferredMessages() {
+	m.mutex.Lock()
+	for _, outgoing := range m.links {
+		if outgoing.hasDeferred {
+			outgoing.hasDeferred = false
+			m.markUnflushedLocked(outgoing)
+		}
+	}
+	m.mutex.Unlock()
+	m.flushMessages()
 }
 
 // flushMessages sends all queued messages without blocking, with one system call for each link. The

@@ -14,10 +14,10 @@ type proposal struct {
 	id entryID
 	// urgentBytes is what the proposal holds of the reserve for ClassUrgent.
 	urgentBytes int64
-	// done is closed once result and err are set.
-	done   chan struct{}
-	result any
-	err    error
+	// isApplied and result are set before the round waits for the entry to be confirmed.
+	isApplied bool
+	result    any
+	readRound
 }
 
 // proposalQueue admits the proposals of a replica, and holds them until their outcomes are known.
@@ -38,7 +38,7 @@ func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, err
 	return g.proposals.runProposal(ctx, class, func() (*proposal, error) { return g.proposals.appendProposal(data, class) })
 }
 
-// RunAfterProposals calls action once the proposals that are now pending have been applied or abandoned.
+// RunAfterProposals calls action once the proposals that are now pending have been confirmed or abandoned.
 func (g *Group) RunAfterProposals(action func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -62,13 +62,12 @@ func (q *proposalQueue) runProposal(ctx context.Context, class Class, appendEntr
 	select {
 	case <-appended.done:
 	case <-ctx.Done():
-		return nil, apierror.New(apierror.Unavailable, "entry %d of group %d is not applied yet: %v", appended.id.Index, q.group.id, ctx.Err())
+		return nil, apierror.New(apierror.Unavailable, "entry %d of group %d is not confirmed yet: %v", appended.id.Index, q.group.id, ctx.Err())
 	}
-	if appended.err != nil {
+	if appended.err != nil && appended.isApplied {
+		return nil, apierror.New(apierror.Unavailable, "the result of the committed entry %d is unknown: %v", appended.id.Index, appended.err)
+	} else if appended.err != nil {
 		return nil, appended.err
-	}
-	if err := q.group.ConfirmState(ctx, appended.id.Index); err != nil {
-		return nil, apierror.New(apierror.Unavailable, "the result of the committed entry %d is unknown: %v", appended.id.Index, err)
 	}
 	return appended.result, nil
 }
@@ -140,7 +139,7 @@ func (q *proposalQueue) appendProposal(data []byte, class Class) (*proposal, err
 		return nil, q.newNotLeaderError(memberID(g.node.BasicStatus().LeadTransferee))
 	}
 	// Every update leaves the log equal to Raft's, so the new entry directly follows it.
-	appended := &proposal{id: entryID{Term: g.state.Term, Index: g.state.LastIndex + 1}, done: make(chan struct{})}
+	appended := &proposal{id: entryID{Term: g.state.Term, Index: g.state.LastIndex + 1}, readRound: readRound{done: make(chan struct{})}}
 	if class == ClassUrgent {
 		appended.urgentBytes = int64(len(data) + entryOverheadBytes)
 		q.urgentBytes += appended.urgentBytes
@@ -155,22 +154,22 @@ func (q *proposalQueue) newNotLeaderError(leader memberID) error {
 	return err
 }
 
-func (q *proposalQueue) finishFirst(result any, err error) {
+func (q *proposalQueue) takeFirst() *proposal {
 	first := q.pending[0]
 	q.pending[0], q.pending = nil, q.pending[1:]
 	q.urgentBytes -= first.urgentBytes
-	first.result, first.err = result, err
-	close(first.done)
+	return first
 }
 
 // resolveProposals ends the proposals whose outcome follows from an applied entry. Terms never fall
 // along a log, so a pending proposal with a lower ID than applied can no longer be committed.
 func (q *proposalQueue) resolveProposals(applied entryID, result any) {
-	for queue := &q.group.proposals; len(queue.pending) > 0 && !applied.IsBefore(queue.pending[0].id); {
-		if queue.pending[0].id == applied {
-			queue.finishFirst(result, nil)
+	for len(q.pending) > 0 && !applied.IsBefore(q.pending[0].id) {
+		if first := q.takeFirst(); first.id == applied {
+			first.isApplied, first.result = true, result
+			q.group.barrier.awaitConfirmation(&first.readRound, applied.Index)
 		} else {
-			queue.finishFirst(nil, q.newNotLeaderError(q.group.leader))
+			first.finishRound(q.newNotLeaderError(q.group.leader))
 		}
 	}
 }
@@ -185,7 +184,7 @@ func (q *proposalQueue) expireProposals() {
 
 func (q *proposalQueue) abandonProposals(reason string) {
 	for len(q.pending) > 0 {
-		q.finishFirst(nil, apierror.New(apierror.Unavailable, "the outcome in group %d is unknown: %s", q.group.id, reason))
+		q.takeFirst().finishRound(apierror.New(apierror.Unavailable, "the outcome in group %d is unknown: %s", q.group.id, reason))
 	}
 }
 

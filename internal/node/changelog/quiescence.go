@@ -30,6 +30,8 @@ type quiescenceTracker struct {
 type sentHeartbeat struct {
 	tick                       int64
 	wasQuiescent, isUnanswered bool
+	// Until replacedUntilTick, an acknowledged append has had the effect of the next heartbeat.
+	replacedUntilTick int64
 }
 
 // WakeReplicas makes a quiescent group check that its leader is alive.
@@ -117,12 +119,13 @@ func (q *quiescenceTracker) canQuiesceGroup() bool {
 }
 
 // recordHeartbeat reports whether a heartbeat is due. It is delayed if the
-// last one is unanswered, if the peer is quiescent already, or if the group has just woken and may
-// soon quiesce again.
+// last one is unanswered, if the peer is quiescent already or is acknowledging appends, or if the group has just
+// woken and may soon quiesce again.
 func (q *quiescenceTracker) recordHeartbeat(peer *peerState) (isDue bool) {
 	g := q.group
 	last := &peer.lastHeartbeat
-	isDelayed := last.isUnanswered || q.isQuiescent && peer.isQuiescent || !q.isQuiescent && last.wasQuiescent
+	isDelayed := last.isUnanswered || q.isQuiescent && peer.isQuiescent || !q.isQuiescent && last.wasQuiescent ||
+		g.tick < last.replacedUntilTick
 	if isDelayed && g.tick-last.tick < g.timing.MaxHeartbeatTicks {
 		return false
 	}
@@ -140,6 +143,9 @@ func (q *quiescenceTracker) followQuiescence(peer *peerState, body *pb.RaftProto
 			g.freshness.isProven() && !g.isDiverged() && g.isInitialized() && g.placement.mayContainNode(g.host.config.NodeID)
 	case raftpb.MsgHeartbeatResp:
 		peer.isQuiescent, peer.lastHeartbeat.isUnanswered = body.IsQuiescent, false
+	case raftpb.MsgAppResp:
+		peer.lastHeartbeat.replacedUntilTick = g.tick + g.timing.HeartbeatTicks + 1
+		q.wakeReplica()
 	case raftpb.MsgApp:
 		// The heartbeat that quiesced this replica can overtake an append that only has the commit index.
 		if len(body.Entries) > 0 || body.Term != g.state.Term || body.Index > g.state.LastIndex {

@@ -59,7 +59,8 @@ func TestRedactedReplicaKeepsItsVoteAndContinuesOnlyFromASnapshot(t *testing.T) 
 	withholdsCommit.Store(true)
 	c.dropMessages(func(path link, body *pb.RaftProtocolMessage) bool {
 		if path.to != c.nodes[nodeC].address || body == nil {
-			return false
+			// A request for a digest has the commit too.
+			return path.to == c.nodes[nodeC].address && withholdsCommit.Load()
 		}
 		for _, entry := range body.Entries {
 			if bytes.HasSuffix(entry.Data, secretSuffix) {

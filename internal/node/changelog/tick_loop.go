@@ -71,7 +71,7 @@ func (l *tickLoop) runTicks() {
 				}
 			})
 		}
-		h.messenger.flushMessages()
+		h.messenger.flushDeferredMessages()
 		if len(suspectedNodes) > 0 {
 			h.wakeGroups(func(g *Group) bool {
 				if suspectedNodes[g.leader.GetNodeID()] {
