@@ -17,7 +17,7 @@ Without writers, the export also failed at 400 ms, while that of 6ac343d finishe
 **Cause** Not the feed. A round trip of 0.8 s equals the election timeout, so a new leader failed its first quorum check before any response could arrive, and so did its successors.
 An established leader gets a steady stream of responses, and mostly stayed at 6ac343d. [The rule for overdue leaders](append_lane_failure.md) makes it resign, so that fix was a regression here.
 
-**Fix** Partial. A new leader's votes count for its first quorum check. No timeout has changed, and no barrier or lease depends on that check.
+**First fix** A new leader's votes count for its first quorum check. No timeout has changed, and no barrier or lease depends on that check.
 These are the writes of the case's 24 writers in 20 s, as 200 / 503 for each run, on a busy machine. The export was not repeated.
 
 | Version | 400 ms | 500 ms |
@@ -34,5 +34,10 @@ At 400 ms, no leader now failed a quorum check, against 21 to 29 in each run of 
 
 **Cost** A new leader sends its first append twice. One that receives nothing after its election steps down after 1.6 s instead of 0.8 s, which an established leader can also take.
 
-**Still open** (`slow_links_lose_leaders`). Every barrier is overdue at that latency, so leaders still resign in turn, at intervals that grow from 10 s, and a write that spans an election can time out.
-A leader cannot tell its own latency from that of all links, and with a higher limit for barriers, one slow leader expires the routers' leases.
+**Second fix** Every barrier is overdue at that latency, so leaders still resigned in turn, and a write that spanned an election could time out. A leader cannot tell its own latency from that of all links, but
+[barriers without a leader](../majority-reads.md) let each follower measure its own round trip to a quorum. A leader now resigns only for followers whose round trip is under a quarter of its wait.
+Writing the test showed a second cause: a leader that woke from quiescence failed its quorum check, as a new one had. The case's 24 writers then got only 200 at 400 ms, in one run.
+
+**Test** `TestEquallySlowLinksCauseNoElectionAndFailNoRequest`, with round trips of 1 and 1.25 election timeouts.
+
+**Limit** Followers need about 2 s to measure a new delay, so a leader that serves a read just as it begins still resigns once.

@@ -51,7 +51,10 @@ type Link struct {
 	// The connections are set before the first holder of isWriting releases it.
 	connection *tls.Conn
 	ciphertext *ciphertextBuffer
-	frameCount atomic.Uint64 // Counts received frames.
+	// readCount counts the reads of the socket, and frameCount the frames that were sent.
+	readCount, frameCount atomic.Uint64
+	// received is the reading goroutine's buffer for the argument of a FrameHandler.
+	received [][]byte
 
 	mutex          sync.Mutex
 	queue          []queuedMessage
@@ -214,6 +217,7 @@ func (l *Link) takeFrameLocked() (frame []queuedMessage) {
 func (l *Link) encryptFrame(frame []queuedMessage) *[]byte {
 	sentMessageCount.Add(uint64(len(frame)))
 	sentFrameCount.Add(1)
+	l.frameCount.Add(1)
 	buffer := acquireBuffer()
 	defer releaseBuffer(buffer)
 	data := binary.LittleEndian.AppendUint32(*buffer, 0)
@@ -236,7 +240,10 @@ func (l *Link) encryptFrame(frame []queuedMessage) *[]byte {
 }
 
 // ReceiveFrames passes the frames of an accepted link to handle, until the link ends.
-func (l *Link) ReceiveFrames(handle FrameHandler) { l.readFrames(handle, l.sendKeepalive) }
+func (l *Link) ReceiveFrames(handle FrameHandler) {
+	l.ciphertext.onRead = l.newProgressReporter()
+	l.readFrames(handle, l.sendKeepalive)
+}
 
 func (l *Link) readFrames(handle FrameHandler, onKeepalive func()) {
 	var header [lengthBytes]byte
@@ -247,7 +254,7 @@ func (l *Link) readFrames(handle FrameHandler, onKeepalive func()) {
 		} else if err == nil {
 			err = l.readFrame(length, handle)
 		}
-		if l.frameCount.Add(1); err != nil {
+		if err != nil {
 			l.cancel(err)
 		}
 	}
@@ -263,15 +270,16 @@ func (l *Link) readFrame(length int, handle FrameHandler) error {
 	if _, err := io.ReadFull(l.connection, *buffer); err != nil {
 		return err
 	}
-	var messages [][]byte
+	l.received = l.received[:0]
+	defer func() { clear(l.received) }()
 	for data := *buffer; len(data) > 0; {
 		if len(data) < lengthBytes || int(binary.LittleEndian.Uint32(data)) > len(data)-lengthBytes {
 			return errInvalidFrame
 		}
 		end := lengthBytes + int(binary.LittleEndian.Uint32(data))
-		messages, data = append(messages, data[lengthBytes:end]), data[end:]
+		l.received, data = append(l.received, data[lengthBytes:end]), data[end:]
 	}
-	return handle(messages)
+	return handle(l.received)
 }
 
 // ciphertextBuffer lies between TLS and the socket. Once isBuffering, it collects what TLS writes, so
@@ -280,10 +288,20 @@ type ciphertextBuffer struct {
 	net.Conn
 	binding     *clusterBinding
 	isBuffering bool
+	// onRead, if set, follows each read of the socket. It belongs to the reading goroutine.
+	onRead func()
 
 	// mutex is needed because the reading goroutine writes TLS alerts.
 	mutex sync.Mutex
 	data  *[]byte
+}
+
+func (b *ciphertextBuffer) Read(data []byte) (int, error) {
+	count, err := b.Conn.Read(data)
+	if b.onRead != nil && count > 0 {
+		b.onRead()
+	}
+	return count, err
 }
 
 func (b *ciphertextBuffer) Write(data []byte) (int, error) {

@@ -2,14 +2,8 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"time"
-
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
 )
-
-var errLinkIdle = errors.New("the link was closed for being idle")
 
 // DialLink returns a new link to the server at address, which must have registered protocol. It does
 // not block: messages wait in the link until it is connected. The link ends with ctx, and the server
@@ -22,6 +16,8 @@ func (p *Pool) DialLink(ctx context.Context, address, protocol string) *Link {
 // startLink sends no keepalives while isIdle, and closes the link after idleConnectionTimeout of that.
 func (p *Pool) startLink(ctx context.Context, target Target, protocol string, handle FrameHandler, isIdle func() bool) *Link {
 	link := newLink(ctx)
+	monitor := linkMonitor{pool: p, target: target, protocol: protocol, link: link, isIdle: isIdle}
+	go monitor.monitorPeer()
 	go func() {
 		connection, err := p.connectTLS(link.ctx, target, protocol)
 		if err != nil {
@@ -29,30 +25,8 @@ func (p *Pool) startLink(ctx context.Context, target Target, protocol string, ha
 			return
 		}
 		link.attachConnection(connection)
-		go link.monitorPeer(p.keepaliveTimeout, isIdle)
+		link.ciphertext.onRead = func() { link.readCount.Add(1) }
 		link.readFrames(handle, func() {})
 	}()
 	return link
-}
-
-// monitorPeer sends a keepalive after two periods without a received frame, and ends the link after a third.
-func (l *Link) monitorPeer(period time.Duration, isIdle func() bool) {
-	var lastFrameCount uint64
-	var silence, idleness time.Duration
-	for ctxtime.TrySleep(l.ctx, period) {
-		switch frameCount := l.frameCount.Load(); {
-		case frameCount != lastFrameCount:
-			lastFrameCount, silence, idleness = frameCount, 0, 0
-		case isIdle():
-			if silence, idleness = 0, idleness+period; idleness >= idleConnectionTimeout {
-				l.cancel(errLinkIdle)
-			}
-		default:
-			if silence, idleness = silence+period, 0; silence == 2*period {
-				l.sendKeepalive()
-			} else if silence > 2*period {
-				l.cancel(fmt.Errorf("the peer did not answer a keepalive within %s", period))
-			}
-		}
-	}
 }

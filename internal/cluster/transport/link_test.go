@@ -103,7 +103,7 @@ func TestLinkEndsWhenKeepalivesAreNotAnswered(t *testing.T) {
 func TestAcceptedLinkAnswersKeepalives(t *testing.T) {
 	link := dialTestLink(t, time.Hour, blockUntilLinkEnds)
 	link.sendKeepalive()
-	for link.frameCount.Load() == 0 {
+	for link.readCount.Load() == 0 {
 		time.Sleep(time.Millisecond)
 	}
 	if err := context.Cause(link.GetContext()); err != nil {

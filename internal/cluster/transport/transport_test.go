@@ -29,7 +29,7 @@ func (echoServer) Search(_ context.Context, request *pb.SearchRequest) (*pb.Sear
 	return &pb.SearchResponse{GenerationName: request.Query}, nil
 }
 
-func createTestCredentials(t *testing.T) *Credentials {
+func createTestCredentials(t testing.TB) *Credentials {
 	directory := t.TempDir()
 	if err := CreateCredentials(directory); err != nil {
 		t.Fatal(err)

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -41,9 +42,9 @@ func TestAnyTwoVotersReadWithoutThirdAndWithoutElection(t *testing.T) {
 func TestFollowerLearnsCommitFromOtherFollower(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 		commitIndex := c.getStatus(nodeC, 1).CommitIndex
-		c.network.filterMessage.Store(new(messageFilter(func(path link, message *pb.RaftMessage) bool {
+		c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
 			return path != link{c.nodes[nodeA].address, c.nodes[nodeC].address} || getCommitIndex(message) == commitIndex
-		})))
+		})
 		acknowledged := c.appendValues(1, 1, 0)
 		synctest.Wait()
 		require.Equal(t, commitIndex, c.getStatus(nodeC, 1).CommitIndex)
@@ -72,11 +73,72 @@ func TestVoterThatLacksAcknowledgedEntryServesNothing(t *testing.T) {
 	}
 }
 
+func TestReplicaWithoutBoundSendsNoReply(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		oldDisk := c.copyDisk(nodeB)
+		c.requireValues(1, c.appendValues(1, 1, 0), nodeA, nodeB, nodeC)
+		appliedIndex := c.getStatus(nodeB, 1).AppliedIndex
+		c.stopNode(nodeB)
+		var replyCount atomic.Int64
+		var allowsProof atomic.Bool
+		c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+			if reply := message.GetBarrierReply(); reply != nil && path.from == c.nodes[nodeB].address {
+				replyCount.Add(1)
+				assert.GreaterOrEqual(t, reply.BoundIndex, appliedIndex)
+			}
+			// B learns of no commit, so only its log can supply the bound.
+			if path.to == c.nodes[nodeB].address {
+				if message.CommitTerm, message.CommitIndex = 0, 0; message.GetProtocol() != nil {
+					message.GetProtocol().Commit = 0
+				}
+			}
+			return message.GetReply() == nil || allowsProof.Load()
+		})
+		c.nodes[nodeB].disk = oldDisk
+		c.startNode(nodeB)
+		asker, asked := c.getHost(nodeC).GetGroup(1), c.getHost(nodeB).GetGroup(1)
+		isAnswered := func() bool {
+			time.Sleep(2 * testTickInterval)
+			replyCount.Store(0)
+			asker.update(func() { asker.barrier.sendRequests([]memberID{asked.memberID}) })
+			synctest.Wait()
+			return replyCount.Load() > 0
+		}
+		require.False(t, isAnswered(), "before the proof")
+		allowsProof.Store(true)
+		c.waitUntil("the proven replica replies", isAnswered)
+		replyCount.Store(0)
+		asked.update(func() {
+			defer func(lastIndex uint64) { asked.state.LastIndex = lastIndex }(asked.state.LastIndex)
+			asked.state.LastIndex = 0
+			asked.barrier.answerRequest(asker.memberID, &pb.RaftBarrierRequest{})
+		})
+		synctest.Wait()
+		require.Zero(t, replyCount.Load(), "without state")
+	})
+}
+
+func TestLearnerCountsNoReplyOfCopyThatOnlyVotersKnowAsFenced(t *testing.T) {
+	runWithQuiescentCluster(t, 4, 1, func(t *testing.T, c *testCluster) {
+		c.getHost(nodeA).GetGroup(1).SetPlacement(10, c.placement, c.nodes[3].id)
+		acknowledged := c.requireValues(1, c.appendValues(1, 1, 0), nodeB, nodeC, 3)
+		c.setIsolated(nodeA, true)
+		c.setPairCut(nodeB, nodeC, true)
+		c.requireFastRead(3, acknowledged)
+		later := c.getHost(nodeB).describeIncarnation()
+		later.Value = uint64(incarnation(later.Value).GetSuccessor(1))
+		c.nodes[nodeB].process.Load().isFailureExpected.Store(true)
+		c.getHost(nodeC).learnIncarnations(later)
+		_, isServed := c.readValues(3, 1)
+		require.False(t, isServed)
+	})
+}
+
 func TestRoundIsSentWhileEarlierOneWaits(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
-		c.network.filterMessage.Store(new(messageFilter(func(_ link, message *pb.RaftMessage) bool {
+		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
 			return message.GetBarrierRequest() == nil
-		})))
+		})
 		group, _ := c.findReplica(nodeB, 1)
 		start, firstResult := time.Now(), make(chan error)
 		go func() { firstResult <- group.WaitForReadBarrier(t.Context()) }()
@@ -96,9 +158,9 @@ func TestControlGroupReadsWaitForUnconfirmedEntries(t *testing.T) {
 		c.requireValues(ControlGroupID, c.appendValues(ControlGroupID, 1, 0), nodeA, nodeB, nodeC)
 		leader := c.waitForLeader(ControlGroupID)
 		commitIndex := c.getStatus(leader, ControlGroupID).CommitIndex
-		c.network.filterMessage.Store(new(messageFilter(func(path link, message *pb.RaftMessage) bool {
+		c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
 			return path.from != c.nodes[leader].address || getCommitIndex(message) == commitIndex
-		})))
+		})
 		c.proposalTimeout = testTickInterval
 		value, _, err := c.proposeValue(leader, ControlGroupID, 0)
 		require.Error(t, err)
