@@ -29,6 +29,9 @@ const (
 type commitTable struct {
 	mutex   sync.Mutex
 	byGroup map[GroupID]*pb.RaftCommittedEntry
+	// slots is the content of the commit file, and offsets locates each group in it.
+	slots   []byte
+	offsets map[GroupID]int
 	// changed holds a signal while the commit file is outdated.
 	changed chan struct{}
 }
@@ -39,24 +42,28 @@ func (t *commitTable) getCommit(groupID GroupID) *pb.RaftCommittedEntry {
 	return t.byGroup[groupID]
 }
 
-func (t *commitTable) setCommit(groupID GroupID, commit *pb.RaftCommittedEntry) {
+// setCommit returns the encoded slot.
+func (t *commitTable) setCommit(groupID GroupID, commit *pb.RaftCommittedEntry) []byte {
+	slot := encodeCommitSlot(groupID, commit)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.byGroup[groupID] = commit
+	if offset, hasSlot := t.offsets[groupID]; hasSlot {
+		copy(t.slots[offset:], slot)
+	} else {
+		t.offsets[groupID], t.slots = len(t.slots), append(t.slots, slot...)
+	}
 	select {
 	case t.changed <- struct{}{}:
 	default:
 	}
+	return slot
 }
 
-func (t *commitTable) encodeSlots() (data []byte) {
+func (t *commitTable) copySlots() []byte {
 	t.mutex.Lock()
-	commits := maps.Clone(t.byGroup)
-	t.mutex.Unlock()
-	for _, groupID := range slices.Sorted(maps.Keys(commits)) {
-		data = append(data, encodeCommitSlot(groupID, commits[groupID])...)
-	}
-	return data
+	defer t.mutex.Unlock()
+	return slices.Clone(t.slots)
 }
 
 // selectLaterCommit accepts nil values.
@@ -88,12 +95,15 @@ func mergeCommitFile(filesystem vfs.FS, directory string, commits map[GroupID]*p
 func (h *Host) startCommitFile() error {
 	filesystem, directory := h.config.FS, h.config.Directory
 	readErr := mergeCommitFile(filesystem, directory, h.commits.byGroup)
+	for _, groupID := range slices.Sorted(maps.Keys(h.commits.byGroup)) {
+		h.commits.setCommit(groupID, h.commits.byGroup[groupID])
+	}
 	file, err := filesystem.OpenReadWrite(filesystem.PathJoin(directory, commitFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	writeFile := func() error {
-		_, err := file.WriteAt(h.commits.encodeSlots(), 0)
+		_, err := file.WriteAt(h.commits.copySlots(), 0)
 		return err
 	}
 	err = errors.Join(readErr, writeFile(), file.Sync(), statefile.SyncDirectory(filesystem, directory))

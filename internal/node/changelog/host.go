@@ -99,7 +99,7 @@ func Open(config Config) (*Host, error) {
 		incomingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
 		tombstones:        map[GroupID]*pb.RaftReplicaState{},
 		heldTokens:        freshness.NewHeldTokens(),
-		commits:           commitTable{changed: make(chan struct{}, 1)},
+		commits:           commitTable{offsets: map[GroupID]int{}, changed: make(chan struct{}, 1)},
 		groupAdded:        make(chan struct{}, 1),
 	}
 	h.timing, h.delay.Timing = h.config.Timing, h.config.Timing

@@ -70,7 +70,7 @@ func encodeCommitSlot(groupID GroupID, commit *pb.RaftCommittedEntry) []byte {
 	return binary.LittleEndian.AppendUint32(slot, crc32.Checksum(slot, castagnoliTable))
 }
 
-func (m *highWaterMark) writeCommit(groupID GroupID, commit *pb.RaftCommittedEntry) error {
+func (m *highWaterMark) writeCommit(groupID GroupID, slot []byte) error {
 	if m.file == nil {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (m *highWaterMark) writeCommit(groupID GroupID, commit *pb.RaftCommittedEnt
 		m.slots.offsets[groupID], m.slots.endOffset = offset, offset+commitSlotBytes
 	}
 	m.slots.mutex.Unlock()
-	_, err := m.file.WriteAt(encodeCommitSlot(groupID, commit), offset)
+	_, err := m.file.WriteAt(slot, offset)
 	return err
 }
 
@@ -89,8 +89,7 @@ func (m *highWaterMark) writeCommit(groupID GroupID, commit *pb.RaftCommittedEnt
 func (f *freshnessCheck) markCommit() {
 	g := f.group
 	commit := &pb.RaftCommittedEntry{RecoveryNumber: g.state.Membership.GetRecovery().GetNumber(), Term: g.log.getTerm(g.state.CommitIndex), Index: g.state.CommitIndex}
-	g.host.commits.setCommit(g.id, commit)
-	if err := g.host.mark.writeCommit(g.id, commit); err != nil {
+	if err := g.host.mark.writeCommit(g.id, g.host.commits.setCommit(g.id, commit)); err != nil {
 		g.host.reportFatalError(fmt.Errorf("write the commit index of group %d to the high-water mark: %w", g.id, err))
 	}
 }
