@@ -126,7 +126,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		return p.dialNode(changelog.NodeID(id), traffic)
 	})
 	host.RegisterService(server)
-	server.RegisterLinkService(changelog.LinkProtocol, func(link *transport.Link) { link.ReceiveFrames(host.NewFrameHandler()) })
+	server.RegisterLinkService(changelog.LinkProtocol, func(link *transport.Link) { link.ReceiveFrames(host.NewFrameHandler(link)) })
 	pb.RegisterDataServer(server, replicas)
 	pb.RegisterRouterSpeedServer(server, routerspeed.NewRegistry())
 	pb.RegisterQueryServer(server, replicas.NewQueryServer(p.queryMetrics, host.IsRecovering))
@@ -201,8 +201,8 @@ func (p *process) dialForLog(id changelog.NodeID, address string) (grpc.ClientCo
 	return p.pool.DialTraffic(transport.Target{Address: address, NodeID: uint64(id), AcceptsSuccessor: true}, transport.BulkTraffic)
 }
 
-func (p *process) dialLogLink(ctx context.Context, address string) changelog.Link {
-	return p.pool.DialLink(ctx, address, changelog.LinkProtocol)
+func (p *process) dialLogLink(ctx context.Context, address string, handle transport.FrameHandler) changelog.Link {
+	return p.pool.DialLink(ctx, address, changelog.LinkProtocol, handle)
 }
 
 func (p *process) dialNode(id changelog.NodeID, traffic transport.Traffic) (grpc.ClientConnInterface, error) {

@@ -114,8 +114,10 @@ type RaftEnvelope struct {
 	Sender          *RaftIncarnation       `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
 	// The latest incarnation of the recipient that the sender knows, if any.
 	RecipientIncarnation *RaftIncarnation `protobuf:"bytes,5,opt,name=recipient_incarnation,json=recipientIncarnation,proto3" json:"recipient_incarnation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The recipient may send its own messages through the link that this envelope opens.
+	AcceptsMessages bool `protobuf:"varint,6,opt,name=accepts_messages,json=acceptsMessages,proto3" json:"accepts_messages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftEnvelope) Reset() {
@@ -167,6 +169,13 @@ func (x *RaftEnvelope) GetRecipientIncarnation() *RaftIncarnation {
 		return x.RecipientIncarnation
 	}
 	return nil
+}
+
+func (x *RaftEnvelope) GetAcceptsMessages() bool {
+	if x != nil {
+		return x.AcceptsMessages
+	}
+	return false
 }
 
 // One copy of a node's data directory, and where it ran.
@@ -2672,11 +2681,12 @@ var File_changelog_proto protoreflect.FileDescriptor
 const file_changelog_proto_rawDesc = "" +
 	"\n" +
 	"\x0fchangelog.proto\x12\fgenswitch.v1\"\v\n" +
-	"\tRaftEmpty\"\xc5\x01\n" +
+	"\tRaftEmpty\"\xf0\x01\n" +
 	"\fRaftEnvelope\x12*\n" +
 	"\x11recipient_node_id\x18\x03 \x01(\x06R\x0frecipientNodeId\x125\n" +
 	"\x06sender\x18\x04 \x01(\v2\x1d.genswitch.v1.RaftIncarnationR\x06sender\x12R\n" +
-	"\x15recipient_incarnation\x18\x05 \x01(\v2\x1d.genswitch.v1.RaftIncarnationR\x14recipientIncarnation\"Z\n" +
+	"\x15recipient_incarnation\x18\x05 \x01(\v2\x1d.genswitch.v1.RaftIncarnationR\x14recipientIncarnation\x12)\n" +
+	"\x10accepts_messages\x18\x06 \x01(\bR\x0facceptsMessages\"Z\n" +
 	"\x0fRaftIncarnation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value\x12\x18\n" +

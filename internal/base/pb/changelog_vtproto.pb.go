@@ -44,6 +44,7 @@ func (m *RaftEnvelope) CloneVT() *RaftEnvelope {
 	r.RecipientNodeId = m.RecipientNodeId
 	r.Sender = m.Sender.CloneVT()
 	r.RecipientIncarnation = m.RecipientIncarnation.CloneVT()
+	r.AcceptsMessages = m.AcceptsMessages
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -859,6 +860,9 @@ func (this *RaftEnvelope) EqualVT(that *RaftEnvelope) bool {
 		return false
 	}
 	if !this.RecipientIncarnation.EqualVT(that.RecipientIncarnation) {
+		return false
+	}
+	if this.AcceptsMessages != that.AcceptsMessages {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2231,6 +2235,16 @@ func (m *RaftEnvelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsMessages {
+		i--
+		if m.AcceptsMessages {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RecipientIncarnation != nil {
 		size, err := m.RecipientIncarnation.MarshalToSizedBufferVT(dAtA[:i])
@@ -4639,6 +4653,9 @@ func (m *RaftEnvelope) SizeVT() (n int) {
 		l = m.RecipientIncarnation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptsMessages {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5728,6 +5745,26 @@ func (m *RaftEnvelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsMessages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsMessages = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

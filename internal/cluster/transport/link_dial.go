@@ -2,15 +2,12 @@ package transport
 
 import (
 	"context"
-	"fmt"
 )
 
 // DialLink returns a new link to the server at address, which must have registered protocol. It does
-// not block: messages wait in the link until it is connected. The link ends with ctx, and the server
-// is expected to send nothing.
-func (p *Pool) DialLink(ctx context.Context, address, protocol string) *Link {
-	rejectFrame := func([][]byte) error { return fmt.Errorf("the server of protocol %q sent a message", protocol) }
-	return p.startLink(ctx, Target{Address: address}, protocol, rejectFrame, func() bool { return false })
+// not block: messages wait in the link until it is connected. The link ends with ctx. handle receives the server's frames.
+func (p *Pool) DialLink(ctx context.Context, address, protocol string, handle FrameHandler) *Link {
+	return p.startLink(ctx, Target{Address: address}, protocol, handle, func() bool { return false })
 }
 
 // startLink sends no keepalives while isIdle, and closes the link after idleConnectionTimeout of that.

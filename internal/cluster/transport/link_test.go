@@ -29,7 +29,7 @@ func dialTestLink(t *testing.T, keepaliveTimeout time.Duration, handle func(*Lin
 	t.Cleanup(server.Stop)
 	pool := NewPool(credentials)
 	pool.keepaliveTimeout = keepaliveTimeout
-	return pool.DialLink(t.Context(), listener.Addr().String(), testProtocol)
+	return pool.DialLink(t.Context(), listener.Addr().String(), testProtocol, nil)
 }
 
 func blockUntilLinkEnds(link *Link, _ [][]byte) error {
@@ -122,5 +122,5 @@ func TestLinkRefusesAnotherClusterAndAnUnknownProtocol(t *testing.T) {
 			t.Error("a call with foreign credentials succeeded")
 		}
 	}
-	<-NewPool(ours).DialLink(t.Context(), address, testProtocol).GetContext().Done()
+	<-NewPool(ours).DialLink(t.Context(), address, testProtocol, nil).GetContext().Done()
 }

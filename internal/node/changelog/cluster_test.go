@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/timing"
 )
@@ -134,8 +135,8 @@ func (c *testCluster) tryStartNode(nodeIndex int) (err error) {
 		Dial: func(_ NodeID, address string) (grpc.ClientConnInterface, error) {
 			return c.network.dialAddress(link{node.address, address})
 		},
-		DialLink: func(ctx context.Context, address string) Link {
-			return c.network.dialLink(ctx, link{node.address, address})
+		DialLink: func(ctx context.Context, address string, handle transport.FrameHandler) Link {
+			return c.network.dialLink(ctx, link{node.address, address}, handle)
 		},
 		Timing: testTiming, SegmentBytes: 16 << 10, SegmentCount: 4,
 		OpenStateMachine: func(groupID GroupID) (StateMachine, error) { return openTestMachine(filesystem, groupID) },

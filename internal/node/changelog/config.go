@@ -10,6 +10,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/node/changelog/timing"
 )
 
@@ -43,7 +44,7 @@ type Config struct {
 	// Dial returns a shared connection to a node, or to the successor that has its SalvagedLog. The host does not close it.
 	Dial func(nodeID NodeID, address string) (grpc.ClientConnInterface, error)
 	// DialLink returns a new link of LinkProtocol, which ends with ctx. It must not block.
-	DialLink         func(ctx context.Context, address string) Link
+	DialLink         func(ctx context.Context, address string, handle transport.FrameHandler) Link
 	OpenStateMachine func(GroupID) (StateMachine, error)
 	// PreloadStateMachines, if set, may be called once by Open, before any OpenStateMachine, with the
 	// groups that it is about to open. It can load them in parallel.

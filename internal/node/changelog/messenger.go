@@ -13,7 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
-// LinkProtocol has a pb.RaftEnvelope and then any number of pb.RaftMessage, in one direction.
+// LinkProtocol has a pb.RaftEnvelope and then any number of pb.RaftMessage. If the envelope accepts messages, so has the other direction.
 const LinkProtocol = "raft"
 
 // A link in use carries paddingMessage, which exceeds a jumbo frame, once in paddingInterval. On a path that drops large packets,
@@ -28,16 +28,20 @@ var errAddressChanged = errors.New("the node has another address")
 type Link interface {
 	QueueMessage(transport.Message) bool
 	Flush()
+	Close()
 	GetContext() context.Context
 }
 
-// linkPriority selects one of the two links to a node, so that heartbeats, votes, acknowledgements and read
+// linkPriority selects one of the links to a node, so that heartbeats, votes, acknowledgements and read
 // barriers never queue behind large entries.
 type linkPriority int
 
 const (
 	highPriority linkPriority = iota
 	lowPriority
+	// reversePriority is the other direction of the node's own link of highPriority. While it exists, it takes the place of
+	// highPriority, so that TCP's acknowledgements travel with messages. Each would otherwise be a packet of its own.
+	reversePriority
 )
 
 type linkKey struct {
@@ -103,6 +107,10 @@ func (m *messenger) addMessage(key linkKey, message *pb.RaftMessage, isDeferred 
 	if outgoing == nil {
 		outgoing = m.openLinkLocked(key)
 	}
+	// The unused link stays open, since only a dialed one detects the failure of its peer.
+	if reverse := m.links[linkKey{key.nodeID, reversePriority}]; key.priority == highPriority && reverse != nil && reverse.link.GetContext().Err() == nil {
+		outgoing = reverse
+	}
 	if outgoing.link == nil || !outgoing.link.QueueMessage(message) {
 		return false
 	}
@@ -162,8 +170,10 @@ func (m *messenger) openLinkLocked(key linkKey) *outgoingLink {
 	outgoing := &outgoingLink{address: address, cancel: cancel}
 	m.links[key] = outgoing
 	if err == nil {
-		outgoing.link = m.host.config.DialLink(ctx, address)
-		outgoing.link.QueueMessage(m.host.newEnvelope(key.nodeID))
+		outgoing.link = m.host.config.DialLink(ctx, address, m.host.NewFrameHandler(nil))
+		envelope := m.host.newEnvelope(key.nodeID)
+		envelope.AcceptsMessages = key.priority == highPriority && m.host.config.NodeID < key.nodeID
+		outgoing.link.QueueMessage(envelope)
 	}
 	// A failure discards the link's messages. Raft repeats what matters.
 	m.host.startGoroutine(func() {
@@ -186,6 +196,23 @@ func (m *messenger) openLinkLocked(key linkKey) *outgoingLink {
 		delete(m.links, key)
 	})
 	return outgoing
+}
+
+// addReverseLink takes a link that sender has dialed.
+func (m *messenger) addReverseLink(sender *pb.RaftIncarnation, link Link) {
+	key := linkKey{NodeID(sender.GetNodeId()), reversePriority}
+	reverse := &outgoingLink{link: link, address: sender.GetAddress(), cancel: func(error) { link.Close() }}
+	link.QueueMessage(m.host.newEnvelope(key.nodeID))
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.links[key] = reverse
+	context.AfterFunc(link.GetContext(), func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if m.links[key] == reverse {
+			delete(m.links, key)
+		}
+	})
 }
 
 func (m *messenger) findAddress(nodeID NodeID) (string, error) {
@@ -241,7 +268,7 @@ func (m *messenger) recordAddress(nodeID NodeID, address string) {
 
 func (m *messenger) recordAddressLocked(nodeID NodeID, address string) {
 	m.addresses[nodeID] = nodeAddress{reported: address}
-	for _, priority := range []linkPriority{highPriority, lowPriority} {
+	for _, priority := range []linkPriority{highPriority, lowPriority, reversePriority} {
 		if outgoing := m.links[linkKey{nodeID, priority}]; outgoing != nil && outgoing.address != address {
 			outgoing.cancel(errAddressChanged)
 		}

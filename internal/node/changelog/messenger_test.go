@@ -1,6 +1,38 @@
 package changelog
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNodesShareOneLinkUntilItEnds(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.stopNode(nodeC)
+		dialer, acceptor := nodeA, nodeB
+		if c.nodes[dialer].id > c.nodes[acceptor].id {
+			dialer, acceptor = acceptor, dialer
+		}
+		getLink := func(priority linkPriority) *faultyLink {
+			messenger := c.getHost(acceptor).messenger
+			messenger.mutex.Lock()
+			defer messenger.mutex.Unlock()
+			return messenger.links[linkKey{c.nodes[dialer].id, priority}].link.(*faultyLink)
+		}
+		countOwnMessages := func() int {
+			own := getLink(highPriority)
+			own.mutex.Lock()
+			defer own.mutex.Unlock()
+			return own.flushedCount
+		}
+		initialCount := countOwnMessages()
+		acknowledged := c.requireValues(1, c.appendValues(1, 1, 0), acceptor)
+		require.Equal(t, initialCount, countOwnMessages())
+		getLink(reversePriority).Close()
+		c.requireValues(1, acknowledged, acceptor)
+		require.Greater(t, countOwnMessages(), initialCount)
+	})
+}
 
 func TestVotersFindEachOtherAtNewAddresses(t *testing.T) {
 	t.Parallel()

@@ -142,8 +142,9 @@ func (s *faultyStream) SendMsg(request any) error {
 	return s.ClientStream.SendMsg(request)
 }
 
-// faultyLink implements Link. It delivers nothing without a Flush, and ends with either host.
+// faultyLink is one direction of a Link. It delivers nothing without a Flush, and ends with either host.
 type faultyLink struct {
+	cancel    context.CancelCauseFunc
 	ctx       context.Context
 	network   *testNetwork
 	hasFrames chan struct{}
@@ -153,15 +154,23 @@ type faultyLink struct {
 	flushedCount    int
 }
 
-func (n *testNetwork) dialLink(ctx context.Context, path link) Link {
+func (n *testNetwork) dialLink(ctx context.Context, path link, handle transport.FrameHandler) Link {
 	n.mutex.Lock()
 	recipient := n.hosts[path.to]
 	n.mutex.Unlock()
 	ctx, cancel := context.WithCancelCause(ctx)
-	dialed := &faultyLink{ctx: ctx, network: n, hasFrames: make(chan struct{}, 1)}
-	go func() { cancel(dialed.deliverFrames(n, path, recipient)) }()
+	dialed := &faultyLink{ctx: ctx, cancel: cancel, network: n, hasFrames: make(chan struct{}, 1)}
+	accepted := &faultyLink{ctx: ctx, cancel: cancel, network: n, hasFrames: make(chan struct{}, 1)}
+	if recipient == nil {
+		cancel(syscall.ECONNREFUSED)
+		return dialed
+	}
+	go func() { cancel(dialed.deliverFrames(path, recipient, recipient.NewFrameHandler(accepted))) }()
+	go func() { cancel(accepted.deliverFrames(link{path.to, path.from}, recipient, handle)) }()
 	return dialed
 }
+
+func (l *faultyLink) Close() { l.cancel(errLinkDown) }
 
 func (l *faultyLink) GetContext() context.Context { return l.ctx }
 
@@ -208,11 +217,8 @@ func (l *faultyLink) takeFrame() (frame []transport.Message) {
 	return frame
 }
 
-func (l *faultyLink) deliverFrames(network *testNetwork, path link, recipient *Host) error {
-	if recipient == nil {
-		return syscall.ECONNREFUSED
-	}
-	handleFrame := recipient.NewFrameHandler()
+func (l *faultyLink) deliverFrames(path link, server *Host, handleFrame transport.FrameHandler) error {
+	network := l.network
 	// delayed holds messages that follow a later frame.
 	var delayed [][]byte
 	for {
@@ -220,7 +226,7 @@ func (l *faultyLink) deliverFrames(network *testNetwork, path link, recipient *H
 		case <-l.hasFrames:
 		case <-l.ctx.Done():
 			return nil
-		case <-recipient.context.Done():
+		case <-server.context.Done():
 			// Followers notice some stops at once, and the others by their election timeouts.
 			return []error{io.EOF, errLinkDown}[rand.IntN(2)]
 		}

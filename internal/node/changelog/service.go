@@ -21,8 +21,8 @@ type raftService struct {
 	host *Host
 }
 
-// NewFrameHandler returns the receiver of one link of LinkProtocol.
-func (h *Host) NewFrameHandler() transport.FrameHandler {
+// NewFrameHandler returns the receiver of one link of LinkProtocol. accepted is nil if this host has dialed it.
+func (h *Host) NewFrameHandler(accepted Link) transport.FrameHandler {
 	var envelope *pb.RaftEnvelope
 	return func(encoded [][]byte) error {
 		if h.context.Err() != nil || h.isFenced.Load() {
@@ -35,6 +35,9 @@ func (h *Host) NewFrameHandler() transport.FrameHandler {
 			}
 			if err := h.acceptEnvelope(envelope); err != nil {
 				return err
+			}
+			if accepted != nil && envelope.AcceptsMessages {
+				h.messenger.addReverseLink(envelope.Sender, accepted)
 			}
 			encoded = encoded[1:]
 		}
