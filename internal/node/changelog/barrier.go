@@ -53,6 +53,8 @@ type readBarrier struct {
 // WaitForReadBarrier returns nil once this replica has applied every entry that any replica had confirmed before the call, as
 // by ConfirmState, and in the control group every committed one. It works on any replica, needs the replies of any quorum,
 // and depends on no clock. It returns apierror.ReplicaNotReady if another replica is likely to do better.
+//
+// The caller may then see later entries, which the next barrier on another replica can miss. So ConfirmState must follow its read.
 func (g *Group) WaitForReadBarrier(ctx context.Context) error {
 	return WaitForReadBarriers(ctx, []*Group{g}, nil)
 }

@@ -134,6 +134,21 @@ func TestLearnerCountsNoReplyOfCopyThatOnlyVotersKnowAsFenced(t *testing.T) {
 	})
 }
 
+func TestStateThatOtherBarriersMissIsNotConfirmed(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		leader := c.getHost(nodeA).GetGroup(1)
+		commitIndex := leader.GetStatus().CommitIndex
+		require.NoError(t, leader.WaitForReadBarrier(t.Context()))
+		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool { return getCommitIndex(message) == commitIndex })
+		c.proposalTimeout = testTickInterval
+		_, _, err := c.proposeValue(nodeA, 1, 0)
+		require.Error(t, err)
+		require.Equal(t, commitIndex+1, leader.GetStatus().AppliedIndex)
+		require.Empty(t, c.requireValues(1, nil, nodeB))
+		require.Error(t, leader.ConfirmState(t.Context(), commitIndex+1))
+	})
+}
+
 func TestRoundIsSentWhileEarlierOneWaits(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {

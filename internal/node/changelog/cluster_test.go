@@ -356,7 +356,7 @@ func (c *testCluster) appendValues(groupID GroupID, count, size int) (values []u
 	return values
 }
 
-// readValues makes one attempt to read a replica behind its barrier.
+// readValues makes one attempt to read a replica behind its barrier. Like package replica, it then confirms the state that it has seen.
 func (c *testCluster) readValues(nodeIndex int, groupID GroupID) (values []uint64, isServed bool) {
 	group, machine := c.findReplica(nodeIndex, groupID)
 	ctx, cancel := context.WithTimeout(context.Background(), observationPeriod)
@@ -366,8 +366,9 @@ func (c *testCluster) readValues(nodeIndex int, groupID GroupID) (values []uint6
 	}
 	// The list of a replica that is being restored or destroyed is not a prefix of the log.
 	group.applier.applyMutex.Lock()
-	defer group.applier.applyMutex.Unlock()
-	return machine.getValues(), group.context.Err() == nil
+	values, appliedIndex, isRunning := machine.getValues(), group.GetStatus().AppliedIndex, group.context.Err() == nil
+	group.applier.applyMutex.Unlock()
+	return values, isRunning && group.ConfirmState(ctx, appliedIndex) == nil
 }
 
 // requireValues checks that the first read that each node serves contains expected.
