@@ -77,7 +77,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(replicasName),
 		Versions: p.Versions, Pool: p.pool, ResolveAddress: p.resolveAddress, GetMap: p.watcher.GetMap,
 		NodeID: changelog.NodeID(m.id), DialNode: p.dialNode, GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger,
-		ResultCacheBytes: p.ResultCacheBytes, PurgeLog: m.purgeLog, Pressure: m.pressure,
+		ResultCacheBytes: p.ResultCacheBytes, PurgeLog: m.purgeLog, GetDelay: m.getDelay, Pressure: m.pressure,
 	})
 	if err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
@@ -180,6 +180,13 @@ func (m *member) getGroup(id changelog.GroupID) *changelog.Group {
 		return host.GetGroup(id)
 	}
 	return nil
+}
+
+func (m *member) getDelay() time.Duration {
+	if host := m.host.Load(); host != nil {
+		return host.GetDelay()
+	}
+	return 0
 }
 
 func (m *member) purgeLog(ctx context.Context) error {

@@ -2149,8 +2149,11 @@ type GetStatusResponse struct {
 	Replicas []*ReplicaStatus       `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// What a build may use before it would pause for lack of disk space.
 	DiskBuildBytes uint64 `protobuf:"varint,3,opt,name=disk_build_bytes,json=diskBuildBytes,proto3" json:"disk_build_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How late the node's timers and syncs have recently been.
+	DelayMicroseconds uint64 `protobuf:"varint,90,opt,name=delay_microseconds,json=delayMicroseconds,proto3" json:"delay_microseconds,omitempty"`
+	CoreCount         uint32 `protobuf:"varint,91,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2193,6 +2196,20 @@ func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
 func (x *GetStatusResponse) GetDiskBuildBytes() uint64 {
 	if x != nil {
 		return x.DiskBuildBytes
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetDelayMicroseconds() uint64 {
+	if x != nil {
+		return x.DelayMicroseconds
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetCoreCount() uint32 {
+	if x != nil {
+		return x.CoreCount
 	}
 	return 0
 }
@@ -2481,10 +2498,13 @@ const file_data_proto_rawDesc = "" +
 	"\vis_diverged\x18\x1e \x01(\bR\n" +
 	"isDiverged\x12#\n" +
 	"\raudit_failure\x18= \x01(\tR\fauditFailure\x12#\n" +
-	"\rpayload_bytes\x18\x1f \x01(\x04R\fpayloadBytes\"|\n" +
+	"\rpayload_bytes\x18\x1f \x01(\x04R\fpayloadBytes\"\xca\x01\n" +
 	"\x11GetStatusResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x12(\n" +
-	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytesJ\x04\b\x02\x10\x03\"H\n" +
+	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytes\x12-\n" +
+	"\x12delay_microseconds\x18Z \x01(\x04R\x11delayMicroseconds\x12\x1d\n" +
+	"\n" +
+	"core_count\x18[ \x01(\rR\tcoreCountJ\x04\b\x02\x10\x03\"H\n" +
 	"\x11GetErasureRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\"1\n" +

@@ -626,6 +626,8 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	}
 	r := new(GetStatusResponse)
 	r.DiskBuildBytes = m.DiskBuildBytes
+	r.DelayMicroseconds = m.DelayMicroseconds
+	r.CoreCount = m.CoreCount
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaStatus, len(rhs))
 		for k, v := range rhs {
@@ -1617,6 +1619,12 @@ func (this *GetStatusResponse) EqualVT(that *GetStatusResponse) bool {
 		}
 	}
 	if this.DiskBuildBytes != that.DiskBuildBytes {
+		return false
+	}
+	if this.DelayMicroseconds != that.DelayMicroseconds {
+		return false
+	}
+	if this.CoreCount != that.CoreCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3520,6 +3528,20 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoreCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoreCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.DelayMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayMicroseconds))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.DiskBuildBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBuildBytes))
 		i--
@@ -4349,6 +4371,12 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	}
 	if m.DiskBuildBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskBuildBytes))
+	}
+	if m.DelayMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayMicroseconds))
+	}
+	if m.CoreCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CoreCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8770,6 +8798,44 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskBuildBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayMicroseconds", wireType)
+			}
+			m.DelayMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoreCount", wireType)
+			}
+			m.CoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoreCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
@@ -77,6 +78,21 @@ func TestNoGroupKeepsASlowMajority(t *testing.T) {
 		}
 		model.expectBalance(12, 5)
 	}
+}
+
+func TestPlannerLearnsDelaysAndCoresFromSurveys(t *testing.T) {
+	m, descriptions, statuses := buildTestMap(t, 3, Layout{}), clustermap.Descriptions{}, map[clustermap.NodeID]*pb.GetStatusResponse{}
+	for _, node := range m.Nodes {
+		descriptions[node.ID], statuses[node.ID] = map[keyspace.PartitionID]*pb.GroupInfo{}, &pb.GetStatusResponse{DelayMicroseconds: 1000, CoreCount: 8}
+	}
+	statuses[2].DelayMicroseconds = 30_000
+	var o observer
+	var p *planner
+	for elapsed := time.Duration(0); elapsed <= slowDuration; elapsed += time.Second {
+		p = newPlanner(m.Encoded, o.buildObservation(m, &survey{clustermap.NewSurvey(statuses), m}, descriptions, time.Unix(0, 0).Add(elapsed)), DefaultMovesPerNode)
+		require.Equal(t, []bool{false, elapsed == slowDuration}, []bool{p.nodesByID[1].isSlow, p.nodesByID[2].isSlow}, "after %s", elapsed)
+	}
+	require.InDelta(t, 8*hotReadsPerCoreSecond, p.getHotReadRate(p.groups[1]), 0)
 }
 
 func TestOnlyLongAndUnusualDelaysMakeANodeSlow(t *testing.T) {

@@ -45,7 +45,8 @@ func (o *observation) hasHeldMove() bool {
 type nodeObservation struct {
 	isUp, isReplaced bool
 	// isSlow is the verdict of slownessTracker.
-	isSlow bool
+	isSlow    bool
+	coreCount uint32
 	// downDuration is for how long controllers have found the node unreachable.
 	downDuration time.Duration
 	// freeBytes is 0 if the node did not report it. isDiskFull means that it reported 0.
@@ -141,6 +142,7 @@ type observer struct {
 	downSince  map[clustermap.NodeID]time.Time
 	samples    map[keyspace.PartitionID]groupSample
 	sampleTime time.Time
+	slowness   slownessTracker
 	// rounds offers the answers of each round to runProxySelection.
 	rounds chan clustermap.Descriptions
 }
@@ -159,6 +161,7 @@ func (c *controller) observeCluster(ctx context.Context, o *observer) *observati
 func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions clustermap.Descriptions, now time.Time) *observation {
 	result := &observation{nodes: map[uint64]nodeObservation{}, groups: map[uint32]groupObservation{}, raftMembers: map[uint64]bool{}, timestamp: now.UnixNano()}
 	downSince, leaders := map[clustermap.NodeID]time.Time{}, map[keyspace.PartitionID]*pb.GroupInfo{}
+	o.recordSlowness(s, now)
 	for i, node := range m.Nodes {
 		if descriptions[node.ID] == nil {
 			if downSince[node.ID] = o.downSince[node.ID]; downSince[node.ID].IsZero() {
@@ -168,7 +171,10 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 			continue
 		}
 		status := s.Nodes[node.ID]
-		result.nodes[uint64(node.ID)] = nodeObservation{isUp: true, freeBytes: status.GetDiskBuildBytes(), isDiskFull: status != nil && status.DiskBuildBytes == 0}
+		result.nodes[uint64(node.ID)] = nodeObservation{
+			isUp: true, isSlow: o.slowness[node.ID].isSlow, coreCount: status.GetCoreCount(),
+			freeBytes: status.GetDiskBuildBytes(), isDiskFull: status != nil && status.DiskBuildBytes == 0,
+		}
 		for id, info := range descriptions[node.ID] {
 			if clustermap.NodeID(info.LeaderNodeId) == node.ID && info.Term >= leaders[id].GetTerm() {
 				leaders[id] = info

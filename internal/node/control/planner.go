@@ -13,9 +13,8 @@ import (
 
 // Defaults of pb.PlacementPolicy.
 const (
-	DefaultDeadNodeTimeout   = 5 * time.Minute
-	DefaultMovesPerNode      = 2
-	DefaultHotReadsPerSecond = 1000
+	DefaultDeadNodeTimeout = 5 * time.Minute
+	DefaultMovesPerNode    = 2
 )
 
 const (

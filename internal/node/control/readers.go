@@ -10,12 +10,22 @@ import (
 // maxReaderCount bounds the cost of a write, and of a read barrier, to the leader.
 const maxReaderCount = 4
 
+// By default, a replica is hot at hotReadsPerCoreSecond for each core of its node, and not below minHotReadsPerSecond.
+const hotReadsPerCoreSecond, minHotReadsPerSecond = 400, 1000
+
+func (p *planner) getHotReadRate(group *plannedGroup) float64 {
+	var coreCount uint32
+	for _, id := range group.NodeIds {
+		coreCount = max(coreCount, p.nodesByID[id].coreCount)
+	}
+	return float64(cmp.Or(p.next.PlacementPolicy.GetHotReadsPerSecond(), max(minHotReadsPerSecond, hotReadsPerCoreSecond*coreCount)))
+}
+
 // adjustReaders gives a hot partition one more reader, and takes one away once the other replicas would
 // each be under half of the threshold.
 func (p *planner) adjustReaders() {
-	threshold := float64(cmp.Or(p.next.PlacementPolicy.GetHotReadsPerSecond(), DefaultHotReadsPerSecond))
 	for _, group := range p.groups[1:] {
-		readers := group.ReaderNodeIds
+		readers, threshold := group.ReaderNodeIds, p.getHotReadRate(group)
 		servingCount := float64(len(p.listUpNodes(slices.Concat(group.NodeIds, readers))))
 		isLost := func(id uint64) bool { return p.isLearnerLost(id) || slices.Contains(group.stalledReaders, id) }
 		if i := slices.IndexFunc(readers, isLost); i >= 0 {

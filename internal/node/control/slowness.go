@@ -10,7 +10,7 @@ import (
 
 const (
 	// A node is late in a round if its delay exceeds both minLateDelay and lateDelayRatio times the median.
-	minLateDelay   = 10 * time.Millisecond
+	minLateDelay   = 8 * time.Millisecond
 	lateDelayRatio = 4
 	// slowDuration of lateness make a node slow. Leaderships move within seconds, but a replica's move copies all its data.
 	slowDuration = 2 * time.Minute
@@ -40,6 +40,18 @@ func (t slownessTracker) recordDelays(delays map[clustermap.NodeID]time.Duration
 		node.isSlow = node.lateDuration == slowDuration || node.isSlow && node.lateDuration > 0
 		t[id] = node
 	}
+}
+
+func (o *observer) recordSlowness(s *survey, now time.Time) {
+	if o.slowness == nil {
+		o.slowness = slownessTracker{}
+		return
+	}
+	delays := map[clustermap.NodeID]time.Duration{}
+	for id, node := range s.Nodes {
+		delays[id] = time.Duration(node.DelayMicroseconds) * time.Microsecond
+	}
+	o.slowness.recordDelays(delays, min(now.Sub(o.sampleTime), maxObservationGap))
 }
 
 // hasFastMajority reports whether a majority needs neither a slow voter nor excluded, which may be nil.

@@ -59,6 +59,8 @@ type Config struct {
 	GetGroup func(changelog.GroupID) *changelog.Group
 	// PurgeLog removes the applied entries from the files of the change log.
 	PurgeLog func(context.Context) error
+	// GetDelay, if set, returns how late the node's timers and syncs have recently been.
+	GetDelay func() time.Duration
 	// OnFatalError reports a failure after which the node must stop. It must not block.
 	OnFatalError func(error)
 	Logger       *slog.Logger
@@ -229,7 +231,10 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 	if err != nil {
 		return nil, apierror.Convert(err)
 	}
-	response := &pb.GetStatusResponse{DiskBuildBytes: usage.GetBuildBytes()}
+	response := &pb.GetStatusResponse{DiskBuildBytes: usage.GetBuildBytes(), CoreCount: uint32(pressure.GetCoreCount())}
+	if s.config.GetDelay != nil {
+		response.DelayMicroseconds = uint64(s.config.GetDelay().Microseconds())
+	}
 	for _, r := range s.getReplicas() {
 		status := &pb.ReplicaStatus{PartitionId: uint32(r.id), RequestCount: r.load.requestCount.Load(), IsDiverged: r.isDiverged.Load()}
 		status.AuditFailure = r.getLastAudit().failure

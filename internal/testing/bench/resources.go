@@ -43,7 +43,7 @@ func (u CPUUsage) subtract(earlier CPUUsage) CPUUsage {
 type MemoryUsage struct {
 	// ResidentBytes includes mapped files, once for each process that maps them.
 	ResidentBytes uint64 `json:"resident_bytes"`
-	// AnonymousBytes excludes mapped files.
+	// AnonymousBytes excludes mapped files, and includes a node's index cache.
 	AnonymousBytes uint64 `json:"anonymous_bytes"`
 }
 

@@ -119,7 +119,7 @@ func (r *Result) formatResources() string {
 	}
 	text := "CPU-seconds\tNodes\tRouters\tLoad generator\n" +
 		formatCPU("Load", used.LoadCPU) + formatCPU("Rebuild", used.RebuildCPU) + formatCPU("Whole run", used.TotalCPU) +
-		"\nPeak memory\tResident\tWithout mapped files\n" +
+		"\nPeak memory\tResident\tAnonymous, with the index cache\n" +
 		formatMemory("Largest node", used.NodeMemory) + formatMemory("Largest router", used.RouterMemory) +
 		"\nDisk\tAll replicas\tPer replica and text byte\tBytes per document replica\n"
 	for _, category := range slices.Sorted(maps.Keys(used.DiskBytes)) {
