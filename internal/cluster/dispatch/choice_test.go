@@ -138,3 +138,12 @@ func TestNodeThatReportsRecoveryIsAvoidedUntilItHasRecovered(t *testing.T) {
 		require.Equal(t, preferred, findAnsweringNode())
 	})
 }
+
+func TestRefusedCallWithManyPartitionsCostsOneRetry(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.nodes[uint64(f.findFirstNode(listAllTargets()[0]))].refusal.Store(apierror.New(apierror.Overloaded, ""))
+		for range balance.MaxRepetitionBurst / 2 / (partitionCount / maxBatchTargetCount) {
+			f.readAll(nil, nil)
+		}
+	})
+}

@@ -251,6 +251,7 @@ func (c *readCall[Reply]) planNextAttempt(index int, mayShareCall bool) error {
 }
 
 func (c *readCall[Reply]) handleResult(ctx context.Context, result batchResult[Reply]) error {
+	mayRetry := result.err == nil || result.err.Code != apierror.Overloaded || !c.IsRepeated && c.dispatcher.budget.AllowRetry()
 	for i, index := range result.indexes {
 		switch state := &c.states[index]; {
 		case state.isDone:
@@ -266,7 +267,7 @@ func (c *readCall[Reply]) handleResult(ctx context.Context, result batchResult[R
 			c.recordHedgeOutcome(state, result, i == 0)
 			c.acceptReply(ctx, index, result.node, result.reply.Replies[i])
 		default:
-			if err := c.handleFailure(index, result.node, result.err); err != nil {
+			if err := c.handleFailure(index, result.node, result.err, mayRetry); err != nil {
 				return err
 			}
 		}
@@ -313,7 +314,7 @@ func (c *readCall[Reply]) acceptReply(ctx context.Context, index int, node clust
 	c.finishTarget(state)
 }
 
-func (c *readCall[Reply]) handleFailure(index int, node clustermap.Node, err *apierror.Error) error {
+func (c *readCall[Reply]) handleFailure(index int, node clustermap.Node, err *apierror.Error, mayRetry bool) error {
 	state := &c.states[index]
 	switch err.Code {
 	case apierror.Overloaded:
@@ -325,13 +326,12 @@ func (c *readCall[Reply]) handleFailure(index int, node clustermap.Node, err *ap
 		return err
 	}
 	state.running, state.failed, state.lastErr = removeNode(state.running, node), append(state.failed, node), err
-	if err.Code == apierror.Overloaded && (c.IsRepeated || !c.dispatcher.budget.AllowRetry()) {
-		if len(state.running) == 0 {
-			return err
-		}
-		return nil
+	if mayRetry {
+		return c.planNextAttempt(index, err.Code != apierror.ReplicaNotReady)
+	} else if len(state.running) == 0 {
+		return err
 	}
-	return c.planNextAttempt(index, err.Code != apierror.ReplicaNotReady)
+	return nil
 }
 
 func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
