@@ -6,10 +6,10 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -48,22 +48,19 @@ func lowerPriority(priority Priority) error {
 	if priority == LowPriority {
 		attributes = unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(inherited.Nice+lowPriorityNice, maxNice)}
 	}
-	for range 2 {
-		threads, err := os.ReadDir("/proc/self/task")
-		if err != nil {
+	setAttributes := func(id int) error { return unix.SchedSetAttr(id, &attributes, 0) }
+	return errors.Join(visitThreads(os.Getpid(), setAttributes), visitThreads(os.Getpid(), setAttributes))
+}
+
+// visitThreads ignores the threads that exit meanwhile.
+func visitThreads(processID int, visit func(threadID int) error) error {
+	threads, err := procfs.AllThreads(processID)
+	for _, thread := range threads {
+		if err := visit(thread.PID); err != nil && !errors.Is(err, unix.ESRCH) {
 			return err
 		}
-		for _, thread := range threads {
-			id, err := strconv.Atoi(thread.Name())
-			if err == nil {
-				err = unix.SchedSetAttr(id, &attributes, 0)
-			}
-			if err != nil && !errors.Is(err, unix.ESRCH) {
-				return err
-			}
-		}
 	}
-	return nil
+	return err
 }
 
 // raiseOutOfMemoryScore makes the kernel kill a worker before its node. It is best effort.

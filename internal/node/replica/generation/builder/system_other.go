@@ -34,3 +34,5 @@ func growPipe(io.Closer) {}
 func raiseOutOfMemoryScore() {}
 
 func startWithTimerSlack(process *exec.Cmd) error { return process.Start() }
+
+func startPinning(int) (stop func()) { return func() {} }

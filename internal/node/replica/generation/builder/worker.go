@@ -75,6 +75,7 @@ type Worker struct {
 	replies     *frame.Reader
 	pipes       [2]io.Closer
 	reapProcess context.CancelFunc
+	priority    Priority
 }
 
 // StartWorker starts a worker process.
@@ -98,7 +99,7 @@ func StartWorker(priority Priority) (*Worker, error) {
 	growPipe(output)
 	// The segment of a single document can exceed the default limit of a frame.
 	replies := frame.NewReaderWithLimit(output, math.MaxInt32)
-	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), replies, [2]io.Closer{input, output}, stop}, nil
+	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), replies, [2]io.Closer{input, output}, stop, priority}, nil
 }
 
 // startChild starts process, and reaps it once stopped has ended. Linux sends the parent-death signal when the thread
@@ -120,6 +121,9 @@ func startChild(stopped context.Context, process *exec.Cmd) error {
 // error or the end of ctx, the worker can only be stopped.
 func (w *Worker) BuildFile(ctx context.Context, scheme []byte, path string, texts *pb.TextList, orgs []*pb.OrgTexts) error {
 	defer context.AfterFunc(ctx, w.killProcess)()
+	if w.priority == IdlePriority {
+		defer startPinning(w.process.Process.Pid)()
+	}
 	start := &pb.BuilderCommand{Scheme: scheme, Texts: texts, Orgs: orgs, MaxMemoryBytes: pressure.GetWorkerBytes()}
 	if err := frame.WriteMessage(w.commands, start); err != nil {
 		return err
