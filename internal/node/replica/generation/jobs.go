@@ -22,6 +22,8 @@ func (g *Generation) selectQueue(submitted job) (class jobClass, flow string) {
 		return catchUpRoundClass, settings.Name
 	case !settings.Ready && submitted.class == taskClass:
 		return catchUpTaskClass, settings.Name
+	case !settings.Ready && submitted.class == persistClass:
+		return catchUpPersistClass, settings.Name
 	default:
 		return submitted.class, settings.Name + "/" + submitted.flow
 	}
@@ -60,6 +62,14 @@ func (g *Generation) isBlocked(class jobClass) bool {
 	default:
 		return x.isHeapAbove(heapFactorForTasks) && (class == taskClass || class == backgroundClass || class == roundClass)
 	}
+}
+
+// getRewriteBytes returns what one pass may copy out of files with dead segments. A build that has space needs the disk more.
+func (x *Indexer) getRewriteBytes() int {
+	if x.activeUnitCount.Load() > 0 && !x.isDiskFull.Load() {
+		return 0
+	}
+	return maxRewriteBytes
 }
 
 func (g *Generation) isStalledByFault(class jobClass) bool {

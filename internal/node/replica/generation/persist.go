@@ -134,7 +134,7 @@ func (g *Generation) persistSegments(heapBytes int64) error {
 			usages = append(usages, fileUsage{file, file.GetSize(), sumSizes(live)})
 		}
 	}
-	obsolete = append(obsolete, selectFiles(usages, maxRewriteBytes)...)
+	obsolete = append(obsolete, selectFiles(usages, g.indexer.getRewriteBytes())...)
 	written := selectLargest(byFile[nil], heapBytes)
 	for _, file := range obsolete {
 		written = append(written, byFile[file.File]...)

@@ -198,7 +198,7 @@ func (s *bulkScan) planPass(scanned []*orgIndex, ids []unitID, listDocuments fun
 			orgs[i] = listDocuments(o)
 		}
 		if len(ids) == 0 {
-			ids = planUnits(orgs)
+			ids = planUnits(orgs, g.indexer.units.minUnitBytes)
 		}
 		units = fillUnits(ids, orgs)
 	}})

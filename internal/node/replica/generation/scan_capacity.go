@@ -30,7 +30,9 @@ const (
 // unitCapacity limits the units that the scans of a node have in each stage, and measures how fast the node builds them.
 type unitCapacity struct {
 	scheduler *scheduler
-	slots     *semaphore.Weighted
+	// minUnitBytes is a variable for tests.
+	minUnitBytes int64
+	slots        *semaphore.Weighted
 	// buildCount is the number of units that have an idle-priority worker or wait for one.
 	buildCount atomic.Int64
 	// freeCopyCount is the number of further files that may be on their way from other nodes.
@@ -44,7 +46,10 @@ type unitCapacity struct {
 }
 
 func newUnitCapacity(s *scheduler, coreCount int) *unitCapacity {
-	c := &unitCapacity{scheduler: s, slots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), released: make(chan struct{}, 1)}
+	c := &unitCapacity{
+		scheduler: s, minUnitBytes: defaultMinUnitBytes,
+		slots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), released: make(chan struct{}, 1),
+	}
 	c.freeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
 	return c
 }

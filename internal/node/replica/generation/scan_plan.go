@@ -14,10 +14,11 @@ import (
 
 const (
 	// A partition is cut into about unitsPerPartition units, within these sizes. Larger units give
-	// fewer segments; smaller ones spread over more cores and need less memory.
-	unitsPerPartition = 8
-	minUnitBytes      = 1 << 20
-	maxUnitBytes      = 16 << 20
+	// fewer segments; smaller ones spread over more cores and need less memory. The file of the smallest exceeds smallFileBytes,
+	// so it is not written a second time.
+	unitsPerPartition   = 8
+	defaultMinUnitBytes = 8 << 20
+	maxUnitBytes        = 16 << 20
 	// Organizations are cut into pieces of up to about largePieceBytes. Pieces of up to maxPieceBytes leave fewer segments, but only
 	// a partition with work for minLargestPieceCount of them repays the page faults of the larger workers.
 	largePieceBytes      = 32 << 20
@@ -103,7 +104,7 @@ func (o *orgIndex) listMissingDocuments() plannedOrg {
 }
 
 // planUnits cuts each large organization into pieces, and lets small ones share a unit.
-func planUnits(orgs []plannedOrg) (ids []unitID) {
+func planUnits(orgs []plannedOrg, minUnitBytes int64) (ids []unitID) {
 	var totalBytes int64
 	for _, planned := range orgs {
 		totalBytes += planned.bytes

@@ -43,7 +43,7 @@ func TestEachTextIsInOneUnitAndStaysThereAfterDeletes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 100 {
 		orgs, textCount := drawPlannedOrgs(random), 0
-		ids := planUnits(orgs)
+		ids := planUnits(orgs, defaultMinUnitBytes)
 		before := mapOrdinalsToUnits(t, fillUnits(ids, orgs))
 		for _, planned := range orgs {
 			textCount += len(planned.texts)

@@ -81,7 +81,7 @@ func newReplicaSet(t *testing.T, replicaCount, documentCount int) *replicaSet {
 	set := &replicaSet{damageCopy: func([]byte) error { return nil }}
 	for i := range replicaCount {
 		f := newFixture(t)
-		f.peers = replicaPeers{set, NodeID(i + 1)}
+		f.peers, f.indexer.units.minUnitBytes = replicaPeers{set, NodeID(i + 1)}, 1<<20
 		for document := range documentCount {
 			name := org
 			if document%4 == 0 {

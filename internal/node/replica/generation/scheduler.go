@@ -22,6 +22,8 @@ const (
 	mergeClass
 	idleMergeClass
 	persistClass
+	// catchUpPersistClass keeps the last, small file of a build from waiting for the rewrites of other generations.
+	catchUpPersistClass
 	// backgroundClass is the long loops in this process: a scan's plan, its first rounds, and the gate's audit.
 	backgroundClass
 	// claimClass claims and prepares the next units of scans while the workers are busy.
@@ -106,18 +108,19 @@ func (h *jobHeap) Pop() any {
 
 func startScheduler(coreCount int, getWorkerLimit func() int) *scheduler {
 	s := &scheduler{getWorkerLimit: getWorkerLimit, queues: [jobClassCount]fairQueue{
-		roundClass:        {maxRunningCount: coreCount},
-		taskClass:         {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
-		catchUpRoundClass: {maxRunningCount: max(1, coreCount/2)},
-		catchUpTaskClass:  {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
-		mergeClass:        {maxRunningCount: max(1, coreCount/2), usesWorkers: true},
-		idleMergeClass:    {maxRunningCount: 1},
-		persistClass:      {maxRunningCount: coreCount},
-		backgroundClass:   {maxRunningCount: max(1, coreCount/2)},
-		claimClass:        {maxRunningCount: getClaimLimit(coreCount)},
-		unitClass:         {maxRunningCount: coreCount, usesWorkers: true},
-		overdueClass:      {maxRunningCount: 1},
-		reclaimClass:      {maxRunningCount: 1},
+		roundClass:          {maxRunningCount: coreCount},
+		taskClass:           {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
+		catchUpRoundClass:   {maxRunningCount: max(1, coreCount/2)},
+		catchUpTaskClass:    {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
+		mergeClass:          {maxRunningCount: max(1, coreCount/2), usesWorkers: true},
+		idleMergeClass:      {maxRunningCount: 1},
+		persistClass:        {maxRunningCount: coreCount},
+		catchUpPersistClass: {maxRunningCount: 2 * coreCount},
+		backgroundClass:     {maxRunningCount: max(1, coreCount/2)},
+		claimClass:          {maxRunningCount: getClaimLimit(coreCount)},
+		unitClass:           {maxRunningCount: coreCount, usesWorkers: true},
+		overdueClass:        {maxRunningCount: 1},
+		reclaimClass:        {maxRunningCount: 1},
 	}}
 	for class := range s.queues {
 		queue := &s.queues[class]
