@@ -1,0 +1,48 @@
+# What keeps goodput up under overload, and searches fast beside an import?
+
+All runs have three nodes and a router on **one core**, as in [the stress scenarios](../benchmarks/stress/README.md). They are single runs on a virtual machine whose host stole up to 30% of the time,
+so only figures in one row, which ran simultaneously, are comparable.
+
+## Refusals
+
+At 8 times the capacity, with two retries for each search, goodput fell to 15 to 21% of that at the capacity. The guess was that searches wait in three queues before they are refused.
+A profile showed otherwise: the router took 74% of the core, mostly in `net/http` and the kernel.
+
+**The roofline.** Such a load is about 19 requests for each one that can be served. The socket calls alone are about 30% of a refusal, or an estimated 16 µs, and a search there costs 800 µs. So even
+a server without any other cost would spend 38% of the core on refusals. Goodput of 80% needs fewer refusals, and a server can only get that by answering them later.
+
+| Option | Outcome |
+| --- | --- |
+| Parse and refuse below `net/http` | Not built. By the roofline it keeps about half of the goodput, and less as searches get cheaper. |
+| **Delay refusals beyond 500 a second for each core,** by each organization's own backlog | Chosen |
+| **Refuse at once behind a standing queue** | Chosen. It was measured only together with a lower rate, below. |
+| **One budget for hedges and retries** | Chosen. It cannot show here: the router refuses before any node does, and this load ignores the client's budget. |
+
+Phases of 5 s, with searches and writes in one pool of 8,000 connections:
+
+| Goodput at 1, 2, 4 and 8 times the capacity | First | Second |
+| --- | --- | --- |
+| Before; delays beyond 1,000 a second | 525, 380, 134, 109 | 542, 325, 208, 382 |
+| Delays beyond 1,000; beyond 250, with the standing queue | 509, 230, 297, 420 | 565, 408, 556, 537 |
+
+### Costs and misses
+
+- **Revocations that share a bounded pool with the flood wait in the client.** At 8 times, 38 to 94% of them took over 1 s, against 46 to 100% before. Some reached the client's timeout.
+- **Phases of 10 s look worse:** 530, 402, 237 and 257. After 5 s the clients time out and reconnect, and each new connection costs more than a refusal. With their own pool,
+  no revocation failed, but their p99 was 1.9 s.
+- **One organization's flood still delays another** on that core. The other's goodput was 33% of its load before, and 71 to 80% after, with a p99 of 1.3 s in place of 2.4. These runs were not simultaneous.
+- Refusals that are still delayed when an overload ends can lengthen it by a few seconds.
+
+## Bulk writes
+
+During an import of new organizations, the write window stayed at its minimum, and the median search still took 90 ms. The window counts a record until the leader has applied it, but followers,
+indexing and compaction do most of the work later.
+
+| Option | Refused searches of about 2,000 to 4,000, without; with it | Median search, ms |
+| --- | --- | --- |
+| One record at a time | 666; 768 | 124; 157 |
+| And a pause of 7 times the record's duration, not 2 | 666; 375 | 124; 52 |
+| A pause after each window that follows the delayed searches | Not counted; goodput rose from 68 to 82% of the load | 145; 57 |
+| **Even spacing of records that follows the delayed searches** | 237; 0 | 108; 23 |
+
+In the last row the import slowed from 2,400 to 1,550 lines a second, and a batch of ACL changes from 7,500 to 2,900. Single permission changes are never spaced.
