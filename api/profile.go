@@ -63,10 +63,10 @@ type CallProfile struct {
 // PartitionProfile is one partition's part of CallProfile.NodeMS. The barriers of a call overlap, and its runs may.
 type PartitionProfile struct {
 	ID uint32 `json:"id"`
-	// BarrierMS is the wait until the replica had applied every acknowledged write. Leader is the address of the
-	// partition's leader, which it asked. Both are absent if an earlier round made that unnecessary.
+	// BarrierMS is the wait until the replica had applied every acknowledged write. Voter is the address of the
+	// voter whose reply came last. Both are absent if an earlier round made that unnecessary.
 	BarrierMS float64 `json:"barrier_ms,omitzero"`
-	Leader    string  `json:"leader,omitempty"`
+	Voter     string  `json:"voter,omitempty"`
 	// IndexMS is the time for indexing recent edits.
 	IndexMS float64 `json:"index_ms,omitzero"`
 	// QueueMS is the wait for a core that other searches held.

@@ -37,7 +37,7 @@ Every value in `proto/` that one process compares with a value from another.
 One hint outlives a query: a router remembers a position of each partition, to show that memberships and hits are older than the query. A forced `recover` that
 discards committed records can reuse positions if the new leader's wall clock is also behind. The router therefore drops a position that is ahead of
 the partition's answer. It cannot notice the reuse if the log passes that position during the first round of its first search afterwards.
-The hint was [later deleted](bugs/recover_reuses_search_positions.md) for that reason.
+The hint was [later deleted](bugs/recover_reuses_search_positions.md) for that reason. [A narrower one](two-rounds.md) returned, valid only for one in-memory catalog.
 
 ## Hit IDs
 

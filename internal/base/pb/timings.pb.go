@@ -87,8 +87,8 @@ func (x *CallTimings) GetPartitions() []*PartitionTimings {
 // api.PartitionProfile defines the stages.
 type PartitionTimings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 if the call needed no read barrier.
-	LeaderNodeId  uint64 `protobuf:"fixed64,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// The voter whose reply came last, or 0 if the call needed no read barrier.
+	VoterNodeId   uint64 `protobuf:"fixed64,1,opt,name=voter_node_id,json=voterNodeId,proto3" json:"voter_node_id,omitempty"`
 	Barrier       int64  `protobuf:"varint,2,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	Index         int64  `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Queue         int64  `protobuf:"varint,4,opt,name=queue,proto3" json:"queue,omitempty"`
@@ -128,9 +128,9 @@ func (*PartitionTimings) Descriptor() ([]byte, []int) {
 	return file_timings_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *PartitionTimings) GetLeaderNodeId() uint64 {
+func (x *PartitionTimings) GetVoterNodeId() uint64 {
 	if x != nil {
-		return x.LeaderNodeId
+		return x.VoterNodeId
 	}
 	return 0
 }
@@ -181,9 +181,9 @@ const file_timings_proto_rawDesc = "" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12>\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1e.genswitch.v1.PartitionTimingsR\n" +
-	"partitions\"\xb4\x01\n" +
-	"\x10PartitionTimings\x12$\n" +
-	"\x0eleader_node_id\x18\x01 \x01(\x06R\fleaderNodeId\x12\x18\n" +
+	"partitions\"\xb2\x01\n" +
+	"\x10PartitionTimings\x12\"\n" +
+	"\rvoter_node_id\x18\x01 \x01(\x06R\vvoterNodeId\x12\x18\n" +
 	"\abarrier\x18\x02 \x01(\x03R\abarrier\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x03R\x05index\x12\x14\n" +
 	"\x05queue\x18\x04 \x01(\x03R\x05queue\x12\x10\n" +

@@ -50,7 +50,7 @@ func (m *PartitionTimings) CloneVT() *PartitionTimings {
 		return (*PartitionTimings)(nil)
 	}
 	r := new(PartitionTimings)
-	r.LeaderNodeId = m.LeaderNodeId
+	r.VoterNodeId = m.VoterNodeId
 	r.Barrier = m.Barrier
 	r.Index = m.Index
 	r.Queue = m.Queue
@@ -112,7 +112,7 @@ func (this *PartitionTimings) EqualVT(that *PartitionTimings) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.LeaderNodeId != that.LeaderNodeId {
+	if this.VoterNodeId != that.VoterNodeId {
 		return false
 	}
 	if this.Barrier != that.Barrier {
@@ -251,9 +251,9 @@ func (m *PartitionTimings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.LeaderNodeId != 0 {
+	if m.VoterNodeId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaderNodeId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VoterNodeId))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -288,7 +288,7 @@ func (m *PartitionTimings) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.LeaderNodeId != 0 {
+	if m.VoterNodeId != 0 {
 		n += 9
 	}
 	if m.Barrier != 0 {
@@ -455,13 +455,13 @@ func (m *PartitionTimings) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeaderNodeId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterNodeId", wireType)
 			}
-			m.LeaderNodeId = 0
+			m.VoterNodeId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.LeaderNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.VoterNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {

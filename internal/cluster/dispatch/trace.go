@@ -76,7 +76,7 @@ func ConvertToMilliseconds[Nanoseconds ~int64](duration Nanoseconds) float64 {
 }
 
 // BuildProfile returns the profile of a search that began at startTime and ends now, without the router's first steps.
-// current names the leaders, and may be nil only if no node has answered.
+// current names the voters, and may be nil only if no node has answered.
 func (t *Trace) BuildProfile(startTime time.Time, current *clustermap.Map) *api.SearchProfile {
 	profile := &api.SearchProfile{TotalMS: ConvertToMilliseconds(time.Since(startTime)), OmittedCallCount: max(0, t.attemptCount-maxTracedAttempts)}
 	for _, round := range t.rounds {
@@ -120,9 +120,9 @@ func (r *RoundTrace) buildCallProfile(attempt tracedAttempt, current *clustermap
 }
 
 func buildPartitionProfile(timings *pb.PartitionTimings, current *clustermap.Map) api.PartitionProfile {
-	leader, _ := current.FindNode(clustermap.NodeID(timings.LeaderNodeId))
+	voter, _ := current.FindNode(clustermap.NodeID(timings.VoterNodeId))
 	return api.PartitionProfile{
-		BarrierMS: ConvertToMilliseconds(timings.Barrier), Leader: leader.Address, IndexMS: ConvertToMilliseconds(timings.Index),
+		BarrierMS: ConvertToMilliseconds(timings.Barrier), Voter: voter.Address, IndexMS: ConvertToMilliseconds(timings.Index),
 		QueueMS: ConvertToMilliseconds(timings.Queue), RunMS: ConvertToMilliseconds(timings.Run), ConfirmationMS: ConvertToMilliseconds(timings.Confirmation),
 	}
 }

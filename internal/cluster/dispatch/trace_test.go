@@ -29,7 +29,7 @@ func TestProfileHasFailedCanceledAndAnsweredCalls(t *testing.T) {
 					return Batch[int]{}, ctx.Err()
 				}
 				timings := &pb.CallTimings{StartTime: time.Now().Add(clockOffset).UnixNano(), Duration: 20e6,
-					Partitions: []*pb.PartitionTimings{{LeaderNodeId: 2, Barrier: 1e6, Index: 2e6, Queue: 3e6, Run: 4e6, Confirmation: 5e6}}}
+					Partitions: []*pb.PartitionTimings{{VoterNodeId: 2, Barrier: 1e6, Index: 2e6, Queue: 3e6, Run: 4e6, Confirmation: 5e6}}}
 				time.Sleep(23 * time.Millisecond)
 				return Batch[int]{Replies: []int{1}, Node: &pb.NodeReport{Timings: timings}}, nil
 			})
@@ -41,7 +41,7 @@ func TestProfileHasFailedCanceledAndAnsweredCalls(t *testing.T) {
 				{Node: first.Address, Outcome: api.CallFailed, Error: api.CodeOverloaded, DurationMS: 2, Partitions: partitions},
 				{Node: calls[1].Node, Outcome: api.CallCanceled, StartMS: 2, DurationMS: 85, Partitions: partitions},
 				{Node: calls[2].Node, Outcome: api.CallAnswered, IsHedge: true, StartMS: 62, DurationMS: 25, RequestMS: expectedRequestMS, NodeMS: 20, ReplyMS: 5 - expectedRequestMS,
-					Partitions: []api.PartitionProfile{{ID: 7, Leader: first.Address, BarrierMS: 1, IndexMS: 2, QueueMS: 3, RunMS: 4, ConfirmationMS: 5}}},
+					Partitions: []api.PartitionProfile{{ID: 7, Voter: first.Address, BarrierMS: 1, IndexMS: 2, QueueMS: 3, RunMS: 4, ConfirmationMS: 5}}},
 			}}}}, profile)
 		})
 	}

@@ -37,9 +37,9 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 			}
 		}
 		start := time.Now()
-		err := s.waitForReadBarriers(ctx, barriers, func(group *changelog.Group, leader changelog.NodeID, endTime time.Time) {
+		err := s.waitForReadBarriers(ctx, barriers, func(group *changelog.Group, voter changelog.NodeID, endTime time.Time) {
 			partition := timings[slices.Index(groups, group)]
-			partition.Barrier, partition.LeaderNodeId = int64(endTime.Sub(start)), uint64(leader)
+			partition.Barrier, partition.VoterNodeId = int64(endTime.Sub(start)), uint64(voter)
 		})
 		if err != nil {
 			return nil, err

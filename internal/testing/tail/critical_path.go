@@ -92,6 +92,6 @@ func (p criticalPath) addCall(call api.CallProfile, router string) {
 	} {
 		p[wait{stage, call.Node}] += milliseconds
 	}
-	p[wait{StageBarrier, cmp.Or(longest.Leader, call.Node)}] += longest.BarrierMS
+	p[wait{StageBarrier, cmp.Or(longest.Voter, call.Node)}] += longest.BarrierMS
 	p[wait{StageReply, router}] += call.ReplyMS
 }

@@ -19,17 +19,17 @@ func TestReportFollowsTheCriticalPathOfTheSlowestQueries(t *testing.T) {
 			{Node: "stalled:1", Outcome: api.CallCanceled, StartMS: 4, DurationMS: 130, Partitions: []api.PartitionProfile{{ID: 1}, {ID: 2}}},
 			{Node: "uncritical:1", Outcome: api.CallAnswered, StartMS: 4, DurationMS: 100, NodeMS: 100, Partitions: []api.PartitionProfile{{ID: 3, RunMS: 100}}},
 			{Node: "hedge:1", IsHedge: true, Outcome: api.CallAnswered, StartMS: 64, DurationMS: 70, RequestMS: 5, NodeMS: 59, ReplyMS: 6, Partitions: []api.PartitionProfile{
-				{ID: 1, Leader: "hedge:1", BarrierMS: 2, IndexMS: 3, QueueMS: 8, RunMS: 4},
-				{ID: 2, Leader: "leader:1", BarrierMS: 25, IndexMS: 4, RunMS: 5, ConfirmationMS: 10},
+				{ID: 1, Voter: "hedge:1", BarrierMS: 2, IndexMS: 3, QueueMS: 8, RunMS: 4},
+				{ID: 2, Voter: "voter:1", BarrierMS: 25, IndexMS: 4, RunMS: 5, ConfirmationMS: 10},
 			}},
 		}}}}})
 
 	report := BuildReport(fast.GetTotals(), slow.GetTotals())
 	require.Equal(t, []Wait{
-		{StageEarlierCall, "stalled", 60}, {StageBarrier, "leader", 25}, {StageConfirmation, "hedge", 10}, {StageRun, "hedge", 9},
+		{StageEarlierCall, "stalled", 60}, {StageBarrier, "voter", 25}, {StageConfirmation, "hedge", 10}, {StageRun, "hedge", 9},
 		{StageNodeQueue, "hedge", 8}, {StageIndex, "hedge", 7}, {StageReply, "router", 6}, {StageRequest, "hedge", 5},
 		{StageRouter, "router", 4}, {StageRouterQueue, "router", 3}, {StageHTTP, "router", 2}, {StageGenerator, generatorName, 1},
 	}, report.ByStageAndMachine)
-	require.Equal(t, []Wait{{"", "stalled", 60}, {"", "hedge", 39}, {"", "leader", 25}, {"", "router", 15}, {"", generatorName, 1}}, report.ByMachine)
+	require.Equal(t, []Wait{{"", "stalled", 60}, {"", "hedge", 39}, {"", "voter", 25}, {"", "router", 15}, {"", generatorName, 1}}, report.ByMachine)
 	require.Contains(t, report.FormatTables(), "1 answered queries of at least 138.1 ms, with a mean of 140.0 ms\nStage\tMachine\tMean wait\tShare\nearlier_call\tall\t60.0 ms\t43%\n")
 }
