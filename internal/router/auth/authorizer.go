@@ -42,6 +42,8 @@ type Authorizer struct {
 	pool       *transport.Pool
 	watcher    *clustermap.Watcher
 	dispatcher *dispatch.Dispatcher
+	// answeringPartitionID last confirmed the registry, and is asked first.
+	answeringPartitionID atomic.Uint32
 }
 
 // NewAuthorizer returns an Authorizer for the registry in the maps of watcher.

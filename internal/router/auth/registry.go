@@ -8,13 +8,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 )
 
-// revisionHedgeDelay is the wait before twice as many further partitions are asked.
-const revisionHedgeDelay = 100 * time.Millisecond
+const (
+	// revisionHedgeDelay is the wait before two further partitions are asked. Then the wait and the number double.
+	revisionHedgeDelay = 100 * time.Millisecond
+	// maxAskedPartitionCount bounds one read. Hundreds of routers that each asked all partitions kept a slow cluster overloaded.
+	maxAskedPartitionCount = 8
+)
 
 var errLostMap = errors.New("either its cluster map or a partition is from before a restore of other disks; if this persists, run `genswitch recover`")
 
@@ -59,33 +64,61 @@ func getRequiredRevision(reply *pb.GetRevisionResponse) uint64 {
 	return reply.ConfigurationRevision
 }
 
+// choosePartitions returns preferredID, if it exists, and then random partitions. Those on other nodes come first, since
+// partitions on the same nodes lose their majority together.
+func choosePartitions(current *clustermap.Map, preferredID keyspace.PartitionID) []keyspace.PartitionID {
+	var chosen, duplicates []keyspace.PartitionID
+	// The key is the sum of a partition's random node IDs.
+	isCovered := map[clustermap.NodeID]bool{}
+	addPartition := func(partition *clustermap.Partition) {
+		var nodeSum clustermap.NodeID
+		for _, node := range partition.Replicas {
+			nodeSum += node.ID
+		}
+		if !isCovered[nodeSum] {
+			chosen, isCovered[nodeSum] = append(chosen, partition.ID), true
+		} else if len(duplicates) < maxAskedPartitionCount {
+			duplicates = append(duplicates, partition.ID)
+		}
+	}
+	if preferred := current.GetGroup(preferredID); preferred != nil && preferred != current.Control {
+		addPartition(preferred)
+	}
+	for i, offset := 0, rand.IntN(len(current.Partitions)); i < len(current.Partitions) && len(chosen) < maxAskedPartitionCount; i++ {
+		if partition := current.Partitions[(offset+i)%len(current.Partitions)]; partition.ID != preferredID {
+			addPartition(partition)
+		}
+	}
+	chosen = append(chosen, duplicates...)
+	return chosen[:min(len(chosen), maxAskedPartitionCount)]
+}
+
 // readAnyRevision returns the configuration revision of the first partition to answer.
 func (a *Authorizer) readAnyRevision(ctx context.Context, current *clustermap.Map) (*pb.GetRevisionResponse, error) {
-	partitions := current.Partitions
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
-	revisions := make(chan *pb.GetRevisionResponse, len(partitions))
-	remaining := rand.Perm(len(partitions))
-	for batchSize := 1; ; batchSize *= 2 {
-		batchSize = min(batchSize, len(remaining))
-		for _, index := range remaining[:batchSize] {
-			id := partitions[index].ID
+	remaining := choosePartitions(current, keyspace.PartitionID(a.answeringPartitionID.Load()))
+	revisions := make(chan *pb.GetRevisionResponse, len(remaining))
+	for batchSize := 1; ; batchSize = min(2*batchSize, maxAskedPartitionCount) {
+		batch := remaining[:min(batchSize, len(remaining))]
+		for _, id := range batch {
 			calls.Go(func() {
 				reply, err := dispatch.CallAnyReplica(ctx, a.dispatcher, id, func(ctx context.Context, client pb.DataClient) (*pb.GetRevisionResponse, error) {
 					return client.GetRevision(ctx, &pb.GetRevisionRequest{PartitionId: uint32(id)})
 				})
 				if err == nil {
+					a.answeringPartitionID.Store(uint32(id))
 					revisions <- reply
 				}
 			})
 		}
-		remaining = remaining[batchSize:]
+		remaining = remaining[len(batch):]
 		select {
 		case revision := <-revisions:
 			return revision, nil
-		case <-time.After(revisionHedgeDelay):
+		case <-time.After(time.Duration(batchSize) * revisionHedgeDelay):
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

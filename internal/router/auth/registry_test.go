@@ -1,10 +1,12 @@
 package auth
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
@@ -15,4 +17,22 @@ func TestMapIsTooOldUnlessItPrecedesTheOriginOfThePartition(t *testing.T) {
 		origin := &pb.MapOrigin{Version: 12, Branches: []*pb.MapBranch{{Id: 1}, {Id: 2, FirstVersion: firstVersion}}}
 		require.Equal(t, expected, isTooOld(&clustermap.Map{Version: encoded.Version, Encoded: encoded}, &pb.GetRevisionResponse{Origin: origin}))
 	}
+}
+
+func TestConfirmationAsksFewPartitionsOnDifferentNodes(t *testing.T) {
+	const partitionCount, preferredID, isolatedID = 100, 7, 60
+	encoded := &pb.ClusterMap{Nodes: []*pb.NodeInfo{{Id: 1}, {Id: 2}}, Control: &pb.Placement{NodeIds: []uint64{1}}}
+	for i := range uint64(partitionCount) {
+		keys := keyspace.Range{First: keyspace.Key{OrgHash: i}, Last: keyspace.Key{OrgHash: i, DocumentHash: math.MaxUint64}}
+		encoded.Partitions = append(encoded.Partitions, &pb.PartitionInfo{Id: uint32(i + 1), Range: keys.Encode(), Placement: encoded.Control})
+	}
+	encoded.Partitions[partitionCount-1].Range.Last = keyspace.FullRange.Last.Encode()
+	encoded.Partitions[isolatedID-1].Placement = &pb.Placement{NodeIds: []uint64{2}}
+	current, err := clustermap.Decode(encoded)
+	require.NoError(t, err)
+
+	chosen := choosePartitions(current, preferredID)
+	require.Len(t, chosen, maxAskedPartitionCount)
+	require.Equal(t, []keyspace.PartitionID{preferredID, isolatedID}, chosen[:2])
+	require.NotContains(t, choosePartitions(current, clustermap.ControlGroupID), clustermap.ControlGroupID)
 }

@@ -78,7 +78,9 @@ func (w *Workload) countCall(total *int64, call *history.Call, isStale bool) {
 	*total++
 	w.addSampleLocked(total, call, isStale)
 	if latency := call.End - call.Scheduled; total == &w.counters.Queries {
-		w.counters.QueryLatencies.addSample(latency)
+		if call.Outcome != history.OutcomeDropped {
+			w.counters.QueryLatencies.addSample(latency)
+		}
 		if latency > QueryLatencyLimit {
 			w.counters.SlowQueries++
 		}
