@@ -2,6 +2,7 @@ package search
 
 import (
 	"math"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -15,6 +16,8 @@ const (
 	cutoffRatio, lastCutoffShare = 0.8, 0.15
 	// A document is a candidate if its title reaches titleShare of the cutoff, or one of its chunks the remainder.
 	titleShare = 0.25
+	// Dense lists that together stay below probedChunkShare of the threshold are read only for the candidates.
+	probedChunkShare = 0.2
 	// Summing a document's chunks costs as much as marking chunksPerCandidate chunks.
 	chunksPerCandidate = 128
 )
@@ -39,7 +42,14 @@ func (s *searcher) scanChunks(window documentRange, probed, summed []*termList) 
 	c, source := &s.scan, s.source.segment
 	c.documentRange, c.firstChunk, c.endChunk = window, source.GetFirstChunk(window.first), source.GetFirstChunk(window.end)
 	for _, list := range summed {
-		list.ChunkList.Prefetch(c.firstChunk, c.endChunk)
+		list.ChunkList.PrefetchRange(c.firstChunk, c.endChunk)
+	}
+	for _, list := range s.lists {
+		if s.sumsTitlesByLevel(list) {
+			segment.Prefetch(list.Levels[c.first/2 : c.end/2])
+		} else if !list.readChampions && list.Counts.Titles > 0 {
+			list.Champions.PrefetchRange(source, c.first, c.end)
+		}
 	}
 	if s.selectRemaining(); c.remaining.isEmpty() {
 		return nil
@@ -47,7 +57,10 @@ func (s *searcher) scanChunks(window documentRange, probed, summed []*termList) 
 	if err := s.sumWindow(summed); err != nil {
 		return err
 	}
-	probedBound, cutoff := sumBounds(probed), 0.0
+	var probedBound, cutoff float64
+	for _, list := range probed {
+		probedBound += list.getChunkBound()
+	}
 	if s.collector.threshold == 0 && !s.usesMatchSet {
 		cutoff = cutoffRatio * c.unit * float64(c.markChunks(math.MaxUint16))
 	}
@@ -58,7 +71,7 @@ func (s *searcher) scanChunks(window documentRange, probed, summed []*termList) 
 			cutoff = minSum
 		}
 		s.boundCandidates(cutoff, probedBound)
-		if err := s.addPending(s.probeDocuments(probed, nil)); err != nil || isLast || c.remaining.isEmpty() {
+		if err := s.addPending(s.addProbedLists(probed)); err != nil || isLast || c.remaining.isEmpty() {
 			return err
 		}
 		if len(s.pending) >= s.collector.limit-len(s.collector.heap) {
@@ -104,7 +117,7 @@ func (c *chunkScan) findPresent(s *segment.Segment, postings *segment.Postings, 
 	for _, next := range c.levels {
 		c.present.addDocument(next.GetDocument() - documents.first)
 	}
-	champions := postings.Champions.CutRange(documents.first, documents.end)
+	champions := postings.Champions.CutRange(s, documents.first, documents.end)
 	for i := range champions.GetCount() {
 		document, _ := champions.Get(i)
 		c.present.addDocument(document - documents.first)
@@ -112,7 +125,7 @@ func (c *chunkScan) findPresent(s *segment.Segment, postings *segment.Postings, 
 	return c.present
 }
 
-// sumWindow sets the sums of the window's chunks and titles.
+// sumWindow sums lists in the window's chunks, and all lists in its titles.
 func (s *searcher) sumWindow(lists []*termList) error {
 	c := &s.scan
 	var totalWeight, maxWeight float64
@@ -126,11 +139,13 @@ func (s *searcher) sumWindow(lists []*termList) error {
 	clear(c.getMarkedSums())
 	for _, list := range lists {
 		list.ChunkList.AddBounds(c.sums, c.firstChunk, c.endChunk, list.chunkStep/c.unit)
-		if list.Counts.Titles > 0 && !list.readChampions {
-			s.sumTitles(list, len(lists) > maxSteppedTermCount)
-		}
 		if err := s.lookup.addWork(int(c.end-c.first) / 4); err != nil {
 			return err
+		}
+	}
+	for _, list := range s.lists {
+		if list.Counts.Titles > 0 && !list.readChampions {
+			s.sumTitles(list)
 		}
 	}
 	// Sparse lists have added to the chunks of other windows too.
@@ -144,21 +159,26 @@ func (c *chunkScan) getMarkedSums() []uint16 {
 	return c.sums[c.firstChunk&^63-c.base : (c.endChunk+63)&^63-c.base]
 }
 
-// sumTitles adds the weights of list in titles to the window's sums. If mayRound, levels may bound them.
-func (s *searcher) sumTitles(list *termList, mayRound bool) {
+// sumsTitlesByLevel reports whether a term of a long query is in so many titles that rounding their weights pays.
+func (s *searcher) sumsTitlesByLevel(list *termList) bool {
 	const documentsPerChampion = 16
+	return len(s.lists) > maxSteppedTermCount && list.Levels != nil && list.Champions.GetCount()*documentsPerChampion > len(s.source.ordinals)
+}
+
+// sumTitles adds the weights of list in titles to the window's sums.
+func (s *searcher) sumTitles(list *termList) {
 	c, sums := &s.scan, &s.window.sums
 	if c.maxTitleSum == 0 {
 		clear(sums[:64*len(c.remaining)])
 	}
-	if mayRound && list.Levels != nil && list.Champions.GetCount()*documentsPerChampion > len(s.source.ordinals) {
+	if s.sumsTitlesByLevel(list) {
 		var bounds [segment.LevelCount]float32
 		for level := byte(segment.BodyChampionLevel + 1); level < segment.LevelCount; level++ {
 			bounds[level] = float32(float64(list.GetLevelImpacts(level).Title) * list.titleStep)
 		}
 		list.Levels.AddBounds(sums[:(c.end-c.first+segment.LevelGroupSize-1)&^(segment.LevelGroupSize-1)], c.first, &bounds)
 	} else {
-		champions, step := list.Champions.CutRange(c.first, c.end), float32(list.titleStep)
+		champions, step := list.Champions.CutRange(s.source.segment, c.first, c.end), float32(list.titleStep)
 		for i := range champions.GetCount() {
 			document, impacts := champions.Get(i)
 			sums[(document-c.first)%windowSize] += float32(impacts.Title) * step
@@ -184,9 +204,14 @@ func (s *searcher) findCandidates(cutoff float64) documentSet {
 	}
 	if clear(candidates); titleCutoff > max(titleShare*cutoff, 0) {
 		titleCutoff = titleShare * cutoff
+	}
+	minSum := uint16(max(min((cutoff-titleCutoff)/c.unit, math.MaxUint16), 1))
+	maxSum := c.markChunks(minSum)
+	if titleCutoff < c.maxTitleSum {
+		titleCutoff = cutoff - c.unit*float64(min(maxSum, minSum))
 		segment.MarkSums(candidates, s.window.sums[:], float32(max(titleCutoff, minBound/2)))
 	}
-	if minSum := uint16(max(min((cutoff-titleCutoff)/c.unit, math.MaxUint16), 1)); c.markChunks(minSum) >= minSum {
+	if maxSum >= minSum {
 		for offset := range c.marked.listDocuments {
 			candidates.addDocument(source.GetChunkDocument(c.firstChunk&^63+offset) - c.first)
 		}
@@ -200,6 +225,7 @@ func (s *searcher) boundCandidates(cutoff, otherBound float64) {
 	c, source, candidates := &s.scan, s.source.segment, s.findCandidates(cutoff)
 	c.remaining.removeAll(candidates)
 	s.bounded = s.bounded[:0]
+	minScore := s.getMinTermScore()
 	for offset := range candidates.listDocuments {
 		document, maxSum := c.first+offset, uint32(0)
 		for _, sum := range c.sums[source.GetFirstChunk(document)-c.base : source.GetFirstChunk(document+1)-c.base] {
@@ -211,8 +237,36 @@ func (s *searcher) boundCandidates(cutoff, otherBound float64) {
 		} else if c.maxTitleSum > 0 {
 			bound += float64(s.window.sums[offset])
 		}
-		if bound > 0 {
+		if bound > 0 && otherBound+bound >= minScore {
 			s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + bound})
 		}
 	}
+}
+
+// addProbedLists returns the documents of s.bounded that remain competitive once their own chunks bound lists, the heaviest first.
+func (s *searcher) addProbedLists(lists []*termList) []pendingDocument {
+	documents, source := s.bounded, s.source.segment
+	for _, list := range slices.Backward(lists) {
+		for _, next := range documents {
+			list.ChunkList.PrefetchRange(source.GetFirstChunk(next.document), source.GetFirstChunk(next.document+1))
+		}
+		for i, next := range documents {
+			weight := 0.0
+			if level := list.ChunkList.FindMaxLevel(source.GetFirstChunk(next.document), source.GetFirstChunk(next.document+1)); level > 0 {
+				weight = list.ChunkList.GetImpact(level) * list.chunkStep
+			}
+			documents[i].bound += min(weight-list.getChunkBound(), 0)
+		}
+		documents = selectCompetitive(documents, s.getMinTermScore())
+	}
+	return documents
+}
+
+// countProbedChunkLists is countProbedLists for scanChunks, which probes only dense lists, and sums their titles all the same.
+func (s *searcher) countProbedChunkLists() (count int) {
+	order, maxBound := s.window.order, probedChunkShare*s.getMinTermScore()
+	for ; count < len(order)-1 && order[count].ChunkList.IsDense() && order[count].getChunkBound() < maxBound; count++ {
+		maxBound -= order[count].getChunkBound()
+	}
+	return count
 }

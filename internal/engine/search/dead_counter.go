@@ -67,6 +67,7 @@ func (c *deadCounter) recountChanges() {
 		change.postings.ReadHeader(change.source.segment, change.cached.location)
 		if change.cached.deleteCount == notCounted || len(change.source.deleted) == 0 {
 			change.cached.setLiveCounts(change.postings.Counts, 0)
+			change.postings.ChunkList.Prefetch()
 		}
 	}
 	c.changes = slices.DeleteFunc(c.changes, func(change deadCountChange) bool {

@@ -20,35 +20,47 @@ const (
 	minListedDocuments        = 8
 )
 
-// translatedSet is the documents of one segment that are in a grant.Set, as the words of a documentSet that are not 0.
+// wordRun is the equal words from first to end of a documentSet.
+type wordRun struct {
+	first, end uint32
+	word       uint64
+}
+
+// translatedSet is the documents of one segment that are in a grant.Set. It is immutable.
 type translatedSet struct {
-	recentCount int // elements of grant.Set.Recent that it covers
-	indexes     []uint32
-	words       []uint64
+	id          membershipID
+	recentCount uint32 // elements of grant.Set.Recent that it covers
+	runs        []wordRun
 }
 
-// translatedSets holds the sets that searches have used in one segment. It is safe for concurrent use.
+// translatedSets holds the sets that searches have used in the segments of one index. It is safe for concurrent use.
 type translatedSets struct {
-	mutex       sync.Mutex
-	version     uint64
-	byPrincipal map[uint32]translatedSet
+	mutex   sync.Mutex
+	version uint64
+	// byPrincipal has an element for each slot. A change replaces the slice.
+	byPrincipal map[uint32][]translatedSet
 }
 
-func (t *translatedSets) findSet(version uint64, set *grant.Set) (found translatedSet, exists bool) {
+// appendSets appends the element of t.byPrincipal for each set of grants to the empty slice sets.
+func (t *translatedSets) appendSets(sets [][]translatedSet, grants *grant.Snapshot) [][]translatedSet {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	found, exists = t.byPrincipal[set.Principal]
-	return found, exists && t.version == version && found.recentCount >= len(set.Recent)
-}
-
-func (t *translatedSets) storeSet(version uint64, principal uint32, translated translatedSet) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if version > t.version {
-		t.version, t.byPrincipal = version, map[uint32]translatedSet{}
+	if grants.Version > t.version {
+		t.version, t.byPrincipal = grants.Version, map[uint32][]translatedSet{}
 	}
+	for i := range grants.Sets {
+		if sets = append(sets, nil); grants.Version == t.version {
+			sets[i] = t.byPrincipal[grants.Sets[i].Principal]
+		}
+	}
+	return sets
+}
+
+func (t *translatedSets) storeSets(version uint64, principal uint32, bySlot []translatedSet) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if version == t.version {
-		t.byPrincipal[principal] = translated
+		t.byPrincipal[principal] = bySlot
 	}
 }
 
@@ -60,13 +72,15 @@ type maskBuilder struct {
 	canRead func(ordinal uint32) bool
 	// addresses are the sorted documents of grants.Ordinals, each below its segment's index.
 	addresses       []uint64
+	translated      [][]translatedSet // parallel to grants.Sets, once a mask has been built
 	translatedCount int
 	words           []uint64 // of all masks
 	ordinals        documentSet
 }
 
 func (b *maskBuilder) reset(source grant.Source) {
-	*b = maskBuilder{source: source, addresses: b.addresses[:0], words: b.words[:0], ordinals: b.ordinals}
+	clear(b.translated)
+	*b = maskBuilder{source: source, translated: b.translated[:0], addresses: b.addresses[:0], words: b.words[:0], ordinals: b.ordinals}
 }
 
 func (b *maskBuilder) getGrants() *grant.Snapshot {
@@ -134,19 +148,24 @@ func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount in
 	start := len(b.words)
 	b.words = append(b.words, make([]uint64, (len(source.ordinals)+63)/64)...)
 	mask := documentSet(b.words[start:])
+	if len(b.translated) < len(b.grants.Sets) {
+		b.translated = view.grants.appendSets(b.translated, b.grants)
+	}
 	for i := range b.grants.Sets {
-		set := &b.grants.Sets[i]
-		translated, exists := source.grants.findSet(b.grants.Version, set)
-		if !exists {
+		set, bySlot := &b.grants.Sets[i], b.translated[i]
+		if int(source.slot) >= len(bySlot) || bySlot[source.slot].id != source.id || int(bySlot[source.slot].recentCount) < len(set.Recent) {
 			if b.translatedCount >= maxTranslatedDocuments {
 				b.words, b.grants = b.words[:start], nil
 				return nil
 			}
-			translated = b.translateSet(set, source.ordinals)
-			source.grants.storeSet(b.grants.Version, set.Principal, translated)
+			bySlot = extendSlice(slices.Clone(bySlot), int(source.slot)+1)
+			bySlot[source.slot], b.translated[i] = b.translateSet(set, source), bySlot
+			view.grants.storeSets(b.grants.Version, set.Principal, bySlot)
 		}
-		for i, index := range translated.indexes {
-			mask[index] |= translated.words[i]
+		for _, run := range bySlot[source.slot].runs {
+			for index, words := 0, mask[run.first:run.end]; index < len(words); index++ {
+				words[index] |= run.word
+			}
 		}
 	}
 	for _, address := range b.getAddresses(sourceIndex) {
@@ -155,8 +174,8 @@ func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount in
 	return mask
 }
 
-// translateSet takes the ordinal of each document of a segment. Its result holds for every view.
-func (b *maskBuilder) translateSet(set *grant.Set, ordinals []Ordinal) translatedSet {
+// translateSet includes dead documents, so its result holds for every view.
+func (b *maskBuilder) translateSet(set *grant.Set, source *snapshot) translatedSet {
 	b.ordinals.copyFrom(set.Bitmap)
 	for _, list := range [...][]uint32{set.Ordinals, set.Recent} {
 		for _, ordinal := range list {
@@ -164,7 +183,8 @@ func (b *maskBuilder) translateSet(set *grant.Set, ordinals []Ordinal) translate
 			b.ordinals.addDocument(ordinal)
 		}
 	}
-	translated, members := translatedSet{recentCount: len(set.Recent)}, b.ordinals
+	var runs []wordRun
+	members, ordinals := b.ordinals, source.ordinals
 	for first := 0; first < len(ordinals); first += 64 {
 		var word uint64
 		for i, ordinal := range ordinals[first:min(first+64, len(ordinals))] {
@@ -172,12 +192,14 @@ func (b *maskBuilder) translateSet(set *grant.Set, ordinals []Ordinal) translate
 				word |= uint64(members.getBit(uint32(ordinal))) << (i & 63)
 			}
 		}
-		if word != 0 {
-			translated.indexes, translated.words = append(translated.indexes, uint32(first/64)), append(translated.words, word)
+		if index, last := uint32(first/64), len(runs)-1; last >= 0 && runs[last].end == index && runs[last].word == word {
+			runs[last].end++
+		} else if word != 0 {
+			runs = append(runs, wordRun{index, index + 1, word})
 		}
 	}
 	b.translatedCount += len(ordinals) + len(members)
-	return translated
+	return translatedSet{source.id, uint32(len(set.Recent)), runs}
 }
 
 // getMask returns nil, or the mask of s.source if it pays for documentCount more documents.

@@ -28,7 +28,6 @@ type membership struct {
 	ordinals      []Ordinal // by document; immutable
 	deleteNumbers deleteNumbers
 	dead          deadSets
-	grants        translatedSets
 	// searchWork is the work of all searches, as far as an extended segment would save it.
 	searchWork atomic.Int64
 }
@@ -113,6 +112,7 @@ type Index struct {
 	locations        locationTable
 	view             *View // nil after a change
 	lookups          *lookupCounter
+	grants           *translatedSets
 	// lastCheckedLookupCount is the last count of lookups at which planCostBasedMerge found no merge.
 	lastCheckedLookupCount uint64
 	maxMergeBytes          int
@@ -122,7 +122,7 @@ type Index struct {
 
 // NewIndex returns an empty index.
 func NewIndex() *Index {
-	return &Index{id: indexID(lastIndexID.Add(1)), lookups: new(lookupCounter), maxMergeBytes: maxMergeBytes}
+	return &Index{id: indexID(lastIndexID.Add(1)), lookups: new(lookupCounter), grants: new(translatedSets), maxMergeBytes: maxMergeBytes}
 }
 
 // Add inserts s, whose document i has ordinals[i], or is dead if that is NoOrdinal. Each document
@@ -201,7 +201,7 @@ func (x *Index) GetView() *View {
 	if x.view == nil {
 		x.view = &View{
 			segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)),
-			slots: make([]uint32, 0, len(x.slots)), indexID: x.id, locations: x.locations.packed, lookups: x.lookups,
+			slots: make([]uint32, 0, len(x.slots)), indexID: x.id, locations: x.locations.packed, lookups: x.lookups, grants: x.grants,
 		}
 		for _, m := range x.slots {
 			if m != nil {

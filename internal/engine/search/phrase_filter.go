@@ -2,7 +2,6 @@ package search
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -37,7 +36,7 @@ func (s *searcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceTo
 	source, postings := s.lookup.view.sources[sourceIndex], s.lookup.getPostings(int(sourceIndex))
 	known := slices.IndexFunc(tokens, func(token sequenceToken) bool { return token.term == term })
 	offset := tokens[known].offset
-	positions = s.selectByPairs(source, postings, tokens, offset, positions)
+	positions = selectByPairs(source, postings, tokens, offset, positions)
 	for i, token := range tokens {
 		if len(positions) == 0 || s.lookup.addWork(positionCost*len(positions)) != nil {
 			return nil
@@ -52,7 +51,7 @@ func (s *searcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceTo
 
 // selectByPairs removes most of the increasing positions, which are those of a token at offset, at which the phrase filter
 // of source lacks a pair of adjacent tokens.
-func (s *searcher) selectByPairs(
+func selectByPairs(
 	source *segment.Segment, postings []segment.Postings, tokens []sequenceToken, offset uint32, positions []uint32,
 ) []uint32 {
 	var keys [segment.MaxPairOffset + 2]segment.PairKey
@@ -61,39 +60,12 @@ func (s *searcher) selectByPairs(
 			keys[token.offset] = cmp.Or(keys[token.offset], postings[token.term].PairKey)
 		}
 	}
-	pairs := make([][2]segment.PairKey, 0, len(keys))
 	for i, key := range keys[1:] {
 		if keys[i] != 0 && key != 0 {
-			pairs = append(pairs, [...]segment.PairKey{keys[i], key})
+			positions = source.SelectPair(positions[countBelow(positions, offset):], offset, keys[i], key)
 		}
 	}
-	if len(pairs) == 0 {
-		return positions
-	}
-	// A group of positions reads all words of the filter between its first and its last.
-	const wordPositions, maxGap = 64 * segment.CellSize, 32 * 64 * segment.CellSize
-	kept, count := positions, 0
-	for positions = positions[countBelow(positions, offset):]; len(positions) > 0; {
-		groupSize := 1
-		for groupSize < len(positions) && positions[groupSize]-positions[groupSize-1] < maxGap {
-			groupSize += countBelow(positions[groupSize:min(groupSize+64, len(positions))], positions[groupSize-1]+maxGap)
-		}
-		firstWord := (positions[0] - offset) / wordPositions
-		s.cells = extendSlice(s.cells[:0], int((positions[groupSize-1]-offset)/wordPositions-firstWord)+1)
-		cells, base := s.cells, firstWord*wordPositions+offset
-		for i := range cells {
-			cells[i] = math.MaxUint64
-		}
-		for _, pair := range pairs {
-			source.RetainPairCells(cells, int(firstWord), pair[0], pair[1])
-		}
-		for _, position := range positions[:groupSize] {
-			kept[count] = position
-			count += cells.getBit((position - base) / segment.CellSize)
-		}
-		positions = positions[groupSize:]
-	}
-	return kept[:count]
+	return positions
 }
 
 // selectByPhrase removes most documents without phrase from band. Their segments must have its terms.

@@ -15,13 +15,16 @@ import (
 // Costs are in nanoseconds, roughly.
 const (
 	// A champion costs more if the threshold is too low to rule most out at once.
-	prunedChampionCost, championCost = 2, 30
+	prunedChampionCost, championCost = 0.5, 30
 	positionCost                     = 8
 	levelCost                        = 0.1
 	// In an extended segment, a scan costs denseChunkCost for each chunk and dense list, and as much by itself.
 	chunkEntryCost, denseChunkCost = 1.2, 0.04
 	// probeCost is that of one document and list there.
 	probeCost = 8
+	// Bounds by document, unlike those by chunk, let up to 40 further documents be evaluated.
+	evaluationCost    = 500
+	maxLooseBoundCost = 40 * evaluationCost
 	// A probe costs as much as documentsPerProbe documents of a window.
 	documentsPerProbe = 4
 	// Levels rule out most documents if the threshold is above prunedShare of the terms' bounds.
@@ -43,6 +46,7 @@ type termList struct {
 	// bound holds for every document that no step has considered.
 	bound         float64
 	readChampions bool
+	scanPriority  float64                     // windows sum the lists with the highest, and may probe the others
 	levelBounds   [segment.LevelCount]float32 // see getLevelBounds
 }
 
@@ -51,6 +55,11 @@ func (l *termList) computeBound(impacts segment.Impacts) float64 {
 }
 
 func (l *termList) getRestBound() float64 { return float64(l.RestImpact) * l.chunkStep }
+
+// getChunkBound is the part of l.bound that is not for titles.
+func (l *termList) getChunkBound() float64 {
+	return min(float64(l.MaxImpacts.Chunk)*l.chunkStep, l.bound)
+}
 
 // getLevelBounds returns the bound of a dense term for each level.
 func (l *termList) getLevelBounds() *[segment.LevelCount]float32 {
@@ -103,10 +112,16 @@ func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[
 
 // prefetchLists starts loading what the next step in the segment probably reads first.
 func (p *segmentPlan) prefetchLists(minScore float64) {
-	if p.isFinished || len(p.lists) > maxSteppedTermCount || sumBounds(p.lists) < minScore {
+	if p.isFinished || sumBounds(p.lists) < minScore {
 		return
 	}
 	for _, list := range p.lists {
+		if len(p.lists) > 1 {
+			list.ChunkList.Prefetch()
+		}
+		if len(p.lists) > maxSteppedTermCount {
+			continue
+		}
 		if !list.readChampions {
 			list.Champions.Prefetch()
 		}

@@ -95,7 +95,6 @@ type searcher struct {
 	batch        []uint32  // documents
 	matched      []Ordinal // for Options.VisitMatch
 	phraseTokens []sequenceToken
-	cells        documentSet // of the phrase filter
 
 	// These are grouped by segment, and in the order of documents.
 	bounded, pending, band, unbounded    []pendingDocument

@@ -44,7 +44,15 @@ func (s *searcher) isDrivenByPhrase() bool {
 
 // estimateProbeCost returns the cost of probing all lists of an extended segment for the documents of the rarest.
 func (s *searcher) estimateProbeCost() float64 {
-	return probeCost * float64(s.lists[0].DocumentCount*len(s.lists))
+	return probeCost*float64(s.lists[0].DocumentCount*len(s.lists)) + s.getLooseBoundCost()
+}
+
+// getLooseBoundCost returns the cost of the further evaluations that any step but a scan of an extended segment causes.
+func (s *searcher) getLooseBoundCost() float64 {
+	if s.collector.threshold > 0 || len(s.lists) == 1 || !s.source.segment.IsExtended() {
+		return 0
+	}
+	return min(maxLooseBoundCost, evaluationCost*float64(s.estimatePostingCount(s.query)))
 }
 
 // isDrivenByRarest reports whether probing the other lists for the documents of the rarest costs less than windows.
@@ -87,13 +95,13 @@ func (s *searcher) selectChampions() (best *termList) {
 			best, bestGain = list, gain
 		}
 	}
-	cost := float64(prunedChampionCost)
+	cost := prunedChampionCost
 	if restBound >= s.getMinTermScore() {
 		if cost = championCost; s.hasRarePhrase() {
 			return nil
 		}
 	}
-	if best == nil || cost*float64(best.Champions.GetCount()) > s.estimateFinishCost() {
+	if best == nil || cost*float64(best.Champions.GetCount())+s.getLooseBoundCost() > s.estimateFinishCost() {
 		return nil
 	}
 	return best
@@ -133,6 +141,9 @@ func (s *searcher) collectChampions(list *termList, first int, otherBound, minSc
 	marked := documentSet(s.window.candidates[:min(len(s.window.candidates), (list.Champions.GetCount()-first+63)/64)])
 	count := list.Champions.MarkCompetitive(marked, first, list.titleStep, list.chunkStep, minScore-otherBound)
 	s.bounded = s.bounded[:0]
+	if mask := s.getMask(marked.countDocuments()); mask != nil {
+		list.Champions.RetainDocuments(marked, first, mask)
+	}
 	for index := range marked.listDocuments {
 		document, impacts := list.Champions.Get(first + int(index))
 		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + list.computeBound(impacts)})

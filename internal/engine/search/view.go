@@ -16,7 +16,8 @@ type View struct {
 	counts   segment.Counts     // of live documents
 	// locations is shared with the Index, which goes on changing it.
 	locations packedLocations
-	lookups   *lookupCounter // shared with the Index too
+	lookups   *lookupCounter  // shared with the Index too
+	grants    *translatedSets // likewise
 	// tableError, if set, means that counts is wrong.
 	tableError error
 }

@@ -41,15 +41,20 @@ var excludedLevelBounds = func() (bounds [segment.LevelCount]float32) {
 func (s *searcher) searchWindows() error {
 	w, source := &s.window, s.source.segment
 	w.order = append(w.order[:0], s.lists...)
-	slices.SortFunc(w.order, func(left, right *termList) int {
-		return cmp.Compare(left.bound*right.getScanCost(source), right.bound*left.getScanCost(source))
-	})
+	for _, list := range w.order {
+		if source.IsExtended() {
+			list.scanPriority = list.getChunkBound()
+		} else {
+			list.scanPriority = list.bound / list.getScanCost(source)
+		}
+	}
+	slices.SortFunc(w.order, func(left, right *termList) int { return cmp.Compare(left.scanPriority, right.scanPriority) })
 	for _, readable := range s.listReadableRanges(int(s.estimateScanCost()), windowCost*len(w.order)) {
 		for window := (documentRange{end: readable.first}); window.end < readable.end && sumBounds(w.order) >= s.getMinTermScore(); {
 			window = s.cutWindow(window.end, readable.end)
 			searchWindow, probedCount := s.searchWindow, s.countProbedLists()
 			if source.IsExtended() {
-				searchWindow = s.scanChunks
+				searchWindow, probedCount = s.scanChunks, s.countProbedChunkLists()
 			}
 			if err := searchWindow(window, w.order[:probedCount], w.order[probedCount:]); err != nil {
 				return err
@@ -84,7 +89,7 @@ func (s *searcher) cutWindow(first, end uint32) documentRange {
 // countProbedLists returns the number of leading lists of s.window.order that are not summed.
 func (s *searcher) countProbedLists() (count int) {
 	order, maxBound := s.window.order, s.getMinTermScore()
-	if len(order) > maxSteppedTermCount || s.source.segment.IsExtended() {
+	if len(order) > maxSteppedTermCount {
 		maxBound *= longQueryProbedShare
 	}
 	for ; count < len(order)-1 && !order[count].term.isRequired && order[count].bound < maxBound; count++ {

@@ -15,9 +15,11 @@ const (
 	ChunkGroupSize = 32
 	// A term is dense if it is in one of denseChunkShare chunks or more.
 	denseChunkShare = 8
-	maxChunkLevel   = LevelCount - 1
-	chunkEntrySize  = 2
-	chunkRankSize   = 8
+	// Adding up to minCutEntries entries of a block costs less than finding the needed ones.
+	minCutEntries  = 64
+	maxChunkLevel  = LevelCount - 1
+	chunkEntrySize = 2
+	chunkRankSize  = 8
 )
 
 // chunkTable numbers the chunks of an extended segment in the order of its documents. A document without a body has one.
@@ -150,8 +152,15 @@ func skipEntries(entries []chunkEntry, index uint32) []chunkEntry {
 	return entries[first:]
 }
 
-// Prefetch starts loading what the chunks from first to end begin with.
-func (l *ChunkList) Prefetch(first, end uint32) {
+// Prefetch starts loading the start of l, which every use of a list that is not dense reads.
+func (l *ChunkList) Prefetch() {
+	if l.count > 0 && !l.IsDense() {
+		Prefetch(l.data[:min(len(l.data), maxPrefetchedSize/4)])
+	}
+}
+
+// PrefetchRange starts loading what the chunks from first to end begin with.
+func (l *ChunkList) PrefetchRange(first, end uint32) {
 	switch l.form {
 	case denseChunkList:
 		Prefetch(l.data[first/2 : end/2])
@@ -233,7 +242,14 @@ func (l *ChunkList) AddBounds(sums []uint16, first, end uint32, scale float64) {
 		return
 	}
 	for block := first / ChunkBlockSize; block*ChunkBlockSize < end; block, sums = block+1, sums[ChunkBlockSize:] {
-		addEntryBounds((*[ChunkBlockSize]uint16)(sums), l.getBlock(block), lowest-step, step)
+		entries, blockStart := l.getBlock(block), block*ChunkBlockSize
+		if len(entries) > minCutEntries && end < blockStart+ChunkBlockSize {
+			entries = entries[:len(entries)-len(skipEntries(entries, end-blockStart))]
+		}
+		if len(entries) > minCutEntries && first > blockStart {
+			entries = skipEntries(entries, first-blockStart)
+		}
+		addEntryBounds((*[ChunkBlockSize]uint16)(sums), entries, lowest-step, step)
 	}
 }
 

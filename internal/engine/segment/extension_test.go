@@ -92,9 +92,7 @@ func TestPhraseFilterHasEveryPairAndFewOthers(t *testing.T) {
 			}
 		}
 		hasPair := func(position int, first, second PairKey) bool {
-			cells := []uint64{1 << (position / CellSize % 64)}
-			s.RetainPairCells(cells, position/CellSize/64, first, second)
-			return cells[0] != 0
+			return len(s.SelectPair([]uint32{uint32(position)}, 0, first, second)) > 0
 		}
 		pairCount, falseCount := 0, 0
 		for position := range len(keys) - 1 {

@@ -51,10 +51,39 @@ func (c *Champions) FindIndex(index int, target uint32) int {
 	return index
 }
 
-// CutRange returns the champions among the documents from first to end.
-func (c *Champions) CutRange(first, end uint32) Champions {
-	start := c.FindIndex(0, first)
+// estimateIndex returns the index that document would have if the champions were spread evenly over s.
+func (c *Champions) estimateIndex(s *Segment, document uint32) int {
+	return int(float32(c.GetCount()) * (float32(document) / float32(s.documents.count)))
+}
+
+// PrefetchRange starts loading what CutRange probably reads.
+func (c *Champions) PrefetchRange(s *Segment, first, end uint32) {
+	if len(c.data) > 0 {
+		Prefetch(c.data[max(championSize*c.estimateIndex(s, first)-cacheLineSize, 0) : championSize*c.estimateIndex(s, end)+cacheLineSize])
+	}
+}
+
+// CutRange returns the champions among the documents of s from first to end.
+func (c *Champions) CutRange(s *Segment, first, end uint32) Champions {
+	start := c.estimateIndex(s, first)
+	for step := 4; start > 0 && getUint32(c.data, start-1)>>(2*c.impactWidth&31) >= first; step *= 4 {
+		start = max(start-step, 0)
+	}
+	start = c.FindIndex(start, first)
 	return Champions{c.data[championSize*start : championSize*c.FindIndex(start, end)], c.impactWidth}
+}
+
+// RetainDocuments clears the bits of words, which stand for the champions from first on, whose documents are not in a bitmap.
+func (c *Champions) RetainDocuments(words []uint64, first int, documents []uint64) {
+	entries, shift := viewRows[uint32Row](c.data)[first:], 2*c.impactWidth&31
+	for i, word := range words {
+		var retained uint64
+		for ; word != 0; word &= word - 1 {
+			document := entries[64*i+bits.TrailingZeros64(word)].get() >> shift
+			retained |= word & -word & -(documents[document/64] >> (document % 64) & 1)
+		}
+		words[i] = retained
+	}
 }
 
 // CountTitles returns the number of documents in a bitmap that have the term in their title.

@@ -44,9 +44,10 @@ type Layout struct {
 	chunkPositions  packedArray // start, end and length columns, from the start of the document; starts and ends increase
 	byteOffsets     packedArray // chunk start column, chunk end column, checkpoints
 
-	runs            []chunkRun
-	frequencyDeltas []uint32
-	frequencies     []ChunkFrequency
+	runs []chunkRun
+	// runCounts has, for a chunk at which runs start or end, the number that have done so by then.
+	runCounts   []chunkRun
+	frequencies []ChunkFrequency
 }
 
 // chunkRun is the chunks that contain a position. It is never empty, and end is exclusive.
@@ -259,7 +260,7 @@ func (l *Layout) ComputeChunkFrequencies(positions []uint32) []ChunkFrequency {
 	return l.frequencies
 }
 
-// computeRegularFrequencies marks where each position's run of chunks starts and ends, and then sums
+// computeRegularFrequencies marks where each position's run of chunks starts and ends, and then subtracts
 // the marks. Neither loop has a branch that depends on the positions.
 func (l *Layout) computeRegularFrequencies(positions []uint32) []ChunkFrequency {
 	stride, size, lastChunk := l.table.chunkStride, l.maxChunkLength, uint32(l.chunkCount-1)
@@ -270,29 +271,30 @@ func (l *Layout) computeRegularFrequencies(positions []uint32) []ChunkFrequency 
 		}
 		return frequencies
 	}
-	// In one loop, each load would wait for the divisions that address the stores before it.
+	// A multiplication by the reciprocal is exact for every position, and faster than a division.
 	l.runs = resize(l.runs, len(positions))
-	runs := l.runs[:len(positions)]
+	runs, reciprocal, bodyStart := l.runs[:len(positions)], 1<<63/uint64(stride)+1, l.BodyStart
 	for i, position := range positions {
-		offset := position - l.BodyStart
-		runs[i] = chunkRun{(max(offset+stride, size) - size) / stride, min(offset/stride, lastChunk) + 1}
+		first, _ := bits.Mul64(2*uint64(max(position-bodyStart+stride, size)-size), reciprocal)
+		last, _ := bits.Mul64(2*uint64(position-bodyStart), reciprocal)
+		runs[i] = chunkRun{uint32(first), min(uint32(last), lastChunk) + 1}
 	}
 	if len(runs)*chunksPerSparseRun < l.chunkCount {
 		return l.countSparseRuns(runs)
 	}
-	l.frequencyDeltas = resize(l.frequencyDeltas, l.chunkCount+1)
-	deltas := l.frequencyDeltas
-	clear(deltas)
-	for _, run := range runs {
-		start, end := deltas[run.start], deltas[run.end]
-		deltas[run.start], deltas[run.end] = start+1, end-1
+	l.runCounts = resize(l.runCounts, l.chunkCount+1)
+	first, end, counts := runs[0].start, runs[len(runs)-1].end, l.runCounts
+	clear(counts[first:end])
+	for i, run := range runs {
+		counts[run.start].start, counts[run.end].end = uint32(i+1), uint32(i+1)
 	}
-	frequencies := resize(l.frequencies, l.chunkCount)
-	var count, frequency uint32
-	for chunk, delta := range deltas[:l.chunkCount] {
-		frequency += delta
-		frequencies[count] = ChunkFrequency{uint32(chunk), min(size, l.regularLength-uint32(chunk)*stride), frequency}
-		count += -frequency >> 31 // 1 unless frequency is 0
+	frequencies, length := resize(l.frequencies, l.chunkCount), l.regularLength
+	var count, startedCount, endedCount uint32
+	for chunk := first; chunk < end; chunk++ {
+		startedCount += (counts[chunk].start - startedCount) & uint32(maskBelow(0, counts[chunk].start))
+		endedCount += (counts[chunk].end - endedCount) & uint32(maskBelow(0, counts[chunk].end))
+		frequencies[count] = ChunkFrequency{chunk, min(size, length-chunk*stride), startedCount - endedCount}
+		count += (endedCount - startedCount) >> 31 // 1 unless the frequency is 0
 	}
 	return frequencies[:count]
 }

@@ -40,18 +40,29 @@ func getPairRows(first, second PairKey) [3]uint32 {
 
 func getPhraseRowSize(positionCount uint32) int { return wordSize * int(positionCount/CellSize/64+1) }
 
-// RetainPairCells clears most bits of cells that lack the pair of two frequent terms. Its first bit is that of cell 64*firstWord.
-func (s *Segment) RetainPairCells(cells []uint64, firstWord int, first, second PairKey) {
-	var rows [3][]byte
-	for i, row := range getPairRows(first, second) {
-		rows[i] = s.phraseFilter[int(row)*getPhraseRowSize(s.GetPositionCount())+wordSize*firstWord:][:wordSize*len(cells)]
-		s.blocks.Require(rows[i])
-		Prefetch(rows[i])
+// SelectPair removes most of the positions at which a phrase cannot have its token at offset, because the cell in which it
+// would start lacks the pair of two frequent terms. positions increase, and none is below offset.
+func (s *Segment) SelectPair(positions []uint32, offset uint32, first, second PairKey) []uint32 {
+	rowSize := getPhraseRowSize(s.GetPositionCount())
+	for _, index := range getPairRows(first, second) {
+		if len(positions) == 0 {
+			break
+		}
+		row, count := s.phraseFilter[int(index)*rowSize:][:rowSize], 0
+		s.blocks.Require(row[(positions[0]-offset)/CellSize/8 : (positions[len(positions)-1]-offset)/CellSize/8+1])
+		const positionsPerLine = 8 * cacheLineSize * CellSize
+		stride := 1 + len(positions)/int(1+(positions[len(positions)-1]-positions[0])/positionsPerLine)
+		for i := 0; i < len(positions); i += stride {
+			prefetchBytes(row[(positions[i]-offset)/CellSize/8:][:1])
+		}
+		for _, position := range positions {
+			cell := (position - offset) / CellSize
+			positions[count] = position
+			count += int(uint32(row[cell/8]) >> (cell % 8) & 1)
+		}
+		positions = positions[:count]
 	}
-	left, middle, right := viewRows[[wordSize]byte](rows[0]), viewRows[[wordSize]byte](rows[1]), viewRows[[wordSize]byte](rows[2])
-	for i := range cells {
-		cells[i] &= binary.LittleEndian.Uint64(left[i][:]) & binary.LittleEndian.Uint64(middle[i][:]) & binary.LittleEndian.Uint64(right[i][:])
-	}
+	return positions
 }
 
 // phraseFilterWriter collects the frequent terms of each position.
