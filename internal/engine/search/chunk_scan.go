@@ -245,10 +245,10 @@ func (s *searcher) boundCandidates(cutoff, otherBound float64) {
 
 // addProbedLists returns the documents of s.bounded that remain competitive once their own chunks bound lists, the heaviest first.
 func (s *searcher) addProbedLists(lists []*termList) []pendingDocument {
-	documents, source := s.bounded, s.source.segment
+	documents, source := s.selectPlausible(s.bounded), s.source.segment
 	for _, list := range slices.Backward(lists) {
 		for _, next := range documents {
-			list.ChunkList.PrefetchRange(source.GetFirstChunk(next.document), source.GetFirstChunk(next.document+1))
+			list.ChunkList.PrefetchChunk(source.GetFirstChunk(next.document))
 		}
 		for i, next := range documents {
 			weight := 0.0

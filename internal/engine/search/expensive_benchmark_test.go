@@ -38,6 +38,9 @@ func BenchmarkExpensiveQueries(b *testing.B) {
 		{"excluded-words", "the" + repeatItem(func() string { return "-" + drawWords(1) + "s" }), false},
 		{"excluded-phrases", "the" + repeatItem(func() string { return `-"` + drawWords(3) + `"` }), false},
 		{"alternative-phrases", "x" + repeatItem(func() string { return `OR "` + drawWords(3) + `"` }), false},
+		{"nested", "x" + repeatItem(func() string {
+			return "OR (" + drawWords(1) + " (" + drawWords(1)[:1] + "* OR NOT " + drawWords(1) + `) -"` + drawWords(2) + `")`
+		}), false},
 		{"prefixes", repeatItem(func() string { return drawWords(1) + "*" }), true},
 	} {
 		b.Run(test.name, func(b *testing.B) {

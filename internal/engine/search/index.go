@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +26,11 @@ const NoOrdinal Ordinal = math.MaxUint32
 
 // membership relates a segment's documents to the index. Views share it with the index.
 type membership struct {
-	ordinals      []Ordinal // by document; immutable
-	deleteNumbers deleteNumbers
-	dead          deadSets
+	ordinals         []Ordinal // by document; immutable
+	deleteNumbers    deleteNumbers
+	dead             deadSets
+	ordinalOrderOnce sync.Once
+	ordinalOrder     []uint32 // see getOrdinalOrder
 	// searchWork is the work of all searches, as far as an extended segment would save it.
 	searchWork atomic.Int64
 }

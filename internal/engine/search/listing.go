@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math/bits"
 	"slices"
 )
 
@@ -71,26 +70,53 @@ func (s *searcher) removeRejected(documents documentSet) error {
 	})
 }
 
-// visitPlausible removes the documents that are dead or outside the filter's mask, and visits the others in batches that
-// Options.Prefetch has announced. It starts with the last ones: attributes such as dates often rise with the document
-// number, and in one pass each document would enter a page that is sorted by them.
+// visitPlausible removes the documents that are dead or outside the mask, and visits the others in batches that
+// Options.Prefetch has announced. It starts with the last ones: attributes such as dates often rise with the
+// ordinal, and in one pass each document would enter a page that is sorted by them.
 func (s *searcher) visitPlausible(documents documentSet, visit func(batch []uint32) error) error {
 	s.removeImplausible(documents)
-	tailStart := len(documents) - len(documents)/16
-	for _, part := range [...]struct{ start, end int }{{tailStart, len(documents)}, {0, tailStart}} {
-		for i := part.start; i < part.end; {
-			for s.batch = s.batch[:0]; i < part.end && len(s.batch) < maxBatchSize; i++ {
-				for word := documents[i]; word != 0; word &= word - 1 {
-					s.batch = append(s.batch, uint32(64*i+bits.TrailingZeros64(word)))
-				}
-			}
-			s.filter.announceDocuments(s.source, s.batch)
-			if err := cmp.Or(visit(s.batch), s.lookup.addWork(positionsPerSeek*len(s.batch))); err != nil {
+	s.plausible = s.source.listByOrdinal(s.plausible, documents)
+	tailStart := len(s.plausible) - len(s.plausible)/16
+	for _, part := range [...][]uint32{s.plausible[tailStart:], s.plausible[:tailStart]} {
+		for batch := range slices.Chunk(part, 2*maxBatchSize) {
+			s.filter.announceDocuments(s.source, batch)
+			if err := cmp.Or(visit(batch), s.lookup.addWork(positionsPerSeek*len(batch))); err != nil {
 				return err
 			}
 		}
 	}
+	// Chunk lists would not save this work.
+	s.addSegmentWork(s.sourceIndex, -positionsPerSeek*len(s.plausible))
 	return nil
+}
+
+// listByOrdinal returns documents in buffer. If they are many, that is in the order of their ordinals, in which the catalog has them.
+func (m *membership) listByOrdinal(buffer []uint32, documents documentSet) []uint32 {
+	const documentsPerCacheMiss = 32
+	if documents.countDocuments()*documentsPerCacheMiss < len(m.ordinals) || m.getOrdinalOrder() == nil {
+		return slices.AppendSeq(buffer[:0], documents.listDocuments)
+	}
+	buffer, count := extendSlice(buffer[:0], len(m.ordinals)), 0
+	for _, document := range m.getOrdinalOrder() {
+		buffer[count] = document
+		count += documents.getBit(document)
+	}
+	return buffer[:count]
+}
+
+// getOrdinalOrder returns all documents by increasing ordinal, or nil if that is their own order.
+func (m *membership) getOrdinalOrder() []uint32 {
+	m.ordinalOrderOnce.Do(func() {
+		if slices.IsSorted(m.ordinals) {
+			return
+		}
+		m.ordinalOrder = make([]uint32, len(m.ordinals))
+		for document := range m.ordinalOrder {
+			m.ordinalOrder[document] = uint32(document)
+		}
+		slices.SortFunc(m.ordinalOrder, func(left, right uint32) int { return cmp.Compare(m.ordinals[left], m.ordinals[right]) })
+	})
+	return m.ordinalOrder
 }
 
 // sortSegment offers the matches of s.source to a collector that orders by key, and scores those that it keeps.

@@ -6,11 +6,13 @@ import "time"
 // segment is extended once the searches of one period have spent as much on its positions as the rewrite costs.
 // An organization with few queries never gets there, however long it exists.
 const (
-	extensionPeriod = 5 * time.Minute
+	extensionPeriod = 2 * time.Minute
 	// workPerExtendedPosition is the cost of the rewrite for each position, in the units of a workMeter.
 	workPerExtendedPosition = 16
+	// workPerEvaluatedTerm is the cost of scoring one term in one document.
+	workPerEvaluatedTerm = 128
 	// A smaller segment is soon merged again, and its lists are short.
-	minExtendedDocuments = 256
+	minExtendedDocuments = 128
 )
 
 // searchLoad is the work that searches have spent on one segment since startTime.
@@ -19,6 +21,19 @@ type searchLoad struct {
 	startWork int64
 	// startLookupCount is that of the whole index.
 	startLookupCount uint64
+}
+
+func (s *searcher) addSegmentWork(sourceIndex uint32, work int) {
+	s.segmentWork[int(sourceIndex)-s.lookup.firstSource] += work
+}
+
+// recordSegmentWork ends the accounting of a pass. Prefixes use no chunk lists, so they do not count.
+func (s *searcher) recordSegmentWork() {
+	for i, work := range s.segmentWork {
+		if source := &s.lookup.view.segments[s.lookup.firstSource+i]; work > 0 && len(s.query.prefixes) == 0 && !source.segment.IsExtended() {
+			source.searchWork.Add(int64(work))
+		}
+	}
 }
 
 // planExtension returns the rewrite of a segment whose searches have repaid its extension, or nil.

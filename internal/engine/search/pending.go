@@ -38,6 +38,10 @@ func (s *searcher) evaluateBands(isPartial bool) error {
 		if s.prefixBound > 0 {
 			bandSize = max(bandGrowth*bandSize, minPrefixBandSize)
 		}
+		if s.query.scoredPrefixCount > maxSteppedTermCount {
+			// The bounds of the terms say little, and each band would read all completions again.
+			bandSize = len(s.pending)
+		}
 		minBound, threshold := selectBound(s.pending, bandSize), s.getMinTermScore()
 		band, rest := s.band[:0], s.pending[:0]
 		for _, next := range s.pending {
@@ -112,6 +116,9 @@ func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 	}
 	if threshold > 0 {
 		s.setTermBounds()
+	}
+	for _, next := range e.remaining {
+		s.addSegmentWork(next.sourceIndex, workPerEvaluatedTerm*min(len(s.ranked), maxSteppedTermCount))
 	}
 	e.addAllTerms(threshold)
 	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool {

@@ -105,7 +105,6 @@ type segmentPlan struct {
 	// mask is nil until unmaskedCount documents have repaid it.
 	mask          documentSet
 	unmaskedCount int
-	work          int // as in workMeter
 }
 
 func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].term.isRequired }
@@ -191,6 +190,7 @@ func (p *segmentPlan) estimatePostingCount(q *Query) (count int) {
 func (s *searcher) planSegments(first, end int) {
 	l, q, postingCount := s.lookup, s.query, 0
 	s.readPostings(first, end)
+	s.segmentWork = resetSlice(s.segmentWork, end-first)
 	s.evaluator.reset(l, s.terms, s.ranked)
 	s.prefixBound = float64(q.scoredPrefixCount) * s.prefixes.getMaxScore()
 	s.termLists = extendSlice(s.termLists[:0], (end-first)*q.scoredCount)
@@ -253,7 +253,7 @@ func (s *searcher) visitSegments(visit func() error) error {
 		if err := visit(); err != nil {
 			return err
 		}
-		s.plans[i].work += s.lookup.getTotalWork() - startWork
+		s.addSegmentWork(s.plans[i].sourceIndex, s.lookup.getTotalWork()-startWork)
 	}
 	return nil
 }

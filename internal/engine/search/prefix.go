@@ -123,7 +123,7 @@ func (s *searcher) scorePrefixes(minScore float64) error {
 func (s *searcher) scoreCompletion(list *termList, minScore float64) error {
 	p, source := &s.prefixes, s.source.segment
 	raiseScore := func(document uint32, positions []uint32) {
-		if !s.isPlausible(document) {
+		if !s.isPlausible(document) || p.best.documents.getBit(document) != 0 && p.best.scores[document].score > list.getQuickBound(document) {
 			return
 		}
 		next := p.weight.weighPositions(s.evaluator.loadLayout(source, document), positions)
@@ -134,6 +134,7 @@ func (s *searcher) scoreCompletion(list *termList, minScore float64) error {
 	if list.computeBound(list.MaxImpacts) < minScore {
 		return s.lookup.addWork(0)
 	}
+	clear(list.levelBounds[:])
 	readsRest := list.getRestBound() >= minScore
 	if readsRest && (list.Levels == nil || list.computeBound(list.GetLevelImpacts(1)) >= minScore) {
 		return s.visitSelected(list.Postings, raiseScore)

@@ -114,6 +114,9 @@ func (l *termList) probeChampions(documents []pendingDocument) {
 
 // probeChunks is probePositions in an extended segment, which also has the term's best level in each document.
 func (l *termList) probeChunks(source *segment.Segment, documents []pendingDocument, absentDelta float64) {
+	for _, next := range documents {
+		l.ChunkList.PrefetchChunk(source.GetFirstChunk(next.document))
+	}
 	index := 0
 	for i := range documents {
 		next := &documents[i]

@@ -82,6 +82,7 @@ type searcher struct {
 	plans        []segmentPlan
 	*segmentPlan            // of the segment that is being searched
 	termLists    []termList // for each segment of the pass and scored term
+	segmentWork  []int      // for each segment of the pass, as in membership.searchWork
 	listPointers []*termList
 
 	prefixes prefixScorer
@@ -93,6 +94,7 @@ type searcher struct {
 	usesMatchSet bool
 	selection    selection
 	batch        []uint32  // documents
+	plausible    []uint32  // of visitPlausible
 	matched      []Ordinal // for Options.VisitMatch
 	phraseTokens []sequenceToken
 
@@ -197,11 +199,7 @@ func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 
 // finishPass records the work of s.plans, and drops the references to their segments.
 func (s *searcher) finishPass() {
-	for i := range s.plans {
-		if plan := &s.plans[i]; plan.work > 0 && len(plan.lists) > 0 && !plan.source.segment.IsExtended() {
-			plan.source.searchWork.Add(int64(plan.work))
-		}
-	}
+	s.recordSegmentWork()
 	clear(s.plans)
 	clear(s.termLists)
 	clear(s.allPostings)

@@ -172,6 +172,19 @@ func (l *ChunkList) PrefetchRange(first, end uint32) {
 	}
 }
 
+// PrefetchChunk starts loading the byte at which chunk probably is.
+func (l *ChunkList) PrefetchChunk(chunk uint32) {
+	switch l.form {
+	case denseChunkList:
+		prefetchBytes(l.data[chunk/2:][:1])
+	case sparseChunkList:
+		if entries := l.getBlock(chunk / ChunkBlockSize); len(entries) > 0 {
+			prefetchBytes(entries[len(entries)*int(chunk%ChunkBlockSize)/ChunkBlockSize][:])
+		}
+	case shortChunkList:
+	}
+}
+
 // FindMaxLevel returns the highest level of the chunks from first to end, or 0 if none has the term.
 func (l *ChunkList) FindMaxLevel(first, end uint32) (maxLevel uint32) {
 	if l.IsDense() {
@@ -256,11 +269,17 @@ func (l *ChunkList) AddBounds(sums []uint16, first, end uint32, scale float64) {
 // MaxScaledImpact limits the product of a scale of AddBounds and an impact, which leaves room for rounding.
 const MaxScaledImpact = math.MaxUint16 - 2*LevelCount
 
+// addEntryBounds is not inlined, so that its variables stay in registers.
+//
+//go:noinline
 func addEntryBounds(sums *[ChunkBlockSize]uint16, entries []chunkEntry, base, step uint32) {
 	for i := range entries {
 		entry := entries[i].get()
-		sum := uint32(sums[entry/LevelCount%ChunkBlockSize]) + base + entry%LevelCount*step
-		sums[entry/LevelCount%ChunkBlockSize] = uint16(sum | -(sum >> 16))
+		sum := &sums[entry/LevelCount%ChunkBlockSize]
+		next := uint32(*sum) + base + entry%LevelCount*step
+		if *sum = uint16(next); next > math.MaxUint16 {
+			*sum = math.MaxUint16
+		}
 	}
 }
 

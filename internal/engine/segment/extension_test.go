@@ -129,3 +129,19 @@ func TestChunkKernelsEqualPortableVersions(t *testing.T) {
 		}
 	}
 }
+
+func TestSelectionByBitmapEqualsAFilter(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for count := range 100 {
+		bitmap, positions, offset, shift := make([]byte, 64), make([]uint32, count), random.Uint32N(9), random.Uint32N(12)
+		for i := range positions {
+			bitmap[random.IntN(len(bitmap))], positions[i] = byte(random.Uint32()), offset+random.Uint32N(512<<shift)
+		}
+		expected := slices.DeleteFunc(slices.Clone(positions), func(position uint32) bool {
+			bit := (position - offset) >> shift
+			return bitmap[bit/8]&(1<<(bit%8)) == 0
+		})
+		require.Equal(t, expected, selectByBitmapPortable(make([]uint32, 0, count), positions, bitmap, offset, shift))
+		require.Equal(t, expected, selectByBitmap(positions, bitmap, offset, shift))
+	}
+}

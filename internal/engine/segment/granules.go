@@ -1,6 +1,9 @@
 package segment
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"unsafe"
+)
 
 // GranuleSet has a bit for each granule of a segment's positions. It rules out most positions outside some
 // documents, in far less memory than finding their documents reads.
@@ -32,11 +35,7 @@ func getWordMask(first, last uint32) uint64 { return (2<<min(last-first, 63) - 1
 
 // SelectPositions removes the positions of s that are outside g.
 func (g GranuleSet) SelectPositions(s *Segment, positions []uint32) []uint32 {
-	count, shift := uint64(0), s.getGranuleShift()
-	for _, position := range positions {
-		granule := position >> shift
-		positions[count] = position
-		count += atomic.LoadUint64(&g[granule/64]) >> (granule % 64) & 1
-	}
-	return positions[:count]
+	// The supported processors are little-endian.
+	bitmap := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(g))), wordSize*len(g))
+	return selectByBitmap(positions, bitmap, 0, uint32(s.getGranuleShift()))
 }

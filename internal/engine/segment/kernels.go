@@ -94,6 +94,21 @@ func markChampionsPortable(words []uint64, entries []byte, width uint8, titleSte
 	}
 }
 
+// selectByBitmapPortable appends to kept each of positions for which bitmap has the bit (position-offset)>>shift. kept may
+// end at or before the start of positions, in the same array. bitmap has whole words, in which other goroutines may set bits.
+//
+//go:norace
+func selectByBitmapPortable(kept, positions []uint32, bitmap []byte, offset, shift uint32) []uint32 {
+	count := len(kept)
+	kept = kept[:count+len(positions)]
+	for _, position := range positions {
+		bit := (position - offset) >> (shift & 31)
+		kept[count] = position
+		count += int(uint32(bitmap[bit/8]) >> (bit % 8) & 1)
+	}
+	return kept[:count]
+}
+
 // intersectPortable writes the common elements of two increasing sequences to output, which is as long as left.
 func intersectPortable(output, left, right []uint32) (count int) {
 	for i, j := 0, 0; i < len(left) && j < len(right); {

@@ -26,6 +26,9 @@ func addChunkBoundsAVX2(sums []uint16, groups []byte, base, step uint16)
 //go:noescape
 func markChunkSumsAVX2(words []uint64, sums []uint16, minSum uint16) (maxSum uint16)
 
+//go:noescape
+func selectByBitmapAVX2(positions []uint32, bitmap *byte, offset, shift uint32, indexes *[256][8]byte) (count int)
+
 // prefetchBytes starts loading data into the CPU cache.
 //
 //go:noescape
@@ -72,6 +75,15 @@ func markChunkSums(words []uint64, sums []uint16, minSum uint16) uint16 {
 		return markChunkSumsAVX2(words, sums, minSum)
 	}
 	return markChunkSumsPortable(words, sums, minSum)
+}
+
+func selectByBitmap(positions []uint32, bitmap []byte, offset, shift uint32) []uint32 {
+	var end, count int
+	if hasAVX2AndBMI2 && len(positions) >= 8 {
+		end = len(positions) &^ 7
+		count = selectByBitmapAVX2(positions[:end], &bitmap[0], offset, shift, &bitsByRank)
+	}
+	return selectByBitmapPortable(positions[:count], positions[end:], bitmap, offset, shift)
 }
 
 func markChampions(words []uint64, entries []byte, width uint8, titleStep, chunkStep, minBound float32) {

@@ -404,3 +404,45 @@ check:
 	MOVW         AX, maxSum+56(FP)
 	VZEROUPPER
 	RET
+
+// func selectByBitmapAVX2(positions []uint32, bitmap *byte, offset, shift uint32, indexes *[256][8]byte) (count int)
+TEXT ·selectByBitmapAVX2(SB), NOSPLIT, $0-56
+	MOVQ         positions_base+0(FP), SI
+	MOVQ         positions_len+8(FP), CX
+	MOVQ         SI, DI
+	MOVQ         bitmap+24(FP), R8
+	MOVL         offset+32(FP), AX
+	VMOVD        AX, X0
+	VPBROADCASTD X0, Y0
+	MOVL         shift+36(FP), AX
+	VMOVD        AX, X1
+	MOVQ         indexes+40(FP), R9
+	VPCMPEQD     Y2, Y2, Y2
+	VPSRLD       $27, Y2, Y2
+	XORL         DX, DX
+	JMP          check
+
+loop:
+	VMOVDQU    (SI), Y3
+	VPSUBD     Y0, Y3, Y4
+	VPSRLD     X1, Y4, Y4
+	VPSRLD     $5, Y4, Y5
+	VPCMPEQD   Y6, Y6, Y6
+	VPXOR      Y7, Y7, Y7
+	VPGATHERDD Y6, (R8)(Y5*4), Y7
+	VPANDN     Y2, Y4, Y4
+	VPSLLVD    Y4, Y7, Y7         // each position's bit becomes the sign
+	VMOVMSKPS  Y7, AX
+	VPMOVZXBD  (R9)(AX*8), Y4
+	VPERMD     Y3, Y4, Y3
+	VMOVDQU    Y3, (DI)(DX*4)
+	POPCNTL    AX, AX
+	ADDQ       AX, DX
+	ADDQ       $32, SI
+
+check:
+	SUBQ $8, CX
+	JGE  loop
+	MOVQ DX, count+48(FP)
+	VZEROUPPER
+	RET

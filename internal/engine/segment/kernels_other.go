@@ -16,6 +16,10 @@ func markChunkSums(words []uint64, sums []uint16, minSum uint16) uint16 {
 	return markChunkSumsPortable(words, sums, minSum)
 }
 
+func selectByBitmap(positions []uint32, bitmap []byte, offset, shift uint32) []uint32 {
+	return selectByBitmapPortable(positions[:0], positions, bitmap, offset, shift)
+}
+
 func markChampions(words []uint64, entries []byte, width uint8, titleStep, chunkStep, minBound float32) {
 	markChampionsPortable(words, entries, width, titleStep, chunkStep, minBound)
 }

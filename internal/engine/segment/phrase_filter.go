@@ -8,8 +8,9 @@ import (
 // The phrase filter of an extended segment has a Bloom filter for each cell of positions, which holds the pairs of adjacent
 // frequent terms that start in it. It is stored by bit: row r has bit r of every cell, so a pair reads three rows.
 const (
-	// CellSize is the number of positions in a cell.
-	CellSize = 128
+	// cellSize is the number of positions in a cell.
+	cellSize = 1 << cellBits
+	cellBits = 7
 	// MaxPairOffset is the number of positions after a cell whose pairs it holds too. So the cell in which
 	// a phrase starts has the pairs up to this offset.
 	MaxPairOffset = 3
@@ -38,7 +39,7 @@ func getPairRows(first, second PairKey) [3]uint32 {
 	return [...]uint32{uint32(hash % phraseRowCount), uint32(hash >> phraseRowBits % phraseRowCount), uint32(hash >> (2 * phraseRowBits) % phraseRowCount)}
 }
 
-func getPhraseRowSize(positionCount uint32) int { return wordSize * int(positionCount/CellSize/64+1) }
+func getPhraseRowSize(positionCount uint32) int { return wordSize * int(positionCount/cellSize/64+1) }
 
 // SelectPair removes most of the positions at which a phrase cannot have its token at offset, because the cell in which it
 // would start lacks the pair of two frequent terms. positions increase, and none is below offset.
@@ -48,19 +49,14 @@ func (s *Segment) SelectPair(positions []uint32, offset uint32, first, second Pa
 		if len(positions) == 0 {
 			break
 		}
-		row, count := s.phraseFilter[int(index)*rowSize:][:rowSize], 0
-		s.blocks.Require(row[(positions[0]-offset)/CellSize/8 : (positions[len(positions)-1]-offset)/CellSize/8+1])
-		const positionsPerLine = 8 * cacheLineSize * CellSize
+		row := s.phraseFilter[int(index)*rowSize:][:rowSize]
+		s.blocks.Require(row[(positions[0]-offset)/cellSize/8 : (positions[len(positions)-1]-offset)/cellSize/8+1])
+		const positionsPerLine = 8 * cacheLineSize * cellSize
 		stride := 1 + len(positions)/int(1+(positions[len(positions)-1]-positions[0])/positionsPerLine)
 		for i := 0; i < len(positions); i += stride {
-			prefetchBytes(row[(positions[i]-offset)/CellSize/8:][:1])
+			prefetchBytes(row[(positions[i]-offset)/cellSize/8:][:1])
 		}
-		for _, position := range positions {
-			cell := (position - offset) / CellSize
-			positions[count] = position
-			count += int(uint32(row[cell/8]) >> (cell % 8) & 1)
-		}
-		positions = positions[:count]
+		positions = selectByBitmap(positions, row, offset, cellBits)
 	}
 	return positions
 }
@@ -93,7 +89,7 @@ func (w *phraseFilterWriter) encodeFilter() []byte {
 	rowSize := getPhraseRowSize(uint32(len(w.keys) - 1))
 	data := make([]byte, phraseRowCount*rowSize)
 	for word := range rowSize / wordSize {
-		for row, cells := range w.encodeCells(64 * CellSize * word) {
+		for row, cells := range w.encodeCells(64 * cellSize * word) {
 			binary.LittleEndian.PutUint64(data[row*rowSize+wordSize*word:], cells)
 		}
 	}
@@ -105,7 +101,7 @@ func (w *phraseFilterWriter) encodeCells(start int) (rows [phraseRowCount]uint64
 	index, _ := slices.BinarySearch(w.further, uint64(start)<<16)
 	var previous, current []PairKey
 	var fullCells uint64
-	for position := start; position < min(start+64*CellSize+MaxPairOffset+1, len(w.keys)); position++ {
+	for position := start; position < min(start+64*cellSize+MaxPairOffset+1, len(w.keys)); position++ {
 		if previous, current = current, previous[:0]; w.keys[position] == 0 {
 			continue
 		}
@@ -114,7 +110,7 @@ func (w *phraseFilterWriter) encodeCells(start int) (rows [phraseRowCount]uint64
 		}
 		// A shift by 64 or more, as for a cell of another word, gives 0.
 		offset := uint(position - 1 - start)
-		cells := uint64(1)<<(offset/CellSize) | uint64(1)<<((offset-MaxPairOffset)/CellSize)
+		cells := uint64(1)<<(offset/cellSize) | uint64(1)<<((offset-MaxPairOffset)/cellSize)
 		if len(previous)*len(current) > maxPairsPerPosition {
 			fullCells |= cells
 			continue
