@@ -25,7 +25,7 @@ const (
 	batchTextBytes = 16 << 20
 	hitLimit       = 10
 	// queryWarmUpTime precedes the measurement of each type. Merges that the queries make due run in it.
-	queryWarmUpTime = 5 * time.Second
+	queryWarmUpTime = 16 * time.Second
 )
 
 // batch holds consecutive documents of one organization.

@@ -176,7 +176,7 @@ func (s *searcher) sumTitles(list *termList) {
 		for level := byte(segment.BodyChampionLevel + 1); level < segment.LevelCount; level++ {
 			bounds[level] = float32(float64(list.GetLevelImpacts(level).Title) * list.titleStep)
 		}
-		list.Levels.AddBounds(sums[:(c.end-c.first+segment.LevelGroupSize-1)&^(segment.LevelGroupSize-1)], c.first, &bounds)
+		list.Levels.AddBounds(s.window.getSums(c.end-c.first), c.first, &bounds)
 	} else {
 		champions, step := list.Champions.CutRange(s.source.segment, c.first, c.end), float32(list.titleStep)
 		for i := range champions.GetCount() {

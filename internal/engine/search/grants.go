@@ -204,7 +204,7 @@ func (b *maskBuilder) translateSet(set *grant.Set, source *snapshot) translatedS
 
 // getMask returns nil, or the mask of s.source if it pays for documentCount more documents.
 func (s *searcher) getMask(documentCount int) documentSet {
-	if s.mask == nil {
+	if s.mask == nil && (s.masks.source != nil || s.masks.grants != nil) {
 		s.unmaskedCount += documentCount
 		s.mask = s.masks.buildMask(s.lookup.view, s.sourceIndex, s.unmaskedCount)
 	}

@@ -8,7 +8,7 @@ import "time"
 const (
 	extensionPeriod = 2 * time.Minute
 	// workPerExtendedPosition is the cost of the rewrite for each position, in the units of a workMeter.
-	workPerExtendedPosition = 16
+	workPerExtendedPosition = 32
 	// workPerEvaluatedTerm is the cost of scoring one term in one document.
 	workPerEvaluatedTerm = 128
 	// A smaller segment is soon merged again, and its lists are short.

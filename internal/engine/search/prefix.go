@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// Guesses fall by guessRatio, from firstGuessShare of the best possible score to lastGuessShare, and then to 0.
-	firstGuessShare, guessRatio, lastGuessShare = 0.9, 0.8, 0.2
-	longListCount                               = 256
+	// Guesses fall from the best possible score: first by firstGuessStep of it, and then by twice as much each time, up to
+	// maxGuessStep. The one after lastGuessShare is 0.
+	firstGuessStep, maxGuessStep, lastGuessShare = 0.03, 0.16, 0.2
+	longListCount                                = 256
 )
 
 // findStem returns the location of the one completion that may not start with p.text, or segment.NoTerm.
@@ -136,24 +137,43 @@ func (s *searcher) scoreCompletion(list *termList, minScore float64) error {
 	}
 	clear(list.levelBounds[:])
 	readsRest := list.getRestBound() >= minScore
-	if readsRest && (list.Levels == nil || list.computeBound(list.GetLevelImpacts(1)) >= minScore) {
-		return s.visitSelected(list.Postings, raiseScore)
-	}
-	p.documents = p.documents[:0]
-	if readsRest {
-		var isCompetitive [segment.LevelCount]bool
-		for level := byte(1); level < segment.LevelCount; level++ {
-			isCompetitive[level] = list.computeBound(list.GetLevelImpacts(level)) >= minScore
+	switch p.documents = p.documents[:0]; {
+	case !readsRest:
+		if list.GetCount() > longListCount {
+			p.maxUnreadBound = max(p.maxUnreadBound, list.getRestBound())
 		}
-		for document := range s.selection.documents.listDocuments {
-			if isCompetitive[list.Levels.Get(document)] && s.isPlausible(document) {
-				p.documents = append(p.documents, document)
+		s.appendCompetitiveChampions(list, minScore)
+	case list.Levels == nil || list.computeBound(list.GetLevelImpacts(1)) >= minScore:
+		return s.visitSelected(list.Postings, raiseScore)
+	default:
+		s.appendCompetitiveByLevel(list, minScore)
+	}
+	s.reader.visitDocuments(source, &list.PositionList, p.documents, raiseScore)
+	return s.lookup.addWork(positionsPerSeek * len(p.documents))
+}
+
+// appendCompetitiveByLevel appends the documents of s.selection to s.prefixes.documents in which a dense list may reach minScore.
+func (s *searcher) appendCompetitiveByLevel(list *termList, minScore float64) {
+	w, documentCount := &s.window, uint32(len(s.source.ordinals))
+	for first := uint32(0); first < documentCount; first += windowSize {
+		count := min(documentCount-first, windowSize)
+		marked := documentSet(w.candidates[:(count+63)/64])
+		clear(w.sums[:64*len(marked)])
+		list.Levels.AddBounds(w.getSums(count), first, list.getLevelBounds())
+		segment.MarkSums(marked, w.sums[:], float32(minScore))
+		marked.retainAll(s.selection.documents[first/64:][:len(marked)])
+		for offset := range marked.listDocuments {
+			if s.isPlausible(first + offset) {
+				s.prefixes.documents = append(s.prefixes.documents, first+offset)
 			}
 		}
-	} else if list.GetCount() > longListCount {
-		p.maxUnreadBound = max(p.maxUnreadBound, list.getRestBound())
 	}
-	for first := 0; !readsRest && first < list.Champions.GetCount(); {
+}
+
+// appendCompetitiveChampions is appendCompetitiveByLevel for the champions of any list.
+func (s *searcher) appendCompetitiveChampions(list *termList, minScore float64) {
+	p := &s.prefixes
+	for first := 0; first < list.Champions.GetCount(); {
 		first = s.collectChampions(list, first, 0, minScore)
 		for _, next := range s.selectPlausible(s.bounded) {
 			if s.selection.documents.getBit(next.document) != 0 {
@@ -161,8 +181,6 @@ func (s *searcher) scoreCompletion(list *termList, minScore float64) error {
 			}
 		}
 	}
-	s.reader.visitDocuments(source, &list.PositionList, p.documents, raiseScore)
-	return s.lookup.addWork(positionsPerSeek * len(p.documents))
 }
 
 // searchPrefixesAlone offers the documents that have a scored prefix and no scored term. For a lone prefix it guesses
@@ -179,16 +197,16 @@ func (s *searcher) searchPrefixesAlone() error {
 	guess := 0.0
 	if len(q.prefixes) == 1 {
 		bestScore = s.boundLonePrefix()
-		guess = firstGuessShare * bestScore
+		guess = (1 - firstGuessStep) * bestScore
 	}
 	s.prefixBound, s.evaluator.expectsTerm = 0, false
-	for maxScore := math.Inf(1); maxScore > s.collector.threshold; {
+	for maxScore, step := math.Inf(1), firstGuessStep; maxScore > s.collector.threshold; step = min(2*step, maxGuessStep) {
 		p.maxUnreadBound = 0
 		if err := s.visitSegments(func() error { return s.searchScoreRange(max(guess, s.collector.threshold), maxScore) }); err != nil {
 			return err
 		}
 		// The champions of a long list may fill the page, so one guess is just above its other documents.
-		next := guessRatio * guess
+		next := (1 - step) * guess
 		if aboveUnread := boundMargin * p.maxUnreadBound; aboveUnread < guess {
 			next = max(next, aboveUnread)
 		}

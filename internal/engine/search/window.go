@@ -28,6 +28,11 @@ type window struct {
 	order      []*termList // from the lowest bound for its cost
 }
 
+// getSums returns those of documentCount documents, as Levels.AddBounds needs them.
+func (w *window) getSums(documentCount uint32) []float32 {
+	return w.sums[:(documentCount+segment.LevelGroupSize-1)&^(segment.LevelGroupSize-1)]
+}
+
 // excludedLevelBounds rules out the documents that have a term.
 var excludedLevelBounds = func() (bounds [segment.LevelCount]float32) {
 	for level := 1; level < len(bounds); level++ {
@@ -103,7 +108,7 @@ func (s *searcher) searchWindow(window documentRange, probed, summed []*termList
 	w, first, end := &s.window, window.first, window.end
 	candidates := documentSet(w.candidates[:(end-first+63)/64])
 	clear(w.sums[:64*len(candidates)])
-	sums := w.sums[:(end-first+segment.LevelGroupSize-1)&^(segment.LevelGroupSize-1)]
+	sums := w.getSums(end - first)
 	for _, index := range s.query.excludedTerms {
 		if levels := s.postings[index].Levels; levels != nil {
 			levels.AddBounds(sums, first, &excludedLevelBounds)
