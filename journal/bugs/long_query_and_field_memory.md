@@ -13,11 +13,13 @@ where a second analysis confirms the same tokens. For 8 MiB of `aB` under the be
 
 **Test.** `TestLongQueriesShareBoundedMemory`, `TestPipelineHoldsOneSectionOfALongPiece`, `TestSectionsOfALongPieceHaveItsTokens`.
 
-**Cost.** Concurrent very long queries can get 429. One query alone is as large as before.
+**Cost.** Concurrent very long queries can get 429.
 
-**Still open** (`long_query_memory`). One query of 4,400 terms on 32 partitions of one node added 129 to 170 MB in three runs.
+**A second fix.** One query of 4,400 terms on 32 partitions of one node still added 129 to 170 MB in three runs. Now a search takes as many segments at a time as have 2,048 table entries.
+That alone left 189 and 207 MB, since 32 workers each parsed the query and dropped their buffers. So a call's workers also share the parsed query, reuse buffers of any size, and are only as many
+as have 8 MiB of tables. The same query adds 84, 76 and 69 MB, of which a query of 85 terms adds 28 too. The tests are `TestLongQueriesHoldFewSegmentsAtATime` and `TestALongQueryGetsFewWorkers`.
 
 **Failed attempts.** Charging tables from 256 KiB, so that such a query reads one partition at a time, still added 102 MB in two runs.
 On paper: sharing one entry among absent terms saves nothing there, since the terms are present.
 One worker for each call, which reuses its tables for the next partition, added 86 to 106 MB instead of 180 to 204 MB, in three runs each on a busy machine. With 64 partitions it added 116 to 137 MB instead of 279 to 289 MB.
-It was not kept: it misses the limit, and denies long queries the idle cores. A bound needs tables for one segment at a time, but ranking alternates between all segments.
+It was not kept: it misses the limit, and denies long queries the idle cores.

@@ -52,9 +52,6 @@ type Hit struct {
 	SortKey              []byte // from Options.GetSortKey
 }
 
-// maxPooledTerms limits the size of the searchers that are kept for reuse.
-const maxPooledTerms = 512
-
 // termScorer is the state of one query term during a search.
 type termScorer struct {
 	termWeight
@@ -208,9 +205,6 @@ func (s *searcher) finishPass() {
 
 // release returns s to the pool without any reference to the query or the view.
 func (s *searcher) release() {
-	if len(s.terms) > maxPooledTerms {
-		return
-	}
 	for i := range s.terms {
 		s.terms[i].queryTerm = nil
 	}

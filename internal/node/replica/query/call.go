@@ -39,6 +39,7 @@ type call struct {
 	cachedBytes atomic.Int64
 	reply       *admission.Reservation
 	helpers     errgroup.Group
+	helperCount atomic.Int64
 }
 
 // worker runs tasks of a call, one for each partition, in one slot.
@@ -50,7 +51,8 @@ type worker struct {
 	query  *search.Query
 	// generationID is that of the scheme of query.
 	generationID uint64
-	// lookupMemory covers the term tables of the last task, unless they are small.
+	// lookupBytes is the size of the term tables of the last task. lookupMemory covers them, unless they are small.
+	lookupBytes  int64
 	lookupMemory *admission.Ticket
 }
 
@@ -107,16 +109,22 @@ func (w *worker) yieldIfDue() error {
 	if w.isHedge && w.ticket.usedTime > maxHedgeTime {
 		return apierror.New(apierror.HedgeExpired, "the search needs over %s of a core", maxHedgeTime)
 	}
-	if !w.isHedge && w.lookupMemory == nil && w.nextTask.Load() < int64(len(w.reads)) {
+	if !w.isHedge && w.hasMemoryForHelper() && w.nextTask.Load() < int64(len(w.reads)) {
 		if idle := w.scheduler.tryAcquireSlot(w.request.Org); idle != nil {
-			w.helpers.Go((&worker{call: w.call, runTask: w.runTask, ticket: idle}).runRemainingTasks)
+			w.helperCount.Add(1)
+			w.helpers.Go((&worker{call: w.call, runTask: w.runTask, ticket: idle, query: w.query, generationID: w.generationID}).runRemainingTasks)
 		}
 	}
 	return nil
 }
 
+func (w *worker) hasMemoryForHelper() bool {
+	return (w.helperCount.Load()+2)*w.lookupBytes < maxCallLookupBytes
+}
+
 // chargeLookup replaces the worker's share of the node's memory for term tables. A search of any size can run alone.
 func (w *worker) chargeLookup(byteCount int64) (err error) {
+	w.lookupBytes = byteCount
 	if w.releaseLookup(); byteCount >= minChargedLookupBytes {
 		w.lookupMemory, err = w.config.Limiter.lookups.Acquire(w.ctx, w.request.Org, byteCount)
 	}

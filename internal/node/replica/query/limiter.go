@@ -16,6 +16,9 @@ const maxReplyBytes = 128 << 20
 // maxLookupBytes bounds the term tables of those running searches that have at least minChargedLookupBytes.
 const maxLookupBytes, minChargedLookupBytes = 256 << 20, 4 << 20
 
+// maxCallLookupBytes bounds the term tables of all workers of one call, unless it has only one.
+const maxCallLookupBytes = 2 * minChargedLookupBytes
+
 // A call that takes over maxUndelayedWait, besides its own work, is delayed.
 const maxUndelayedWait = 40 * time.Millisecond
 

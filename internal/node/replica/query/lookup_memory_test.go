@@ -23,3 +23,12 @@ func TestLongQueriesShareBoundedMemory(t *testing.T) {
 	first.releaseLookup()
 	require.NoError(t, second.chargeLookup(minChargedLookupBytes))
 }
+
+func TestALongQueryGetsFewWorkers(t *testing.T) {
+	w := &worker{call: &call{}}
+	require.NoError(t, w.chargeLookup(3<<19))
+	for w.hasMemoryForHelper() && w.helperCount.Load() < 100 {
+		w.helperCount.Add(1)
+	}
+	require.EqualValues(t, 4, w.helperCount.Load())
+}
