@@ -12,7 +12,7 @@ But the keepalive waits behind the requests, so a slow uplink counted as a stall
 (`slow_uplink_triples_writes`, from an independent model-run test). That did not end by itself, so the commit was undone.
 
 **Fix** A link now counts received bytes instead of frames, and a server that receives bytes for 0.5 s without sending any sends a keepalive. So a slow link is never silent. After 2 s of silence with a call waiting, the
-client opens another connection. If that completes its handshake while the link stays silent, the link ends, and its writes go through a follower. A paused or overloaded node completes no handshake, so its calls are not repeated.
+client opens another connection, one at a time in each process. If that completes its handshake while the link stays silent, the link ends, and its writes go through a follower. A paused or overloaded node completes no handshake, so its calls are not repeated.
 
 **Test** `transport.TestLinkIsReplacedOnlyIfItIsSilentWhileNewConnectionWorks`, with a stall, a paused peer and an uplink of 5 kB/s. The script with real processes passed once before it was removed.
 

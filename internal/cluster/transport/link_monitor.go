@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -50,23 +51,33 @@ func (m *linkMonitor) monitorPeer() {
 			case silence == keepaliveDelay:
 				m.link.sendKeepalive()
 			case silence == keepaliveDelay+period:
-				go m.endIfStalled(readCount, period/2)
+				go m.endIfStalled(readCount, period)
 			}
 		}
 	}
 }
 
-// endIfStalled ends the link if it is still silent for gracePeriod after the peer has completed a new handshake. A peer that is
+// endIfStalled ends the link if it is still silent half a period after the peer has completed a new handshake. A peer that is
 // paused or overloaded completes none sooner than it answers, so its calls are not repeated.
-func (m *linkMonitor) endIfStalled(readCount uint64, gracePeriod time.Duration) {
-	connection, err := m.pool.connectTLS(m.link.ctx, m.target, grpcProtocol)
-	if err != nil {
+func (m *linkMonitor) endIfStalled(readCount uint64, period time.Duration) {
+	isSilent := func() bool { return m.link.readCount.Load() == readCount }
+	select {
+	case m.pool.stallCheckLock <- struct{}{}:
+	case <-m.link.ctx.Done():
 		return
 	}
-	_ = connection.NetConn().Close() // It has carried nothing.
-	if ctxtime.TrySleep(m.link.ctx, gracePeriod) && m.link.readCount.Load() == readCount {
+	isPeerRunning := isSilent() && m.tryHandshake(period)
+	<-m.pool.stallCheckLock
+	if isPeerRunning && ctxtime.TrySleep(m.link.ctx, period/2) && isSilent() {
 		m.link.cancel(errLinkStalled)
 	}
+}
+
+func (m *linkMonitor) tryHandshake(timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(m.link.ctx, timeout)
+	defer cancel()
+	connection, err := m.pool.connectTLS(ctx, m.target, grpcProtocol)
+	return err == nil && connection.NetConn().Close() == nil
 }
 
 // newProgressReporter returns the onRead of an accepted link. It sends a keepalive if bytes keep arriving and no frame leaves,

@@ -50,6 +50,8 @@ type Pool struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	downloads idleDownloads
+	// stallCheckLock is held during the handshake of a linkMonitor. In an overloaded process, all links are silent at once.
+	stallCheckLock chan struct{}
 	// proxies maps a Target to the Target that SetProxy has given it.
 	proxies sync.Map
 
@@ -80,7 +82,7 @@ func NewPoolWithDialer(credentials *Credentials, dial DialFunc) *Pool {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	return &Pool{
 		credentials: credentials, dial: dial, keepaliveTimeout: keepaliveTimeout, ctx: ctx, cancel: cancel,
-		binding: newClusterBinding(), connections: map[connectionKey]*multiplexedConnection{},
+		binding: newClusterBinding(), stallCheckLock: make(chan struct{}, 1), connections: map[connectionKey]*multiplexedConnection{},
 		options: []grpc.DialOption{
 			// gRPC adds no TLS of its own, since it dials with connectTLS.
 			grpc.WithTransportCredentials(insecure.NewCredentials()),
