@@ -50,6 +50,7 @@ func newNodeCommand() *cobra.Command {
 			}
 			return flags.runServer(command, func(environment serverEnvironment) error {
 				go limitHeapGrowth(command.Context())
+				go keepHeapInHugePages(command.Context())
 				return node.RunUntilExit(command.Context(), node.Config{
 					DataDirectory: dataDirectory,
 					MarkDirectory: markDirectory,

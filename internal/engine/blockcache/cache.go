@@ -14,6 +14,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 )
@@ -34,8 +35,8 @@ var ErrFull = apierror.New(apierror.Overloaded, "the index cache is full of bloc
 type Cache struct {
 	blockShift uint
 
-	limitBytes, residentBytes atomic.Int64
-	missCount                 atomic.Int64
+	limitBytes, residentBytes  atomic.Int64
+	missCount, missNanoseconds atomic.Int64
 
 	// evictionMutex admits one evicting goroutine at a time.
 	evictionMutex sync.Mutex
@@ -60,6 +61,9 @@ func (c *Cache) GetResidentBytes() int64 { return c.residentBytes.Load() }
 
 // GetMissCount returns the total number of reads for which Require has waited.
 func (c *Cache) GetMissCount() int64 { return c.missCount.Load() }
+
+// GetMissDuration returns the total time of those waits.
+func (c *Cache) GetMissDuration() time.Duration { return time.Duration(c.missNanoseconds.Load()) }
 
 // SetLimit evicts the blocks above limitBytes, as far as no running reader may use them.
 func (c *Cache) SetLimit(limitBytes int64) {

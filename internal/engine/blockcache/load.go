@@ -3,6 +3,7 @@ package blockcache
 import (
 	"io"
 	"sync"
+	"time"
 )
 
 // maxReadBytes fits in a core's cache, from which it is hashed and copied.
@@ -37,8 +38,13 @@ func (f *File) requireBlocks(part []byte) {
 	if first = f.referenced.findBit(first, end, false); first == end {
 		return
 	}
+	start := time.Now()
 	readCount, err := f.loadBlocks(first, end)
-	if f.cache.missCount.Add(readCount); err != nil {
+	if readCount > 0 {
+		f.cache.missCount.Add(readCount)
+		f.cache.missNanoseconds.Add(int64(time.Since(start)))
+	}
+	if err != nil {
 		panic(&LoadError{f, f.getOffset(part), err})
 	}
 }

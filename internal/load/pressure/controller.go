@@ -123,13 +123,13 @@ func (c *Controller) Run(stop <-chan struct{}, onUpdate func(State)) {
 
 func (c *Controller) updateState() {
 	previous, system := c.GetState(), c.readSystem()
-	var next State
-	isLogStalled := c.disk.adjustRate(&next)
+	next := State{Memory: c.adjustMemory()}
+	areReadsLate := next.Memory.missDuration-previous.Memory.missDuration > time.Duration(c.coreCount)*maxMissDurationPerCore
+	isLogStalled := c.disk.adjustRate(&next, areReadsLate)
 	waits := c.waits.endInterval()
 	next.WindowBytes = c.adjustWindow(previous.WindowBytes, isLogStalled || waits.isDelayed, waits)
 	next.MeanWait, next.NetworkBytesPerSecond = waits.mean, c.network.adjustRate(waits.median)
 	next.WorkerLimit = c.adjustWorkerLimit(system.throttleCount > c.system.throttleCount)
-	next.Memory = c.adjustMemory()
 	next.WorkerLimit = min(next.WorkerLimit, next.Memory.workerLimit)
 	next.IsPaging = c.detectPaging(next.Memory.CacheMissCount - previous.Memory.CacheMissCount)
 	next.Space, _ = diskspace.Measure(c.filesystem, c.directory)

@@ -41,7 +41,7 @@ const (
 	floorDivisor = 8
 )
 
-// diskBudget paces background I/O at the highest rate that keeps the log's syncs on time.
+// diskBudget paces background I/O at the highest rate that keeps the log's syncs and the index's reads on time.
 type diskBudget struct {
 	mutex          sync.Mutex
 	bytesPerSecond float64
@@ -234,7 +234,7 @@ func (d *diskBudget) observeSync(byteCount int64, syncLog func() error) error {
 }
 
 // adjustRate ends an interval, fills the disk's fields of next, and reports whether a sync has been late for all of it.
-func (d *diskBudget) adjustRate(next *State) (isLogStalled bool) {
+func (d *diskBudget) adjustRate(next *State, areReadsLate bool) (isLogStalled bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.peakRate = max(rateDecay*d.peakRate, float64(d.interval.spentBytes)/sampleInterval.Seconds())
@@ -243,7 +243,7 @@ func (d *diskBudget) adjustRate(next *State) (isLogStalled bool) {
 	d.growthCount++
 	switch {
 	// Work below the minimum rate is not the cause. An unused part of the rate is dropped, or a decrease would have no effect.
-	case d.interval.hasLateSync && d.peakRate > minBytesPerSecond:
+	case (d.interval.hasLateSync || areReadsLate) && d.peakRate > minBytesPerSecond:
 		d.bytesPerSecond = min(max(min(decreaseFactor*d.bytesPerSecond, d.peakRate), decreaseFactor*d.sustainedRate), d.bytesPerSecond)
 		d.growthCount = 0
 	case d.interval.isLimited && !d.isLate(d.getOldestSyncAge()):

@@ -23,6 +23,8 @@ const (
 	unmeasuredCacheBytes = 2 << 30
 	// Builds pause while less than minBuildMemoryBytes is available.
 	minBuildMemoryBytes = 48 << 20
+	// Background work yields the disk once the readers of the index cache wait for it longer than this in an interval, for each core.
+	maxMissDurationPerCore = sampleInterval / 3
 	// domainRefreshInterval is how soon a changed limit takes effect.
 	domainRefreshInterval = 2 * time.Second
 )
@@ -32,6 +34,7 @@ type IndexCache interface {
 	GetResidentBytes() int64
 	// GetMissCount returns the total number of disk reads that the cache's readers have waited for.
 	GetMissCount() int64
+	GetMissDuration() time.Duration
 	SetLimit(limitBytes int64)
 }
 
@@ -39,8 +42,9 @@ type IndexCache interface {
 type MemoryState struct {
 	CacheBytes, CacheLimitBytes, CacheMissCount int64
 	// IsExhausted means that builds must pause.
-	IsExhausted bool
-	workerLimit int
+	IsExhausted  bool
+	workerLimit  int
+	missDuration time.Duration
 }
 
 // GetWorkerBytes returns the memory that one worker process may take.
@@ -90,7 +94,7 @@ func (c *Controller) adjustMemory() (state MemoryState) {
 	if now := time.Now(); now.After(c.domainRefreshTime) {
 		c.memoryDomains, c.domainRefreshTime = c.findMemoryDomains(), now.Add(domainRefreshInterval)
 	}
-	state = MemoryState{CacheBytes: c.indexCache.GetResidentBytes(), CacheMissCount: c.indexCache.GetMissCount()}
+	state = MemoryState{CacheBytes: c.indexCache.GetResidentBytes(), CacheMissCount: c.indexCache.GetMissCount(), missDuration: c.indexCache.GetMissDuration()}
 	state.CacheLimitBytes = c.GetState().Memory.CacheLimitBytes
 	divideMemory(&state, c.memoryDomains, c.coreCount)
 	c.indexCache.SetLimit(state.CacheLimitBytes)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -13,11 +14,13 @@ import (
 type fullCache struct {
 	residentBytes              int64
 	missCount, missesPerSample atomic.Int64
+	missDuration               time.Duration
 }
 
-func (c *fullCache) GetResidentBytes() int64   { return c.residentBytes }
-func (c *fullCache) GetMissCount() int64       { return c.missCount.Add(c.missesPerSample.Load()) }
-func (c *fullCache) SetLimit(limitBytes int64) { c.residentBytes = limitBytes - 1<<20 }
+func (c *fullCache) GetResidentBytes() int64        { return c.residentBytes }
+func (c *fullCache) GetMissCount() int64            { return c.missCount.Add(c.missesPerSample.Load()) }
+func (c *fullCache) GetMissDuration() time.Duration { return c.missDuration }
+func (c *fullCache) SetLimit(limitBytes int64)      { c.residentBytes = limitBytes - 1<<20 }
 
 func newMemoryController(cache IndexCache, domain memoryDomain) *Controller {
 	c := newController(vfs.NewMem(), "/", 8, func() systemCounters { return systemCounters{} })
@@ -61,4 +64,18 @@ func TestCacheIsBoundedWithoutMeasurements(t *testing.T) {
 	cache := new(fullCache)
 	newMemoryController(cache, memoryDomain{limitBytes: math.MaxInt64})
 	require.InDelta(t, int64(unmeasuredCacheBytes), cache.residentBytes, maxUnusedCacheBytes)
+}
+
+func TestLongWaitsForIndexBlocksLowerTheDiskBudget(t *testing.T) {
+	cache := new(fullCache)
+	c := newMemoryController(cache, memoryDomain{})
+	runInterval := func(missDuration time.Duration) float64 {
+		cache.missDuration += missDuration
+		c.disk.interval.spentBytes = initialBytesPerSecond / 10
+		c.updateState()
+		return c.GetState().DiskBytesPerSecond
+	}
+	maxDuration := time.Duration(c.coreCount) * maxMissDurationPerCore
+	require.EqualValues(t, initialBytesPerSecond, runInterval(maxDuration))
+	require.Less(t, runInterval(maxDuration+1), float64(initialBytesPerSecond))
 }

@@ -44,7 +44,7 @@ func TestSyncDuringAPauseOfTheProcessDoesNotLowerTheRate(t *testing.T) {
 		for range 10 {
 			require.NoError(t, disk.runSteps(t.Context(), Build, 8<<20, func(int64) error { return nil }))
 			require.NoError(t, disk.observeSync(0, func() error { time.Sleep(sampleInterval); return nil }))
-			disk.adjustRate(&State{})
+			disk.adjustRate(&State{}, false)
 		}
 		require.GreaterOrEqual(t, disk.bytesPerSecond, float64(initialBytesPerSecond))
 	})

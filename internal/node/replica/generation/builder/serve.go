@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime/debug"
 	"slices"
 	"unsafe"
 
@@ -17,6 +18,9 @@ import (
 )
 
 const pipeBufferBytes = 256 << 10
+
+// A merge above maxMergeBytesBesideBuilder takes the memory of the builder, which may have used all that the worker is allowed.
+const maxMergeBytesBesideBuilder = 16 << 20
 
 // server is the state of a worker process.
 type server struct {
@@ -74,6 +78,10 @@ func (s *server) applyCommand(command *pb.BuilderCommand) error {
 			return err
 		}
 		s.scheme, s.builder = string(command.Scheme), New(scheme)
+	}
+	if command.MergeInputBytes > maxMergeBytesBesideBuilder && s.builder != nil {
+		s.scheme, s.builder = "", nil
+		debug.FreeOSMemory()
 	}
 	if len(command.MergeInput) > 0 {
 		s.mergeInput = append(slices.Grow(s.mergeInput, max(0, int(command.MergeInputBytes)-len(s.mergeInput))), command.MergeInput...)

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/load/pressure"
+)
+
+const (
+	// Huge pages keep memory that the runtime has released, so a small heap, or one under a low limit, gets none.
+	minHugeHeapBytes      = 64 << 20
+	minHugeHeapLimitBytes = 4 << 30
+	// Reading the mappings takes milliseconds on a node with many segment files.
+	hugeHeapInterval = 10 * time.Second
+)
+
+// keepHeapInHugePages moves each new part of the heap to huge pages, until ctx ends. The runtime leaves that to the
+// system's setting, which usually requires advice. journal/memory-budget.md has the gain.
+func keepHeapInHugePages(ctx context.Context) {
+	var advisedEnd uintptr
+	for pressure.GetMemoryLimit() >= minHugeHeapLimitBytes && ctxtime.TrySleep(ctx, hugeHeapInterval) {
+		start, end := findHeapRange()
+		if end-start < minHugeHeapBytes || end <= advisedEnd {
+			continue
+		}
+		start, advisedEnd = max(start, advisedEnd), end
+		for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, advice) // A refusal leaves the small pages.
+		}
+	}
+}
+
+// findHeapRange returns the adjacent writable mappings around an object of the heap, or an empty range.
+func findHeapRange() (start, end uintptr) {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0, 0
+	}
+	mappings, _ := process.ProcMaps()
+	heapAddress := reflect.ValueOf(mappings).Pointer()
+	for _, mapping := range mappings {
+		switch {
+		case !mapping.Perms.Write:
+		case mapping.StartAddr == end:
+			end = mapping.EndAddr
+		case mapping.StartAddr <= heapAddress:
+			start, end = mapping.StartAddr, mapping.EndAddr
+		}
+	}
+	return start, end
+}
