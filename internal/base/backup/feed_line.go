@@ -34,9 +34,10 @@ type feedLineJSON struct {
 
 // legacyRepairJSON is a pb.Repair.
 type legacyRepairJSON struct {
-	Count     int64                `json:"count"`
-	Intervals []*pb.RepairInterval `json:"intervals"`
-	Others    jsontext.Value       `json:",embed"`
+	Count      int64                `json:"count"`
+	MaxVersion int64                `json:"max_version"`
+	Intervals  []*pb.RepairInterval `json:"intervals"`
+	Others     jsontext.Value       `json:",embed"`
 }
 
 // buildFences returns nil if r is.
@@ -75,6 +76,9 @@ func ParseFeedLine(data []byte) (*pb.Operation, error) {
 	}
 	if operation.State.InfersFences = true; keepsAttributeUpdate {
 		operation.State.Attributes = nil
+	}
+	if line.FeedRepair != nil && line.ACL == nil {
+		operation.State.MaxCorrectVersion = line.FeedRepair.MaxVersion
 	}
 	return operation, nil
 }

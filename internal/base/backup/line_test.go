@@ -54,7 +54,7 @@ func TestParseLineInvertsFormatLine(t *testing.T) {
 // A field that is added to one of these messages must be added to lineJSON too, or backups lose it.
 func TestLinesCoverEveryFieldOfRegisterState(t *testing.T) {
 	for name, fieldCount := range map[string]int{
-		"RegisterState": 6, "ContentState": 3, "AttributesState": 2, "ACLState": 2, "MembershipState": 3, "VersionBounds": 3, "RepairState": 5, "Fence": 3,
+		"RegisterState": 7, "ContentState": 3, "AttributesState": 2, "ACLState": 2, "MembershipState": 3, "VersionBounds": 3, "RepairState": 5, "Fence": 3,
 	} {
 		require.Equal(t, fieldCount, pb.File_record_proto.Messages().ByName(protoreflect.Name(name)).Fields().Len(), name)
 	}

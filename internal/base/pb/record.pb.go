@@ -844,9 +844,11 @@ type RegisterState struct {
 	Bounds     *VersionBounds         `protobuf:"bytes,4,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	Membership *MembershipState       `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The backup is from a release without epochs, and may omit repairs. A version that this state lowers is then fenced.
-	InfersFences  bool `protobuf:"varint,95,opt,name=infers_fences,json=infersFences,proto3" json:"infers_fences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InfersFences bool `protobuf:"varint,95,opt,name=infers_fences,json=infersFences,proto3" json:"infers_fences,omitempty"`
+	// With infers_fences: the backup states that no repair has discarded this version or a lower one.
+	MaxCorrectVersion int64 `protobuf:"varint,96,opt,name=max_correct_version,json=maxCorrectVersion,proto3" json:"max_correct_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RegisterState) Reset() {
@@ -919,6 +921,13 @@ func (x *RegisterState) GetInfersFences() bool {
 		return x.InfersFences
 	}
 	return false
+}
+
+func (x *RegisterState) GetMaxCorrectVersion() int64 {
+	if x != nil {
+		return x.MaxCorrectVersion
+	}
+	return 0
 }
 
 type ContentState struct {
@@ -2416,7 +2425,7 @@ const file_record_proto_rawDesc = "" +
 	"\rVersionBounds\x12'\n" +
 	"\x0fawaited_version\x18\x01 \x01(\x03R\x0eawaitedVersion\x12<\n" +
 	"\x1aawaited_attributes_version\x18\x02 \x01(\x03R\x18awaitedAttributesVersion\x12,\n" +
-	"\x12exact_text_version\x18\x03 \x01(\x03R\x10exactTextVersion\"\xc7\x02\n" +
+	"\x12exact_text_version\x18\x03 \x01(\x03R\x10exactTextVersion\"\xf7\x02\n" +
 	"\rRegisterState\x124\n" +
 	"\acontent\x18\x01 \x01(\v2\x1a.genswitch.v1.ContentStateR\acontent\x12=\n" +
 	"\n" +
@@ -2427,7 +2436,8 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x1d.genswitch.v1.MembershipStateR\n" +
 	"membership\x12#\n" +
-	"\rinfers_fences\x18_ \x01(\bR\finfersFences\"\x8c\x01\n" +
+	"\rinfers_fences\x18_ \x01(\bR\finfersFences\x12.\n" +
+	"\x13max_correct_version\x18` \x01(\x03R\x11maxCorrectVersion\"\x8c\x01\n" +
 	"\fContentState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12/\n" +
 	"\acontent\x18\x02 \x01(\v2\x15.genswitch.v1.ContentR\acontent\x121\n" +

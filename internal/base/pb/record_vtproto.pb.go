@@ -245,6 +245,7 @@ func (m *RegisterState) CloneVT() *RegisterState {
 	r.Bounds = m.Bounds.CloneVT()
 	r.Membership = m.Membership.CloneVT()
 	r.InfersFences = m.InfersFences
+	r.MaxCorrectVersion = m.MaxCorrectVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1074,6 +1075,9 @@ func (this *RegisterState) EqualVT(that *RegisterState) bool {
 		return false
 	}
 	if this.InfersFences != that.InfersFences {
+		return false
+	}
+	if this.MaxCorrectVersion != that.MaxCorrectVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2430,6 +2434,13 @@ func (m *RegisterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxCorrectVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCorrectVersion))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.InfersFences {
 		i--
@@ -4068,6 +4079,9 @@ func (m *RegisterState) SizeVT() (n int) {
 	}
 	if m.InfersFences {
 		n += 3
+	}
+	if m.MaxCorrectVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxCorrectVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6387,6 +6401,25 @@ func (m *RegisterState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InfersFences = bool(v != 0)
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCorrectVersion", wireType)
+			}
+			m.MaxCorrectVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCorrectVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11335,6 +11368,25 @@ func (m *RegisterState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InfersFences = bool(v != 0)
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCorrectVersion", wireType)
+			}
+			m.MaxCorrectVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCorrectVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

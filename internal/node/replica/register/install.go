@@ -28,21 +28,21 @@ func (s *State) installRegisters(installed *pb.RegisterState, timestamp uint64) 
 		return
 	}
 	if installed.Content != nil && installed.Attributes != nil {
-		s.Content.inferFences(previous.Content.Repair, previous.Content.Value, previous.Attributes.Value)
+		s.Content.inferFences(installed.MaxCorrectVersion, previous.Content.Repair, previous.Content.Value, previous.Attributes.Value)
 	} else if installed.Content != nil {
-		s.Content.inferFences(previous.Content.Repair, previous.Content.Value)
+		s.Content.inferFences(installed.MaxCorrectVersion, previous.Content.Repair, previous.Content.Value)
 	}
 	if installed.Acl != nil {
-		s.ACL.inferFences(previous.ACL.Repair, previous.ACL.Value)
+		s.ACL.inferFences(installed.MaxCorrectVersion, previous.ACL.Repair, previous.ACL.Value)
 	}
 	if installed.Membership != nil {
-		s.Membership.inferFences(previous.Membership.Repair, previous.Membership.Value)
+		s.Membership.inferFences(installed.MaxCorrectVersion, previous.Membership.Repair, previous.Membership.Value)
 	}
 }
 
 // inferFences fences the replaced values above the version of r, since only a repair lowers one. It drops the fences that r has
 // reached: a reset has version 0, so the value before it may be a correct one.
-func (r *Register) inferFences(previous *pb.RepairState, replaced ...Value) {
+func (r *Register) inferFences(maxCorrectVersion int64, previous *pb.RepairState, replaced ...Value) {
 	repair, inferred := cmp.Or(r.Repair.CloneVT(), &pb.RepairState{}), previous.CloneVT().GetFences()
 	for _, value := range replaced {
 		inferred = append(inferred, &pb.Fence{Version: value.Version, ValueHash: hashValue(&value)})
@@ -50,7 +50,7 @@ func (r *Register) inferFences(previous *pb.RepairState, replaced ...Value) {
 	for _, fence := range inferred {
 		if named := findFence(repair.Fences, fence.Version); named != nil {
 			named.ValueHash = fence.ValueHash
-		} else if fence.Version > r.Version {
+		} else if fence.Version > max(r.Version, maxCorrectVersion) {
 			repair.Fences = appendFence(repair.Fences, fence)
 		}
 	}
