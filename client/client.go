@@ -123,7 +123,7 @@ type request struct {
 // isReadOnly reports whether the request changes nothing, so that the outcome of an earlier attempt is irrelevant.
 func (r request) isReadOnly() bool {
 	return r.method == http.MethodGet ||
-		r.method == http.MethodPost && slices.Contains([]string{"search", "similar", "explain", "analyze", "compare", "verify", "user-tokens"}, path.Base(r.path))
+		r.method == http.MethodPost && slices.Contains([]string{"search", "similar", "explain", "analyze", "compare", "estimate", "verify", "user-tokens"}, path.Base(r.path))
 }
 
 // rawBody is an output that receives the response without decoding.

@@ -40,6 +40,11 @@ func (c *Client) ResumeGeneration(ctx context.Context, name string) (*Generation
 	return sendCommand[Generation](ctx, c, request{method: http.MethodPost, path: formatGenerationPath(name) + "/resume"}, struct{}{}, nil)
 }
 
+// EstimateBuild predicts the time, disk space and memory of a build, and changes nothing.
+func (c *Client) EstimateBuild(ctx context.Context, request EstimateRequest) (*Estimate, error) {
+	return callJSON[Estimate](ctx, c, http.MethodPost, "/v1/estimate", request)
+}
+
 // VerifyGeneration runs the gate without switching. A failed check is not an error.
 func (c *Client) VerifyGeneration(ctx context.Context, name string) (*Verification, error) {
 	return sendJSON[Verification](ctx, c, request{method: http.MethodPost, path: formatGenerationPath(name) + "/verify", awaitsGate: true}, nil)

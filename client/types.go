@@ -69,6 +69,9 @@ type (
 	TermExplanation         = api.TermExplanation
 	Token                   = api.Token
 	Variant                 = api.Variant
+	EstimateRequest         = api.EstimateRequest
+	Estimate                = api.Estimate
+	NodeEstimate            = api.NodeEstimate
 	Verification            = api.Verification
 	WriteResult             = api.WriteResult
 )

@@ -36,7 +36,7 @@ type plannedCutover struct {
 
 func newRebuildCommand() *cobra.Command {
 	var schemeSource, name string
-	var cutsOver bool
+	var cutsOver, onlyEstimates bool
 	var gateTimeout time.Duration
 	var stage stageFlags
 	// --org selects a stage.
@@ -55,6 +55,8 @@ has this scheme, so the command is safe to repeat.`,
 	command.Flags().StringVar(&name, "name", "", "`NAME` of the generation (default the one with this scheme, or the next of g2, g3, ...)")
 	command.Flags().BoolVar(&cutsOver, "cutover", false, "switch to the generation if it passes the gate")
 	command.Flags().DurationVar(&gateTimeout, "gate-timeout", time.Minute, "how long to repeat the gate while a replica is still building or lagging")
+	command.Flags().BoolVar(&onlyEstimates, "estimate", false, "index a sample, print the time, disk space and memory of the build, and build nothing")
+	command.MarkFlagsMutuallyExclusive("estimate", "cutover")
 	stage.registerFlags(command)
 	files.registerFlags(command)
 	markFlagsRequired(command, "scheme")
@@ -69,6 +71,9 @@ has this scheme, so the command is safe to repeat.`,
 		scheme, err := loadScheme(schemeSource, command.InOrStdin())
 		if err != nil {
 			return err
+		}
+		if onlyEstimates {
+			return reportEstimate(ctx, call, scheme)
 		}
 		if files.queriesPath != "" && files.judgmentsPath == "" {
 			return newUsageError("--queries requires --judgments")

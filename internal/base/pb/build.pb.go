@@ -921,7 +921,7 @@ var File_build_proto protoreflect.FileDescriptor
 
 const file_build_proto_rawDesc = "" +
 	"\n" +
-	"\vbuild.proto\x12\fgenswitch.v1\"y\n" +
+	"\vbuild.proto\x12\fgenswitch.v1\x1a\x0eestimate.proto\"y\n" +
 	"\x06UnitID\x12$\n" +
 	"\x0efirst_org_hash\x18\x01 \x01(\x06R\ffirstOrgHash\x12\"\n" +
 	"\rlast_org_hash\x18\x02 \x01(\x06R\vlastOrgHash\x12%\n" +
@@ -988,10 +988,11 @@ const file_build_proto_rawDesc = "" +
 	"\fBuilderReply\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x125\n" +
-	"\x06merged\x18\x03 \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\x06merged2\xa6\x01\n" +
+	"\x06merged\x18\x03 \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\x06merged2\xf7\x01\n" +
 	"\bSegments\x12L\n" +
 	"\tClaimUnit\x12\x1e.genswitch.v1.ClaimUnitRequest\x1a\x1f.genswitch.v1.ClaimUnitResponse\x12L\n" +
-	"\tListUnits\x12\x1e.genswitch.v1.ListUnitsRequest\x1a\x1f.genswitch.v1.ListUnitsResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\tListUnits\x12\x1e.genswitch.v1.ListUnitsRequest\x1a\x1f.genswitch.v1.ListUnitsResponse\x12O\n" +
+	"\rEstimateBuild\x12\".genswitch.v1.EstimateBuildRequest\x1a\x1a.genswitch.v1.NodeEstimateB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_build_proto_rawDescOnce sync.Once
@@ -1007,19 +1008,21 @@ func file_build_proto_rawDescGZIP() []byte {
 
 var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_build_proto_goTypes = []any{
-	(*UnitID)(nil),              // 0: genswitch.v1.UnitID
-	(*ListUnitsRequest)(nil),    // 1: genswitch.v1.ListUnitsRequest
-	(*ListUnitsResponse)(nil),   // 2: genswitch.v1.ListUnitsResponse
-	(*ClaimUnitRequest)(nil),    // 3: genswitch.v1.ClaimUnitRequest
-	(*ClaimUnitResponse)(nil),   // 4: genswitch.v1.ClaimUnitResponse
-	(*CopySegmentsRequest)(nil), // 5: genswitch.v1.CopySegmentsRequest
-	(*RoundInterval)(nil),       // 6: genswitch.v1.RoundInterval
-	(*BuilderCommand)(nil),      // 7: genswitch.v1.BuilderCommand
-	(*TextList)(nil),            // 8: genswitch.v1.TextList
-	(*OrgTexts)(nil),            // 9: genswitch.v1.OrgTexts
-	(*MergeInputOptions)(nil),   // 10: genswitch.v1.MergeInputOptions
-	(*DocumentNumbers)(nil),     // 11: genswitch.v1.DocumentNumbers
-	(*BuilderReply)(nil),        // 12: genswitch.v1.BuilderReply
+	(*UnitID)(nil),               // 0: genswitch.v1.UnitID
+	(*ListUnitsRequest)(nil),     // 1: genswitch.v1.ListUnitsRequest
+	(*ListUnitsResponse)(nil),    // 2: genswitch.v1.ListUnitsResponse
+	(*ClaimUnitRequest)(nil),     // 3: genswitch.v1.ClaimUnitRequest
+	(*ClaimUnitResponse)(nil),    // 4: genswitch.v1.ClaimUnitResponse
+	(*CopySegmentsRequest)(nil),  // 5: genswitch.v1.CopySegmentsRequest
+	(*RoundInterval)(nil),        // 6: genswitch.v1.RoundInterval
+	(*BuilderCommand)(nil),       // 7: genswitch.v1.BuilderCommand
+	(*TextList)(nil),             // 8: genswitch.v1.TextList
+	(*OrgTexts)(nil),             // 9: genswitch.v1.OrgTexts
+	(*MergeInputOptions)(nil),    // 10: genswitch.v1.MergeInputOptions
+	(*DocumentNumbers)(nil),      // 11: genswitch.v1.DocumentNumbers
+	(*BuilderReply)(nil),         // 12: genswitch.v1.BuilderReply
+	(*EstimateBuildRequest)(nil), // 13: genswitch.v1.EstimateBuildRequest
+	(*NodeEstimate)(nil),         // 14: genswitch.v1.NodeEstimate
 }
 var file_build_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.ListUnitsResponse.units:type_name -> genswitch.v1.UnitID
@@ -1032,10 +1035,12 @@ var file_build_proto_depIdxs = []int32{
 	11, // 7: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
 	3,  // 8: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
 	1,  // 9: genswitch.v1.Segments.ListUnits:input_type -> genswitch.v1.ListUnitsRequest
-	4,  // 10: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
-	2,  // 11: genswitch.v1.Segments.ListUnits:output_type -> genswitch.v1.ListUnitsResponse
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
+	13, // 10: genswitch.v1.Segments.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
+	4,  // 11: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
+	2,  // 12: genswitch.v1.Segments.ListUnits:output_type -> genswitch.v1.ListUnitsResponse
+	14, // 13: genswitch.v1.Segments.EstimateBuild:output_type -> genswitch.v1.NodeEstimate
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1046,6 +1051,7 @@ func file_build_proto_init() {
 	if File_build_proto != nil {
 		return
 	}
+	file_estimate_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

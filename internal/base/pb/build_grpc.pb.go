@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Segments_ClaimUnit_FullMethodName = "/genswitch.v1.Segments/ClaimUnit"
-	Segments_ListUnits_FullMethodName = "/genswitch.v1.Segments/ListUnits"
+	Segments_ClaimUnit_FullMethodName     = "/genswitch.v1.Segments/ClaimUnit"
+	Segments_ListUnits_FullMethodName     = "/genswitch.v1.Segments/ListUnits"
+	Segments_EstimateBuild_FullMethodName = "/genswitch.v1.Segments/EstimateBuild"
 )
 
 // SegmentsClient is the client API for Segments service.
@@ -34,6 +35,8 @@ type SegmentsClient interface {
 	ClaimUnit(ctx context.Context, in *ClaimUnitRequest, opts ...grpc.CallOption) (*ClaimUnitResponse, error)
 	// Returns the units of the replica's scan, to a replica that has restarted and so would plan other ones.
 	ListUnits(ctx context.Context, in *ListUnitsRequest, opts ...grpc.CallOption) (*ListUnitsResponse, error)
+	// Indexes a sample of the node's documents, and keeps nothing.
+	EstimateBuild(ctx context.Context, in *EstimateBuildRequest, opts ...grpc.CallOption) (*NodeEstimate, error)
 }
 
 type segmentsClient struct {
@@ -64,6 +67,16 @@ func (c *segmentsClient) ListUnits(ctx context.Context, in *ListUnitsRequest, op
 	return out, nil
 }
 
+func (c *segmentsClient) EstimateBuild(ctx context.Context, in *EstimateBuildRequest, opts ...grpc.CallOption) (*NodeEstimate, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeEstimate)
+	err := c.cc.Invoke(ctx, Segments_EstimateBuild_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SegmentsServer is the server API for Segments service.
 // All implementations must embed UnimplementedSegmentsServer
 // for forward compatibility.
@@ -75,6 +88,8 @@ type SegmentsServer interface {
 	ClaimUnit(context.Context, *ClaimUnitRequest) (*ClaimUnitResponse, error)
 	// Returns the units of the replica's scan, to a replica that has restarted and so would plan other ones.
 	ListUnits(context.Context, *ListUnitsRequest) (*ListUnitsResponse, error)
+	// Indexes a sample of the node's documents, and keeps nothing.
+	EstimateBuild(context.Context, *EstimateBuildRequest) (*NodeEstimate, error)
 	mustEmbedUnimplementedSegmentsServer()
 }
 
@@ -90,6 +105,9 @@ func (UnimplementedSegmentsServer) ClaimUnit(context.Context, *ClaimUnitRequest)
 }
 func (UnimplementedSegmentsServer) ListUnits(context.Context, *ListUnitsRequest) (*ListUnitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListUnits not implemented")
+}
+func (UnimplementedSegmentsServer) EstimateBuild(context.Context, *EstimateBuildRequest) (*NodeEstimate, error) {
+	return nil, status.Error(codes.Unimplemented, "method EstimateBuild not implemented")
 }
 func (UnimplementedSegmentsServer) mustEmbedUnimplementedSegmentsServer() {}
 func (UnimplementedSegmentsServer) testEmbeddedByValue()                  {}
@@ -148,6 +166,24 @@ func _Segments_ListUnits_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Segments_EstimateBuild_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EstimateBuildRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SegmentsServer).EstimateBuild(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Segments_EstimateBuild_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SegmentsServer).EstimateBuild(ctx, req.(*EstimateBuildRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Segments_ServiceDesc is the grpc.ServiceDesc for Segments service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +198,10 @@ var Segments_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListUnits",
 			Handler:    _Segments_ListUnits_Handler,
+		},
+		{
+			MethodName: "EstimateBuild",
+			Handler:    _Segments_EstimateBuild_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

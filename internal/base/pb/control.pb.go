@@ -3872,7 +3872,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\fgenswitch.v1\x1a\x0fchangelog.proto\x1a\rcommand.proto\x1a\n" +
-	"data.proto\x1a\frecord.proto\x1a\rrestore.proto\x1a\x13restore_calls.proto\x1a\vtoken.proto\x1a\rversion.proto\"\xbd\x01\n" +
+	"data.proto\x1a\x0eestimate.proto\x1a\frecord.proto\x1a\rrestore.proto\x1a\x13restore_calls.proto\x1a\vtoken.proto\x1a\rversion.proto\"\xbd\x01\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4207,14 +4207,15 @@ const file_control_proto_rawDesc = "" +
 	"\x10DescribeVersions\x12%.genswitch.v1.DescribeVersionsRequest\x1a&.genswitch.v1.DescribeVersionsResponse2\xaf\x01\n" +
 	"\x05Batch\x12R\n" +
 	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
-	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xcf\x0e\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xa1\x0f\n" +
 	"\aControl\x12R\n" +
 	"\vGetSequence\x12 .genswitch.v1.GetSequenceRequest\x1a!.genswitch.v1.GetSequenceResponse\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
 	"\x0fListGenerations\x12$.genswitch.v1.ListGenerationsRequest\x1a%.genswitch.v1.ListGenerationsResponse\x12Q\n" +
 	"\rGetGeneration\x12\".genswitch.v1.GetGenerationRequest\x1a\x1c.genswitch.v1.GenerationInfo\x12]\n" +
 	"\x13SetGenerationPaused\x12(.genswitch.v1.SetGenerationPausedRequest\x1a\x1c.genswitch.v1.GenerationInfo\x12[\n" +
-	"\x0eDropGeneration\x12#.genswitch.v1.DropGenerationRequest\x1a$.genswitch.v1.DropGenerationResponse\x12S\n" +
+	"\x0eDropGeneration\x12#.genswitch.v1.DropGenerationRequest\x1a$.genswitch.v1.DropGenerationResponse\x12P\n" +
+	"\rEstimateBuild\x12\".genswitch.v1.EstimateBuildRequest\x1a\x1b.genswitch.v1.BuildEstimate\x12S\n" +
 	"\x10VerifyGeneration\x12%.genswitch.v1.VerifyGenerationRequest\x1a\x18.genswitch.v1.GateResult\x12F\n" +
 	"\aCutover\x12\x1c.genswitch.v1.CutoverRequest\x1a\x1d.genswitch.v1.CutoverResponse\x12B\n" +
 	"\bRollback\x12\x1d.genswitch.v1.RollbackRequest\x1a\x17.genswitch.v1.RouteInfo\x12B\n" +
@@ -4327,156 +4328,160 @@ var file_control_proto_goTypes = []any{
 	(*AppendResponse)(nil),             // 76: genswitch.v1.AppendResponse
 	(*DescribeVersionsRequest)(nil),    // 77: genswitch.v1.DescribeVersionsRequest
 	(*GetSequenceRequest)(nil),         // 78: genswitch.v1.GetSequenceRequest
-	(*ChangeRestoreRequest)(nil),       // 79: genswitch.v1.ChangeRestoreRequest
-	(*ListRestoresRequest)(nil),        // 80: genswitch.v1.ListRestoresRequest
-	(*GetUpgradeStatusRequest)(nil),    // 81: genswitch.v1.GetUpgradeStatusRequest
-	(*FinalizeUpgradeRequest)(nil),     // 82: genswitch.v1.FinalizeUpgradeRequest
-	(*ListTokensRequest)(nil),          // 83: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),         // 84: genswitch.v1.RevokeTokenRequest
-	(*DescribeVersionsResponse)(nil),   // 85: genswitch.v1.DescribeVersionsResponse
-	(*GetSequenceResponse)(nil),        // 86: genswitch.v1.GetSequenceResponse
-	(*ListRestoresResponse)(nil),       // 87: genswitch.v1.ListRestoresResponse
-	(*UpgradeStatus)(nil),              // 88: genswitch.v1.UpgradeStatus
-	(*ListTokensResponse)(nil),         // 89: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),        // 90: genswitch.v1.RevokeTokenResponse
+	(*EstimateBuildRequest)(nil),       // 79: genswitch.v1.EstimateBuildRequest
+	(*ChangeRestoreRequest)(nil),       // 80: genswitch.v1.ChangeRestoreRequest
+	(*ListRestoresRequest)(nil),        // 81: genswitch.v1.ListRestoresRequest
+	(*GetUpgradeStatusRequest)(nil),    // 82: genswitch.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),     // 83: genswitch.v1.FinalizeUpgradeRequest
+	(*ListTokensRequest)(nil),          // 84: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),         // 85: genswitch.v1.RevokeTokenRequest
+	(*DescribeVersionsResponse)(nil),   // 86: genswitch.v1.DescribeVersionsResponse
+	(*GetSequenceResponse)(nil),        // 87: genswitch.v1.GetSequenceResponse
+	(*BuildEstimate)(nil),              // 88: genswitch.v1.BuildEstimate
+	(*ListRestoresResponse)(nil),       // 89: genswitch.v1.ListRestoresResponse
+	(*UpgradeStatus)(nil),              // 90: genswitch.v1.UpgradeStatus
+	(*ListTokensResponse)(nil),         // 91: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),        // 92: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
-	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
-	2,  // 1: genswitch.v1.Placement.queued_moves:type_name -> genswitch.v1.ReplicaMove
-	59, // 2: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
-	1,  // 3: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
-	0,  // 4: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
-	4,  // 5: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
-	1,  // 6: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
-	60, // 7: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
-	60, // 8: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
-	5,  // 9: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
-	0,  // 10: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
-	3,  // 11: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
-	61, // 12: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
-	0,  // 13: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
-	62, // 14: genswitch.v1.ClusterMap.ended_restores:type_name -> genswitch.v1.Restore
-	63, // 15: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
-	64, // 16: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
-	65, // 17: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
-	6,  // 18: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
-	8,  // 19: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
-	8,  // 20: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
-	6,  // 21: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 22: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
-	6,  // 23: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	6,  // 24: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 25: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,  // 26: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
-	0,  // 27: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15, // 28: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	0,  // 29: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	6,  // 30: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	0,  // 31: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	66, // 32: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	56, // 33: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
-	0,  // 34: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	59, // 35: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	67, // 36: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	68, // 37: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
-	57, // 38: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	6,  // 39: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
-	26, // 40: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	69, // 41: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	27, // 42: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	27, // 43: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	69, // 44: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	69, // 45: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	38, // 46: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	69, // 47: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	44, // 48: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	70, // 49: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	69, // 50: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	71, // 51: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	72, // 52: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 53: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	58, // 54: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	73, // 55: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	74, // 56: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	48, // 57: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	69, // 58: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,  // 59: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 60: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 61: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 62: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
-	54, // 63: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	23, // 64: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	75, // 65: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	76, // 66: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 67: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 68: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 69: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	19, // 70: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	21, // 71: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	24, // 72: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	77, // 73: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
-	45, // 74: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47, // 75: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	78, // 76: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	28, // 77: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	30, // 78: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	32, // 79: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	33, // 80: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	34, // 81: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	36, // 82: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37, // 83: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40, // 84: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41, // 85: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42, // 86: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52, // 87: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50, // 88: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53, // 89: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 90: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,  // 91: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	79, // 92: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
-	80, // 93: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
-	81, // 94: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
-	82, // 95: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
-	63, // 96: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	83, // 97: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	84, // 98: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 99: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 100: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 101: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20, // 102: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22, // 103: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	25, // 104: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	85, // 105: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
-	46, // 106: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49, // 107: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	86, // 108: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	29, // 109: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	31, // 110: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	27, // 111: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	27, // 112: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	35, // 113: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	70, // 114: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39, // 115: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44, // 116: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44, // 117: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43, // 118: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 119: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51, // 120: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 121: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 122: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,  // 123: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	62, // 124: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
-	87, // 125: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
-	88, // 126: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
-	88, // 127: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
-	63, // 128: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	89, // 129: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	90, // 130: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	99, // [99:131] is the sub-list for method output_type
-	67, // [67:99] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	2,   // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
+	2,   // 1: genswitch.v1.Placement.queued_moves:type_name -> genswitch.v1.ReplicaMove
+	59,  // 2: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
+	1,   // 3: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
+	0,   // 4: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
+	4,   // 5: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
+	1,   // 6: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
+	60,  // 7: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
+	60,  // 8: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
+	5,   // 9: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
+	0,   // 10: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
+	3,   // 11: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
+	61,  // 12: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
+	0,   // 13: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
+	62,  // 14: genswitch.v1.ClusterMap.ended_restores:type_name -> genswitch.v1.Restore
+	63,  // 15: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
+	64,  // 16: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
+	65,  // 17: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
+	6,   // 18: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	8,   // 19: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	8,   // 20: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,   // 21: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	7,   // 22: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,   // 23: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,   // 24: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	7,   // 25: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,   // 26: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
+	0,   // 27: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15,  // 28: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	0,   // 29: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	6,   // 30: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	0,   // 31: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	66,  // 32: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	56,  // 33: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	0,   // 34: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	59,  // 35: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	67,  // 36: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	68,  // 37: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
+	57,  // 38: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	6,   // 39: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
+	26,  // 40: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	69,  // 41: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	27,  // 42: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	27,  // 43: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	69,  // 44: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	69,  // 45: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	38,  // 46: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	69,  // 47: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	44,  // 48: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	70,  // 49: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	69,  // 50: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	71,  // 51: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	72,  // 52: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,   // 53: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58,  // 54: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	73,  // 55: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	74,  // 56: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48,  // 57: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	69,  // 58: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,   // 59: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,   // 60: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,   // 61: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,   // 62: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
+	54,  // 63: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	23,  // 64: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	75,  // 65: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	76,  // 66: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12,  // 67: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14,  // 68: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17,  // 69: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	19,  // 70: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	21,  // 71: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	24,  // 72: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	77,  // 73: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
+	45,  // 74: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47,  // 75: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	78,  // 76: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	28,  // 77: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	30,  // 78: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	32,  // 79: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	33,  // 80: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	34,  // 81: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	79,  // 82: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
+	36,  // 83: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37,  // 84: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40,  // 85: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41,  // 86: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42,  // 87: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52,  // 88: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50,  // 89: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53,  // 90: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55,  // 91: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,   // 92: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	80,  // 93: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
+	81,  // 94: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
+	82,  // 95: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
+	83,  // 96: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
+	63,  // 97: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	84,  // 98: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	85,  // 99: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13,  // 100: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16,  // 101: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18,  // 102: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20,  // 103: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22,  // 104: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	25,  // 105: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	86,  // 106: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
+	46,  // 107: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49,  // 108: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	87,  // 109: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	29,  // 110: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	31,  // 111: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	27,  // 112: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	27,  // 113: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	35,  // 114: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	88,  // 115: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
+	70,  // 116: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39,  // 117: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44,  // 118: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44,  // 119: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43,  // 120: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,   // 121: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51,  // 122: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,   // 123: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,   // 124: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,   // 125: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	62,  // 126: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
+	89,  // 127: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
+	90,  // 128: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
+	90,  // 129: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
+	63,  // 130: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	91,  // 131: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	92,  // 132: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	100, // [100:133] is the sub-list for method output_type
+	67,  // [67:100] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4487,6 +4492,7 @@ func file_control_proto_init() {
 	file_changelog_proto_init()
 	file_command_proto_init()
 	file_data_proto_init()
+	file_estimate_proto_init()
 	file_record_proto_init()
 	file_restore_proto_init()
 	file_restore_calls_proto_init()

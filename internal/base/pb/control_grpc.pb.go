@@ -517,6 +517,7 @@ const (
 	Control_GetGeneration_FullMethodName       = "/genswitch.v1.Control/GetGeneration"
 	Control_SetGenerationPaused_FullMethodName = "/genswitch.v1.Control/SetGenerationPaused"
 	Control_DropGeneration_FullMethodName      = "/genswitch.v1.Control/DropGeneration"
+	Control_EstimateBuild_FullMethodName       = "/genswitch.v1.Control/EstimateBuild"
 	Control_VerifyGeneration_FullMethodName    = "/genswitch.v1.Control/VerifyGeneration"
 	Control_Cutover_FullMethodName             = "/genswitch.v1.Control/Cutover"
 	Control_Rollback_FullMethodName            = "/genswitch.v1.Control/Rollback"
@@ -552,6 +553,7 @@ type ControlClient interface {
 	SetGenerationPaused(ctx context.Context, in *SetGenerationPausedRequest, opts ...grpc.CallOption) (*GenerationInfo, error)
 	// Returns once every partition has committed the change.
 	DropGeneration(ctx context.Context, in *DropGenerationRequest, opts ...grpc.CallOption) (*DropGenerationResponse, error)
+	EstimateBuild(ctx context.Context, in *EstimateBuildRequest, opts ...grpc.CallOption) (*BuildEstimate, error)
 	VerifyGeneration(ctx context.Context, in *VerifyGenerationRequest, opts ...grpc.CallOption) (*GateResult, error)
 	Cutover(ctx context.Context, in *CutoverRequest, opts ...grpc.CallOption) (*CutoverResponse, error)
 	Rollback(ctx context.Context, in *RollbackRequest, opts ...grpc.CallOption) (*RouteInfo, error)
@@ -643,6 +645,16 @@ func (c *controlClient) DropGeneration(ctx context.Context, in *DropGenerationRe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DropGenerationResponse)
 	err := c.cc.Invoke(ctx, Control_DropGeneration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) EstimateBuild(ctx context.Context, in *EstimateBuildRequest, opts ...grpc.CallOption) (*BuildEstimate, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BuildEstimate)
+	err := c.cc.Invoke(ctx, Control_EstimateBuild_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -835,6 +847,7 @@ type ControlServer interface {
 	SetGenerationPaused(context.Context, *SetGenerationPausedRequest) (*GenerationInfo, error)
 	// Returns once every partition has committed the change.
 	DropGeneration(context.Context, *DropGenerationRequest) (*DropGenerationResponse, error)
+	EstimateBuild(context.Context, *EstimateBuildRequest) (*BuildEstimate, error)
 	VerifyGeneration(context.Context, *VerifyGenerationRequest) (*GateResult, error)
 	Cutover(context.Context, *CutoverRequest) (*CutoverResponse, error)
 	Rollback(context.Context, *RollbackRequest) (*RouteInfo, error)
@@ -889,6 +902,9 @@ func (UnimplementedControlServer) SetGenerationPaused(context.Context, *SetGener
 }
 func (UnimplementedControlServer) DropGeneration(context.Context, *DropGenerationRequest) (*DropGenerationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropGeneration not implemented")
+}
+func (UnimplementedControlServer) EstimateBuild(context.Context, *EstimateBuildRequest) (*BuildEstimate, error) {
+	return nil, status.Error(codes.Unimplemented, "method EstimateBuild not implemented")
 }
 func (UnimplementedControlServer) VerifyGeneration(context.Context, *VerifyGenerationRequest) (*GateResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyGeneration not implemented")
@@ -1066,6 +1082,24 @@ func _Control_DropGeneration_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).DropGeneration(ctx, req.(*DropGenerationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_EstimateBuild_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EstimateBuildRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).EstimateBuild(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_EstimateBuild_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).EstimateBuild(ctx, req.(*EstimateBuildRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1406,6 +1440,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DropGeneration",
 			Handler:    _Control_DropGeneration_Handler,
+		},
+		{
+			MethodName: "EstimateBuild",
+			Handler:    _Control_EstimateBuild_Handler,
 		},
 		{
 			MethodName: "VerifyGeneration",

@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 )
 
@@ -74,6 +75,23 @@ func (s *Service) ListUnits(_ context.Context, request *pb.ListUnitsRequest) (*p
 	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Generation) (*pb.ListUnitsResponse, error) {
 		return g.ListUnits(), nil
 	})
+}
+
+// EstimateBuild implements pb.SegmentsServer.
+func (s *Service) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRequest) (*pb.NodeEstimate, error) {
+	if !s.addStoreUser() {
+		return nil, apierror.New(apierror.ReplicaNotReady, "the node is stopping")
+	}
+	defer s.storeUsers.Done()
+	var catalogs []*catalog.Catalog
+	replicaCount := 1
+	for _, r := range s.getReplicas() {
+		if current := r.state.Load(); current != nil {
+			_, _, voters := r.GetNodes()
+			catalogs, replicaCount = append(catalogs, current.catalog), max(replicaCount, len(voters))
+		}
+	}
+	return s.indexer.EstimateBuild(ctx, request.Scheme, catalogs, replicaCount)
 }
 
 // SendSegments is the transport.DownloadHandler of SegmentProtocol.

@@ -35,7 +35,7 @@ type (
 		self NodeID
 	}
 	peerClient struct {
-		set    *replicaSet
+		pb.SegmentsClient
 		target *fixture
 	}
 )
@@ -48,7 +48,7 @@ func (p replicaPeers) GetNodes() (self, leader NodeID, voters []NodeID) {
 }
 
 func (p replicaPeers) DialNode(node NodeID) (pb.SegmentsClient, error) {
-	return peerClient{p.set, p.set.replicas[node-1]}, nil
+	return peerClient{target: p.set.replicas[node-1]}, nil
 }
 
 func (c peerClient) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest, _ ...grpc.CallOption) (*pb.ClaimUnitResponse, error) {

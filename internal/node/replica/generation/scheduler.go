@@ -28,7 +28,7 @@ const (
 	backgroundClass
 	// claimClass claims and prepares the next units of scans while the workers are busy.
 	claimClass
-	// unitClass builds a unit in a worker process at idle priority, and overdueClass one that is starved there.
+	// unitClass builds a unit in a worker process at idle priority, and overdueClass one that is starved there, or the samples of an estimate.
 	unitClass
 	overdueClass
 	// reclaimClass unmaps deleted files, which frees their disk blocks.
@@ -213,10 +213,12 @@ func (s *scheduler) unregisterScan() {
 	}
 }
 
+func getScanWorkerCount(textBytes int64) int { return int(textBytes/scanBytesPerWorker) + 1 }
+
 func getClaimLimit(workerCount int) int { return workerCount/4 + 1 }
 
 func (s *scheduler) getRunningLimit(queue *fairQueue) int {
-	limit, scanWorkerCount := queue.maxRunningCount, int(s.scanBytes/scanBytesPerWorker)+1
+	limit, scanWorkerCount := queue.maxRunningCount, getScanWorkerCount(s.scanBytes)
 	switch queue {
 	case &s.queues[claimClass]:
 		limit = min(limit, getClaimLimit(scanWorkerCount))
