@@ -37,6 +37,7 @@ var (
 	unappliedGauge     = describeMetric("node_unapplied_entries", "Committed log entries that this node has not applied.")
 	diskGauge          = describeMetric("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
 	pagingGauge        = describeMetric("node_paging", "1 while searches read their indexes from the disk, and for 30 s after that.")
+	unsyncedGauge      = describeMetric("node_unsynced_index_bytes", "Index files of builds and moves that are in use and wait for the disk.")
 	cacheGauge         = describeMetric("node_index_cache_bytes", "Index blocks in memory.")
 	cacheLimitGauge    = describeMetric("node_index_cache_limit_bytes", "Memory that index blocks may take now.")
 	cacheMissCounter   = describeMetric("node_index_cache_misses_total", "Reads of index blocks that a search or an edit has waited for.")
@@ -175,6 +176,7 @@ func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, curre
 		paging = 1
 	}
 	sink.emitGauge(pagingGauge, paging)
+	sink.emitGauge(unsyncedGauge, float64(c.replicas.GetUnsyncedIndexBytes()))
 	sink.emitGauge(cacheGauge, float64(load.Memory.CacheBytes))
 	sink.emitGauge(cacheLimitGauge, float64(load.Memory.CacheLimitBytes))
 	sink <- prometheus.MustNewConstMetric(cacheMissCounter, prometheus.CounterValue, float64(load.Memory.CacheMissCount))

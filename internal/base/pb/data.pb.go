@@ -1899,7 +1899,7 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 type GenerationStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	GenerationId uint64                 `protobuf:"varint,1,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
-	// The scan is complete and durable.
+	// The scan is complete, and its segments are in files.
 	Built bool `protobuf:"varint,2,opt,name=built,proto3" json:"built,omitempty"`
 	// The age of the oldest text change that is not indexed.
 	LagSeconds     float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`

@@ -35,6 +35,8 @@ const (
 	minStepBytes = 256 << 10
 	maxStepBytes = 1 << 20
 	maxStepCount = 2
+	// Nothing waits for the steps of a build, so they are shorter.
+	maxBuildStepBytes = 512 << 10
 	// maxBurstDuration is how much of an unused rate may be spent later.
 	maxBurstDuration = 4 * stepDuration
 	// One step in floorDivisor is granted in reverse order of priority, and one to merges.
@@ -164,7 +166,9 @@ func (d *diskBudget) grantStep(class Class, now time.Time) {
 	request := d.waiters[class][0]
 	d.waiters[class] = slices.Delete(d.waiters[class], 0, 1)
 	stepBytes := max(int64(rate*stepDuration.Seconds())/minStepBytes, 1) * minStepBytes
-	request.byteCount = min(request.byteCount, stepBytes, maxStepBytes)
+	if request.byteCount = min(request.byteCount, stepBytes, maxStepBytes); class == Build {
+		request.byteCount = min(request.byteCount, maxBuildStepBytes)
+	}
 	if earliest := now.Add(-maxBurstDuration); d.nextGrantTime.Before(earliest) {
 		d.nextGrantTime = earliest
 	}

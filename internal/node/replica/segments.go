@@ -77,6 +77,9 @@ func (s *Service) ListUnits(_ context.Context, request *pb.ListUnitsRequest) (*p
 	})
 }
 
+// GetUnsyncedIndexBytes is generation.Indexer.GetUnsyncedBytes.
+func (s *Service) GetUnsyncedIndexBytes() int64 { return s.indexer.GetUnsyncedBytes() }
+
 // EstimateBuild implements pb.SegmentsServer.
 func (s *Service) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRequest) (*pb.NodeEstimate, error) {
 	if !s.addStoreUser() {

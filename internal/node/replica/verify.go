@@ -142,7 +142,7 @@ func (s *state) checkWatermarks(request *pb.VerifyRequest) (response *pb.VerifyR
 		return response, s.clock < timestamp
 	}
 	if status := generations[0].GetStatus(); !status.Built {
-		response.BuiltFailure = fmt.Sprintf("the scan is not complete and durable: %d of %d documents indexed", status.DocumentsDone, status.DocumentsTotal)
+		response.BuiltFailure = fmt.Sprintf("the scan is not complete: %d of %d documents indexed", status.DocumentsDone, status.DocumentsTotal)
 	}
 	if s.clock < timestamp {
 		response.LagFailure = "the replica has not applied the verification record"

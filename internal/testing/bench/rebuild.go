@@ -26,6 +26,7 @@ const (
 // load, it returns both an error and the result so far, with the recorded answers checked.
 func RunRebuild(ctx context.Context, config Config) (*Result, error) {
 	result := &Result{Profile: config.Profile, Seed: config.Seed, Corpus: cmp.Or(config.CorpusPath, "synthetic"), HasTraffic: !config.NoTraffic}
+	config.enablesMetrics = true
 	cores, err := config.planCores()
 	if err != nil {
 		return nil, err
@@ -159,7 +160,8 @@ func (r *rebuildRun) waitUntilSettled(ctx context.Context) (*client.Cluster, err
 }
 
 func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffic) error {
-	var replicaErr, routerErr error
+	var replicaErr, routerErr, writebackErr error
+	var writeback sync.WaitGroup
 	probeRouters := func() {
 		duration, err := r.workload.ProbeAllRouters(ctx)
 		r.result.Job.RouterWaits, routerErr = append(r.result.Job.RouterWaits, duration), cmp.Or(routerErr, err)
@@ -171,6 +173,7 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 		case workload.PhaseServePrevious, workload.PhaseServeAgain:
 			probeRouters()
 		case workload.PhaseServe:
+			writeback.Go(func() { r.result.Job.Writeback, writebackErr = r.measureWriteback(ctx) })
 			var probe sync.WaitGroup
 			probe.Go(probeRouters)
 			r.result.Job.ReplicaWait, replicaErr = r.waitUntilReplicasAnswer(ctx)
@@ -194,10 +197,11 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 		defer r.startTraffic(ctx, traffic)()
 	}
 	timings, err := r.runMainJob(ctx, job)
+	writeback.Wait()
 	figures := &r.result.Job
 	figures.SnapshotBytes, figures.Build, figures.Cutover = timings.SnapshotBytes, timings.Build, timings.Cutover
 	figures.CreateToCutover, figures.Rollback, figures.SecondCutover = timings.Rebuild, timings.Rollback, timings.SecondCutover
-	if err := cmp.Or(err, killErr, replicaErr, routerErr); err != nil || r.config.AfterDropDuration == 0 {
+	if err := cmp.Or(err, killErr, replicaErr, routerErr, writebackErr); err != nil || r.config.AfterDropDuration == 0 {
 		return err
 	}
 	r.progress.printStep("Dropping %s", initialGeneration)

@@ -34,6 +34,7 @@ type JobFigures struct {
 	// Rebuild is the rebuild clock: CreateToCutover, plus the greater of the two waits.
 	Rebuild         time.Duration `json:"rebuild_ns"`
 	CreateToCutover time.Duration `json:"create_to_cutover_ns"`
+	Writeback       *Writeback    `json:"writeback,omitzero"`
 	// ReplicaWait runs from the acknowledged cutover until every replica was healthy.
 	ReplicaWait time.Duration `json:"replica_wait_ns"`
 	// LatencyWait runs from the acknowledged cutover until the start of the first window in which

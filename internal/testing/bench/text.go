@@ -85,6 +85,7 @@ func (r *Result) formatSetup() string {
 		fmt.Sprintf("Rebuild\t%s in %s: build %s, gate and cutover %s, then %s until replicas and latency were in order\n",
 			formatMegabytes(job.SnapshotBytes), formatDuration(job.Rebuild), formatDuration(job.Build), formatDuration(job.Cutover),
 			formatDuration(job.Rebuild-job.CreateToCutover)) +
+		job.Writeback.formatRow() +
 		fmt.Sprintf("Switches\trollback %s, second cutover %s\n", formatDuration(job.Rollback), formatDuration(job.SecondCutover))
 	var waits []string
 	for _, wait := range job.RouterWaits {

@@ -74,10 +74,10 @@ type Generation struct {
 type scanProgress struct {
 	total, done          catalog.Size
 	pendingCount         int
-	isStarted, isDurable bool
+	isStarted, isWritten bool
 }
 
-func (p scanProgress) needsFlush() bool { return p.isStarted && p.pendingCount == 0 && !p.isDurable }
+func (p scanProgress) needsFlush() bool { return p.isStarted && p.pendingCount == 0 && !p.isWritten }
 
 // Open loads what a generation has on disk and starts indexing the rest. clock is the partition
 // clock. The catalog must not change during the call.
@@ -272,7 +272,7 @@ func (g *Generation) GetStatus() *pb.GenerationStatus {
 		done = total
 	}
 	return &pb.GenerationStatus{
-		GenerationId: g.GetSettings().Id, Built: g.scan.isDurable, LagSeconds: lag.Seconds(), DiskBytes: uint64(g.files.getTotalBytes()),
+		GenerationId: g.GetSettings().Id, Built: g.scan.isWritten, LagSeconds: lag.Seconds(), DiskBytes: uint64(g.files.getTotalBytes()),
 		DocumentsDone: uint64(min(done.DocumentCount, total.DocumentCount)), DocumentsTotal: uint64(total.DocumentCount),
 		BytesDone: uint64(min(done.TextBytes, total.TextBytes)), BytesTotal: uint64(total.TextBytes),
 		IsReplaying: !backlog.IsAfter(keyspace.Timestamp(g.openTime.UnixNano())), SegmentDocumentCount: uint64(g.segmentDocumentCount.Load()),

@@ -65,6 +65,7 @@ type Indexer struct {
 	builders       idleCache[*builder.Builder]
 	workers        idleCache[*builder.Worker]
 	units          *unitCapacity
+	writeback      writebackQueue
 	// activeUnitCount is the number of units.slots in use.
 	activeUnitCount atomic.Int64
 	// freeBatchBytes is what may be added to the batches of edits.
@@ -103,7 +104,7 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	config.Pressure.SetIndexCache(x.cache)
 	x.space = diskspace.NewReservationTracker(config.FS, config.Directory)
 	x.context, x.stop = context.WithCancel(context.Background())
-	x.units = newUnitCapacity(x.scheduler, coreCount)
+	x.units, x.writeback.turns = newUnitCapacity(x.scheduler, coreCount), semaphore.NewWeighted(concurrentSyncCount)
 	x.freeBatchBytes.Store(int64(coreCount) * batchBytesPerCore)
 	x.maintainGenerations()
 	x.stopped.Go(x.runScrubber)

@@ -51,7 +51,7 @@ func (g *Generation) isBlocked(class jobClass) bool {
 		return false
 	case settings.Paused || g.isStalledByFault(class):
 		return true
-	case class == idleMergeClass && x.activeUnitCount.Load() > 0:
+	case class == idleMergeClass && x.isScanning():
 		// It would slow down the build, for a generation that will probably be replaced.
 		return true
 	case (x.isDiskFull.Load() || x.isMemoryExhausted.Load()) && (!settings.Ready || class == claimClass && g.bulk.isBuild.Load()):
@@ -64,9 +64,11 @@ func (g *Generation) isBlocked(class jobClass) bool {
 	}
 }
 
+func (x *Indexer) isScanning() bool { return x.activeUnitCount.Load() > 0 || x.GetUnsyncedBytes() > 0 }
+
 // getRewriteBytes returns what one pass may copy out of files with dead segments. A build that has space needs the disk more.
 func (x *Indexer) getRewriteBytes() int {
-	if x.activeUnitCount.Load() > 0 && !x.isDiskFull.Load() {
+	if x.isScanning() && !x.isDiskFull.Load() {
 		return 0
 	}
 	return maxRewriteBytes

@@ -63,10 +63,7 @@ func (s *fileSet) writeFile(write func(io.Writer) error) (*storedFile, error) {
 // commitFile syncs a created file within the disk budget of class, and gives it its name. After a failure
 // it discards the file. A crash before syncDirectory can lose the name, which costs only indexing.
 func (s *fileSet) commitFile(file *storedFile, class pressure.Class) error {
-	opened, err := s.indexer.Pressure.WrapBackground(s.indexer.FS, class).Open(file.path + temporarySuffix)
-	if err == nil {
-		err = errors.Join(opened.Sync(), opened.Close())
-	}
+	err := s.syncFile(file.path+temporarySuffix, class)
 	if err == nil {
 		err = s.indexer.FS.Rename(file.path+temporarySuffix, file.path)
 	}
@@ -76,6 +73,14 @@ func (s *fileSet) commitFile(file *storedFile, class pressure.Class) error {
 	}
 	file.DropPageCache()
 	return nil
+}
+
+func (s *fileSet) syncFile(path string, class pressure.Class) error {
+	opened, err := s.indexer.Pressure.WrapBackground(s.indexer.FS, class).Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(opened.Sync(), opened.Close())
 }
 
 // discardFile leaves to the next sweep what it cannot delete. A peer may still be copying the file, so the garbage collector closes it.

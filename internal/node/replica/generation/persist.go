@@ -101,7 +101,7 @@ func (g *Generation) finishPersist(completesScan bool, err error) {
 		g.retryTime = time.Now().Add(persistRetryInterval)
 		return
 	}
-	g.scan.isDurable = g.scan.isDurable || completesScan
+	g.scan.isWritten = g.scan.isWritten || completesScan
 }
 
 // ownedSegment is a segment with the orgIndex whose index holds it.

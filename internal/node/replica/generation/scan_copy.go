@@ -15,7 +15,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 const (
@@ -183,11 +182,8 @@ func (g *Generation) receiveFile(input io.Reader) error {
 		return fmt.Errorf("the disk of %s has no space for builds", g.files.directory)
 	}
 	file, err := g.files.writeFile(func(output io.Writer) error { return copyFile(output, input) })
-	if err == nil {
-		err = g.files.commitFile(file, pressure.Build)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		g.attachFile(file, &pressure.Yielder{})
-	}
-	return err
+	return g.adoptScannedFile(file)
 }

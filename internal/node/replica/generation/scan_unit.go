@@ -9,7 +9,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -107,10 +106,7 @@ func (a *unitAttempts) indexUnit(source NodeID) (err error) {
 	if close(a.unit.obtained); file == nil {
 		return err
 	}
-	if err = a.generation.files.commitFile(file, pressure.Build); err == nil {
-		a.generation.attachFile(file, &pressure.Yielder{})
-	}
-	return err
+	return a.generation.adoptScannedFile(file)
 }
 
 func (a *unitAttempts) obtainFile(source NodeID) (*storedFile, error) {

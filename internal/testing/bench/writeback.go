@@ -1,0 +1,63 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+)
+
+const writebackPollInterval = 500 * time.Millisecond
+
+var unsyncedBytesPattern = regexp.MustCompile(`(?m)^genswitch_node_unsynced_index_bytes (\S+)$`)
+
+// Writeback is the disk work that a build has left for after the cutover.
+type Writeback struct {
+	Bytes    int64         `json:"bytes"`
+	Duration time.Duration `json:"duration_ns"`
+}
+
+// measureWriteback must be called at the cutover. It returns nil for an external cluster.
+func (r *rebuildRun) measureWriteback(ctx context.Context) (writeback *Writeback, err error) {
+	if r.cluster == nil {
+		return nil, nil
+	}
+	writeback = &Writeback{}
+	for start := time.Now(); err == nil; writeback.Duration = time.Since(start) {
+		var byteCount int64
+		if byteCount, err = r.sumUnsyncedBytes(ctx); byteCount == 0 {
+			break
+		}
+		writeback.Bytes, err = max(writeback.Bytes, byteCount), ctxtime.Sleep(ctx, writebackPollInterval)
+	}
+	return writeback, err
+}
+
+func (r *rebuildRun) sumUnsyncedBytes(ctx context.Context) (sum int64, _ error) {
+	for _, node := range r.cluster.Nodes {
+		if node.Address == r.killedAddress {
+			continue
+		}
+		text, err := fetchURL(ctx, "http://"+node.MetricsAddress+"/metrics")
+		var byteCount float64
+		// A release without the metric syncs each file before it uses it.
+		if match := unsyncedBytesPattern.FindSubmatch(text); err == nil && match != nil {
+			byteCount, err = strconv.ParseFloat(string(match[1]), 64)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("read the unsynced bytes of %s: %w", node.Name, err)
+		}
+		sum += int64(byteCount)
+	}
+	return sum, nil
+}
+
+func (w *Writeback) formatRow() string {
+	if w == nil {
+		return "Deferred\tnot measured: see the nodes' genswitch_node_unsynced_index_bytes\n"
+	}
+	return fmt.Sprintf("Deferred\t%s of index files were synced in the %s after the cutover\n", formatMegabytes(w.Bytes), formatDuration(w.Duration))
+}
