@@ -127,6 +127,7 @@ func (c *Controller) updateState() {
 	areReadsLate := next.Memory.missDuration-previous.Memory.missDuration > time.Duration(c.coreCount)*maxMissDurationPerCore
 	isLogStalled := c.disk.adjustRate(&next, areReadsLate)
 	waits := c.waits.endInterval()
+	c.waits.adjustTolerance(previous.WindowBytes, waits)
 	next.WindowBytes = c.adjustWindow(previous.WindowBytes, isLogStalled || waits.isDelayed, waits)
 	next.MeanWait, next.NetworkBytesPerSecond = waits.mean, c.network.adjustRate(waits.median)
 	next.WorkerLimit = c.adjustWorkerLimit(system.throttleCount > c.system.throttleCount)

@@ -7,10 +7,16 @@ import (
 )
 
 const (
-	// Small requests count as delayed when one wait in slowShareDivisor of an interval exceeds slowWait.
+	// Small requests count as delayed when one wait in slowShareDivisor of an interval exceeds slowWait plus the tolerance.
 	slowWait         = 30 * time.Millisecond
 	slowShareDivisor = 20
 	sampledWaitCount = 256
+
+	// Waits that are slow even below MinWindowBytes have another cause, such as a long round trip. Each such interval adds
+	// toleranceStep, and every other one multiplies the tolerance by toleranceDecay, which halves it in 23 s.
+	toleranceStep  = 5 * time.Millisecond
+	maxTolerance   = 50 * time.Millisecond
+	toleranceDecay = 0.997
 
 	windowDecreaseFactor = 0.5
 	windowGrowthFactor   = 1.1
@@ -26,7 +32,8 @@ const (
 
 type waitCounters struct {
 	pendingCount, finishedCount, slowCount, totalDuration atomic.Int64
-	isWindowFull                                          atomic.Bool
+	isWindowFull, hasWaitingEdits                         atomic.Bool
+	tolerance                                             atomic.Int64
 	// durations holds the last waits of the interval.
 	durations [sampledWaitCount]atomic.Int64
 	// previousPendingCount is pendingCount at the start of the interval.
@@ -52,7 +59,7 @@ func (w Wait) End() {
 	w.counters.durations[(w.counters.finishedCount.Add(1)-1)%sampledWaitCount].Store(int64(duration))
 	// One request to a partition without a leader must not decide the mean.
 	w.counters.totalDuration.Add(int64(min(duration, sampleInterval)))
-	if duration > slowWait {
+	if duration > slowWait+time.Duration(w.counters.tolerance.Load()) {
 		w.counters.slowCount.Add(1)
 	}
 }
@@ -61,7 +68,7 @@ func (w Wait) End() {
 type waitInterval struct {
 	mean, median time.Duration
 	// isDelayed means that many were slow, or that fewer ended than were pending at its start.
-	isDelayed, isWindowFull bool
+	isDelayed, isWindowFull, hasWaitingEdits bool
 }
 
 func (c *waitCounters) endInterval() waitInterval {
@@ -72,7 +79,7 @@ func (c *waitCounters) endInterval() waitInterval {
 		mean:         time.Duration((c.totalDuration.Swap(0) + stalledCount*int64(sampleInterval)) / max(finishedCount+stalledCount, 1)),
 		median:       c.getMedianWait(finishedCount, stalledCount),
 		isDelayed:    stalledCount > 0 || slowCount > 0 && slowCount*slowShareDivisor >= finishedCount,
-		isWindowFull: c.isWindowFull.Swap(false),
+		isWindowFull: c.isWindowFull.Swap(false), hasWaitingEdits: c.hasWaitingEdits.Swap(false),
 	}
 }
 
@@ -91,6 +98,21 @@ func (c *waitCounters) getMedianWait(finishedCount, stalledCount int64) time.Dur
 
 // ReportFullWindow notes that a record is waiting for the window, which may then grow.
 func (c *Controller) ReportFullWindow() { c.waits.isWindowFull.Store(true) }
+
+// ReportWaitingEdits notes that small edits exceed their share. They can cause delays at any window, so the tolerance ends.
+func (c *Controller) ReportWaitingEdits() { c.waits.hasWaitingEdits.Store(true) }
+
+// adjustTolerance takes the window that was in effect during waits.
+func (c *waitCounters) adjustTolerance(window float64, waits waitInterval) {
+	switch tolerance := c.tolerance.Load(); {
+	case waits.hasWaitingEdits:
+		c.tolerance.Store(0)
+	case waits.isDelayed && waits.isWindowFull && window < MinWindowBytes:
+		c.tolerance.Store(min(tolerance+int64(toleranceStep), int64(maxTolerance)))
+	default:
+		c.tolerance.Store(int64(float64(tolerance) * toleranceDecay))
+	}
+}
 
 func (c *Controller) getInitialWindow() float64 {
 	return initialWindowBytesPerCore * float64(max(c.coreCount, 2))

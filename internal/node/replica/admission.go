@@ -80,6 +80,9 @@ func (l *requestLimiter) applyState(state pressure.State) {
 			limiter.SetByteCapacity(max(int64(state.WindowBytes), pressure.MinWindowBytes))
 		}
 	}
+	if l.edits.HasWaiters() {
+		l.pressure.ReportWaitingEdits()
+	}
 	// Only one organization's share shrinks: a slow disk looks the same, and must not refuse ordinary traffic.
 	l.edits.SetOrgRequestCount(min(max(int64(state.WindowBytes)/largeRecordBytes, 2*l.coreCount), 24*l.coreCount))
 }
