@@ -34,8 +34,8 @@ type Lease struct {
 	recentRevocations atomic.Pointer[pb.RecentRevocations]
 
 	mutex sync.Mutex
-	// renewed is closed and replaced after each successful confirmation.
-	renewed chan struct{}
+	// handled is closed and replaced after each request for a renewal, so that waiters need not poll.
+	handled chan struct{}
 }
 
 // NewLease returns an expired lease. confirm returns nil once the registry holds every revocation
@@ -43,7 +43,7 @@ type Lease struct {
 func NewLease(confirm func(context.Context) error) *Lease {
 	return &Lease{
 		confirm: confirm, readWallClock: func() time.Time { return time.Now().Round(0) },
-		requested: make(chan struct{}, 1), renewed: make(chan struct{}),
+		requested: make(chan struct{}, 1), handled: make(chan struct{}),
 	}
 }
 
@@ -92,14 +92,13 @@ func (l *Lease) WaitUntilValid(ctx context.Context, timeout time.Duration) bool 
 	defer cancel()
 	for {
 		l.mutex.Lock()
-		renewed := l.renewed
+		handled := l.handled
 		l.mutex.Unlock()
 		if l.checkValidity() {
 			return true
 		}
 		select {
-		case <-renewed:
-		case <-time.After(renewalRetryDelay):
+		case <-handled:
 		case <-ctx.Done():
 			return false
 		}
@@ -117,6 +116,10 @@ func (l *Lease) Run(ctx context.Context) {
 		if l.getAge() >= renewalAge && l.renewLease(ctx) != nil {
 			time.Sleep(renewalRetryDelay)
 		}
+		l.mutex.Lock()
+		close(l.handled)
+		l.handled = make(chan struct{})
+		l.mutex.Unlock()
 	}
 }
 
@@ -130,9 +133,5 @@ func (l *Lease) renewLease(ctx context.Context) error {
 		return err
 	}
 	l.confirmedTime.Store(startTime)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	close(l.renewed)
-	l.renewed = make(chan struct{})
 	return nil
 }

@@ -77,9 +77,10 @@ func (n *fakeNode) DescribeNode(ctx context.Context, _ *pb.DescribeNodeRequest) 
 
 type fixture struct {
 	*Dispatcher
-	t      *testing.T
-	nodes  map[uint64]*fakeNode
-	leader atomic.Uint64
+	t         *testing.T
+	nodes     map[uint64]*fakeNode
+	leader    atomic.Uint64
+	dialCount atomic.Int64
 }
 
 const partitionCount = 2 * maxBatchTargetCount
@@ -117,7 +118,10 @@ func startFixture(t *testing.T) *fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	pool := network.NewPool()
+	pool := network.NewPartitionedPool(func(string) bool {
+		f.dialCount.Add(1)
+		return false
+	})
 	f.Dispatcher = New(pool, func() *clustermap.Map { return clusterMap })
 	t.Cleanup(f.Close)
 	return f

@@ -58,7 +58,7 @@ func (d *Dispatcher) startLookup(id keyspace.PartitionID, replicas []clustermap.
 
 func (d *Dispatcher) runLookup(id keyspace.PartitionID, l *leaderLookup, source clustermap.Node, done chan<- struct{}) {
 	defer close(done)
-	response, err := clustermap.DescribeNode(d.ctx, d.pool, source.GetTarget(), &pb.DescribeNodeRequest{GroupIds: []uint32{uint32(id)}})
+	response, err := d.describeNode(d.ctx, source, &pb.DescribeNodeRequest{GroupIds: []uint32{uint32(id)}})
 	l.mutex.Lock()
 	if err != nil {
 		l.silentNode = source.ID

@@ -11,10 +11,13 @@ import (
 	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 const (
-	probeInterval = 200 * time.Millisecond
+	// The interval between probes doubles while they fail.
+	probeInterval, maxProbeInterval = 200 * time.Millisecond, time.Second
+	probeTimeout                    = time.Second
 	// suspectedCost ranks a suspected node behind any other, and unreadyCost one that has also failed a probe behind those.
 	suspectedCost, unreadyCost = 1 << 40, 1 << 44
 	// loadReportLifetime is the time over which a reported load fades to 0, so that a node that was
@@ -85,6 +88,18 @@ func (d *Dispatcher) getPeer(id clustermap.NodeID) *peer {
 	return known.(*peer)
 }
 
+// describeNode uses the link of the node's requests. On another connection, one slow moment would cost a handshake for
+// every pair of a router and a node.
+func (d *Dispatcher) describeNode(ctx context.Context, node clustermap.Node, request *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
+	connection, err := d.pool.DialMultiplexed(node.GetTarget(), transport.InteractiveTraffic)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return pb.NewNodeClient(connection).DescribeNode(ctx, request)
+}
+
 // suspectNode makes node the last choice until it answers a probe and has recovered, so that no client
 // request pays for finding out whether it is back.
 func (d *Dispatcher) suspectNode(node clustermap.Node) {
@@ -95,9 +110,9 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 	go func() {
 		defer peer.suspected.Store(false)
 		defer peer.isUnready.Store(false)
-		for {
+		for delay := probeInterval; ; {
 			select {
-			case <-time.After(probeInterval):
+			case <-time.After(delay):
 			case <-d.ctx.Done():
 				return
 			}
@@ -105,11 +120,14 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 			if !isMember {
 				return
 			}
-			response, err := clustermap.DescribeNode(d.ctx, d.pool, current.GetTarget(), &pb.DescribeNodeRequest{})
+			response, err := d.describeNode(d.ctx, current, &pb.DescribeNodeRequest{})
 			if err == nil && clustermap.NodeID(response.Node.GetId()) == node.ID && !response.IsRecovering {
 				return
 			}
 			peer.isUnready.Store(true)
+			if delay = min(2*delay, maxProbeInterval); err == nil {
+				delay = probeInterval
+			}
 		}
 	}()
 }
@@ -124,7 +142,7 @@ func (d *Dispatcher) checkNode(node clustermap.Node) {
 		defer peer.isChecked.Store(false)
 		ctx, cancel := context.WithTimeout(d.ctx, probeInterval)
 		defer cancel()
-		if _, err := clustermap.DescribeNode(ctx, d.pool, node.GetTarget(), &pb.DescribeNodeRequest{}); err != nil {
+		if _, err := d.describeNode(ctx, node, &pb.DescribeNodeRequest{}); err != nil {
 			d.suspectNode(node)
 		}
 	}()
