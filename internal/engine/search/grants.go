@@ -12,6 +12,8 @@ const (
 	minMaskedDocuments = 64
 	// A segment's mask costs as much as rejecting documentsPerMask documents later, and one more for each set.
 	documentsPerMask = 4
+	// Beyond maxCachedSets, the sets are seldom in the CPU cache, and each costs documentsPerColdSet more.
+	maxCachedSets, documentsPerColdSet = 32, 7
 	// One search translates sets for maxTranslatedDocuments at most. The next search continues.
 	maxTranslatedDocuments = 1 << 22
 	// postingsPerListedDocument is the number of postings that can be searched for the cost of
@@ -24,6 +26,14 @@ const (
 type wordRun struct {
 	first, end uint32
 	word       uint64
+}
+
+func (d documentSet) addRuns(runs []wordRun) {
+	for _, run := range runs {
+		for index, words := 0, d[run.first:run.end]; index < len(words); index++ {
+			words[index] |= run.word
+		}
+	}
 }
 
 // translatedSet is the documents of one segment that are in a grant.Set. It is immutable.
@@ -71,7 +81,9 @@ type maskBuilder struct {
 	// canRead is nil once addresses is set.
 	canRead func(ordinal uint32) bool
 	// addresses are the sorted documents of grants.Ordinals, each below its segment's index.
-	addresses       []uint64
+	addresses []uint64
+	// unlocated has the readable ones that the index has changed or merged since the view, or lacks.
+	unlocated       grant.Set
 	translated      [][]translatedSet // parallel to grants.Sets, once a mask has been built
 	translatedCount int
 	words           []uint64 // of all masks
@@ -85,7 +97,7 @@ func (b *maskBuilder) reset(source grant.Source) {
 
 func (b *maskBuilder) getGrants() *grant.Snapshot {
 	if b.source != nil {
-		if b.grants = b.source.GetGrants(); b.grants != nil && len(b.grants.Ordinals) > 0 {
+		if b.grants = b.source.GetGrants(); b.grants != nil {
 			b.canRead = b.source.CanRead
 		}
 		b.source = nil
@@ -93,22 +105,20 @@ func (b *maskBuilder) getGrants() *grant.Snapshot {
 	return b.grants
 }
 
-// locateOrdinals sets b.addresses, and reports whether they have every readable document of b.grants.Ordinals.
-func (b *maskBuilder) locateOrdinals(view *View) bool {
+// locateOrdinals sets b.addresses and b.unlocated.
+func (b *maskBuilder) locateOrdinals(view *View) {
 	if b.canRead == nil {
-		return true
+		return
 	}
 	for _, ordinal := range b.grants.Ordinals {
 		if address, found := view.locateDocument(Ordinal(ordinal)); found {
 			b.addresses = append(b.addresses, address)
 		} else if b.canRead(ordinal) {
-			b.grants = nil
-			return false
+			b.unlocated.Ordinals = append(b.unlocated.Ordinals, ordinal)
 		}
 	}
 	slices.Sort(b.addresses)
 	b.addresses, b.canRead = slices.Compact(b.addresses), nil
-	return true
 }
 
 // locateDocument uses the index's current location of ordinal, and so fails for a document that has
@@ -134,15 +144,40 @@ func (b *maskBuilder) getAddresses(sourceIndex uint32) []uint64 {
 // listsAll reports whether b.addresses has all readable documents, and probing them costs less than searching postingCount postings.
 func (b *maskBuilder) listsAll(view *View, postingCount int) bool {
 	maxCount := postingCount / postingsPerListedDocument
-	return maxCount >= minListedDocuments && b.getGrants() != nil && len(b.grants.Sets) == 0 && len(b.grants.Ordinals) <= maxCount &&
-		b.locateOrdinals(view)
+	if maxCount < minListedDocuments || b.getGrants() == nil {
+		return false
+	}
+	maxCount -= len(b.grants.Ordinals)
+	for _, set := range b.grants.Sets {
+		if maxCount -= len(set.Ordinals) + len(set.Recent); set.Bitmap != nil || b.canRead == nil {
+			return false
+		}
+	}
+	if maxCount < 0 {
+		return false
+	}
+	if len(b.grants.Sets) > 0 {
+		listed := &grant.Snapshot{Ordinals: slices.Clone(b.grants.Ordinals)}
+		for _, set := range b.grants.Sets {
+			listed.Ordinals = append(append(listed.Ordinals, set.Ordinals...), set.Recent...)
+		}
+		b.grants = listed
+	}
+	b.locateOrdinals(view)
+	return len(b.unlocated.Ordinals) == 0
+}
+
+// estimateMaskCost returns the number of documents that can be rejected for the cost of one segment's mask.
+func (b *maskBuilder) estimateMaskCost(view *View) int {
+	setCount := len(b.grants.Sets)
+	return documentsPerMask + setCount + documentsPerColdSet*max(setCount-maxCachedSets, 0) + len(b.grants.Ordinals)/len(view.segments)
 }
 
 // buildMask returns the mask of a segment, or nil if there is none or it costs more than rejecting documentCount documents.
 func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount int) documentSet {
 	source := &view.segments[sourceIndex]
 	if documentCount < documentsPerMask || len(source.ordinals) < minMaskedDocuments || b.getGrants() == nil ||
-		documentCount < documentsPerMask+len(b.grants.Sets)+len(b.grants.Ordinals)/len(view.segments) || !b.locateOrdinals(view) {
+		documentCount < b.estimateMaskCost(view) {
 		return nil
 	}
 	start := len(b.words)
@@ -162,11 +197,10 @@ func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount in
 			bySlot[source.slot], b.translated[i] = b.translateSet(set, source), bySlot
 			view.grants.storeSets(b.grants.Version, set.Principal, bySlot)
 		}
-		for _, run := range bySlot[source.slot].runs {
-			for index, words := 0, mask[run.first:run.end]; index < len(words); index++ {
-				words[index] |= run.word
-			}
-		}
+		mask.addRuns(bySlot[source.slot].runs)
+	}
+	if b.locateOrdinals(view); len(b.unlocated.Ordinals) > 0 {
+		mask.addRuns(b.translateSet(&b.unlocated, source).runs)
 	}
 	for _, address := range b.getAddresses(sourceIndex) {
 		mask.addDocument(uint32(address))

@@ -151,19 +151,20 @@ func (l *Lookup) runSearcher(ctx context.Context, options *Options, runPass func
 // computeMatches sets s.matches to the documents of s.source that have the required terms and words, and
 // satisfy the selected clauses.
 func (s *searcher) computeMatches(isSelected func(*clause) bool) error {
-	if s.resetMatches(); s.getMask(len(s.source.ordinals)/8) != nil {
-		s.matches.documents.retainAll(s.mask)
-	}
+	s.resetMatches()
 	return cmp.Or(s.applyRequiredTerms(), s.applyClauses(isSelected), s.applyMinWordCount())
 }
 
 // resetMatches sets s.matches to the documents of s.source that may be accepted.
 func (s *searcher) resetMatches() {
 	documents, documentCount := &s.matches.documents, s.source.segment.GetDocumentCount()
-	if len(s.listed) == 0 {
-		documents.resetFull(documentCount)
-	} else {
+	switch {
+	case len(s.listed) > 0:
 		documents.resetEmpty(documentCount)
+	case s.getMask(documentCount/8) != nil:
+		documents.copyFrom(s.mask)
+	default:
+		documents.resetFull(documentCount)
 	}
 	for _, address := range s.listed {
 		documents.addDocument(uint32(address))
