@@ -35,3 +35,4 @@ The last row still pays for its order, as do deletes and `set_acl`. The cost els
 Two of four injected bugs passed the model test, whose histories spread over three documents. A test with one document and three successive requests then failed without any, on **an older leak**.
 A deleted document allowed u. Two puts got 429: the first denied u, and the second allowed u again. The leader omitted the first ACL, since the document had no text. The second repeated the stored lists, and so
 awaited nothing. The retry of the first put then showed u its text. An ACL is now omitted for a document without text only if the stored one allows nobody.
+The new test catches one of the two bugs. The other defers deletes too, for which it finds no leak.
