@@ -212,3 +212,21 @@ Each cell is a47f7d4, then 5959a8e with the first fix, over about 30,000 searche
 
 `checks/promises` had judged each bulk line alone. It now also checks their order, `superseded_by_later_line` and the counts, with 8 more doctored records.
 On 85e16f6 it passed conformance (3,456 checks) and seed 301 of `mixed` (459,007) and `fanout` (628,617).
+
+## Majority barriers, two rounds and the caches
+
+A model that had written none of these changes read them and recorded histories, at a machine load of 30 to 330. *Small caches* is a binary whose index cache is limited to 64 KiB and whose row cache to 16 KiB.
+
+| Checker | Seeds | Server | Result |
+| --- | --- | --- | --- |
+| The separate history checker | 31 to 36; 36 with small caches | From d59b13f to 0a8d05f, before majority barriers | No violation |
+| | 37, 38 and 40: one-way cuts, old disks with moves and splits, lost majorities; 159 faults | 6583d3d to d209b3f | No violation |
+| | 39: a lagging voter beside a dead one | 3c5d718 | One violation, the checker's: it expected a group to list a membership during its repair. Corrected, the same record passes. |
+| `chaos` | 2001 to 2006; 2011 to 2016 with small caches | 6583d3d; d209b3f | No violation |
+| `checks/promises` | 411, `mixed` and `fanout` | Just before d209b3f | No violation |
+| Its conformance | | The same | **One failure:** an invalid delete before a grant closed the content, which then looked deleted to reads without `user`. It is now awaited like an edit. |
+
+An organization of 40,000 documents and 40 groups was compared with a brute-force search: 280 queries of seven kinds, with totals, `or` filters, and the first 10 hits against the first 1,000. They followed an upgrade from
+a47f7d4, a rebuild in audience order, a kill that zeroed a block of or truncated each segment file, and a split, each with 6,305 later changes. Two seeds had no difference; only one cut over to the rebuilt generation.
+
+The scripts of seven known issues that these changes closed pass unchanged. No run had a memory limit or lost unsynced writes.

@@ -307,7 +307,7 @@ type Operation struct {
 	// For an ACL: a later operation of the request relies on it. If it is VERSION_CONFLICT, its register closes.
 	ClosesAclOnConflict bool `protobuf:"varint,96,opt,name=closes_acl_on_conflict,json=closesAclOnConflict,proto3" json:"closes_acl_on_conflict,omitempty"`
 	// For DELETE, SET_ACL, ADD_MEMBER and REMOVE_MEMBER: the line is invalid, and is not written. If it would have changed
-	// its register, that closes. Version 0 stands for the register's next one.
+	// its register, that gives no access. Version 0 stands for the register's next one.
 	IsInvalid bool `protobuf:"varint,97,opt,name=is_invalid,json=isInvalid,proto3" json:"is_invalid,omitempty"`
 	// For AWAIT_TEXT: refused_edits are to follow later membership changes, and acl and exact_text are theirs.
 	// If those would change the access of a reader, the outcome is OMITTED.

@@ -24,8 +24,8 @@ type State struct {
 // above those of state. The only error is an operation kind that names no change of a register.
 func Merge(state State, operation *pb.Operation, timestamp uint64) (State, *pb.WriteResult, error) {
 	if operation.IsInvalid {
-		isClosed := state.refuseInvalid(operation, timestamp).IsClosed()
-		return state, &pb.WriteResult{Outcome: omitted, IsClosed: isClosed}, nil
+		state.refuseInvalid(operation, timestamp)
+		return state, &pb.WriteResult{Outcome: omitted}, nil
 	}
 	result, target, previousBounds := &pb.WriteResult{}, &state.Content, state.Bounds
 	incoming := write{epoch: operation.Epoch, repairToken: operation.RepairToken, timestamp: timestamp}

@@ -36,16 +36,23 @@ func (r *Register) closeUntilReplaced(refused *write) {
 	}
 }
 
-// refuseInvalid applies an operation that IsInvalid, and returns its register.
-func (s *State) refuseInvalid(operation *pb.Operation, timestamp uint64) *Register {
-	target, value := &s.Content, Value{Version: operation.Version, IsPresent: operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER}
-	if operation.Principal != "" {
-		target = &s.Membership
-	} else if operation.Acl != nil {
-		target, value = &s.ACL, Value{Version: operation.Acl.Version, IsPresent: true, ACL: operation.Acl}
+// refuseInvalid applies an operation that IsInvalid.
+func (s *State) refuseInvalid(operation *pb.Operation, timestamp uint64) {
+	refused := write{Value: Value{Version: operation.Version, IsPresent: operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER}, timestamp: timestamp}
+	switch {
+	case operation.Principal != "":
+		s.Membership.closeUntilReplaced(&refused)
+	case operation.Acl != nil:
+		refused.Value = Value{Version: operation.Acl.Version, IsPresent: true, ACL: operation.Acl}
+		s.ACL.closeUntilReplaced(&refused)
+	default:
+		// Closed content would look deleted to reads without a user, so the delete is awaited like an edit.
+		previous := s.Bounds
+		awaited, _ := s.getAwaitedVersions(&pb.RefusedEdit{Version: cmp.Or(operation.Version, s.Content.Version), ContentHash: document.InvalidContentHash})
+		if s.raiseAwaitedVersions(awaited.AwaitedVersion, 0); s.Bounds != previous {
+			s.BoundsTimestamp = timestamp
+		}
 	}
-	target.closeUntilReplaced(&write{Value: value, timestamp: timestamp})
-	return target
 }
 
 // getAwaitedVersions returns what a grant must await after edits. isDecided is false if that depends on unread content.
