@@ -53,6 +53,8 @@ func TestRolloutInBrowser(t *testing.T) {
 	b.clickElement("#dialog-confirm")
 	b.waitForText("#dialog-error", "scheme.analyzer.tokenizer")
 	b.setValue("#preset", "technical")
+	b.clickElement("#run-estimate")
+	b.waitForText("#estimate", "MB of disk in all")
 	b.saveScreenshot("create")
 	b.confirmDialog()
 	b.waitForText(newCard+".state", "ready")

@@ -3,7 +3,7 @@
 
 import {ApiError, callApi, getViewSequence, readSequence} from "./api.js";
 import {createBadge, createElement, createNote, findElement, formatDuration, runAction} from "./dom.js";
-import {readJsonObject, readText} from "./fields.js";
+import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
 import {trackRequest} from "./interruption.js";
 
 /** @typedef {import("./api.js").Route} Route */
@@ -104,6 +104,21 @@ function openDialog(title, tone, confirmText, sequence, body, action) {
 }
 
 /**
+ * @param {object} scheme
+ * @returns {Promise<Node[]>}
+ */
+async function estimateBuild(scheme) {
+  const {seconds, disk_bytes: diskBytes, fits, nodes} = await callApi("POST", ["estimate"], {scheme});
+  /** @type {(byteCount: number) => string} */
+  const formatSize = (byteCount) => `${Math.ceil(byteCount / 1e6).toLocaleString("en")} MB`;
+  const memoryBytes = Math.max(...nodes.map((/** @type {{memory_bytes: number}} */ node) => node.memory_bytes));
+  return [
+    createNote(`About ${formatDuration(seconds)}, ${formatSize(diskBytes)} of disk in all, and up to ${formatSize(memoryBytes)} of memory on a node. `),
+    fits ? createBadge("fits", "") : createBadge("a node lacks the disk space", "warning"),
+  ];
+}
+
+/**
  * @param {string[]} existingNames
  * @param {bigint} sequence
  */
@@ -115,10 +130,18 @@ export function openCreateDialog(existingNames, sequence) {
   preset.onchange = () => { scheme.value = JSON.stringify(presets[preset.selectedIndex].scheme, null, 2); };
   preset.value = "technical";
   if (!presetError) preset.onchange();
+  const estimate = createElement("div", {id: "estimate"});
+  const estimateButton = createElement("button", {id: "run-estimate", type: "button"}, "Estimate");
+  estimateButton.onclick = () => {
+    clearFieldErrors(findElement("dialog"));
+    runAction(estimateButton, estimate, async () => estimateBuild(readJsonObject(scheme, "scheme")));
+  };
+  preset.oninput = scheme.oninput = () => clearOutput(estimate);
   openDialog("New generation", "primary", "Start the build", sequence, [
     createElement("label", {}, "Name", name),
     presetError ? createElement("p", {className: "error"}, presetError) : createElement("label", {}, "Preset", preset),
     createElement("label", {}, "Scheme (JSON)", scheme),
+    createElement("div", {}, estimateButton, estimate),
     createNote("The build runs beside live traffic, and changes no answer until a cutover."),
   ], async (signal, sendChange) => {
     const body = {name: readText(name, "name"), scheme: readJsonObject(scheme, "scheme")};
