@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -26,6 +27,8 @@ const (
 	storeSecondsPerIndexByte = 4e-9
 	// minBuildCores is what a build gets on a saturated node.
 	minBuildCores = 0.25
+	// The load of requests is measured for loadMeasurementDuration, before the samples add to it.
+	loadMeasurementDuration = 500 * time.Millisecond
 )
 
 // sampledOrg is an organization's part of one partition.
@@ -53,12 +56,11 @@ func (x *Indexer) EstimateBuild(ctx context.Context, scheme []byte, catalogs []*
 	}
 	var samples []sample
 	var err error
-	start, startSeconds := time.Now(), getProcessCPUSeconds()
+	servingCores := measureProcessCores(ctx)
 	queueErr := x.scheduler.runJob(ctx, job{class: overdueClass, run: func() { samples, err = x.buildSamples(ctx, scheme, orgs, totalCost) }})
 	if err = cmp.Or(queueErr, err); err != nil {
 		return nil, err
 	}
-	servingCores := (getProcessCPUSeconds() - startSeconds) / time.Since(start).Seconds()
 
 	var diskBytes, workerSeconds float64
 	for _, built := range samples {
@@ -75,6 +77,12 @@ func (x *Indexer) EstimateBuild(ctx context.Context, scheme []byte, catalogs []*
 		TextBytes: uint64(total.TextBytes), DiskBytes: uint64(diskBytes), MemoryBytes: uint64(int64(workerCount) * pressure.GetWorkerBytes()),
 		Seconds: max(workerSeconds/float64(workerCount), (workerSeconds+diskBytes*storeSecondsPerIndexByte)/freeCores),
 	}, nil
+}
+
+func measureProcessCores(ctx context.Context) float64 {
+	start, startSeconds := time.Now(), getProcessCPUSeconds()
+	ctxtime.TrySleep(ctx, loadMeasurementDuration)
+	return (getProcessCPUSeconds() - startSeconds) / time.Since(start).Seconds()
 }
 
 func getProcessCPUSeconds() float64 {
