@@ -45,3 +45,7 @@ The search does, and did not record them again, so damage between the two change
 | Keep the recorded pages across both reads | Not built. It hashes every page of the statistics twice. |
 | Record each champion and level as it is read | Not built. It adds a call to the innermost loops, which a cache of verified blocks would replace. |
 | **Record champions and levels in the search, and not in the statistics** | Chosen. The same pages are hashed once, after the read that uses them. |
+
+## Superseded
+
+Files are no longer mapped: see [the block cache](block-cache.md).

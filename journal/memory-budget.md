@@ -1,0 +1,54 @@
+# How should a node divide its memory?
+
+## Problem
+
+With 960 MiB for 5 GB of text on each of three nodes, a build on version 0.1.0 got every node OOM-killed. With more memory it evicted the serving index from the page cache.
+[The block cache](block-cache.md) is anonymous memory, which the kernel cannot reclaim, so the node must now decide its size.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A fixed share of the limit | Not built. The catalog's size varies, and nodes can share a machine. |
+| Follow the available memory with one threshold | Not built. Every worker that starts would evict the index, and so would every cycle of the heap. |
+| **Two thresholds:** grow above a reserve plus the workers' share, and shrink below the reserve | Chosen. It needs no accounting of workers. The share decides their number, their segments' size and the largest merge. |
+
+Builds pause under 48 MiB. The heap's growth between collections is at most a sixteenth of the limit. [Sizing](../docs/sizing.md#the-index-cache) has the values.
+
+## Results
+
+Three nodes with 960 MiB and two threads each shared one virtual disk, with 750,000 documents (5 GB) and the live load of 3 cores. These are the steps of `benchmarks/small_memory.py`.
+Other work shared the machine and its disk, and the old version was not run beside it.
+
+| Run | Cores that the host took | OOM kills | Query p99 of 2 s intervals |
+| --- | --- | --- | --- |
+| 1: load, rolling restart, half a build | Not recorded | 0 | 43 ms before the restarts, and 0.5 to 6.8 s in the build, which still read each text with one operation |
+| 2: rolling restart, build, cutover | 0.6 | 0 | 17 to 66 ms before. 33 to 254 ms in the restarts, with 4 of 14 over 150 ms and nothing refused. 33 to 1,260 ms in the build of 43 s, with 13 of 21 over. 102 to 689 ms in the 15 s after it. |
+| 3: three quarters of a build | 10 to 14 | 0 | 0.4 to 5 s, before the build too. It says nothing about latency. |
+
+**No node was killed, but the aim of no slow second was missed.** The histories of these three runs were not checked.
+
+Run 2 showed two causes. The build wrote up to 550 MB/s, because the disk budget listened only to the log's syncs. And the first large merge ran in a worker that still held its
+builder, which took 373 MiB and pushed the cache from 320 MiB to its minimum of 60 at the cutover. Waits for index blocks now lower the disk budget too, and such a merge frees the builder first.
+**The gain of these two changes is unmeasured,** since only run 3 has them.
+
+What remains is a cold cache. A search costs about 30 disk reads when warm and about twice that after a failover or a cutover, and a pasted paragraph reads a block for each term and segment.
+A build also still costs the cache about 100 MiB, which the second generation's heap takes. Replaying recent queries on a generation before its cutover, and on a replica before a planned stop, was not built.
+
+## Huge pages for the heap
+
+Two clusters ran `bench costs` at the same time on the same cores, with 60,000 documents. One advised and collapsed its heaps every 2 s.
+
+| Seed | Query, µs: without; with | Edit, µs: without; with |
+| --- | --- | --- |
+| 511 | 2,902; 2,780 | 6,182; 5,586 |
+| 512 | 2,776; 3,013 | 6,815; 5,716 |
+| 513 | 2,927; 2,829 | 6,393; 5,526 |
+
+Edits gained 10 to 16%, and queries nothing certain. Collapsing blocks the process's page faults, so a node does it only once for each new part of its heap, every 10 s.
+That variant was not measured again. Routers do not do it.
+
+## One budget for background checks
+
+Segments, tables and texts were each read at 8 MiB/s, and tables with one system call for each block: 0.17 cores for three nodes. They now share 8 MiB/s, and tables and segments are
+read in steps of 1 MiB. So a pass takes up to three times as long. The CPU time saved was not measured by itself.
