@@ -1,0 +1,49 @@
+# Hundreds of routers
+
+## Problem
+
+`wide` has 24 nodes and 300 routers, so 7,200 pairs. At its live load a router gets 9 requests a second, and anything periodic can cost as much as those.
+
+## What grew with the cluster
+
+| Work | Grew with | Now |
+| --- | --- | --- |
+| Offering the map to seeds | 6 calls a second for each router: 1,800, as many as the queries | A router asks a seed again after a new map, a failed poll or a minute. |
+| A slow renewal of a router's token lease | Routers × partitions × replicas. One router had 309 such calls running. | At most 8 partitions, on different nodes, and first the one that answered last |
+| Requests that wait for that lease | 20 wake-ups a second each: 8% of the cluster's CPU time in overload | One at the end of each renewal |
+| Probes and leader lookups | A further connection, and so a TLS handshake, for each pair. Handshakes were 14% of the CPU time in overload. | They use the link of the requests, and failed probes back off to 1 s. |
+| Polls of a generation | Clients × nodes | Concurrent polls share one survey. |
+| Splits in one round | Nothing: 8, even on 1,000 nodes | A quarter of the nodes, and at least 8 |
+
+The lease's bound has a price. A router that reaches only one of 33 copysets finds it with a chance of about a quarter in each attempt of 3 s, and then keeps it.
+
+## Overload that outlasts its cause
+
+`bench rebuild --profile wide --cores 12`, with fewer documents, on a virtual machine whose host took up to half of those cores at times. One run each.
+
+| Version; documents | Outcome |
+| --- | --- |
+| With the first and the last two changes; 1.5 million | It collapsed as the traffic began. Routers took 10 of the 12 cores, with about 72,000 connections, until the run was stopped. |
+| With the lease's bound too; 400,000 | Query p99 was mostly 11 to 30 ms, and 751 ms as the build began. It collapsed at the rollback, and had not recovered 140 s later. |
+
+Neither history was checked. My wrong guess was that the lease was the only cause, since it led the first profile. The second profile was flat: handshakes, timers and refusals.
+On one machine, 300 runnable routers also take the cores of the 24 nodes that they wait for, which separate machines would not allow.
+
+The gain of each change by itself was not measured. One pair of runs of `bench costs` with 75 routers and 12 nodes had the first change together with [copysets](copysets.md):
+the reads and writes for a query fell from 73 to 52, and the routers' cores for the live load from 1.2 to 0.8.
+
+## The controller with 1,000 nodes
+
+`go test ./internal/node/control -run '^$' -bench 'Controller/nodes=1000' -benchtime 3x`, on 8 cores that the simulated nodes share:
+
+| Partitions | Gate | Rollback | Placement round |
+| --- | --- | --- | --- |
+| 16,000 | 0.35 s | 0.22 s | 0.30 s |
+| 100,000 | 1.65 s | 1.19 s | 1.72 s |
+
+## What remains
+
+- A router that no member answers within a second offers its map to every node, once a second.
+- Each pair can have three connections: for requests, for bulk writes and for the map.
+- An idle router wakes 10 times a second to choose its number of processors.
+- `wide` has not run at 50 million documents since [0.1.0](wide-profile.md).
