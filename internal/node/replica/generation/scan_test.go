@@ -223,8 +223,11 @@ func TestUnitsOfALostBuilderAreCopiedFromAnotherReplica(t *testing.T) {
 	buildOnReplicas(false, set.replicas[2])
 	buildOnReplicas(false, set.replicas[0])
 	set.lostNode = 3
-	set.replicas[1].occupyClasses(unitClass, overdueClass, taskClass, catchUpTaskClass)
+	// Without a free worker, a slow copy starts no build.
+	set.replicas[1].indexer.units.buildCount.Add(1000)
 	buildOnReplicas(false, set.replicas[1])
+	builtCount, _ := countBuiltUnits(set.replicas[1])
+	require.Zero(t, builtCount)
 }
 
 func TestRestartedReplicaCopiesTheUnitsThatOthersPlannedBeforeLaterWrites(t *testing.T) {
