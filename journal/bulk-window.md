@@ -24,7 +24,7 @@ raises the limit by 5 ms, to at most 80 ms. The increase halves in 23 s, and end
 | | MB/s | Revocation p99 during the load, ms |
 | --- | --- | --- |
 | Fixed limit | 11.2; 12.4; 14.3 | 598; 535; 564 |
-| Rising limit | 17.0; 17.6;  | 562; 516; not recorded |
+| Rising limit | 17.0; 17.6; no third run | 562; 516 |
 
 Other tests were using the same cores, which explains the latencies. In a further pair on saturated cores, the rate rose from 9.6 to 20.2 MB/s, and the p99 from 270 to 353 ms.
 
