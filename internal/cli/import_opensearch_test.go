@@ -84,6 +84,20 @@ func TestFileOfHitsIsMappedAndNeverPublicByDefault(t *testing.T) {
 	}
 }
 
+func TestMisspelledDenyPathRefusesFileOfHits(t *testing.T) {
+	getCountByLine := startBulkRecorder(t)
+	const hits = `{"_id": "1", "_source": {}}` + "\n" + `{"_id": "2", "_source": {"blocked": "bo"}}`
+	require.NoError(t, os.WriteFile("hits.ndjson", []byte(hits), 0o600))
+	for arguments, expected := range map[string]string{"hits.ndjson --field bloked=deny:user": `no hit has a value at "bloked"`, "- --field blocked=deny:user": "save the hits to a file"} {
+		_, _, errorOutput := runArguments(t, "import --org acme --allow everyone "+arguments, hits)
+		require.Contains(t, errorOutput, expected)
+		require.Empty(t, getCountByLine())
+	}
+	code, _, errorOutput := runArguments(t, "import --org acme --allow everyone hits.ndjson --field blocked=deny:user", "")
+	require.Equal(t, exitSuccess, code, errorOutput)
+	require.Len(t, getCountByLine(), 2)
+}
+
 func TestImportFromOpenSearchResumesWhileTheIndexChanges(t *testing.T) {
 	const documentCount = 5000
 	source := startOpenSearch(t)

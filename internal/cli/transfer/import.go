@@ -69,6 +69,9 @@ func Import(ctx context.Context, api *client.Client, inputs []Input, options Imp
 	if err := m.addInputs(inputs); err != nil {
 		return ImportSummary{}, err
 	}
+	if err := m.checkDenyPaths(ctx); err != nil {
+		return ImportSummary{}, err
+	}
 	if err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {
 		if m.committed.ClusterID, err = api.GetClusterID(ctx); err == nil {
 			m.committed.HistoryID, err = api.GetHistoryID(ctx)

@@ -38,7 +38,7 @@ func (x *Index) ReadHits(ctx context.Context, mapping Mapping, cursor Cursor, vi
 		return err
 	} else if cursor.IndexUUID != "" && cursor.IndexUUID != uuid {
 		return fmt.Errorf("index %q has the UUID %s, but the checkpoint has %s; run without --resume to start again", x.Name, uuid, cursor.IndexUUID)
-	} else if err := x.checkFieldsExist(ctx, mapping.listPaths(fieldDeny)); err != nil {
+	} else if err := x.checkFieldsExist(ctx, mapping.ListDenyPaths()); err != nil {
 		return err
 	}
 	for cursor.IndexUUID = uuid; cursor.Shard < shardCount; cursor = (Cursor{IndexUUID: uuid, Shard: cursor.Shard + 1}) {
@@ -68,7 +68,6 @@ func (x *Index) readSettings(ctx context.Context) (uuid string, shardCount int, 
 	return uuid, shardCount, nil
 }
 
-// checkFieldsExist keeps a misspelled path from emptying every deny list.
 func (x *Index) checkFieldsExist(ctx context.Context, paths []string) error {
 	if len(paths) == 0 {
 		return nil

@@ -75,6 +75,9 @@ func (m Mapping) listPaths(field string) (paths []string) {
 	return paths
 }
 
+// ListDenyPaths returns the paths of the deny list. If one is misspelled, every document loses a restriction.
+func (m Mapping) ListDenyPaths() []string { return m.listPaths(fieldDeny) }
+
 // ComparePaths returns the paths of countByPath that no rule names, and those of the explicit rules that it lacks.
 func (m Mapping) ComparePaths(countByPath map[string]int64) (unmapped, missing []string) {
 	unmapped = slices.DeleteFunc(slices.Sorted(maps.Keys(countByPath)), func(path string) bool { return m.paths[path] })
