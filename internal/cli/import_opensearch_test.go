@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -88,8 +89,11 @@ func TestMisspelledDenyPathRefusesFileOfHits(t *testing.T) {
 	getCountByLine := startBulkRecorder(t)
 	const hits = `{"_id": "1", "_source": {}}` + "\n" + `{"_id": "2", "_source": {"blocked": "bo"}}`
 	require.NoError(t, os.WriteFile("hits.ndjson", []byte(hits), 0o600))
-	for arguments, expected := range map[string]string{"hits.ndjson --field bloked=deny:user": `no hit has a value at "bloked"`, "- --field blocked=deny:user": "save the hits to a file"} {
-		_, _, errorOutput := runArguments(t, "import --org acme --allow everyone "+arguments, hits)
+	pipe, writer, err := os.Pipe()
+	require.NoError(t, errors.Join(err, writer.Close()))
+	defer func() { require.NoError(t, pipe.Close()) }()
+	for path, expected := range map[string]string{"hits.ndjson": `no hit has a value at "bloked"`, fmt.Sprint("/dev/fd/", pipe.Fd()): "save the hits to a file"} {
+		_, _, errorOutput := runArguments(t, "import --org acme --allow everyone --field bloked=deny:user "+path, "")
 		require.Contains(t, errorOutput, expected)
 		require.Empty(t, getCountByLine())
 	}
