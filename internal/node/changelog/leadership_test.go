@@ -87,6 +87,25 @@ func TestExhaustedDiskGetsEntriesOnlyWhenMajorityNeedsIt(t *testing.T) {
 	c.requireValues(1, acknowledged, nodeA)
 }
 
+func TestNewLeaderCountsOtherFollowerAsHavingSpace(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		successor, other := c.getHost(nodeB).GetGroup(1), c.getHost(nodeC).GetGroup(1)
+		for range 2 * electionTicks {
+			c.requireValues(1, c.appendValues(1, 1, 0), nodeB)
+			time.Sleep(testTickInterval)
+		}
+		c.setPairCut(nodeB, nodeC, true)
+		leader := c.getHost(nodeA).GetGroup(1)
+		leader.update(func() { leader.node.TransferLeader(uint64(successor.memberID)) })
+		c.waitUntil("B leads", func() bool { return successor.GetStatus().IsLeader })
+		successor.update(func() {
+			if _, isActive := successor.space.findSpaceLevel(other.memberID); !isActive {
+				t.Error("C is inactive before it could answer its new leader")
+			}
+		})
+	})
+}
+
 func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 3, 3, 1, nil)

@@ -59,7 +59,8 @@ func (s *spaceLimiter) findSpaceLevel(member memberID) (level diskspace.Level, i
 		return g.host.space.getSpaceLevel(), true
 	}
 	peer := g.getPeer(member)
-	return peer.health.Space, g.tick-peer.contactTick < g.timing.ElectionTicks
+	// Followers send each other no Raft messages, so a new leader has not heard from them yet.
+	return peer.health.Space, g.tick-max(peer.contactTick, g.roleChangeTick) < g.timing.ElectionTicks
 }
 
 func (s *spaceLimiter) hasMajorityWithSpace() bool { return s.hasMajorityWithin(diskspace.LevelEdits) }
