@@ -29,11 +29,4 @@ reused slice of its followers.
 
 `timing.Timing` keeps every earlier value. The four durations that judge a node as slow do not scale with the tick, because tests run with a tick of 5 ms on loaded machines, where every node would then count as slow.
 
-## Where later changes go
-
-| Change | Place |
-| --- | --- |
-| Faster transfers off a slow machine | `Policy.isHealthier`, and `MinSlowDuration` in `Timing` |
-| Overlapping rounds | `readBarrier.requested` becomes a queue |
-| Barriers that any majority answers | Every message has its sender's committed term and index, and `Checker.ConfirmIndex` is the quorum that they need. `confirmRound` takes a read index below the own commit index for a second history, which must then change. |
-| One loop for messages | `tickLoop`, with `updateWithoutFlush` for each event and one `flushMessages` |
+Later changes: [barriers that any majority answers](majority-reads.md), and [fewer frames](message-counts.md).
