@@ -120,6 +120,9 @@ func Run(ctx context.Context, config Config) (err error) {
 			config.Logger.Error("stopping with damaged or unreadable data", "cause", err)
 			return nil
 		}
+		if ctx.Err() != nil && errors.Is(err, errIdentityRetired) {
+			return nil // The next start rejoins.
+		}
 		if ctx.Err() != nil {
 			return err
 		}
