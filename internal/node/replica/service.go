@@ -116,13 +116,14 @@ func Open(config Config) (*Service, error) {
 	s.storeUsers.Go(s.runSweeper)
 	s.storeUsers.Go(s.runLagReports)
 	s.storeUsers.Go(s.runFeedSnapshotExpiry)
-	s.storeUsers.Go(func() { config.Pressure.Run(s.stop, s.applyPressure) })
+	takeDelayedCount := s.readLimiter.TakeDelayedCount
+	s.storeUsers.Go(func() {
+		config.Pressure.Run(s.stop, func(state pressure.State) {
+			s.limiter.applyState(state)
+			s.limiter.bulkPacer.endInterval(takeDelayedCount())
+		})
+	})
 	return s, nil
-}
-
-func (s *Service) applyPressure(state pressure.State) {
-	s.limiter.applyState(state)
-	s.limiter.bulkPacer.endInterval(s.readLimiter.TakeDelayedCount())
 }
 
 func (c *Config) openStore() (*store.Store, error) {
