@@ -14,8 +14,6 @@ type Matcher struct {
 	filter     *attribute.PackedFilter
 	attributes []byte
 	grants     grant.Snapshot
-	// loadedBits keeps the compiler from removing the loads of PrefetchDocuments.
-	loadedBits uint32
 }
 
 // NewMatcher returns the matcher for subject and filter, which may be nil.
@@ -27,25 +25,9 @@ func (v *View) NewMatcher(subject *Subject, filter *attribute.Filter) *Matcher {
 	return m
 }
 
-// PrefetchDocuments loads what m.Accept reads into the CPU cache. Each step has a loop of its own, in
-// which the cache misses of all documents overlap.
+// PrefetchDocuments loads what m.Accept reads into the CPU cache.
 func PrefetchDocuments[T ~uint32](m *Matcher, ordinals []T) {
-	documents, loadedBits := &m.view.documents, uint32(0)
-	for _, ordinal := range ordinals {
-		if uint32(ordinal) < documents.length {
-			current := documents.getPage(uint32(ordinal))
-			loadedBits |= uint32(current.slots[ordinal%pageSlots].start) | uint32(len(current.payloads))
-		}
-	}
-	for _, ordinal := range ordinals {
-		if uint32(ordinal) < documents.length {
-			current := documents.getPage(uint32(ordinal))
-			if start := current.slots[ordinal%pageSlots].start; start != 0 {
-				loadedBits |= uint32(current.payloads[start-1])
-			}
-		}
-	}
-	m.loadedBits = loadedBits
+	prefetchSlots(&m.view.documents, ordinals)
 }
 
 // Accept reports whether textTimestamp names the document's current text, the subject may read the
