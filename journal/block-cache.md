@@ -62,7 +62,9 @@ The total was then 7,200, and terms took 2,600. The evaluator changed between th
 - **`MADV_COLLAPSE` for ranges that already had small pages.** It was meant for restarts. But parsing a new file's headers touched nearly every range first, so collapsing
   took 2.2 ns for each byte of a build's text, a tenth of its budget. A new file is now loaded before it is parsed, and nothing is collapsed. Those header reads also counted
   as misses, so a node with ample memory reported paging.
-- **A split's hard links** would have been opened as new files: cold, and then cached twice. They now share the parent's blocks.
+- **A split's hard links** would have been opened as new files: cold, and then cached twice. They now share the parent's blocks. That change first lost the
+  file numbering that opening the directory had set, so a child's new files replaced inherited ones, and a restart indexed their documents again. The resulting 503
+  was at first blamed on a busy machine; running the old version beside it showed the bug. `generation.TestNewFileOfChildReplacesNoInheritedFile` covers it.
 
 ## What this replaced
 

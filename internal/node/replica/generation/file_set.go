@@ -135,6 +135,13 @@ func (s *fileSet) openFiles(scheme *analysis.Scheme) (files []*storedFile, err e
 	return files, nil
 }
 
+// continueNumbering keeps the new files of s, which is not in use yet, from replacing its links to the files of parent.
+func (s *fileSet) continueNumbering(parent *fileSet) {
+	parent.mutex.Lock()
+	defer parent.mutex.Unlock()
+	s.nextNumber = parent.nextNumber
+}
+
 // removeOrphan removes an unattached file. Sweeps retry a failure, since no erasure would reach the file.
 func (s *fileSet) removeOrphan(path string) error {
 	err := s.indexer.FS.Remove(path)

@@ -137,6 +137,7 @@ func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, 
 			links = append(links, &storedFile{File: file.OpenLink(linkPath), path: linkPath})
 		}
 	}
+	child.files.continueNumbering(g.files)
 	slices.SortFunc(links, func(a, b *storedFile) int { return strings.Compare(b.path, a.path) })
 	return heapSegments, links, err
 }
