@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -20,11 +21,7 @@ func TestLongQueriesHoldFewSegmentsAtATime(t *testing.T) {
 		for _, document := range m.documents {
 			documents = append(documents, document.Document)
 		}
-		var words []string
-		for i := range []int{2400, 300}[min(seed, 1)] {
-			words = append(words, fmt.Sprintf("%c%c%c", 'w'+i/676, 'a'+i%26, 'a'+i/26%26))
-		}
-		text := strings.Join(words, " ") + suffix
+		text := buildDistinctWords([]int{2400, 300}[min(seed, 1)]) + suffix
 		query, view := ParseQuery(m.scheme, text, true), m.indexes[0].GetView()
 		lookup, pairCount := view.NewLookup(query), 0
 		lookup.Checkpoint = func() error {
@@ -42,4 +39,21 @@ func TestLongQueriesHoldFewSegmentsAtATime(t *testing.T) {
 		require.LessOrEqual(t, pairCount, max(maxPairCount, len(query.terms)))
 		require.Empty(t, lookup.postings)
 	}
+}
+
+func TestASaturatedChunkSumRulesNothingOut(t *testing.T) {
+	scheme, text := mustParseScheme(t, analysis.BenchmarkSchemeJSON), buildDistinctWords(3*maxSummedTerms)
+	base := buildIndex(scheme, reference.Document{ID: "a", Body: text}, reference.Document{ID: "b", Body: "other"}).GetView()
+	query, extended := ParseQuery(scheme, text, true), NewIndex()
+	extended.Add(extendSegment(t, base.sources[0]), []Ordinal{0, 1})
+	expected := searchView(t, base, query, Options{Limit: 1})
+	require.Equal(t, expected, searchView(t, extended.GetView(), query, Options{Limit: 1, MinScore: expected[0].Score}))
+}
+
+func buildDistinctWords(count int) string {
+	words := make([]string, count)
+	for i := range words {
+		words[i] = fmt.Sprintf("%c%c%c", 'w'+i/676, 'a'+i%26, 'a'+i/26%26)
+	}
+	return strings.Join(words, " ")
 }

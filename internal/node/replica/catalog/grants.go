@@ -116,7 +116,7 @@ func (o *Org) getGrants(ids []principalID, buffer [][]uint32) (lists *grantLists
 	}
 	if !o.isBuildingGrants && (o.grants.lists == nil || o.grants.recent.count > o.getRecentGrantLimitLocked()) {
 		o.isBuildingGrants = true
-		go o.buildGrants(o.grants)
+		go o.buildGrants(o.grants, (*View).buildGrantLists)
 	}
 	for _, id := range ids {
 		buffer = append(buffer, o.grants.recent.ordinals[id])
@@ -125,7 +125,7 @@ func (o *Org) getGrants(ids []principalID, buffer [][]uint32) (lists *grantLists
 }
 
 // buildGrants takes its view only once it has a slot, and does nothing if index has been dropped by then.
-func (o *Org) buildGrants(index *grantIndex) {
+func (o *Org) buildGrants(index *grantIndex, buildLists func(*View) *grantLists) {
 	grantBuildSlots <- struct{}{}
 	defer func() { <-grantBuildSlots }()
 	o.mutex.Lock()
@@ -134,7 +134,7 @@ func (o *Org) buildGrants(index *grantIndex) {
 		view := o.getViewLocked()
 		index.sinceBuild = recentGrants{}
 		o.mutex.Unlock()
-		lists := view.buildGrantLists()
+		lists := buildLists(view)
 		o.mutex.Lock()
 		*index = grantIndex{lists: lists, recent: index.sinceBuild}
 	}

@@ -127,6 +127,23 @@ func ListGranted(grants *grant.Snapshot) []uint32 {
 	return ordinals
 }
 
+func TestAGrantDuringABuildOfTheIndexIsKept(t *testing.T) {
+	w := newACLWriter()
+	for number := range uint64(minIndexedDocuments) {
+		w.setACL(1+number, []string{"user:other"})
+	}
+	o := w.GetView(testOrg).org
+	o.grants, o.isBuildingGrants = &grantIndex{}, true
+	o.buildGrants(o.grants, func(view *View) *grantLists {
+		w.setACL(1, []string{"user:ann"})
+		return view.buildGrantLists()
+	})
+	view := w.GetView(testOrg)
+	if granted := ListGranted(view.NewMatcher(view.ResolveUser("ann"), nil).GetGrants()); len(granted) != 1 {
+		t.Errorf("granted=%v, expected one ordinal", granted)
+	}
+}
+
 func TestWideACLsCauseFewBuildsOfTheGrantIndex(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		const documentCount, writeCount = 200, 1200
