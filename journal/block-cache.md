@@ -45,7 +45,7 @@ on a busy machine. The figures are thread CPU time, and include the gain of huge
 
 The earlier bound, with verification turned off, was 0.64.
 
-**The first search after a restart** read 3.9 MB of 168 MB, or 2%, in one run.
+**The first search after a restart** read 3.9 of 168 MB and 5.6 of 165 MB in two runs: 2 and 3%.
 
 **Costs.** `BenchmarkPreload` loads 1.3 to 2.5 GB a second from memory, and hashing is 3% of that: copying is the rest. `BenchmarkMiss` takes 8 µs for a load from the page cache and an eviction.
 A file takes a descriptor, and 0.1% more disk and heap. A restarted process now has a cold cache, where the page cache used to survive. On tmpfs an index is in memory twice.

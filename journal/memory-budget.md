@@ -27,6 +27,7 @@ Other work shared the machine and its disk, and the old version was not run besi
 | 3: three quarters of a build | 10 to 14 | 0 | 0.4 to 5 s, before the build too. It says nothing about latency. |
 
 **No node was killed, but the aim of no slow second was missed.** The histories of these three runs were not checked.
+A smaller run, with 512 MiB for 120,000 documents and `--traffic helpdesk` on saturated cores, was checked: no violation and no kill.
 
 Run 2 showed two causes. The build wrote up to 550 MB/s, because the disk budget listened only to the log's syncs. And the first large merge ran in a worker that still held its
 builder, which took 373 MiB and pushed the cache from 320 MiB to its minimum of 60 at the cutover. Waits for index blocks now lower the disk budget too, and such a merge frees the builder first.
