@@ -222,7 +222,9 @@ A model that had written none of these changes read them and recorded histories,
 | The separate history checker | 31 to 36; 36 with small caches | From d59b13f to 0a8d05f, before majority barriers | No violation |
 | | 37, 38 and 40: one-way cuts, old disks with moves and splits, lost majorities; 159 faults | 6583d3d to d209b3f | No violation |
 | | 39: a lagging voter beside a dead one | 3c5d718 | One violation, the checker's: it expected a group to list a membership during its repair. Corrected, the same record passes. |
+| | 41 with small caches, 42 with planned reboots, and 43 | b5f1cb4 to 287e55a | No violation |
 | `chaos` | 2001 to 2006; 2011 to 2016 with small caches | 6583d3d; d209b3f | No violation |
+| | 2021 to 2028; 2031 under the race detector | 134a32e; 287e55a | No violation or race. Seed 2032 was interrupted by my own time limit, and has no result. |
 | `checks/promises` | 411, `mixed` and `fanout` | Just before d209b3f | No violation |
 | Its conformance | | The same | **One failure:** an invalid delete before a grant closed the content, which then looked deleted to reads without `user`. It is now awaited like an edit. |
 
