@@ -50,7 +50,10 @@ Frames fell by a tenth. **No gain in CPU time is shown:** it rose here, and fell
 
 - While a node is down, two others take all its searches, and they alone send its replacement's data.
 - Two slow nodes of 12 are in one copyset 18% of the time, and a quarter of the partitions then has no fast majority. With scattered replicas, about 5% always have none.
-  The controller separates them only after two minutes, since that moves all data of a node. This is tested in the planner's model only.
+  The controller separates them only after two minutes, since that moves all data of a node. This is tested in the planner's model only: two trials with real processes moved nothing.
+  In one the nodes were idle, and idle nodes reported at most 5 ms. In the other the machine was overloaded, and all nodes were late.
+- Two of three full `uneven` runs at d209b3fa broke the latency guard, with a p99 of 200 and 541 ms against 74. Their slowest queries waited for both slow machines, which were probably in one copyset.
+  **Scattered replicas were not run for comparison,** so copysets may be the worse choice where slow machines change within minutes.
 - Growing from 3 to 12 nodes takes up to 2% more moves than the minimum, which the old planner reached.
 
 ## What failed
