@@ -32,3 +32,13 @@ The options were compared by reasoning.
 - **A wrong guess.** I first closed nothing if the refused ACL equalled the stored one. An earlier line's ACL was then applied by a retry, and exposed a later text.
 - **Retries need every failed line,** also the invalid ones, since a router orders only one request.
 - The fuzz test of the hash found that a lone surrogate in an attribute made valid content count as invalid, which would have hidden a document after a mere repetition.
+
+## What an independent check found
+
+It sent each typing error in a bulk request, in one batch of an import, and across two batches. The three disagreed, since the router and the import each decide what an invalid line was to replace.
+
+- **Leaks, fixed.** The import ignored a line with a JSON syntax error, and the lists of an invalid plain document. Both ignored a put's ACL at or after a syntax error, and lists outside `acl`.
+- **Hidden after the correction, fixed.** The import took an ACL of over 512 bytes, or `"acl": null`, for a changed one, and the content of a plain document with an unknown field likewise.
+- **Reordered, fixed.** A line that the import itself refused took effect at the start of its batch. So it hid a document for an earlier grant, or an earlier ACL reopened its register.
+  It now starts a new batch if it must follow a line of the current one. That costs a round trip each time, which was not measured.
+- **Open.** Refusing an invalid line is not idempotent: once its correction is stored, a repetition looks like a reused version. Letting a duplicate reopen the register would leak after a real reuse, when the old write is retried.

@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -19,7 +20,6 @@ type invalidLineJSON struct {
 	Group     string         `json:"group"`
 	Principal string         `json:"principal"`
 	Version   jsontext.Value `json:"version"`
-	ACL       jsontext.Value `json:"acl"`
 	Refused   bool           `json:"refused"`
 }
 
@@ -64,9 +64,11 @@ func identifyInvalidLine(text []byte) (_ *pb.Operation, isMarkedRefused bool) {
 		err = cmp.Or(identifier.ValidatePrincipal("principal", line.Principal), rejectPrefixedIDs(operation))
 	case kind == kindSetACL:
 		operation.Acl, operation.Version = identifyACL(text), 0
-	case kind == kindPut && len(line.ACL) > 0 && line.ACL.Kind() != 'n':
-		operation.Acl = identifyACL(line.ACL)
-	case kind != kindPut && kind != kindSetAttributes && kind != kindDelete:
+	case kind == kindPut:
+		if acl, hasLists := document.FindInvalidPutACL(text); acl != nil || hasLists {
+			operation.Acl = identifyACL(acl)
+		}
+	case kind != kindSetAttributes && kind != kindDelete:
 		return nil, false
 	}
 	if cmp.Or(err, identifier.Validate("org", operation.Org), identifier.Validate("id", operation.Id)) != nil {

@@ -38,7 +38,19 @@ func (b *batch) canAppend(next *record, maxRecordCount int) bool {
 		return true
 	}
 	// A router applies an erasure after all other lines of its request.
-	return b.records[len(b.records)-1].op != client.OpEraseOrg && len(b.records) < maxRecordCount && b.byteCount+next.getSize() <= maxBatchBytes
+	return b.records[len(b.records)-1].op != client.OpEraseOrg && len(b.records) < maxRecordCount && b.byteCount+next.getSize() <= maxBatchBytes &&
+		(next.isPending() || !b.hasPendingPredecessor(next))
+}
+
+// hasPendingPredecessor reports whether next must follow a valid record of b. An invalid record takes effect at the start of its batch.
+func (b *batch) hasPendingPredecessor(next *record) bool {
+	for i := range b.records {
+		earlier := &b.records[i]
+		if earlier.orgHash == next.orgHash && earlier.isPending() && (earlier.documentHash == next.documentHash || earlier.isMembershipChange() || next.isMembershipChange()) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *record) getSize() int { return max(len(r.text), len(r.line)+1) }

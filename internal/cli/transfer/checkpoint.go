@@ -41,6 +41,8 @@ type checkpoint struct {
 	InvalidEdits []invalidEdit `json:"invalid_edits,omitempty"`
 	// RefusedPermissions is the same for permission changes.
 	RefusedPermissions []*client.Operation `json:"refused_permissions,omitempty"`
+	// RefusedPermissionWeight is the sum of their getPermissionWeight.
+	RefusedPermissionWeight int `json:"refused_permission_weight,omitzero"`
 }
 
 // lineDigest hashes the lines of records.

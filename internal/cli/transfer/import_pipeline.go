@@ -137,7 +137,8 @@ func (m *importer) commitBatch(next *batch) error {
 		if err := m.refuseRecord(&summary, refused); err != nil {
 			return err
 		}
-		if line := refused.getRefusedPermission(); line != nil && len(m.committed.RefusedPermissions) <= maxInvalidEditCount {
+		if line := refused.getRefusedPermission(); line != nil && m.committed.RefusedPermissionWeight <= maxInvalidEditCount {
+			m.committed.RefusedPermissionWeight += getPermissionWeight(line)
 			m.committed.RefusedPermissions = append(m.committed.RefusedPermissions, line)
 		}
 		if refused.isInvalidEdit() && len(m.committed.InvalidEdits) <= maxInvalidEditCount {

@@ -37,7 +37,7 @@ type invalidEdit struct {
 
 // getInvalidEdit requires isInvalidEdit.
 func (r *record) getInvalidEdit() invalidEdit {
-	return invalidEdit{r.op, r.org, r.id, r.version, r.outcome.GrantAwaits, document.HashEditJSON(r.line)}
+	return invalidEdit{r.op, r.org, r.id, r.version, r.outcome.GrantAwaits, document.HashEditJSON(r.getRefusedLine())}
 }
 
 func (e invalidEdit) buildRefusedEdit() *refusedEdit {

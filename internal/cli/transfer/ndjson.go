@@ -124,28 +124,45 @@ func (l *inputLine) rejectBackupLine() error {
 func (s *ndjsonSource) convertLine(text []byte, result *record) (err error) {
 	var line inputLine
 	if err := json.Unmarshal(text, &line, verbatimStrings); err != nil {
+		s.identifyMalformedLine(&line, result)
 		return fmt.Errorf("expected one JSON object: %.300s", err)
 	} else if line.findOtherField(func(name string) bool { return name == hitSourceField }) != "" {
 		return s.convertHit(result)
 	}
-	if line.ID = quoteInteger(line.ID); line.Version.Kind() == '0' {
-		line.Version = jsontext.Value(trimZeroFraction(string(line.Version)))
-	}
-	if line.Op == "" {
-		err = s.completeDocument(&line, result)
+	if line.normalizeNumbers(); line.Op == "" {
+		if err = s.completeDocument(&line, result); err != nil {
+			result.invalidDocumentACL = line.ACL
+		}
 	} else if err = line.rejectBackupLine(); err == nil && line.Op == client.OpPut && len(line.ACL) == 0 && len(s.options.Allow) > 0 {
 		// An ACL with the version of the content could supersede that of a set_acl line.
 		err = errors.New(`--allow does not apply to a line with op, and this put has no acl; add one, or remove "op" or --allow`)
 	}
-	org, orgErr := s.completeOrg(&line)
+	if err = cmp.Or(err, s.setRecordKey(&line, result)); err == nil {
+		result.line, err = json.Marshal(&line, verbatimStrings)
+	}
+	return err
+}
+
+func (l *inputLine) normalizeNumbers() {
+	if l.ID = quoteInteger(l.ID); l.Version.Kind() == '0' {
+		l.Version = jsontext.Value(trimZeroFraction(string(l.Version)))
+	}
+}
+
+// identifyMalformedLine sets the key of result from line, which has the members before a syntax error.
+func (s *ndjsonSource) identifyMalformedLine(line *inputLine, result *record) {
+	if line.normalizeNumbers(); line.Op == "" && !isAbsent(line.Version) {
+		line.Op = client.OpPut
+	}
+	_ = s.setRecordKey(line, result) // The syntax error is reported instead.
+}
+
+func (s *ndjsonSource) setRecordKey(line *inputLine, result *record) error {
+	org, err := s.completeOrg(line)
 	// The router refuses an invalid ID or version.
 	id, _ := jsontext.AppendUnquote(nil, line.ID)
-	version, _ := strconv.ParseUint(strings.Trim(string(line.Version), `"`), 10, 64)
-	if orgErr == nil && max(len(org), len(id)) <= identifier.MaxBytes {
-		result.recordKey = newRecordKey(line.Op, org, string(id), max(int64(version), 0), len(line.ACL) > 0)
-	}
-	if err = cmp.Or(err, orgErr); err == nil {
-		result.line, err = json.Marshal(&line, verbatimStrings)
+	if err == nil && max(len(org), len(id)) <= identifier.MaxBytes {
+		result.recordKey = newRecordKey(line.Op, org, string(id), decodeVersion(line.Version), len(line.ACL) > 0)
 	}
 	return err
 }
@@ -161,16 +178,21 @@ func (s *ndjsonSource) completeOrg(line *inputLine) (org string, err error) {
 }
 
 // completeDocument turns a plain document into a put. Its allow and deny become an ACL of the same version.
-func (s *ndjsonSource) completeDocument(line *inputLine, result *record) (err error) {
+func (s *ndjsonSource) completeDocument(line *inputLine, result *record) error {
 	line.Op = client.OpPut
 	if isAbsent(line.Version) {
 		line.Version = formatVersion(s.options.Version)
 	}
+	aclErr := s.completeACL(line, result)
 	if name := line.findOtherField(func(string) bool { return true }); name == `"took"` || name == `"hits"` {
 		return errors.New("the line is a response of OpenSearch; extract its hits with jq -c '.hits.hits[]'")
 	} else if name != "" {
 		return errors.New("unknown field " + name)
 	}
+	return aclErr
+}
+
+func (s *ndjsonSource) completeACL(line *inputLine, result *record) (err error) {
 	hasLists := !isAbsent(line.Allow) || !isAbsent(line.Deny)
 	if !isAbsent(line.ACL) && hasLists {
 		return errors.New("the document has both acl and allow or deny; keep one of them")
@@ -197,6 +219,12 @@ func (s *ndjsonSource) completeDocument(line *inputLine, result *record) (err er
 	result.hasNoReaders = !hasNoACL && json.Unmarshal(line.ACL, &acl) == nil && len(acl.Allow) == 0
 	line.Allow, line.Deny = nil, nil
 	return err
+}
+
+// decodeVersion returns 0 for an invalid version.
+func decodeVersion(value jsontext.Value) int64 {
+	version, _ := strconv.ParseUint(strings.Trim(string(value), `"`), 10, 64)
+	return max(int64(version), 0)
 }
 
 // formatVersion returns nil for 0.

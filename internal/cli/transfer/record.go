@@ -50,6 +50,8 @@ type record struct {
 	text []byte
 	// line is the bulk line without a terminator, or nil if the record is invalid.
 	line []byte
+	// invalidDocumentACL is the ACL that an invalid plain document was to write.
+	invalidDocumentACL []byte
 	// hitPaths are those at which a hit has a value, and indexCursor follows a hit of a running cluster.
 	hitPaths    []string
 	indexCursor opensearch.Cursor
@@ -68,6 +70,14 @@ func (r *record) setInvalid(err error) {
 	if typed, isTyped := err.(*apierror.Error); isTyped {
 		r.outcome.Detail = typed.Detail
 	}
+}
+
+// getRefusedLine returns the bulk line, or the input's text if the import itself has refused the record.
+func (r *record) getRefusedLine() []byte {
+	if r.line == nil {
+		return r.text
+	}
+	return r.line
 }
 
 func (r *record) buildRefusal() Refusal {

@@ -11,10 +11,17 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 )
 
-// maxRememberedACLBytes bounds what is kept of a refused ACL. A longer one counts as different from the stored one.
-const maxRememberedACLBytes = 512
+// principalsPerWeight is the number of principals that take about the memory of a refused line without any.
+const principalsPerWeight = 32
+
+// getPermissionWeight returns what a refused permission change counts towards maxInvalidEditCount.
+func getPermissionWeight(line *client.Operation) int {
+	return 1 + (len(line.Allow)+len(line.Deny))/principalsPerWeight
+}
 
 // unknownLists are no valid lists of an ACL.
 var unknownLists = []string{""}
@@ -25,38 +32,61 @@ func (r *record) getRefusedPermission() *client.Operation {
 		return nil
 	}
 	var fields struct {
-		Group     string         `json:"group"`
-		Principal string         `json:"principal"`
-		ACL       jsontext.Value `json:"acl"`
+		Group     string `json:"group"`
+		Principal string `json:"principal"`
 	}
-	text := r.line
-	if text == nil {
-		text = r.text
-	}
+	text := r.getRefusedLine()
 	_ = json.Unmarshal(text, &fields, verbatimStrings) // The members before an error are set.
+	var acl client.ACL
 	line := &client.Operation{Op: r.op, Org: r.org, ID: r.id, Version: r.version, Refused: true}
 	switch {
 	case r.isMembershipChange():
 		line.ID, line.Group, line.Principal = "", fields.Group, fields.Principal
 	case r.op == client.OpSetACL:
 		line.Deny = unknownLists
-	case r.hasACL:
-		var acl client.ACL
-		if json.Unmarshal(fields.ACL, &acl, json.RejectUnknownMembers(true)) != nil || len(fields.ACL) > maxRememberedACLBytes {
-			acl.Allow, acl.Deny = nil, unknownLists
+	case r.op == client.OpPut:
+		encoded, hasLists := r.invalidDocumentACL, false
+		if isAbsent(encoded) {
+			encoded, hasLists = document.FindInvalidPutACL(text)
 		}
-		line.Op, line.Version, line.Allow, line.Deny = client.OpSetACL, acl.Version, acl.Allow, acl.Deny
+		if encoded == nil && !hasLists {
+			return nil
+		}
+		acl = decodeRefusedACL(encoded)
+		line.Op, line.Version = client.OpSetACL, acl.Version
 	case r.op != client.OpDelete:
 		return nil
 	}
 	if encoded, err := json.Marshal(line); err != nil || len(encoded) > maxRefusedLineBytes {
 		return nil // The names are invalid.
 	}
+	if r.op == client.OpPut {
+		line.Allow, line.Deny = acl.Allow, acl.Deny
+	}
 	return line
 }
 
-// maxRefusedLineBytes exceeds the length of such a line with valid names.
+// maxRefusedLineBytes exceeds the length of such a line with valid names and without lists.
 const maxRefusedLineBytes = 8 << 10
+
+// decodeRefusedACL keeps lists that may be valid, since an ACL that repeats the stored one must close nothing.
+func decodeRefusedACL(encoded []byte) client.ACL {
+	var versioned struct {
+		Version jsontext.Value `json:"version"`
+	}
+	_ = json.Unmarshal(encoded, &versioned, verbatimStrings) // The members before an error are set.
+	var acl struct {
+		client.ACL
+		// AnyVersion hides ACL.Version, which accepts no string.
+		AnyVersion jsontext.Value `json:"version"`
+	}
+	isTooLong := func(principal string) bool { return len(principal) > len("group:")+identifier.MaxBytes }
+	if json.Unmarshal(encoded, &acl, json.RejectUnknownMembers(true)) != nil || len(acl.Allow)+len(acl.Deny) > identifier.MaxACLPrincipals ||
+		slices.ContainsFunc(slices.Concat(acl.Allow, acl.Deny), isTooLong) {
+		acl.Allow, acl.Deny = nil, unknownLists
+	}
+	return client.ACL{Version: decodeVersion(versioned.Version), Allow: acl.Allow, Deny: acl.Deny}
+}
 
 type refusedPermission struct {
 	line *client.Operation
@@ -82,7 +112,8 @@ const (
 type refusedPermissions struct {
 	mutex       sync.Mutex
 	byDependent map[dependentLines][]*refusedPermission
-	count       int
+	// count is the sum of getPermissionWeight.
+	count int
 	// hasForgotten has the kinds of dependentLines of the changes beyond maxInvalidEditCount.
 	hasForgotten [editsWithoutACL + 1]bool
 }
@@ -92,10 +123,22 @@ func newRefusedPermissions(resumed []*client.Operation) *refusedPermissions {
 	for _, line := range resumed {
 		permissions.addLine(line)
 	}
-	if len(resumed) > maxInvalidEditCount {
+	if permissions.count > maxInvalidEditCount {
 		permissions.hasForgotten = [...]bool{true, true, true, true}
 	}
 	return permissions
+}
+
+// listDependents returns the lines that rely on the permission change line.
+func listDependents(line *client.Operation) []dependentLines {
+	key := newRecordKey(line.Op, line.Org, line.ID, line.Version, false)
+	dependents := []dependentLines{{membershipLines, key.orgHash}, {editsWithoutACL, key.documentHash}}
+	if key.isMembershipChange() {
+		dependents = []dependentLines{{orgLines, key.orgHash}}
+	} else if key.op == client.OpDelete {
+		dependents = append(dependents, dependentLines{aclLines, key.documentHash})
+	}
+	return dependents
 }
 
 // addLine ignores nil.
@@ -103,16 +146,10 @@ func (p *refusedPermissions) addLine(line *client.Operation) {
 	if line == nil {
 		return
 	}
-	key, added := newRecordKey(line.Op, line.Org, line.ID, line.Version, false), &refusedPermission{line: line}
-	dependents := []dependentLines{{membershipLines, key.orgHash}, {editsWithoutACL, key.documentHash}}
-	if key.isMembershipChange() {
-		dependents = []dependentLines{{orgLines, key.orgHash}}
-	} else if key.op == client.OpDelete {
-		dependents = append(dependents, dependentLines{aclLines, key.documentHash})
-	}
+	dependents, added := listDependents(line), &refusedPermission{line: line}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.count++
+	p.count += getPermissionWeight(line)
 	for _, dependent := range dependents {
 		if p.count > maxInvalidEditCount {
 			p.hasForgotten[dependent.kind] = true
@@ -152,7 +189,7 @@ func (p *refusedPermissions) insertLines(lines []requestLine) (extended []reques
 		}
 		for _, dependent := range dependents {
 			if p.hasForgotten[dependent.kind] {
-				return nil, next.record.wrapError(fmt.Errorf("the line may rely on one of over %d refused permission changes; correct those first", maxInvalidEditCount))
+				return nil, next.record.wrapError(fmt.Errorf("the line may rely on one of over %d refused permission changes, where %d principals count as one; correct those first", maxInvalidEditCount, principalsPerWeight))
 			}
 			unsent, found := p.byDependent[dependent]
 			if !found || isListed[dependent] {

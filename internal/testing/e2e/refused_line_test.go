@@ -49,6 +49,9 @@ var refusedLineCases = map[string]struct{ refused, grant, correction string }{
 	"invalid-acl-of-put":     {`"op":"put","id":"t-1","version":1,"body":"secret","acl":{"version":2,"allow":"x"}`, addEveFields, allowLegalFields},
 	"invalid-delete":         {`"op":"delete","id":"t-1","version":2,"reason":"spam"`, allowEveFields, redactionFields + "3"},
 	"invalid-removal":        {`"op":"remove_member","group":"legal","principal":"user:eve","version":2,"id":"x"`, allowLegalFields, legalMemberFields + "3"},
+	"malformed-acl":          {`"op":"set_acl","id":"t-1","version":2,"allow":["user:bo",]`, addEveFields, allowLegalFields},
+	"malformed-put":          {redactionFields + `2,"title":"a "b" c"`, addEveFields, redactionFields + "2"},
+	"malformed-removal":      {`"op":"remove_member","group":"legal","principal":"user:eve","version":2,`, allowLegalFields, legalMemberFields + "3"},
 	"reuse-before-acl":       {redactionFields + `1,"unknown":true`, allowEveFields, redactionFields + "2"},
 	"reuse-before-member":    {redactionFields + `1,"title":7`, addEveFields, redactionFields + "2"},
 }
@@ -106,6 +109,15 @@ func TestRestoreFencesTheRepairOfAnEarlierRelease(t *testing.T) {
 	require.True(t, client.HasCode(err, client.CodeNotFound), "%v", err)
 }
 
+// otherBatches separates the batches of the lines around it.
+var otherBatches = strings.Repeat(`{"op":"delete","org":"other","id":"d","version":1}`+"\n", 2100)
+
+func (f *fixture) importWithRefusals(input string) {
+	f.t.Helper()
+	directory := f.t.TempDir()
+	f.runClientCommand(5, input, "import", "-", "--format", "ndjson", "--refused", directory+"/refused", "--checkpoint", directory+"/checkpoint")
+}
+
 func TestNoGrantOfAnImportPassesARefusedLineOfAnEarlierBatch(t *testing.T) {
 	testcluster.RunInParallel(t)
 	f := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t))
@@ -116,8 +128,7 @@ func TestNoGrantOfAnImportPassesARefusedLineOfAnEarlierBatch(t *testing.T) {
 		refused.WriteString(org.formatOrgLines(test.refused))
 		grants.WriteString(org.formatOrgLines(test.grant))
 	}
-	otherBatches := strings.Repeat(`{"op":"delete","org":"other","id":"d","version":1}`+"\n", 2100)
-	f.runClientCommand(5, refused.String()+otherBatches+grants.String(), "import", "-", "--format", "ndjson")
+	f.importWithRefusals(refused.String() + otherBatches + grants.String())
 	for name, test := range refusedLineCases {
 		org := f.newOrganization(name)
 		t.Log(name)
@@ -125,4 +136,76 @@ func TestNoGrantOfAnImportPassesARefusedLineOfAnEarlierBatch(t *testing.T) {
 		org.writeOrgLines(test.correction)
 		org.requireReaders("t-1", "eve")
 	}
+}
+
+// runWithEachSender calls test with a new organization, and a function that sends an invalid line and a later one.
+func runWithEachSender(f *fixture, name string, test func(org *organization, sendLines func(invalid, later string))) {
+	for sender, separator := range map[string]string{"bulk": "", "one-batch": "", "two-batches": otherBatches} {
+		org := f.newOrganization(name + "-" + sender)
+		f.t.Log(org.name)
+		test(org, func(invalid, later string) {
+			// Only import reads a plain document, which has no op.
+			if sender == "bulk" && strings.HasPrefix(invalid, `"op"`) {
+				require.Equal(f.t, []int{http.StatusBadRequest, http.StatusOK}, org.writeOrgLines(invalid, later))
+			} else {
+				f.importWithRefusals(org.formatOrgLines(invalid) + separator + org.formatOrgLines(later))
+			}
+		})
+	}
+}
+
+func TestNoEditPassesTheACLOfAnInvalidPut(t *testing.T) {
+	testcluster.RunInParallel(t)
+	f := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t))
+	for name, invalid := range map[string]string{
+		"error-in-acl":        redactionFields + `2,"acl":{"version":2,"allow":["user:bo",]}`,
+		"error-before-acl":    redactionFields + `2,"title":"a "b" c","acl":{"version":2}`,
+		"lists-outside-acl":   redactionFields + `2,"deny":["user:eve"]`,
+		"plain-unknown-field": `"id":"t-1","version":2,"subject":"a","allow":[]`,
+		"plain-invalid-list":  `"id":"t-1","version":2,"allow":"user:bo"`,
+		"plain-malformed":     `"id":"t-1","version":2,"allow":["user:bo",]`,
+	} {
+		runWithEachSender(f, name, func(org *organization, sendLines func(invalid, later string)) {
+			org.writeOrgLines(secretFields, addEveFields)
+			sendLines(invalid, redactionFields+"3")
+			org.requireReaders("t-1")
+			org.writeOrgLines(`"op":"set_acl","id":"t-1","version":2,"allow":["user:eve"]`)
+			org.requireReaders("t-1", "eve")
+		})
+	}
+}
+
+func TestCorrectedPutNeedsNoNewVersionOfWhatItRepeats(t *testing.T) {
+	testcluster.RunInParallel(t)
+	f := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t))
+	allow := `"allow":["user:eve"`
+	for i := range 400 {
+		allow += fmt.Sprintf(`,"user:customer-%d@example.com"`, i)
+	}
+	acl := `,"acl":{"version":1,` + allow + `]}`
+	for name, test := range map[string]struct{ invalid, correction string }{
+		"long-acl":       {redactionFields + `2,"subject":"a"` + acl, redactionFields + "2" + acl},
+		"malformed":      {redactionFields + `2,"title":"a "b" c"` + acl, redactionFields + "2" + acl},
+		"null-acl":       {redactionFields + `2,"subject":"a","acl":null`, redactionFields + "2"},
+		"plain-repeated": {`"id":"t-1","body":"redacted","url":"a",` + allow + "]", redactionFields + "1" + acl},
+	} {
+		runWithEachSender(f, name, func(org *organization, sendLines func(invalid, later string)) {
+			org.writeOrgLines(redactionFields + "1" + acl)
+			sendLines(test.invalid, addEveFields)
+			require.Equal(t, []int{http.StatusOK}, org.writeOrgLines(test.correction))
+			org.requireReaders("t-1", "eve")
+		})
+	}
+}
+
+func TestInvalidLineOfAnImportKeepsItsPosition(t *testing.T) {
+	testcluster.RunInParallel(t)
+	f := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t))
+	org := f.newOrganization("acme")
+	org.writeOrgLines(secretFields)
+	f.importWithRefusals(org.formatOrgLines(addEveFields, `"id":"t-1","version":2,"subject":"a","acl":{"version":2}`))
+	org.requireReaders("t-1", "eve")
+
+	f.importWithRefusals(org.formatOrgLines(addEveFields, allowEveFields, `"id":"t-1","version":4,"allow":"group:legal"`, redactionFields+"5"))
+	org.requireReaders("t-1")
 }
