@@ -1,7 +1,7 @@
 # What keeps goodput up under overload, and searches fast beside an import?
 
 All runs have three nodes and a router on **one core**, as in [the stress scenarios](../benchmarks/stress/README.md). They are single runs on a virtual machine whose host stole up to 30% of the time,
-so only figures in one row, which ran simultaneously, are comparable.
+so only figures in one row, which ran simultaneously, are comparable. That page has three later runs on an idle machine.
 
 ## Refusals
 

@@ -34,6 +34,21 @@ Each row is one run with the other parts disabled. The figures include the time 
 
 Neither part suffices alone. The last row cannot gain here, because these latencies do not vary, so the usual delay is already near the median. It stays for real traffic, where its gain is not measured.
 
+## The profile `uneven`
+
+Full size with `--warm-up 20s --serve 6s`, on a 32-core AMD EPYC guest that ran nothing else. Three alternating runs with new seeds; no finished run had a violation.
+
+| Worst p99 of a 10 s window, ms | All organizations | The largest |
+| --- | --- | --- |
+| 14e98b79: this choice and two rounds, with barriers through the leader | Stopped after 240 s; 259; 419 | Stopped; 418; 598 |
+| d209b3fa: with [majority barriers](majority-reads.md), and other changes | **74**; 541; 200 | **120**; 743; 463 |
+
+Only one run kept every guard, and none met the target of 50 ms. In the run with 541 ms the host stole over 3 cores. Both bad runs of d209b3fa waited on both slow machines and on one further voter,
+so probably both slow machines held replicas of the same partitions. The third replica is then slow too, and has many requests waiting in barriers, so routers moved reads to the stalling ones.
+
+Nodes now report their own lateness, which multiplies their cost by 16, and their load omits the requests in barriers. **That change has only a unit test:** its one comparison, with 2 of 3 machines slow, had a
+p99 of 2.6 s before and 3.4 s after, while the host stole three times the CPU time that the cluster used.
+
 ## What failed
 
 - **Reduced runs of `uneven` on a shared virtual machine.** Its host stole more CPU time than the cluster used. With 6 machines, the worst p99 was 928 ms before, 835 with the client's

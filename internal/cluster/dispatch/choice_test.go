@@ -147,3 +147,18 @@ func TestRefusedCallWithManyPartitionsCostsOneRetry(t *testing.T) {
 		}
 	})
 }
+
+func TestReplicaThatWaitsForTwoStallingOnesIsPreferred(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		target := Target{PartitionID: 1, NodeID: 1}
+		f.getPeer(3).RunningCount.Store(8)
+		for range 3 {
+			f.getPeer(3).RecordFailure()
+		}
+		f.getPeer(1).recordReport(&pb.NodeReport{Delay: int64(minStallingDelay)})
+		f.getPeer(2).recordReport(&pb.NodeReport{Delay: int64(minStallingDelay)})
+		require.EqualValues(t, 3, f.findFirstNode(target))
+		time.Sleep(stallingReportLifetime)
+		require.EqualValues(t, 1, f.findFirstNode(target))
+	})
+}

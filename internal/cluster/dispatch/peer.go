@@ -23,6 +23,11 @@ const (
 	// loadReportLifetime is the time over which a reported load fades to 0, so that a node that was
 	// avoided is tried again.
 	loadReportLifetime = 500 * time.Millisecond
+	// A node that reports minStallingDelay costs stallingCostFactor times as much for stallingReportLifetime. Latency alone cannot
+	// find the best replica if two of three stall, because the third waits for them in its read barriers.
+	minStallingDelay       = 8 * time.Millisecond
+	stallingCostFactor     = 16
+	stallingReportLifetime = 2 * time.Second
 	// pagingReportLifetime outlasts the gaps between the replies of a node that has little traffic.
 	pagingReportLifetime = 10 * time.Second
 )
@@ -40,8 +45,8 @@ type peer struct {
 	// reportedLoad holds the bits of the last reported load, and reportTime its arrival since processStartTime.
 	reportedLoad atomic.Uint32
 	reportTime   atomic.Int64
-	// pagingUntil is when the last report of paging expires, since processStartTime.
-	pagingUntil atomic.Int64
+	// pagingUntil and stallingUntil are when the last such report expires, since processStartTime.
+	pagingUntil, stallingUntil atomic.Int64
 	// stalePartitions has the IDs of the partitions that markStale has marked.
 	stalePartitions sync.Map
 }
@@ -52,14 +57,19 @@ func (p *peer) recordReport(report *pb.NodeReport) {
 	if report.GetIsPaging() {
 		p.pagingUntil.Store(int64(time.Since(processStartTime) + pagingReportLifetime))
 	}
+	if time.Duration(report.GetDelay()) >= minStallingDelay {
+		p.stallingUntil.Store(int64(time.Since(processStartTime) + stallingReportLifetime))
+	}
 	if load := report.GetLoad(); load > 0 {
 		p.reportedLoad.Store(math.Float32bits(load))
 		p.reportTime.Store(int64(time.Since(processStartTime)))
 	}
 }
 
-func (p *peer) isPaging() bool {
-	until := p.pagingUntil.Load()
+func (p *peer) isPaging() bool { return isUnexpired(&p.pagingUntil) }
+
+func isUnexpired(expiry *atomic.Int64) bool {
+	until := expiry.Load()
 	return until != 0 && int64(time.Since(processStartTime)) < until
 }
 
@@ -72,6 +82,9 @@ func (p *peer) estimateCost(ignoredLoad float64) float64 {
 		load += float64(reported) * max(0, 1-float64(age)/float64(loadReportLifetime))
 	}
 	cost := p.EstimateCost(load)
+	if isUnexpired(&p.stallingUntil) {
+		cost *= stallingCostFactor
+	}
 	if p.isUnready.Load() {
 		cost += unreadyCost
 	} else if p.suspected.Load() {

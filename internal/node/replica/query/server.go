@@ -25,7 +25,9 @@ type Config struct {
 	IsPaging func() bool
 	// IsRecovering reports whether the node has yet to catch up after its start. It may be nil.
 	IsRecovering func() bool
-	Limiter      *Limiter
+	// GetDelay returns pb.NodeReport.Delay. It may be nil.
+	GetDelay func() time.Duration
+	Limiter  *Limiter
 	// CacheBytes bounds the cache of answers. 0 disables it.
 	CacheBytes uint64
 	Metrics    *Metrics
@@ -39,7 +41,7 @@ type Server struct {
 	scheduler *scheduler
 	// catalogIDOffset is random, and makes State.CatalogNumber unique among processes.
 	catalogIDOffset uint64
-	// partitionCount counts the partitions of the running calls, including those that wait.
+	// partitionCount counts the partitions of the running calls, once they have passed their barriers.
 	partitionCount atomic.Int64
 	// load holds the bits of a moving average of partitionCount at arrivals. Racing updates lose a sample.
 	load atomic.Uint32
@@ -57,9 +59,6 @@ func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads
 	if request == nil {
 		return nil, apierror.New(apierror.InvalidRequest, "search is unset")
 	}
-	load, count := math.Float32frombits(s.load.Load()), int64(len(reads))
-	s.load.Store(math.Float32bits(load + (float32(s.partitionCount.Add(count)-count)-load)/loadSampleCount))
-	defer s.partitionCount.Add(-count)
 	start := time.Now()
 	timings := make([]*pb.PartitionTimings, len(reads))
 	for i := range timings {
@@ -67,6 +66,9 @@ func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads
 	}
 	err := s.config.Source.ReadReplicas(ctx, reads, timings, func(replicas []Replica) error {
 		s.config.Metrics.barrier.Observe(time.Since(start).Seconds())
+		load, count := math.Float32frombits(s.load.Load()), int64(len(reads))
+		s.load.Store(math.Float32bits(load + (float32(s.partitionCount.Add(count)-count)-load)/loadSampleCount))
+		defer s.partitionCount.Add(-count)
 		c := &call{Server: s, ctx: ctx, request: request, reads: reads, replicas: replicas, timings: timings, isHedge: isHedge, reply: s.config.Limiter.NewReply(request.Org)}
 		defer c.reply.ReleaseAfter(ctx)
 		defer c.releaseViews()
@@ -79,8 +81,13 @@ func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads
 	if duration-runTime > maxUndelayedWait && (err == nil || apierror.HasCode(err, apierror.Overloaded)) {
 		s.config.Limiter.delayedCount.Add(1)
 	}
+	var delay time.Duration
+	if s.config.GetDelay != nil {
+		delay = s.config.GetDelay()
+	}
 	return &pb.NodeReport{
-		Load: math.Float32frombits(s.load.Load()), IsPaging: s.config.IsPaging(), IsRecovering: s.config.IsRecovering != nil && s.config.IsRecovering(),
+		Delay: int64(delay),
+		Load:  math.Float32frombits(s.load.Load()), IsPaging: s.config.IsPaging(), IsRecovering: s.config.IsRecovering != nil && s.config.IsRecovering(),
 		Timings: &pb.CallTimings{StartTime: start.UnixNano(), Duration: int64(duration), Partitions: timings},
 	}, err
 }
