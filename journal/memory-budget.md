@@ -46,8 +46,9 @@ Two clusters ran `bench costs` at the same time on the same cores, with 60,000 d
 | 512 | 2,776; 3,013 | 6,815; 5,716 |
 | 513 | 2,927; 2,829 | 6,393; 5,526 |
 
-Edits gained 10 to 16%, and queries nothing certain. Collapsing blocks the process's page faults, so a node does it only once for each new part of its heap, every 10 s.
-That variant was not measured again. Routers do not do it.
+Edits gained 10 to 16%, and queries nothing certain. The first version collapsed each new part of the heap once. On a quiet machine, the p99 of searches on one core, seconds after a load,
+then rose from 6-27 ms to 67-186 ms, between two commits that differ in much else. Collapsing blocks page faults, and took 6.5% of one profile, so it is the suspect. A node now only advises, and leaves the
+copying to the kernel's thread. Three pairs of runs on a saturated machine could not tell the two apart: 172, 1,134 and 157 ms with collapsing, and 343, 242 and 105 without. The gain of advice alone is unmeasured. Routers do neither.
 
 ## One budget for background checks
 

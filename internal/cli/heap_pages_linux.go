@@ -20,7 +20,7 @@ const (
 	hugeHeapInterval = 10 * time.Second
 )
 
-// keepHeapInHugePages moves each new part of the heap to huge pages, until ctx ends. The runtime leaves that to the
+// keepHeapInHugePages advises huge pages for each new part of the heap, until ctx ends. The runtime leaves that to the
 // system's setting, which usually requires advice. journal/memory-budget.md has the gain.
 func keepHeapInHugePages(ctx context.Context) {
 	var advisedEnd uintptr
@@ -30,9 +30,8 @@ func keepHeapInHugePages(ctx context.Context) {
 			continue
 		}
 		start, advisedEnd = max(start, advisedEnd), end
-		for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, advice) // A refusal leaves the small pages.
-		}
+		// A refusal leaves the small pages. MADV_COLLAPSE would copy them at once, while requests wait.
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE)
 	}
 }
 
