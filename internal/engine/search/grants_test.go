@@ -19,7 +19,7 @@ var lastTestGrantsVersion atomic.Uint64
 // testGrants is a grant.Source with a fixed snapshot.
 type testGrants struct {
 	grant.Snapshot
-	isReadable map[uint32]bool
+	isReadable []bool // by ordinal
 }
 
 func (g *testGrants) GetGrants() *grant.Snapshot  { return &g.Snapshot }
@@ -27,7 +27,7 @@ func (g *testGrants) CanRead(ordinal uint32) bool { return g.isReadable[ordinal]
 
 // newTestGrants spreads the accepted documents of view and some others over all parts of a snapshot, or only lists them.
 func newTestGrants(view *View, accept func(Ordinal, uint64) bool, isListed bool) *testGrants {
-	g := &testGrants{grant.Snapshot{Version: lastTestGrantsVersion.Add(1)}, map[uint32]bool{}}
+	g := &testGrants{grant.Snapshot{Version: lastTestGrantsVersion.Add(1)}, make([]bool, len(view.locations))}
 	var bitmap documentSet
 	list := grant.Set{Principal: 1}
 	for document := range view.GetDocuments() {
@@ -63,7 +63,7 @@ func TestSearchesOfReadableRangesFindEachNewGrant(t *testing.T) {
 	extended := NewIndex()
 	extended.Add(extendSegment(t, base.sources[0]), ordinals)
 	for _, view := range []*View{base, extended.GetView()} {
-		grants := &testGrants{grant.Snapshot{Version: 1, Sets: make([]grant.Set, 1)}, map[uint32]bool{}}
+		grants := &testGrants{grant.Snapshot{Version: 1, Sets: make([]grant.Set, 1)}, make([]bool, documentCount)}
 		set := &grants.Sets[0]
 		for ordinal := range uint32(documentCount) {
 			if ordinal/20 == 7 || ordinal/30 == 70 {
