@@ -25,6 +25,8 @@ are those of the commit and machine that an entry describes.
 | [Staged rollout](staged-rollout.md) | Who decides an organization's generation, and what does a rollback undo? |
 | [Required preconditions](required-preconditions.md) | How can a late control request never undo a later one? |
 | [Catalog and read barrier](catalog-and-read-barrier.md) | Why can a generation that is behind never leak or resurrect a document? |
+| [A faster rebuild](faster-rebuild.md) | Why did a rebuild leave cores idle, and what did each change gain? |
+| [Incremental gate](incremental-gate.md) | How does the gate read only what changed, and what does it no longer see? |
 
 ## Text and the index
 
@@ -41,6 +43,9 @@ are those of the commit and machine that an entry describes.
 | [Helpdesk search](helpdesk-search.md) | How do prefixes, totals, sorting, HTML, erasure and repair fit in? |
 | [Cold reads](cold-reads.md) | How do queries stay fast when the indexes are six times the page cache? |
 | [Mapped damage](mapped-damage.md) | How does a search know that the bytes it read were the verified ones? |
+| [Block cache](block-cache.md) | Should a node map its index, or own a cache of it? |
+| [Extended segments](extended-segments.md) | What do an order by audience, chunk lists and a phrase filter gain and cost? |
+| [Pasted text](pasted-text.md) | How does a pasted ticket find itself? |
 
 ## Serving requests
 
@@ -57,6 +62,14 @@ are those of the commit and machine that an entry describes.
 | [Awaited text](awaited-text.md) | How does a revocation get past a refused edit? |
 | [Isolation](isolation.md) | What do four floods, or one impaired node, cost the other organizations? |
 | [Slow clients](slow-clients.md) | How does a router keep stalled uploads and floods from locking others out? |
+| [Server choice](server-choice.md) | Which router and which replica get a search? |
+| [Slow routers](slow-routers.md) | How does a load balancer find a slow router? |
+| [Two rounds](two-rounds.md) | How few rounds can a split organization's search take? |
+| [Goodput](overload-goodput.md) | What keeps goodput up under overload, and searches fast beside an import? |
+| [Edit costs](edit-costs.md) | What do an edit and a hit cost in a replica, and why is there no mutable tail? |
+| [Bulk window](bulk-window.md) | Why did a bulk load leave the cores idle? |
+| [Refused lines](refused-lines.md) | What may follow a line that was refused? |
+| [Deferred edits](deferred-edits.md) | How do puts and memberships alternate across partitions without a round trip each? |
 
 ## Storage and replication
 
@@ -77,6 +90,9 @@ are those of the commit and machine that an entry describes.
 | [Register epochs](register-epochs.md) | How does one merge function decide every write and repair? |
 | [Erasure](erasure.md) | How does erased data leave every file without stalling apply? |
 | [Missed erasures](missed-erasures.md) | How is data erased from copies that the log does not reach? |
+| [Majority reads](majority-reads.md) | How does a read barrier pass without the leader? |
+| [Message counts](message-counts.md) | Which frames of an edit could go, and do links beat gRPC? |
+| [Fence ranges](fence-ranges.md) | Which versions does a repair fence? |
 
 ## Cluster and operations
 
@@ -100,6 +116,10 @@ are those of the commit and machine that an entry describes.
 | [Cuts](cuts.md) | How does a backup capture one instant of a split organization, and detect a lost history? |
 | [Restores](restores.md) | Why does a restore replace state, and never merge? |
 | [Deployment](deployment.md) | What of the container file and the systemd units has run? |
+| [Copysets](copysets.md) | How does a default cluster split and place an unknown corpus? |
+| [Hundreds of routers](many-routers.md) | What grows with routers times nodes? |
+| [Memory budget](memory-budget.md) | How should a node divide its memory? |
+| [Import from OpenSearch](opensearch-import.md) | How does it resume while the index changes? |
 
 ## Testing and reviews
 
@@ -132,3 +152,5 @@ are those of the commit and machine that an entry describes.
 | [Search profiles](search-profiles.md) | Where does a slow search spend its time, and what does recording that cost? |
 | [Sizing model](sizing-model.md) | What do those runs predict for 900 million documents, and with what error? |
 | [Fixes for large clusters](large-fixes.md) | Why were catch-up, the gate and the cutover slow there? |
+| [The main job after 0.2.0](main-job-runs.md) | What did `standard` and `uneven` measure as serving was redesigned? |
+| [`quarter`](quarter-runs.md) | What must a run on 24 machines answer? |
