@@ -25,8 +25,9 @@ The lease's bound has a price. A router that reaches only one of 33 copysets fin
 | --- | --- |
 | With the first and the last two changes; 1.5 million | It collapsed as the traffic began. Routers took 10 of the 12 cores, with about 72,000 connections, until the run was stopped. |
 | With the lease's bound too; 400,000 | Query p99 was mostly 11 to 30 ms, and 751 ms as the build began. It collapsed at the rollback, and had not recovered 140 s later. |
+| All changes, and one handshake at a time to check stalled links; 400,000; 9 cores | It finished with no violation or failed request, and recovered within seconds of a p99 of 3.9 s in the build. **The latency guards broke:** the worst window's p99 was 3.2 s, and 0.31% of the requests were stale or refused. The rollback reached all routers in 1.01 s. |
 
-**No valid run has all the changes,** so it is not known whether they end the collapse. Neither history was checked. My wrong guess was that the lease was the only cause, since it led the first profile. The second profile was flat: handshakes, timers and refusals.
+In the last run, the live load took 5.6 of the 9 cores, and the host up to 3.5. The first two histories were not checked. My wrong guess was that the lease was the only cause, since it led the first profile. The second profile was flat: handshakes, timers and refusals.
 On one machine, 300 runnable routers also take the cores of the 24 nodes that they wait for, which separate machines would not allow.
 
 The gain of each change by itself was not measured. One pair of runs of `bench costs` with 75 routers and 12 nodes had the first change together with [copysets](copysets.md):

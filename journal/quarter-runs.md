@@ -10,3 +10,7 @@ needed partition counts and split limits from an operator. One machine cannot an
 3. Do the guards hold through the main job on machines that lose cores to their hosts, at 20 MB/s per core?
 
 24 machines are the fewest on which this can be compared with the earlier run. [The scripts](../benchmarks/cluster/README.md) were rehearsed with six nodes and three load generators on one machine.
+
+## Outcome
+
+It has not been run. It waits until `uneven` keeps its guards, which it did in one of three runs at d209b3fa.
