@@ -12,6 +12,28 @@
 
 Machines are 32-vCPU AMD EPYC guests. The development machine lost up to half of its cores to its host, so its wall times are not compared.
 
+## Results
+
+**The target is missed: the worst of three runs made 28.8 MB/s per core.** c28ebe13 alternated with a copy that syncs each file before it uses it, in steps of 1 MiB, on an idle machine
+whose disk took 1.7 GB/s from `dd`. Every run kept every guard, and none had a violation. On another machine, 45a9ed9 made 15.8, 17.9 and 24.3.
+
+    genswitch bench rebuild --profile standard --warm-up 15s --serve 3s
+
+| | c28ebe13 | With the sync before use |
+| --- | --- | --- |
+| MB/s per core | 35.5; 28.8; 35.1 | 26.3; 33.1; 18.9 |
+| Synced after the cutover, GB | 1.3; 3.0; 4.1 | 0 |
+| In seconds | 1.1; 5.8; 2.2 | |
+| MB/s per core with that time | 32.5; 20.6; 29.7 | 26.3; 33.1; 18.9 |
+| Idle cores | 0.3; 2.1; 0.3 | 2.3; 0.2; 9.0 |
+| Gate and cutover, s | 0.32; 0.51; 0.38 | 0.29; 0.28; 0.28 |
+| Query p99 in the worst window, ms | 32; 45; 42 | 28; 27; 33 |
+| Revocation p99, ms; 12 to 16 before the build | 83; 68; 88 | 84; 28; 71 |
+
+The two faster runs were bound by the cores: 12 for workers (14 ns a byte), 5 to 6 for serving, and 6 more in nodes and routers (7 ns), which is twice what the target allows.
+In a smaller build, the largest part of that was the first touch of the index cache's pages, at 1.9 ns. Writes still wait for the build's writeback, and one run still ended with idle cores.
+Real text under traffic has no valid measurement.
+
 ## Why cores were idle
 
 | Cause | Evidence | Change | Gain by itself |
@@ -31,6 +53,7 @@ treated like any damaged file. Keeping the temporary name until the sync was rej
 
 The backlog is bounded by 15 s of the disk budget, so **a long build gains at most that, and is still bound by its disk.** The benchmark prints what is left at the cutover.
 The cost is that a power loss of a whole partition in those seconds delays its queries until the files are built again.
+If the budget falls after the backlog has grown, the kernel writes the rest after 30 s, unpaced.
 
 ## The worker
 
@@ -44,6 +67,9 @@ One builder indexed 384 MiB of generated prose. A *unit* is its time divided by 
 | Grouping positions in three short loops with a prefetch: ms | 472 to 265 | 480 to 297 |
 | BMI2 for position lists: ms | 285 to about 190 | |
 | Occurrences in blocks: peak MiB | 178 to 171 | 444 to 411 |
+
+`BenchmarkWorker`, with segments of at most 16 MiB, gains less. In three alternating runs, prose went from 14.3, 14.3 and 13.3 ns a byte to 13.2, 12.5 and 11.6.
+**Real text did not gain:** 14.1, 12.9 and 15.3 became 13.6, 14.9 and 14.0.
 
 I expected the inverter to limit large segments. It was the lookup of each position's chunk, in tables of 8 MB on a host whose L3 cache is of little use.
 
