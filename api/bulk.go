@@ -67,10 +67,12 @@ type BulkItem struct {
 	Detail                string `json:"detail,omitempty"`
 }
 
-// RefusedEdit stands for a put or an attribute update that may be unwritten. `genswitch import` computes ContentHash.
+// RefusedEdit stands for a put or an attribute update that may be unwritten. `genswitch import` computes the hashes.
+// Only an invalid edit has a LineHash.
 type RefusedEdit struct {
 	Version           int64  `json:"version"`
 	ContentHash       string `json:"content_hash"`
+	LineHash          string `json:"line_hash,omitzero"`
 	IsAttributeUpdate bool   `json:"attribute_update,omitzero"`
 }
 

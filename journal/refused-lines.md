@@ -41,4 +41,11 @@ It sent each typing error in a bulk request, in one batch of an import, and acro
 - **Hidden after the correction, fixed.** The import took an ACL of over 512 bytes, or `"acl": null`, for a changed one, and the content of a plain document with an unknown field likewise.
 - **Reordered, fixed.** A line that the import itself refused took effect at the start of its batch. So it hid a document for an earlier grant, or an earlier ACL reopened its register.
   It now starts a new batch if it must follow a line of the current one. That costs a round trip each time, which was not measured.
-- **Open.** Refusing an invalid line is not idempotent: once its correction is stored, a repetition looks like a reused version. Letting a duplicate reopen the register would leak after a real reuse, when the old write is retried.
+- **Not idempotent, fixed.** Once its correction was stored, the repetition of an invalid line looked like a reused version, and hid the document. The options were compared by reasoning:
+
+| Option | Outcome |
+| --- | --- |
+| Judge an invalid line by its version alone | Brings back the leak after a redaction that reuses a version. |
+| Let a duplicate reopen the register | Leaks after a real reuse, when the old write is retried. |
+| Remember the hash of the content | Two lines that differ only in a misspelled field have equal content. |
+| **Remember the hash of the line,** if it arrives before its version is stored | Chosen. It costs 8 bytes for each such line, up to 64 a document. A forgotten line, as after a restore, hides and never leaks. |

@@ -45,8 +45,8 @@ func identifyACL(text []byte) *pb.ACL {
 			return acl
 		}
 	}
-	// These lists equal no valid ones. An unknown field may be a misspelled list.
-	return &pb.ACL{Version: new(decodeInvalidLine(text)).getVersion(), Deny: []string{""}}
+	// An unknown field may be a misspelled list.
+	return &pb.ACL{Version: new(decodeInvalidLine(text)).getVersion(), Deny: document.GetInvalidPrincipals(text)}
 }
 
 // identifyInvalidLine returns an operation with IsInvalid and without Content, or nil if the line names no register.

@@ -72,7 +72,7 @@ func parseItem(x *exchange, text []byte, number int) bulkItem {
 	if err != nil {
 		if invalid, isMarkedRefused := identifyInvalidLine(text); invalid != nil && x.authorizeLine(invalid) == nil {
 			if item.Operation, item.HasDependent = invalid, isMarkedRefused; document.IsEdit(invalid) {
-				item.ContentHash = document.HashEditJSON(text)
+				item.ContentHash, item.LineHash = document.HashEditJSON(text), document.HashInvalidLine(text)
 			}
 		}
 		return item

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/genswitch/genswitch/api"
@@ -58,7 +59,11 @@ func (l *refusedEditList) UnmarshalJSON(text []byte) error {
 		if err != nil || edit.Version < 1 {
 			return newInvalidError("refused_edits has version %d and content_hash %.40q, expected a positive version and a hexadecimal hash", edit.Version, edit.ContentHash)
 		}
-		*l = append(*l, &pb.RefusedEdit{Version: edit.Version, ContentHash: max(hash, document.InvalidContentHash), IsAttributeUpdate: edit.IsAttributeUpdate})
+		lineHash, err := strconv.ParseUint(cmp.Or(edit.LineHash, "0"), 16, 64)
+		if err != nil {
+			return newInvalidError("refused_edits has line_hash %.40q, expected a hexadecimal hash", edit.LineHash)
+		}
+		*l = append(*l, &pb.RefusedEdit{Version: edit.Version, ContentHash: max(hash, document.InvalidContentHash), LineHash: lineHash, IsAttributeUpdate: edit.IsAttributeUpdate})
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ const MaxRefusedEditsOfKind = 65
 type RefusedEdit struct {
 	Version           int64
 	ContentHash       uint64
+	LineHash          uint64
 	IsAttributeUpdate bool
 	// IsInvalid means that no retry will write the edit.
 	IsInvalid bool
@@ -38,7 +39,7 @@ func (r RefusedEdits) AddEdit(added RefusedEdit) RefusedEdits {
 		return edit.competesWith(added) && edit.ContentHash != added.ContentHash && min(edit.ContentHash, added.ContentHash) != UnreadContentHash
 	}) {
 		// The retry will write the earlier edit, and refuse this one.
-		added.Version, added.ContentHash, added.IsInvalid = min(added.Version, math.MaxInt64-1)+1, AnyContentHash, true
+		added = RefusedEdit{Version: min(added.Version, math.MaxInt64-1) + 1, ContentHash: AnyContentHash, IsAttributeUpdate: added.IsAttributeUpdate, IsInvalid: true}
 	}
 	if added.Version == 0 || slices.Contains(r, added) {
 		return r
@@ -57,7 +58,7 @@ func (r RefusedEdits) AddEdit(added RefusedEdit) RefusedEdits {
 // Encode returns messages that share no memory with r.
 func (r RefusedEdits) Encode() (encoded []*pb.RefusedEdit) {
 	for _, edit := range r {
-		encoded = append(encoded, &pb.RefusedEdit{Version: edit.Version, ContentHash: edit.ContentHash, IsAttributeUpdate: edit.IsAttributeUpdate})
+		encoded = append(encoded, &pb.RefusedEdit{Version: edit.Version, ContentHash: edit.ContentHash, LineHash: edit.LineHash, IsAttributeUpdate: edit.IsAttributeUpdate})
 	}
 	return encoded
 }

@@ -569,7 +569,9 @@ type RefusedEdit struct {
 	Version           int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	IsAttributeUpdate bool                   `protobuf:"varint,2,opt,name=is_attribute_update,json=isAttributeUpdate,proto3" json:"is_attribute_update,omitempty"`
 	// document.HashContent, or one of the constants beside it.
-	ContentHash   uint64 `protobuf:"fixed64,3,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	ContentHash uint64 `protobuf:"fixed64,3,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	// document.HashInvalidLine if the edit is an invalid line, and otherwise 0.
+	LineHash      uint64 `protobuf:"fixed64,4,opt,name=line_hash,json=lineHash,proto3" json:"line_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +623,13 @@ func (x *RefusedEdit) GetIsAttributeUpdate() bool {
 func (x *RefusedEdit) GetContentHash() uint64 {
 	if x != nil {
 		return x.ContentHash
+	}
+	return 0
+}
+
+func (x *RefusedEdit) GetLineHash() uint64 {
+	if x != nil {
+		return x.LineHash
 	}
 	return 0
 }
@@ -2405,11 +2414,12 @@ const file_record_proto_rawDesc = "" +
 	"\x11empty_acl_version\x18\x0f \x01(\x03R\x0femptyAclVersion\x128\n" +
 	"\vpast_writes\x18\x10 \x03(\v2\x17.genswitch.v1.PastWriteR\n" +
 	"pastWrites\x12?\n" +
-	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"z\n" +
+	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"\x97\x01\n" +
 	"\vRefusedEdit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12.\n" +
 	"\x13is_attribute_update\x18\x02 \x01(\bR\x11isAttributeUpdate\x12!\n" +
-	"\fcontent_hash\x18\x03 \x01(\x06R\vcontentHash\"\xb2\x01\n" +
+	"\fcontent_hash\x18\x03 \x01(\x06R\vcontentHash\x12\x1b\n" +
+	"\tline_hash\x18\x04 \x01(\x06R\blineHash\"\xb2\x01\n" +
 	"\vRepairState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12!\n" +

@@ -158,6 +158,7 @@ func (m *RefusedEdit) CloneVT() *RefusedEdit {
 	r.Version = m.Version
 	r.IsAttributeUpdate = m.IsAttributeUpdate
 	r.ContentHash = m.ContentHash
+	r.LineHash = m.LineHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -946,6 +947,9 @@ func (this *RefusedEdit) EqualVT(that *RefusedEdit) bool {
 		return false
 	}
 	if this.ContentHash != that.ContentHash {
+		return false
+	}
+	if this.LineHash != that.LineHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2212,6 +2216,12 @@ func (m *RefusedEdit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LineHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LineHash))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.ContentHash != 0 {
 		i -= 8
@@ -3979,6 +3989,9 @@ func (m *RefusedEdit) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ContentHash != 0 {
+		n += 9
+	}
+	if m.LineHash != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -5789,6 +5802,16 @@ func (m *RefusedEdit) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ContentHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineHash", wireType)
+			}
+			m.LineHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LineHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -10756,6 +10779,16 @@ func (m *RefusedEdit) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ContentHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineHash", wireType)
+			}
+			m.LineHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LineHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

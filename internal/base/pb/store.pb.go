@@ -42,8 +42,10 @@ type StoredDocument struct {
 	AclRepair       *RepairState     `protobuf:"bytes,13,opt,name=acl_repair,json=aclRepair,proto3" json:"acl_repair,omitempty"`
 	Bounds          *VersionBounds   `protobuf:"bytes,14,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	BoundsTimestamp uint64           `protobuf:"fixed64,15,opt,name=bounds_timestamp,json=boundsTimestamp,proto3" json:"bounds_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// See register.State.
+	InvalidLineHashes []uint64 `protobuf:"fixed64,16,rep,packed,name=invalid_line_hashes,json=invalidLineHashes,proto3" json:"invalid_line_hashes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoredDocument) Reset() {
@@ -179,6 +181,13 @@ func (x *StoredDocument) GetBoundsTimestamp() uint64 {
 		return x.BoundsTimestamp
 	}
 	return 0
+}
+
+func (x *StoredDocument) GetInvalidLineHashes() []uint64 {
+	if x != nil {
+		return x.InvalidLineHashes
+	}
+	return nil
 }
 
 // The highest SET_ATTRIBUTES of a document.
@@ -919,7 +928,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\x1a\rrestore.proto\"\xd6\x05\n" +
+	"\vstore.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\x1a\rrestore.proto\"\x86\x06\n" +
 	"\x0eStoredDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12+\n" +
 	"\x11content_timestamp\x18\x02 \x01(\x06R\x10contentTimestamp\x12%\n" +
@@ -942,7 +951,8 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"acl_repair\x18\r \x01(\v2\x19.genswitch.v1.RepairStateR\taclRepair\x123\n" +
 	"\x06bounds\x18\x0e \x01(\v2\x1b.genswitch.v1.VersionBoundsR\x06bounds\x12)\n" +
-	"\x10bounds_timestamp\x18\x0f \x01(\x06R\x0fboundsTimestamp\"\xa2\x01\n" +
+	"\x10bounds_timestamp\x18\x0f \x01(\x06R\x0fboundsTimestamp\x12.\n" +
+	"\x13invalid_line_hashes\x18\x10 \x03(\x06R\x11invalidLineHashes\"\xa2\x01\n" +
 	"\x0fAttributeUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1e\n" +

@@ -49,6 +49,11 @@ func (m *StoredDocument) CloneVT() *StoredDocument {
 		copy(tmpBytes, rhs)
 		r.Attributes = tmpBytes
 	}
+	if rhs := m.InvalidLineHashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.InvalidLineHashes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -354,6 +359,15 @@ func (this *StoredDocument) EqualVT(that *StoredDocument) bool {
 	}
 	if this.BoundsTimestamp != that.BoundsTimestamp {
 		return false
+	}
+	if len(this.InvalidLineHashes) != len(that.InvalidLineHashes) {
+		return false
+	}
+	for i, vx := range this.InvalidLineHashes {
+		vy := that.InvalidLineHashes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -772,6 +786,17 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.InvalidLineHashes) > 0 {
+		for iNdEx := len(m.InvalidLineHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InvalidLineHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InvalidLineHashes)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.BoundsTimestamp != 0 {
 		i -= 8
@@ -1658,6 +1683,9 @@ func (m *StoredDocument) SizeVT() (n int) {
 	if m.BoundsTimestamp != 0 {
 		n += 9
 	}
+	if len(m.InvalidLineHashes) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.InvalidLineHashes)*8)) + len(m.InvalidLineHashes)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2359,6 +2387,58 @@ func (m *StoredDocument) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BoundsTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 16:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.InvalidLineHashes = append(m.InvalidLineHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.InvalidLineHashes) == 0 {
+					m.InvalidLineHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.InvalidLineHashes = append(m.InvalidLineHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvalidLineHashes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4507,6 +4587,58 @@ func (m *StoredDocument) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BoundsTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 16:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.InvalidLineHashes = append(m.InvalidLineHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.InvalidLineHashes) == 0 {
+					m.InvalidLineHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.InvalidLineHashes = append(m.InvalidLineHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvalidLineHashes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

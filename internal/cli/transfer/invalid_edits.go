@@ -33,15 +33,24 @@ type invalidEdit struct {
 	Version     int64               `json:"version"`
 	GrantAwaits *client.AwaitedEdit `json:"grant_awaits,omitempty"`
 	ContentHash uint64              `json:"content_hash,string"`
+	LineHash    uint64              `json:"line_hash,string"`
 }
 
 // getInvalidEdit requires isInvalidEdit.
 func (r *record) getInvalidEdit() invalidEdit {
-	return invalidEdit{r.op, r.org, r.id, r.version, r.outcome.GrantAwaits, document.HashEditJSON(r.getRefusedLine())}
+	return invalidEdit{r.op, r.org, r.id, r.version, r.outcome.GrantAwaits, document.HashEditJSON(r.getRefusedLine()), r.hashInvalidLine()}
+}
+
+// hashInvalidLine returns 0 unless the record is an invalid edit.
+func (r *record) hashInvalidLine() uint64 {
+	if !r.isInvalidEdit() {
+		return 0
+	}
+	return document.HashInvalidLine(r.getRefusedLine())
 }
 
 func (e invalidEdit) buildRefusedEdit() *refusedEdit {
-	return &refusedEdit{recordKey: newRecordKey(e.Op, e.Org, e.ID, e.Version, false), conflict: e.GrantAwaits, contentHash: e.ContentHash}
+	return &refusedEdit{recordKey: newRecordKey(e.Op, e.Org, e.ID, e.Version, false), conflict: e.GrantAwaits, contentHash: e.ContentHash, lineHash: e.LineHash}
 }
 
 func newInvalidEdits(resumed []invalidEdit) *invalidEdits {

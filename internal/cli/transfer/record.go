@@ -93,7 +93,7 @@ func (r *record) isPending() bool { return r.outcome.Status == 0 }
 // markRefusedEdit returns the same value each time.
 func (r *record) markRefusedEdit() *refusedEdit {
 	if r.refusedEdit == nil {
-		r.refusedEdit = &refusedEdit{recordKey: r.recordKey, line: r.line}
+		r.refusedEdit = &refusedEdit{recordKey: r.recordKey, line: r.line, lineHash: r.hashInvalidLine()}
 	}
 	return r.refusedEdit
 }

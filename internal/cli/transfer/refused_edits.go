@@ -16,9 +16,9 @@ import (
 // A later line may pass it, once the lines of listPrerequisites have made sure that nobody gains access to the previous content.
 type refusedEdit struct {
 	recordKey
-	// An invalid edit has contentHash instead of line.
-	line        []byte
-	contentHash uint64
+	// An invalid edit has contentHash and lineHash instead of line.
+	line                  []byte
+	contentHash, lineHash uint64
 	// conflict is set if the edit got 409. The document may have its version already, so a grant awaits this instead.
 	conflict *client.AwaitedEdit
 	// aclOutcome is set once the put's ACL has an outcome, and awaitOutcome once an await_text line for the edit has.
@@ -27,7 +27,7 @@ type refusedEdit struct {
 
 // describeEdit hashes the edit's content.
 func (e *refusedEdit) describeEdit() document.RefusedEdit {
-	edit := document.RefusedEdit{Version: e.version, ContentHash: e.contentHash, IsAttributeUpdate: e.op != client.OpPut, IsInvalid: e.line == nil}
+	edit := document.RefusedEdit{Version: e.version, ContentHash: e.contentHash, LineHash: e.lineHash, IsAttributeUpdate: e.op != client.OpPut, IsInvalid: e.line == nil}
 	if e.line != nil {
 		edit.ContentHash = document.HashEditJSON(e.line)
 	}
@@ -36,7 +36,11 @@ func (e *refusedEdit) describeEdit() document.RefusedEdit {
 
 func formatRefusedEdits(edits ...document.RefusedEdit) (formatted []client.RefusedEdit) {
 	for _, edit := range edits {
-		formatted = append(formatted, client.RefusedEdit{Version: edit.Version, ContentHash: strconv.FormatUint(edit.ContentHash, 16), IsAttributeUpdate: edit.IsAttributeUpdate})
+		next := client.RefusedEdit{Version: edit.Version, ContentHash: strconv.FormatUint(edit.ContentHash, 16), IsAttributeUpdate: edit.IsAttributeUpdate}
+		if edit.LineHash != 0 {
+			next.LineHash = strconv.FormatUint(edit.LineHash, 16)
+		}
+		formatted = append(formatted, next)
 	}
 	return formatted
 }
@@ -59,7 +63,7 @@ func fillRefusedEdits(records []record, earlierEdits []*refusedEdit) (err error)
 	}
 	for i := 0; i < len(records) && err == nil; i++ {
 		if next := &records[i]; next.isEdit() {
-			addEdit(&refusedEdit{recordKey: next.recordKey, line: next.line, contentHash: document.InvalidContentHash})
+			addEdit(&refusedEdit{recordKey: next.recordKey, line: next.line, contentHash: document.InvalidContentHash, lineHash: next.hashInvalidLine()})
 		} else if edits := editsByDocument[next.documentHash]; next.op == client.OpSetACL && next.isPending() && len(edits) > 0 {
 			next.line, err = addRefusedEdits(next.line, edits)
 		}

@@ -23,9 +23,6 @@ func getPermissionWeight(line *client.Operation) int {
 	return 1 + (len(line.Allow)+len(line.Deny))/principalsPerWeight
 }
 
-// unknownLists are no valid lists of an ACL.
-var unknownLists = []string{""}
-
 // getRefusedPermission returns the line that closes the register of an invalid or conflicting permission change, or nil.
 func (r *record) getRefusedPermission() *client.Operation {
 	if status := r.outcome.Status; status != http.StatusBadRequest && status != http.StatusRequestEntityTooLarge && r.outcome.Code != client.CodeVersionConflict {
@@ -43,7 +40,7 @@ func (r *record) getRefusedPermission() *client.Operation {
 	case r.isMembershipChange():
 		line.ID, line.Group, line.Principal = "", fields.Group, fields.Principal
 	case r.op == client.OpSetACL:
-		line.Deny = unknownLists
+		line.Deny = document.GetInvalidPrincipals(text)
 	case r.op == client.OpPut:
 		encoded, hasLists := r.invalidDocumentACL, false
 		if isAbsent(encoded) {
@@ -83,7 +80,7 @@ func decodeRefusedACL(encoded []byte) client.ACL {
 	isTooLong := func(principal string) bool { return len(principal) > len("group:")+identifier.MaxBytes }
 	if json.Unmarshal(encoded, &acl, json.RejectUnknownMembers(true)) != nil || len(acl.Allow)+len(acl.Deny) > identifier.MaxACLPrincipals ||
 		slices.ContainsFunc(slices.Concat(acl.Allow, acl.Deny), isTooLong) {
-		acl.Allow, acl.Deny = nil, unknownLists
+		acl.Allow, acl.Deny = nil, document.GetInvalidPrincipals(encoded)
 	}
 	return client.ACL{Version: decodeVersion(versioned.Version), Allow: acl.Allow, Deny: acl.Deny}
 }

@@ -21,8 +21,8 @@ type Line struct {
 	// Number increases within a request, from 1.
 	Number    int
 	Operation *pb.Operation
-	// ContentHash is that of pb.RefusedEdit, for an edit whose Operation has no Content.
-	ContentHash uint64
+	// ContentHash and LineHash are those of pb.RefusedEdit, for an edit whose Operation has no Content.
+	ContentHash, LineHash uint64
 	// HasDependent means that a later request relies on this invalid permission change.
 	HasDependent bool
 

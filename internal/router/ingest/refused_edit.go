@@ -10,7 +10,7 @@ import (
 
 func describeEdit(line *Line) document.RefusedEdit {
 	operation := line.Operation
-	edit := document.RefusedEdit{Version: operation.Version, ContentHash: line.ContentHash, IsAttributeUpdate: operation.Kind != kindPut, IsInvalid: operation.IsInvalid}
+	edit := document.RefusedEdit{Version: operation.Version, ContentHash: line.ContentHash, LineHash: line.LineHash, IsAttributeUpdate: operation.Kind != kindPut, IsInvalid: operation.IsInvalid}
 	if content := operation.Content; content != nil {
 		edit.ContentHash = document.HashContent(content.TextDigest, content.Attributes)
 	}

@@ -209,3 +209,31 @@ func TestInvalidLineOfAnImportKeepsItsPosition(t *testing.T) {
 	f.importWithRefusals(org.formatOrgLines(addEveFields, allowEveFields, `"id":"t-1","version":4,"allow":"group:legal"`, redactionFields+"5"))
 	org.requireReaders("t-1")
 }
+
+func TestRepeatedInvalidLineDoesNotUndoItsCorrection(t *testing.T) {
+	testcluster.RunInParallel(t)
+	f := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t))
+	const aclFields = `"op":"set_acl","id":"t-1","version":2,"allow":`
+	for name, test := range map[string]struct{ invalidFormat, correction string }{
+		"acl":           {aclFields + `["%s"]`, aclFields + `["group:agents"]`},
+		"unknown-field": {redactionFields + `2,"subject":"%s"`, redactionFields + `2,"title":"a"`},
+		"malformed":     {redactionFields + `2,"title":""%s""`, redactionFields + "2"},
+		"acl-of-put":    {redactionFields + `2,"acl":{"version":2,"allow":["%s"]}`, redactionFields + `2,"acl":{"version":2,"allow":["user:eve"]}`},
+		"plain":         {`"id":"t-1","version":2,"subject":"%s"`, redactionFields + "2"},
+		"attributes":    {`"op":"set_attributes","id":"t-1","version":2,"attributes":"%s"`, `"op":"set_attributes","id":"t-1","version":2,"attributes":{"a":1}`},
+	} {
+		runWithEachSender(f, name, func(org *organization, sendLines func(invalid, later string)) {
+			org.writeOrgLines(secretFields)
+			for range 2 {
+				sendLines(fmt.Sprintf(test.invalidFormat, "a"), addEveFields)
+				org.requireReaders("t-1")
+			}
+			require.Equal(t, []int{http.StatusOK}, org.writeOrgLines(test.correction))
+			sendLines(fmt.Sprintf(test.invalidFormat, "a"), addEveFields)
+			org.requireReaders("t-1", "eve")
+			// Another invalid line reuses the version, and may be a revocation.
+			sendLines(fmt.Sprintf(test.invalidFormat, "b"), addEveFields)
+			org.requireReaders("t-1")
+		})
+	}
+}

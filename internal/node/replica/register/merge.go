@@ -16,6 +16,8 @@ type State struct {
 	ACL             Register
 	Bounds          Bounds
 	BoundsTimestamp uint64
+	// InvalidLineHashes identifies the last invalid lines that were newer than the document. It has no timestamp, and backups omit it.
+	InvalidLineHashes []uint64
 
 	Membership Register
 }
@@ -27,6 +29,7 @@ func Merge(state State, operation *pb.Operation, timestamp uint64) (State, *pb.W
 		state.refuseInvalid(operation, timestamp)
 		return state, &pb.WriteResult{Outcome: omitted}, nil
 	}
+	operation = state.omitCorrectedEdits(operation)
 	result, target, previousBounds := &pb.WriteResult{}, &state.Content, state.Bounds
 	incoming := write{epoch: operation.Epoch, repairToken: operation.RepairToken, timestamp: timestamp}
 	var isBegin bool

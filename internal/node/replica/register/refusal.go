@@ -44,7 +44,9 @@ func (s *State) refuseInvalid(operation *pb.Operation, timestamp uint64) {
 		s.Membership.closeUntilReplaced(&refused)
 	case operation.Acl != nil:
 		refused.Value = Value{Version: operation.Acl.Version, IsPresent: true, ACL: operation.Acl}
-		s.ACL.closeUntilReplaced(&refused)
+		if !s.recordInvalidLine(hashValue(&refused.Value), refused.Version, s.ACL.Version) {
+			s.ACL.closeUntilReplaced(&refused)
+		}
 	default:
 		// Closed content would look deleted to reads without a user, so the delete is awaited like an edit.
 		previous := s.Bounds

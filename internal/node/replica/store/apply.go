@@ -62,7 +62,9 @@ func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Time
 		return nil, err
 	}
 	state, result, err := register.Merge(previous.getRegisters(), operation, uint64(timestamp))
-	if max(state.Content.Timestamp, state.ACL.Timestamp, state.BoundsTimestamp) != uint64(timestamp) && state.Attributes.Timestamp == previous.AttributeUpdate.GetTimestamp() {
+	// The hashes alone create no row, since it would have no position.
+	hasNewHashes := !slices.Equal(state.InvalidLineHashes, previous.InvalidLineHashes) && previous.GetLastTimestamp() != 0
+	if !hasNewHashes && max(state.Content.Timestamp, state.ACL.Timestamp, state.BoundsTimestamp) != uint64(timestamp) && state.Attributes.Timestamp == previous.AttributeUpdate.GetTimestamp() {
 		return result, err
 	}
 	stored := encodeRegisters(&state)

@@ -75,7 +75,7 @@ func (d Document) getRegisters() register.State {
 	state := register.State{
 		Content: register.Register{Value: content, Repair: d.GetContentRepairState(), Timestamp: d.ContentTimestamp},
 		ACL:     register.Register{Value: register.NewACLValue(d.Acl), Repair: d.GetACLRepairState(), Timestamp: d.AclTimestamp},
-		Bounds:  register.DecodeBounds(d.Bounds), BoundsTimestamp: d.BoundsTimestamp,
+		Bounds:  register.DecodeBounds(d.Bounds), BoundsTimestamp: d.BoundsTimestamp, InvalidLineHashes: d.InvalidLineHashes,
 	}
 	if update := d.AttributeUpdate; d.hasAttributeUpdate() {
 		state.Attributes = register.Register{Value: register.NewAttributesValue(update.Version, update.Attributes), Timestamp: update.Timestamp}
@@ -90,7 +90,7 @@ func encodeRegisters(state *register.State) *pb.StoredDocument {
 		Version: content.Version, TextBytes: content.TextBytes, TextDigest: content.TextDigest, Attributes: content.Attributes,
 		ContentRepair: content.Repair, ContentTimestamp: content.Timestamp,
 		Acl: state.ACL.ACL, AclRepair: state.ACL.Repair, AclTimestamp: state.ACL.Timestamp,
-		Bounds: state.Bounds.Encode(), BoundsTimestamp: state.BoundsTimestamp,
+		Bounds: state.Bounds.Encode(), BoundsTimestamp: state.BoundsTimestamp, InvalidLineHashes: state.InvalidLineHashes,
 	}
 	if update := &state.Attributes; update.Version != 0 {
 		stored.AttributeUpdate = &pb.AttributeUpdate{Version: update.Version, Timestamp: update.Timestamp, Attributes: update.Attributes}
