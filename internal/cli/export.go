@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/genswitch/genswitch/internal/base/backup"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
 )
 
@@ -48,7 +49,7 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVar(&options.After, "after", "", "write an increment: the changes since the export that printed `POSITION`")
 	command.Flags().StringVar(&compression, "compression", "", compressionUsage)
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "partitions that are read at once")
-	command.Flags().DurationVar(&options.CatchUpTimeout, "catch-up-timeout", transfer.DefaultCatchUpTimeout,
+	command.Flags().DurationVar(&options.CatchUpTimeout, "catch-up-timeout", backup.DefaultCatchUpTimeout,
 		"time to catch up with new writes if the nodes keep losing their snapshots; at least 4 times the time to read the earlier ones")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) (err error) {
 		path := call.arguments[0]

@@ -8,7 +8,6 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/router/feed"
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
@@ -50,5 +49,5 @@ func (s *server) handleReadiness(ctx context.Context, x *exchange) (response, er
 	if err := s.authorizer.WaitForPartition(ctx); err != nil {
 		return response{}, err
 	}
-	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId), "history_id": feed.FormatHistoryID(current)}}, nil
+	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId), "history_id": current.FormatHistoryID()}}, nil
 }

@@ -8,36 +8,41 @@ import (
 	"net/http"
 
 	"github.com/genswitch/genswitch/api"
-	"github.com/genswitch/genswitch/internal/router/cut"
+	"github.com/genswitch/genswitch/internal/cluster/cut"
 )
 
 // maxCutBodyBytes has room for the cursors of an organization with thousands of partitions.
 const maxCutBodyBytes = 4 << 20
 
 // newCutHandler returns the handler of an endpoint with the parameter org, for which accessFeed authorizes it, and an optional Body.
-func newCutHandler[Body any](handle func(context.Context, cut.Coordinator, string, Body) (response, error)) func(*server, context.Context, *exchange) (response, error) {
+func newCutHandler[Body any](handle func(context.Context, cut.Exporter, string, Body) (response, error)) func(*server, context.Context, *exchange) (response, error) {
 	return func(s *server, ctx context.Context, x *exchange) (response, error) {
 		var body Body
 		org, err := x.getQueryIdentifier("org")
 		if err := cmp.Or(err, decodeOptionalJSON(x.body, &body)); err != nil {
 			return response{}, err
 		}
-		return handle(ctx, cut.NewCoordinator(s.getFeedCluster()), org, body)
+		return handle(ctx, newExporter(s), org, body)
 	}
 }
 
-func handleBeginCut(ctx context.Context, coordinator cut.Coordinator, org string, body api.BeginCutRequest) (response, error) {
-	result, err := coordinator.BeginCut(ctx, org, body.After)
+func newExporter(s *server) cut.Exporter {
+	cluster := s.getFeedCluster()
+	return cut.Exporter{Coordinator: cut.Coordinator{Cluster: cluster}, ReadPartition: cluster.ReadPartition}
+}
+
+func handleBeginCut(ctx context.Context, exporter cut.Exporter, org string, body api.BeginCutRequest) (response, error) {
+	result, err := exporter.BeginCut(ctx, org, body.After)
 	return response{body: result}, err
 }
 
-func handleAdvanceCut(ctx context.Context, coordinator cut.Coordinator, org string, body api.AdvanceCutRequest) (response, error) {
-	result, err := coordinator.AdvanceSection(ctx, org, body)
+func handleAdvanceCut(ctx context.Context, exporter cut.Exporter, org string, body api.AdvanceCutRequest) (response, error) {
+	result, err := exporter.AdvanceSection(ctx, org, body)
 	return response{body: &result}, err
 }
 
-func handleSealCut(ctx context.Context, coordinator cut.Coordinator, org string, body api.CutSection) (response, error) {
-	return response{status: http.StatusNoContent}, coordinator.SealSection(ctx, org, body)
+func handleSealCut(ctx context.Context, exporter cut.Exporter, org string, body api.CutSection) (response, error) {
+	return response{status: http.StatusNoContent}, exporter.SealSection(ctx, org, body)
 }
 
 func handleReadCutPage(s *server, ctx context.Context, x *exchange) (response, error) {
@@ -45,7 +50,7 @@ func handleReadCutPage(s *server, ctx context.Context, x *exchange) (response, e
 	if err != nil {
 		return response{}, err
 	}
-	page, err := cut.NewCoordinator(s.getFeedCluster()).ReadPage(ctx, org, x.query.Get("cursor"), x.ticket.ReserveBytes)
+	page, err := newExporter(s).ReadPage(ctx, org, x.query.Get("cursor"), x.ticket.ReserveBytes)
 	if err != nil {
 		return response{}, err
 	}

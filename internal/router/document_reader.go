@@ -9,8 +9,8 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/cut"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
-	"github.com/genswitch/genswitch/internal/router/cut"
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
 

@@ -4,10 +4,7 @@ import (
 	"context"
 	"strconv"
 
-	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/router/feed"
-	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 type changesResponseJSON struct {
@@ -20,10 +17,7 @@ type changesResponseJSON struct {
 }
 
 func (s *server) getFeedCluster() feed.Cluster {
-	return feed.Cluster{Dispatcher: s.dispatcher, FollowSplits: func(ctx context.Context, keys keyspace.Range, attempt func(*clustermap.Map) error) error {
-		_, err := routing.FollowSplits(ctx, s.routing, keys, func(current *clustermap.Map) (struct{}, error) { return struct{}{}, attempt(current) })
-		return err
-	}}
+	return feed.Cluster{Dispatcher: s.dispatcher, Routing: s.routing}
 }
 
 func handleChanges(s *server, ctx context.Context, x *exchange) (_ response, err error) {

@@ -24,6 +24,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/cut"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/routerspeed"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
@@ -32,7 +33,6 @@ import (
 	"github.com/genswitch/genswitch/internal/router/compare"
 	"github.com/genswitch/genswitch/internal/router/console"
 	"github.com/genswitch/genswitch/internal/router/cursor"
-	"github.com/genswitch/genswitch/internal/router/cut"
 	"github.com/genswitch/genswitch/internal/router/ingest"
 	"github.com/genswitch/genswitch/internal/router/routing"
 	"github.com/genswitch/genswitch/internal/router/searcher"
@@ -183,7 +183,7 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 	s.sampler = &sampler{sample: sample, mirror: newMirror(s.searcher, s.logger), eraser: s.eraser}
 	codec := cursor.NewCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption"))
 	s.pager = &cursor.Pager{Codec: codec, Routing: s.routing, GetClusterID: s.pool.GetClusterID}
-	s.documents = &documentReader{dispatcher: s.dispatcher, routing: s.routing, cuts: cut.NewCoordinator(s.getFeedCluster())}
+	s.documents = &documentReader{dispatcher: s.dispatcher, routing: s.routing, cuts: cut.Coordinator{Cluster: s.getFeedCluster()}}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopWatcher = cancel
 	s.largeRequests = make(chan struct{}, 1)

@@ -477,7 +477,8 @@ type ClusterMap struct {
 	// data, and it can register again.
 	ReplacedNodes []*NodeInfo `protobuf:"bytes,40,rep,name=replaced_nodes,json=replacedNodes,proto3" json:"replaced_nodes,omitempty"`
 	// The latest restores that have left the configuration, oldest first.
-	EndedRestores []*Restore `protobuf:"bytes,41,rep,name=ended_restores,json=endedRestores,proto3" json:"ended_restores,omitempty"`
+	EndedRestores   []*Restore        `protobuf:"bytes,41,rep,name=ended_restores,json=endedRestores,proto3" json:"ended_restores,omitempty"`
+	BackupSchedules []*BackupSchedule `protobuf:"bytes,140,rep,name=backup_schedules,json=backupSchedules,proto3" json:"backup_schedules,omitempty"`
 	// The last recovery that ran to its end.
 	FinishedRecoveryNumber uint64 `protobuf:"varint,45,opt,name=finished_recovery_number,json=finishedRecoveryNumber,proto3" json:"finished_recovery_number,omitempty"`
 	// The new IDs that the unfinished recovery gave to partitions which it splits from an ancestor again.
@@ -642,6 +643,13 @@ func (x *ClusterMap) GetReplacedNodes() []*NodeInfo {
 func (x *ClusterMap) GetEndedRestores() []*Restore {
 	if x != nil {
 		return x.EndedRestores
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetBackupSchedules() []*BackupSchedule {
+	if x != nil {
+		return x.BackupSchedules
 	}
 	return nil
 }
@@ -3871,7 +3879,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\fgenswitch.v1\x1a\x0fchangelog.proto\x1a\rcommand.proto\x1a\n" +
+	"\rcontrol.proto\x12\fgenswitch.v1\x1a\fbackup.proto\x1a\x12backup_calls.proto\x1a\x0fchangelog.proto\x1a\rcommand.proto\x1a\n" +
 	"data.proto\x1a\x0eestimate.proto\x1a\frecord.proto\x1a\rrestore.proto\x1a\x13restore_calls.proto\x1a\vtoken.proto\x1a\rversion.proto\"\xbd\x01\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -3905,8 +3913,7 @@ const file_control_proto_rawDesc = "" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
 	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
-	"\t_if_epoch\"\xb8\n" +
-	"\n" +
+	"\t_if_epoch\"\x82\v\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3929,7 +3936,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11last_partition_id\x18\x1e \x01(\rR\x0flastPartitionId\x12<\n" +
 	"\fsplit_limits\x18\x1f \x01(\v2\x19.genswitch.v1.SplitLimitsR\vsplitLimits\x12=\n" +
 	"\x0ereplaced_nodes\x18( \x03(\v2\x16.genswitch.v1.NodeInfoR\rreplacedNodes\x12<\n" +
-	"\x0eended_restores\x18) \x03(\v2\x15.genswitch.v1.RestoreR\rendedRestores\x128\n" +
+	"\x0eended_restores\x18) \x03(\v2\x15.genswitch.v1.RestoreR\rendedRestores\x12H\n" +
+	"\x10backup_schedules\x18\x8c\x01 \x03(\v2\x1c.genswitch.v1.BackupScheduleR\x0fbackupSchedules\x128\n" +
 	"\x18finished_recovery_number\x18- \x01(\x04R\x16finishedRecoveryNumber\x126\n" +
 	"\x17recreated_partition_ids\x18. \x03(\rR\x15recreatedPartitionIds\x122\n" +
 	"\x15retired_partition_ids\x18/ \x03(\rR\x13retiredPartitionIds\x121\n" +
@@ -4207,7 +4215,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10DescribeVersions\x12%.genswitch.v1.DescribeVersionsRequest\x1a&.genswitch.v1.DescribeVersionsResponse2\xaf\x01\n" +
 	"\x05Batch\x12R\n" +
 	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
-	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xa1\x0f\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xa8\x11\n" +
 	"\aControl\x12R\n" +
 	"\vGetSequence\x12 .genswitch.v1.GetSequenceRequest\x1a!.genswitch.v1.GetSequenceResponse\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
@@ -4227,7 +4235,10 @@ const file_control_proto_rawDesc = "" +
 	"\x0eFinishRecovery\x12#.genswitch.v1.FinishRecoveryRequest\x1a\x18.genswitch.v1.ClusterMap\x12B\n" +
 	"\fSupersedeMap\x12\x18.genswitch.v1.ClusterMap\x1a\x18.genswitch.v1.ClusterMap\x12J\n" +
 	"\rChangeRestore\x12\".genswitch.v1.ChangeRestoreRequest\x1a\x15.genswitch.v1.Restore\x12U\n" +
-	"\fListRestores\x12!.genswitch.v1.ListRestoresRequest\x1a\".genswitch.v1.ListRestoresResponse\x12V\n" +
+	"\fListRestores\x12!.genswitch.v1.ListRestoresRequest\x1a\".genswitch.v1.ListRestoresResponse\x12R\n" +
+	"\vListBackups\x12 .genswitch.v1.ListBackupsRequest\x1a!.genswitch.v1.ListBackupsResponse\x12J\n" +
+	"\rRunBackupTask\x12\x1f.genswitch.v1.BackupTaskRequest\x1a\x18.genswitch.v1.BackupTask\x12e\n" +
+	"\x15ChangeBackupSchedules\x12*.genswitch.v1.ChangeBackupSchedulesRequest\x1a .genswitch.v1.BackupScheduleList\x12V\n" +
 	"\x10GetUpgradeStatus\x12%.genswitch.v1.GetUpgradeStatusRequest\x1a\x1b.genswitch.v1.UpgradeStatus\x12T\n" +
 	"\x0fFinalizeUpgrade\x12$.genswitch.v1.FinalizeUpgradeRequest\x1a\x1b.genswitch.v1.UpgradeStatus\x12C\n" +
 	"\vCreateToken\x12\x19.genswitch.v1.TokenRecord\x1a\x19.genswitch.v1.TokenRecord\x12O\n" +
@@ -4249,99 +4260,106 @@ func file_control_proto_rawDescGZIP() []byte {
 
 var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_control_proto_goTypes = []any{
-	(*NodeInfo)(nil),                   // 0: genswitch.v1.NodeInfo
-	(*Placement)(nil),                  // 1: genswitch.v1.Placement
-	(*ReplicaMove)(nil),                // 2: genswitch.v1.ReplicaMove
-	(*PlacementPolicy)(nil),            // 3: genswitch.v1.PlacementPolicy
-	(*PartitionInfo)(nil),              // 4: genswitch.v1.PartitionInfo
-	(*RouteChange)(nil),                // 5: genswitch.v1.RouteChange
-	(*ClusterMap)(nil),                 // 6: genswitch.v1.ClusterMap
-	(*MapDelta)(nil),                   // 7: genswitch.v1.MapDelta
-	(*ListRun)(nil),                    // 8: genswitch.v1.ListRun
-	(*ControlCommand)(nil),             // 9: genswitch.v1.ControlCommand
-	(*ControlState)(nil),               // 10: genswitch.v1.ControlState
-	(*NodeIdentity)(nil),               // 11: genswitch.v1.NodeIdentity
-	(*WatchMapRequest)(nil),            // 12: genswitch.v1.WatchMapRequest
-	(*WatchMapResponse)(nil),           // 13: genswitch.v1.WatchMapResponse
-	(*DescribeNodeRequest)(nil),        // 14: genswitch.v1.DescribeNodeRequest
-	(*GroupInfo)(nil),                  // 15: genswitch.v1.GroupInfo
-	(*DescribeNodeResponse)(nil),       // 16: genswitch.v1.DescribeNodeResponse
-	(*CheckNodeRequest)(nil),           // 17: genswitch.v1.CheckNodeRequest
-	(*CheckNodeResponse)(nil),          // 18: genswitch.v1.CheckNodeResponse
-	(*BootstrapRequest)(nil),           // 19: genswitch.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),          // 20: genswitch.v1.BootstrapResponse
-	(*InspectNodeRequest)(nil),         // 21: genswitch.v1.InspectNodeRequest
-	(*InspectNodeResponse)(nil),        // 22: genswitch.v1.InspectNodeResponse
-	(*InspectedPartition)(nil),         // 23: genswitch.v1.InspectedPartition
-	(*RecoverNodeRequest)(nil),         // 24: genswitch.v1.RecoverNodeRequest
-	(*RecoverNodeResponse)(nil),        // 25: genswitch.v1.RecoverNodeResponse
-	(*GenerationProgress)(nil),         // 26: genswitch.v1.GenerationProgress
-	(*GenerationInfo)(nil),             // 27: genswitch.v1.GenerationInfo
-	(*CreateGenerationRequest)(nil),    // 28: genswitch.v1.CreateGenerationRequest
-	(*CreateGenerationResponse)(nil),   // 29: genswitch.v1.CreateGenerationResponse
-	(*ListGenerationsRequest)(nil),     // 30: genswitch.v1.ListGenerationsRequest
-	(*ListGenerationsResponse)(nil),    // 31: genswitch.v1.ListGenerationsResponse
-	(*GetGenerationRequest)(nil),       // 32: genswitch.v1.GetGenerationRequest
-	(*SetGenerationPausedRequest)(nil), // 33: genswitch.v1.SetGenerationPausedRequest
-	(*DropGenerationRequest)(nil),      // 34: genswitch.v1.DropGenerationRequest
-	(*DropGenerationResponse)(nil),     // 35: genswitch.v1.DropGenerationResponse
-	(*VerifyGenerationRequest)(nil),    // 36: genswitch.v1.VerifyGenerationRequest
-	(*CutoverRequest)(nil),             // 37: genswitch.v1.CutoverRequest
-	(*Stage)(nil),                      // 38: genswitch.v1.Stage
-	(*CutoverResponse)(nil),            // 39: genswitch.v1.CutoverResponse
-	(*RollbackRequest)(nil),            // 40: genswitch.v1.RollbackRequest
-	(*GetRouteRequest)(nil),            // 41: genswitch.v1.GetRouteRequest
-	(*SplitOrgRequest)(nil),            // 42: genswitch.v1.SplitOrgRequest
-	(*SplitOrgResponse)(nil),           // 43: genswitch.v1.SplitOrgResponse
-	(*RouteInfo)(nil),                  // 44: genswitch.v1.RouteInfo
-	(*AppendBatchRequest)(nil),         // 45: genswitch.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),        // 46: genswitch.v1.AppendBatchResponse
-	(*VerifyBatchRequest)(nil),         // 47: genswitch.v1.VerifyBatchRequest
-	(*VerifyResult)(nil),               // 48: genswitch.v1.VerifyResult
-	(*VerifyBatchResponse)(nil),        // 49: genswitch.v1.VerifyBatchResponse
-	(*DrainNodeRequest)(nil),           // 50: genswitch.v1.DrainNodeRequest
-	(*DrainStatus)(nil),                // 51: genswitch.v1.DrainStatus
-	(*RegisterNodeRequest)(nil),        // 52: genswitch.v1.RegisterNodeRequest
-	(*RemoveNodesRequest)(nil),         // 53: genswitch.v1.RemoveNodesRequest
-	(*RecoveredGroup)(nil),             // 54: genswitch.v1.RecoveredGroup
-	(*FinishRecoveryRequest)(nil),      // 55: genswitch.v1.FinishRecoveryRequest
-	nil,                                // 56: genswitch.v1.InspectNodeResponse.PartitionsEntry
-	nil,                                // 57: genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	nil,                                // 58: genswitch.v1.AppendBatchResponse.ResponsesEntry
-	(*KeyRange)(nil),                   // 59: genswitch.v1.KeyRange
-	(*Configuration)(nil),              // 60: genswitch.v1.Configuration
-	(*SplitLimits)(nil),                // 61: genswitch.v1.SplitLimits
-	(*Restore)(nil),                    // 62: genswitch.v1.Restore
-	(*TokenRecord)(nil),                // 63: genswitch.v1.TokenRecord
-	(*CommandHistory)(nil),             // 64: genswitch.v1.CommandHistory
-	(*MapBranch)(nil),                  // 65: genswitch.v1.MapBranch
-	(*RaftReplicaReport)(nil),          // 66: genswitch.v1.RaftReplicaReport
-	(*Split)(nil),                      // 67: genswitch.v1.Split
-	(*MapOrigin)(nil),                  // 68: genswitch.v1.MapOrigin
-	(*CommandIdentity)(nil),            // 69: genswitch.v1.CommandIdentity
-	(*GateResult)(nil),                 // 70: genswitch.v1.GateResult
-	(*Rollout)(nil),                    // 71: genswitch.v1.Rollout
-	(*AppendRequest)(nil),              // 72: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 73: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 74: genswitch.v1.VerifyResponse
-	(*RaftMembership)(nil),             // 75: genswitch.v1.RaftMembership
-	(*AppendResponse)(nil),             // 76: genswitch.v1.AppendResponse
-	(*DescribeVersionsRequest)(nil),    // 77: genswitch.v1.DescribeVersionsRequest
-	(*GetSequenceRequest)(nil),         // 78: genswitch.v1.GetSequenceRequest
-	(*EstimateBuildRequest)(nil),       // 79: genswitch.v1.EstimateBuildRequest
-	(*ChangeRestoreRequest)(nil),       // 80: genswitch.v1.ChangeRestoreRequest
-	(*ListRestoresRequest)(nil),        // 81: genswitch.v1.ListRestoresRequest
-	(*GetUpgradeStatusRequest)(nil),    // 82: genswitch.v1.GetUpgradeStatusRequest
-	(*FinalizeUpgradeRequest)(nil),     // 83: genswitch.v1.FinalizeUpgradeRequest
-	(*ListTokensRequest)(nil),          // 84: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),         // 85: genswitch.v1.RevokeTokenRequest
-	(*DescribeVersionsResponse)(nil),   // 86: genswitch.v1.DescribeVersionsResponse
-	(*GetSequenceResponse)(nil),        // 87: genswitch.v1.GetSequenceResponse
-	(*BuildEstimate)(nil),              // 88: genswitch.v1.BuildEstimate
-	(*ListRestoresResponse)(nil),       // 89: genswitch.v1.ListRestoresResponse
-	(*UpgradeStatus)(nil),              // 90: genswitch.v1.UpgradeStatus
-	(*ListTokensResponse)(nil),         // 91: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),        // 92: genswitch.v1.RevokeTokenResponse
+	(*NodeInfo)(nil),                     // 0: genswitch.v1.NodeInfo
+	(*Placement)(nil),                    // 1: genswitch.v1.Placement
+	(*ReplicaMove)(nil),                  // 2: genswitch.v1.ReplicaMove
+	(*PlacementPolicy)(nil),              // 3: genswitch.v1.PlacementPolicy
+	(*PartitionInfo)(nil),                // 4: genswitch.v1.PartitionInfo
+	(*RouteChange)(nil),                  // 5: genswitch.v1.RouteChange
+	(*ClusterMap)(nil),                   // 6: genswitch.v1.ClusterMap
+	(*MapDelta)(nil),                     // 7: genswitch.v1.MapDelta
+	(*ListRun)(nil),                      // 8: genswitch.v1.ListRun
+	(*ControlCommand)(nil),               // 9: genswitch.v1.ControlCommand
+	(*ControlState)(nil),                 // 10: genswitch.v1.ControlState
+	(*NodeIdentity)(nil),                 // 11: genswitch.v1.NodeIdentity
+	(*WatchMapRequest)(nil),              // 12: genswitch.v1.WatchMapRequest
+	(*WatchMapResponse)(nil),             // 13: genswitch.v1.WatchMapResponse
+	(*DescribeNodeRequest)(nil),          // 14: genswitch.v1.DescribeNodeRequest
+	(*GroupInfo)(nil),                    // 15: genswitch.v1.GroupInfo
+	(*DescribeNodeResponse)(nil),         // 16: genswitch.v1.DescribeNodeResponse
+	(*CheckNodeRequest)(nil),             // 17: genswitch.v1.CheckNodeRequest
+	(*CheckNodeResponse)(nil),            // 18: genswitch.v1.CheckNodeResponse
+	(*BootstrapRequest)(nil),             // 19: genswitch.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),            // 20: genswitch.v1.BootstrapResponse
+	(*InspectNodeRequest)(nil),           // 21: genswitch.v1.InspectNodeRequest
+	(*InspectNodeResponse)(nil),          // 22: genswitch.v1.InspectNodeResponse
+	(*InspectedPartition)(nil),           // 23: genswitch.v1.InspectedPartition
+	(*RecoverNodeRequest)(nil),           // 24: genswitch.v1.RecoverNodeRequest
+	(*RecoverNodeResponse)(nil),          // 25: genswitch.v1.RecoverNodeResponse
+	(*GenerationProgress)(nil),           // 26: genswitch.v1.GenerationProgress
+	(*GenerationInfo)(nil),               // 27: genswitch.v1.GenerationInfo
+	(*CreateGenerationRequest)(nil),      // 28: genswitch.v1.CreateGenerationRequest
+	(*CreateGenerationResponse)(nil),     // 29: genswitch.v1.CreateGenerationResponse
+	(*ListGenerationsRequest)(nil),       // 30: genswitch.v1.ListGenerationsRequest
+	(*ListGenerationsResponse)(nil),      // 31: genswitch.v1.ListGenerationsResponse
+	(*GetGenerationRequest)(nil),         // 32: genswitch.v1.GetGenerationRequest
+	(*SetGenerationPausedRequest)(nil),   // 33: genswitch.v1.SetGenerationPausedRequest
+	(*DropGenerationRequest)(nil),        // 34: genswitch.v1.DropGenerationRequest
+	(*DropGenerationResponse)(nil),       // 35: genswitch.v1.DropGenerationResponse
+	(*VerifyGenerationRequest)(nil),      // 36: genswitch.v1.VerifyGenerationRequest
+	(*CutoverRequest)(nil),               // 37: genswitch.v1.CutoverRequest
+	(*Stage)(nil),                        // 38: genswitch.v1.Stage
+	(*CutoverResponse)(nil),              // 39: genswitch.v1.CutoverResponse
+	(*RollbackRequest)(nil),              // 40: genswitch.v1.RollbackRequest
+	(*GetRouteRequest)(nil),              // 41: genswitch.v1.GetRouteRequest
+	(*SplitOrgRequest)(nil),              // 42: genswitch.v1.SplitOrgRequest
+	(*SplitOrgResponse)(nil),             // 43: genswitch.v1.SplitOrgResponse
+	(*RouteInfo)(nil),                    // 44: genswitch.v1.RouteInfo
+	(*AppendBatchRequest)(nil),           // 45: genswitch.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),          // 46: genswitch.v1.AppendBatchResponse
+	(*VerifyBatchRequest)(nil),           // 47: genswitch.v1.VerifyBatchRequest
+	(*VerifyResult)(nil),                 // 48: genswitch.v1.VerifyResult
+	(*VerifyBatchResponse)(nil),          // 49: genswitch.v1.VerifyBatchResponse
+	(*DrainNodeRequest)(nil),             // 50: genswitch.v1.DrainNodeRequest
+	(*DrainStatus)(nil),                  // 51: genswitch.v1.DrainStatus
+	(*RegisterNodeRequest)(nil),          // 52: genswitch.v1.RegisterNodeRequest
+	(*RemoveNodesRequest)(nil),           // 53: genswitch.v1.RemoveNodesRequest
+	(*RecoveredGroup)(nil),               // 54: genswitch.v1.RecoveredGroup
+	(*FinishRecoveryRequest)(nil),        // 55: genswitch.v1.FinishRecoveryRequest
+	nil,                                  // 56: genswitch.v1.InspectNodeResponse.PartitionsEntry
+	nil,                                  // 57: genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	nil,                                  // 58: genswitch.v1.AppendBatchResponse.ResponsesEntry
+	(*KeyRange)(nil),                     // 59: genswitch.v1.KeyRange
+	(*Configuration)(nil),                // 60: genswitch.v1.Configuration
+	(*SplitLimits)(nil),                  // 61: genswitch.v1.SplitLimits
+	(*Restore)(nil),                      // 62: genswitch.v1.Restore
+	(*BackupSchedule)(nil),               // 63: genswitch.v1.BackupSchedule
+	(*TokenRecord)(nil),                  // 64: genswitch.v1.TokenRecord
+	(*CommandHistory)(nil),               // 65: genswitch.v1.CommandHistory
+	(*MapBranch)(nil),                    // 66: genswitch.v1.MapBranch
+	(*RaftReplicaReport)(nil),            // 67: genswitch.v1.RaftReplicaReport
+	(*Split)(nil),                        // 68: genswitch.v1.Split
+	(*MapOrigin)(nil),                    // 69: genswitch.v1.MapOrigin
+	(*CommandIdentity)(nil),              // 70: genswitch.v1.CommandIdentity
+	(*GateResult)(nil),                   // 71: genswitch.v1.GateResult
+	(*Rollout)(nil),                      // 72: genswitch.v1.Rollout
+	(*AppendRequest)(nil),                // 73: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),                // 74: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),               // 75: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),               // 76: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),               // 77: genswitch.v1.AppendResponse
+	(*DescribeVersionsRequest)(nil),      // 78: genswitch.v1.DescribeVersionsRequest
+	(*GetSequenceRequest)(nil),           // 79: genswitch.v1.GetSequenceRequest
+	(*EstimateBuildRequest)(nil),         // 80: genswitch.v1.EstimateBuildRequest
+	(*ChangeRestoreRequest)(nil),         // 81: genswitch.v1.ChangeRestoreRequest
+	(*ListRestoresRequest)(nil),          // 82: genswitch.v1.ListRestoresRequest
+	(*ListBackupsRequest)(nil),           // 83: genswitch.v1.ListBackupsRequest
+	(*BackupTaskRequest)(nil),            // 84: genswitch.v1.BackupTaskRequest
+	(*ChangeBackupSchedulesRequest)(nil), // 85: genswitch.v1.ChangeBackupSchedulesRequest
+	(*GetUpgradeStatusRequest)(nil),      // 86: genswitch.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),       // 87: genswitch.v1.FinalizeUpgradeRequest
+	(*ListTokensRequest)(nil),            // 88: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),           // 89: genswitch.v1.RevokeTokenRequest
+	(*DescribeVersionsResponse)(nil),     // 90: genswitch.v1.DescribeVersionsResponse
+	(*GetSequenceResponse)(nil),          // 91: genswitch.v1.GetSequenceResponse
+	(*BuildEstimate)(nil),                // 92: genswitch.v1.BuildEstimate
+	(*ListRestoresResponse)(nil),         // 93: genswitch.v1.ListRestoresResponse
+	(*ListBackupsResponse)(nil),          // 94: genswitch.v1.ListBackupsResponse
+	(*BackupTask)(nil),                   // 95: genswitch.v1.BackupTask
+	(*BackupScheduleList)(nil),           // 96: genswitch.v1.BackupScheduleList
+	(*UpgradeStatus)(nil),                // 97: genswitch.v1.UpgradeStatus
+	(*ListTokensResponse)(nil),           // 98: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),          // 99: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,   // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -4359,129 +4377,136 @@ var file_control_proto_depIdxs = []int32{
 	61,  // 12: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
 	0,   // 13: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
 	62,  // 14: genswitch.v1.ClusterMap.ended_restores:type_name -> genswitch.v1.Restore
-	63,  // 15: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
-	64,  // 16: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
-	65,  // 17: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
-	6,   // 18: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
-	8,   // 19: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
-	8,   // 20: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
-	6,   // 21: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	7,   // 22: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
-	6,   // 23: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	6,   // 24: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	7,   // 25: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,   // 26: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
-	0,   // 27: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15,  // 28: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	0,   // 29: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	6,   // 30: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	0,   // 31: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	66,  // 32: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	56,  // 33: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
-	0,   // 34: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	59,  // 35: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	67,  // 36: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	68,  // 37: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
-	57,  // 38: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	6,   // 39: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
-	26,  // 40: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	69,  // 41: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	27,  // 42: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	27,  // 43: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	69,  // 44: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	69,  // 45: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	38,  // 46: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	69,  // 47: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	44,  // 48: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	70,  // 49: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	69,  // 50: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	71,  // 51: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	72,  // 52: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,   // 53: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	58,  // 54: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	73,  // 55: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	74,  // 56: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	48,  // 57: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	69,  // 58: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,   // 59: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,   // 60: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,   // 61: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,   // 62: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
-	54,  // 63: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	23,  // 64: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	75,  // 65: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	76,  // 66: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12,  // 67: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14,  // 68: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17,  // 69: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	19,  // 70: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	21,  // 71: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	24,  // 72: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	77,  // 73: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
-	45,  // 74: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47,  // 75: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	78,  // 76: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	28,  // 77: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	30,  // 78: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	32,  // 79: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	33,  // 80: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	34,  // 81: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	79,  // 82: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
-	36,  // 83: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37,  // 84: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40,  // 85: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41,  // 86: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42,  // 87: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52,  // 88: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50,  // 89: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53,  // 90: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55,  // 91: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,   // 92: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	80,  // 93: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
-	81,  // 94: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
-	82,  // 95: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
-	83,  // 96: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
-	63,  // 97: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	84,  // 98: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	85,  // 99: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13,  // 100: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16,  // 101: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18,  // 102: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20,  // 103: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22,  // 104: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	25,  // 105: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	86,  // 106: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
-	46,  // 107: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49,  // 108: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	87,  // 109: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	29,  // 110: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	31,  // 111: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	27,  // 112: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	27,  // 113: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	35,  // 114: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	88,  // 115: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
-	70,  // 116: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39,  // 117: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44,  // 118: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44,  // 119: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43,  // 120: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,   // 121: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51,  // 122: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,   // 123: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,   // 124: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,   // 125: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	62,  // 126: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
-	89,  // 127: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
-	90,  // 128: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
-	90,  // 129: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
-	63,  // 130: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	91,  // 131: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	92,  // 132: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	100, // [100:133] is the sub-list for method output_type
-	67,  // [67:100] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	63,  // 15: genswitch.v1.ClusterMap.backup_schedules:type_name -> genswitch.v1.BackupSchedule
+	64,  // 16: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
+	65,  // 17: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
+	66,  // 18: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
+	6,   // 19: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	8,   // 20: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	8,   // 21: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,   // 22: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	7,   // 23: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,   // 24: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,   // 25: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	7,   // 26: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,   // 27: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
+	0,   // 28: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15,  // 29: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	0,   // 30: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	6,   // 31: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	0,   // 32: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	67,  // 33: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	56,  // 34: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	0,   // 35: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	59,  // 36: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	68,  // 37: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	69,  // 38: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
+	57,  // 39: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	6,   // 40: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
+	26,  // 41: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	70,  // 42: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	27,  // 43: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	27,  // 44: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	70,  // 45: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	70,  // 46: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	38,  // 47: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	70,  // 48: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	44,  // 49: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	71,  // 50: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	70,  // 51: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	72,  // 52: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	73,  // 53: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,   // 54: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58,  // 55: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	74,  // 56: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	75,  // 57: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48,  // 58: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	70,  // 59: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,   // 60: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,   // 61: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,   // 62: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,   // 63: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
+	54,  // 64: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	23,  // 65: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	76,  // 66: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	77,  // 67: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12,  // 68: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14,  // 69: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17,  // 70: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	19,  // 71: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	21,  // 72: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	24,  // 73: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	78,  // 74: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
+	45,  // 75: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47,  // 76: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	79,  // 77: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	28,  // 78: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	30,  // 79: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	32,  // 80: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	33,  // 81: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	34,  // 82: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	80,  // 83: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
+	36,  // 84: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37,  // 85: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40,  // 86: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41,  // 87: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42,  // 88: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52,  // 89: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50,  // 90: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53,  // 91: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55,  // 92: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,   // 93: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	81,  // 94: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
+	82,  // 95: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
+	83,  // 96: genswitch.v1.Control.ListBackups:input_type -> genswitch.v1.ListBackupsRequest
+	84,  // 97: genswitch.v1.Control.RunBackupTask:input_type -> genswitch.v1.BackupTaskRequest
+	85,  // 98: genswitch.v1.Control.ChangeBackupSchedules:input_type -> genswitch.v1.ChangeBackupSchedulesRequest
+	86,  // 99: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
+	87,  // 100: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
+	64,  // 101: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	88,  // 102: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	89,  // 103: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13,  // 104: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16,  // 105: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18,  // 106: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20,  // 107: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22,  // 108: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	25,  // 109: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	90,  // 110: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
+	46,  // 111: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49,  // 112: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	91,  // 113: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	29,  // 114: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	31,  // 115: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	27,  // 116: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	27,  // 117: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	35,  // 118: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	92,  // 119: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
+	71,  // 120: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39,  // 121: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44,  // 122: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44,  // 123: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43,  // 124: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,   // 125: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51,  // 126: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,   // 127: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,   // 128: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,   // 129: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	62,  // 130: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
+	93,  // 131: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
+	94,  // 132: genswitch.v1.Control.ListBackups:output_type -> genswitch.v1.ListBackupsResponse
+	95,  // 133: genswitch.v1.Control.RunBackupTask:output_type -> genswitch.v1.BackupTask
+	96,  // 134: genswitch.v1.Control.ChangeBackupSchedules:output_type -> genswitch.v1.BackupScheduleList
+	97,  // 135: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
+	97,  // 136: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
+	64,  // 137: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	98,  // 138: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	99,  // 139: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	104, // [104:140] is the sub-list for method output_type
+	68,  // [68:104] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4489,6 +4514,8 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_backup_proto_init()
+	file_backup_calls_proto_init()
 	file_changelog_proto_init()
 	file_command_proto_init()
 	file_data_proto_init()

@@ -511,30 +511,33 @@ var Batch_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Control_GetSequence_FullMethodName         = "/genswitch.v1.Control/GetSequence"
-	Control_CreateGeneration_FullMethodName    = "/genswitch.v1.Control/CreateGeneration"
-	Control_ListGenerations_FullMethodName     = "/genswitch.v1.Control/ListGenerations"
-	Control_GetGeneration_FullMethodName       = "/genswitch.v1.Control/GetGeneration"
-	Control_SetGenerationPaused_FullMethodName = "/genswitch.v1.Control/SetGenerationPaused"
-	Control_DropGeneration_FullMethodName      = "/genswitch.v1.Control/DropGeneration"
-	Control_EstimateBuild_FullMethodName       = "/genswitch.v1.Control/EstimateBuild"
-	Control_VerifyGeneration_FullMethodName    = "/genswitch.v1.Control/VerifyGeneration"
-	Control_Cutover_FullMethodName             = "/genswitch.v1.Control/Cutover"
-	Control_Rollback_FullMethodName            = "/genswitch.v1.Control/Rollback"
-	Control_GetRoute_FullMethodName            = "/genswitch.v1.Control/GetRoute"
-	Control_SplitOrg_FullMethodName            = "/genswitch.v1.Control/SplitOrg"
-	Control_RegisterNode_FullMethodName        = "/genswitch.v1.Control/RegisterNode"
-	Control_DrainNode_FullMethodName           = "/genswitch.v1.Control/DrainNode"
-	Control_RemoveNodes_FullMethodName         = "/genswitch.v1.Control/RemoveNodes"
-	Control_FinishRecovery_FullMethodName      = "/genswitch.v1.Control/FinishRecovery"
-	Control_SupersedeMap_FullMethodName        = "/genswitch.v1.Control/SupersedeMap"
-	Control_ChangeRestore_FullMethodName       = "/genswitch.v1.Control/ChangeRestore"
-	Control_ListRestores_FullMethodName        = "/genswitch.v1.Control/ListRestores"
-	Control_GetUpgradeStatus_FullMethodName    = "/genswitch.v1.Control/GetUpgradeStatus"
-	Control_FinalizeUpgrade_FullMethodName     = "/genswitch.v1.Control/FinalizeUpgrade"
-	Control_CreateToken_FullMethodName         = "/genswitch.v1.Control/CreateToken"
-	Control_ListTokens_FullMethodName          = "/genswitch.v1.Control/ListTokens"
-	Control_RevokeToken_FullMethodName         = "/genswitch.v1.Control/RevokeToken"
+	Control_GetSequence_FullMethodName           = "/genswitch.v1.Control/GetSequence"
+	Control_CreateGeneration_FullMethodName      = "/genswitch.v1.Control/CreateGeneration"
+	Control_ListGenerations_FullMethodName       = "/genswitch.v1.Control/ListGenerations"
+	Control_GetGeneration_FullMethodName         = "/genswitch.v1.Control/GetGeneration"
+	Control_SetGenerationPaused_FullMethodName   = "/genswitch.v1.Control/SetGenerationPaused"
+	Control_DropGeneration_FullMethodName        = "/genswitch.v1.Control/DropGeneration"
+	Control_EstimateBuild_FullMethodName         = "/genswitch.v1.Control/EstimateBuild"
+	Control_VerifyGeneration_FullMethodName      = "/genswitch.v1.Control/VerifyGeneration"
+	Control_Cutover_FullMethodName               = "/genswitch.v1.Control/Cutover"
+	Control_Rollback_FullMethodName              = "/genswitch.v1.Control/Rollback"
+	Control_GetRoute_FullMethodName              = "/genswitch.v1.Control/GetRoute"
+	Control_SplitOrg_FullMethodName              = "/genswitch.v1.Control/SplitOrg"
+	Control_RegisterNode_FullMethodName          = "/genswitch.v1.Control/RegisterNode"
+	Control_DrainNode_FullMethodName             = "/genswitch.v1.Control/DrainNode"
+	Control_RemoveNodes_FullMethodName           = "/genswitch.v1.Control/RemoveNodes"
+	Control_FinishRecovery_FullMethodName        = "/genswitch.v1.Control/FinishRecovery"
+	Control_SupersedeMap_FullMethodName          = "/genswitch.v1.Control/SupersedeMap"
+	Control_ChangeRestore_FullMethodName         = "/genswitch.v1.Control/ChangeRestore"
+	Control_ListRestores_FullMethodName          = "/genswitch.v1.Control/ListRestores"
+	Control_ListBackups_FullMethodName           = "/genswitch.v1.Control/ListBackups"
+	Control_RunBackupTask_FullMethodName         = "/genswitch.v1.Control/RunBackupTask"
+	Control_ChangeBackupSchedules_FullMethodName = "/genswitch.v1.Control/ChangeBackupSchedules"
+	Control_GetUpgradeStatus_FullMethodName      = "/genswitch.v1.Control/GetUpgradeStatus"
+	Control_FinalizeUpgrade_FullMethodName       = "/genswitch.v1.Control/FinalizeUpgrade"
+	Control_CreateToken_FullMethodName           = "/genswitch.v1.Control/CreateToken"
+	Control_ListTokens_FullMethodName            = "/genswitch.v1.Control/ListTokens"
+	Control_RevokeToken_FullMethodName           = "/genswitch.v1.Control/RevokeToken"
 )
 
 // ControlClient is the client API for Control service.
@@ -573,6 +576,10 @@ type ControlClient interface {
 	// Commits a change of a restore, and returns before the partitions have done its work.
 	ChangeRestore(ctx context.Context, in *ChangeRestoreRequest, opts ...grpc.CallOption) (*Restore, error)
 	ListRestores(ctx context.Context, in *ListRestoresRequest, opts ...grpc.CallOption) (*ListRestoresResponse, error)
+	ListBackups(ctx context.Context, in *ListBackupsRequest, opts ...grpc.CallOption) (*ListBackupsResponse, error)
+	// Starts a task unless this controller has one with its ID, and waits briefly for its end.
+	RunBackupTask(ctx context.Context, in *BackupTaskRequest, opts ...grpc.CallOption) (*BackupTask, error)
+	ChangeBackupSchedules(ctx context.Context, in *ChangeBackupSchedulesRequest, opts ...grpc.CallOption) (*BackupScheduleList, error)
 	GetUpgradeStatus(ctx context.Context, in *GetUpgradeStatusRequest, opts ...grpc.CallOption) (*UpgradeStatus, error)
 	// Raises the cluster version, and waits for the partitions as Rollback does.
 	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error)
@@ -781,6 +788,36 @@ func (c *controlClient) ListRestores(ctx context.Context, in *ListRestoresReques
 	return out, nil
 }
 
+func (c *controlClient) ListBackups(ctx context.Context, in *ListBackupsRequest, opts ...grpc.CallOption) (*ListBackupsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListBackupsResponse)
+	err := c.cc.Invoke(ctx, Control_ListBackups_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) RunBackupTask(ctx context.Context, in *BackupTaskRequest, opts ...grpc.CallOption) (*BackupTask, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupTask)
+	err := c.cc.Invoke(ctx, Control_RunBackupTask_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ChangeBackupSchedules(ctx context.Context, in *ChangeBackupSchedulesRequest, opts ...grpc.CallOption) (*BackupScheduleList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupScheduleList)
+	err := c.cc.Invoke(ctx, Control_ChangeBackupSchedules_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) GetUpgradeStatus(ctx context.Context, in *GetUpgradeStatusRequest, opts ...grpc.CallOption) (*UpgradeStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(UpgradeStatus)
@@ -867,6 +904,10 @@ type ControlServer interface {
 	// Commits a change of a restore, and returns before the partitions have done its work.
 	ChangeRestore(context.Context, *ChangeRestoreRequest) (*Restore, error)
 	ListRestores(context.Context, *ListRestoresRequest) (*ListRestoresResponse, error)
+	ListBackups(context.Context, *ListBackupsRequest) (*ListBackupsResponse, error)
+	// Starts a task unless this controller has one with its ID, and waits briefly for its end.
+	RunBackupTask(context.Context, *BackupTaskRequest) (*BackupTask, error)
+	ChangeBackupSchedules(context.Context, *ChangeBackupSchedulesRequest) (*BackupScheduleList, error)
 	GetUpgradeStatus(context.Context, *GetUpgradeStatusRequest) (*UpgradeStatus, error)
 	// Raises the cluster version, and waits for the partitions as Rollback does.
 	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*UpgradeStatus, error)
@@ -941,6 +982,15 @@ func (UnimplementedControlServer) ChangeRestore(context.Context, *ChangeRestoreR
 }
 func (UnimplementedControlServer) ListRestores(context.Context, *ListRestoresRequest) (*ListRestoresResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRestores not implemented")
+}
+func (UnimplementedControlServer) ListBackups(context.Context, *ListBackupsRequest) (*ListBackupsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListBackups not implemented")
+}
+func (UnimplementedControlServer) RunBackupTask(context.Context, *BackupTaskRequest) (*BackupTask, error) {
+	return nil, status.Error(codes.Unimplemented, "method RunBackupTask not implemented")
+}
+func (UnimplementedControlServer) ChangeBackupSchedules(context.Context, *ChangeBackupSchedulesRequest) (*BackupScheduleList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeBackupSchedules not implemented")
 }
 func (UnimplementedControlServer) GetUpgradeStatus(context.Context, *GetUpgradeStatusRequest) (*UpgradeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetUpgradeStatus not implemented")
@@ -1320,6 +1370,60 @@ func _Control_ListRestores_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_ListBackups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListBackupsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ListBackups(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ListBackups_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ListBackups(ctx, req.(*ListBackupsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_RunBackupTask_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BackupTaskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).RunBackupTask(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_RunBackupTask_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).RunBackupTask(ctx, req.(*BackupTaskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ChangeBackupSchedules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeBackupSchedulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ChangeBackupSchedules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ChangeBackupSchedules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ChangeBackupSchedules(ctx, req.(*ChangeBackupSchedulesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_GetUpgradeStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetUpgradeStatusRequest)
 	if err := dec(in); err != nil {
@@ -1492,6 +1596,18 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRestores",
 			Handler:    _Control_ListRestores_Handler,
+		},
+		{
+			MethodName: "ListBackups",
+			Handler:    _Control_ListBackups_Handler,
+		},
+		{
+			MethodName: "RunBackupTask",
+			Handler:    _Control_RunBackupTask_Handler,
+		},
+		{
+			MethodName: "ChangeBackupSchedules",
+			Handler:    _Control_ChangeBackupSchedules_Handler,
 		},
 		{
 			MethodName: "GetUpgradeStatus",

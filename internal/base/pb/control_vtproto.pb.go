@@ -218,6 +218,13 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 		}
 		r.EndedRestores = tmpContainer
 	}
+	if rhs := m.BackupSchedules; rhs != nil {
+		tmpContainer := make([]*BackupSchedule, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.BackupSchedules = tmpContainer
+	}
 	if rhs := m.RecreatedPartitionIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1810,6 +1817,23 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 	}
 	if this.SupersededNonce != that.SupersededNonce {
 		return false
+	}
+	if len(this.BackupSchedules) != len(that.BackupSchedules) {
+		return false
+	}
+	for i, vx := range this.BackupSchedules {
+		vy := that.BackupSchedules[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BackupSchedule{}
+			}
+			if q == nil {
+				q = &BackupSchedule{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3895,6 +3919,20 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BackupSchedules) > 0 {
+		for iNdEx := len(m.BackupSchedules) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.BackupSchedules[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.SupersededNonce != 0 {
 		i -= 8
@@ -7593,6 +7631,12 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.SupersededNonce != 0 {
 		n += 10
 	}
+	if len(m.BackupSchedules) > 0 {
+		for _, e := range m.BackupSchedules {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10490,6 +10534,40 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SupersededNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupSchedules", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackupSchedules = append(m.BackupSchedules, &BackupSchedule{})
+			if err := m.BackupSchedules[len(m.BackupSchedules)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

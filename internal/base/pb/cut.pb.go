@@ -98,8 +98,12 @@ type CutRecord struct {
 	// If nonzero, a mark is refused unless the partition has the marker of this attempt.
 	PreviousAttemptId      uint64 `protobuf:"fixed64,6,opt,name=previous_attempt_id,json=previousAttemptId,proto3" json:"previous_attempt_id,omitempty"`
 	HoldTimeoutNanoseconds int64  `protobuf:"varint,7,opt,name=hold_timeout_nanoseconds,json=holdTimeoutNanoseconds,proto3" json:"hold_timeout_nanoseconds,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The backup leaves these organizations out, so their restores do not refuse the record.
+	OmittedOrgs []string `protobuf:"bytes,8,rep,name=omitted_orgs,json=omittedOrgs,proto3" json:"omitted_orgs,omitempty"`
+	// A mark discards the markers of these cuts, which no backup will continue.
+	ObsoleteCutIds []uint64 `protobuf:"fixed64,9,rep,packed,name=obsolete_cut_ids,json=obsoleteCutIds,proto3" json:"obsolete_cut_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CutRecord) Reset() {
@@ -179,6 +183,20 @@ func (x *CutRecord) GetHoldTimeoutNanoseconds() int64 {
 		return x.HoldTimeoutNanoseconds
 	}
 	return 0
+}
+
+func (x *CutRecord) GetOmittedOrgs() []string {
+	if x != nil {
+		return x.OmittedOrgs
+	}
+	return nil
+}
+
+func (x *CutRecord) GetObsoleteCutIds() []uint64 {
+	if x != nil {
+		return x.ObsoleteCutIds
+	}
+	return nil
 }
 
 // Where an attempt of a cut is in a partition's history.
@@ -329,8 +347,10 @@ type Hold struct {
 	Range     *KeyRange              `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
 	// How long a leader delays writes. Apply ignores it.
 	TimeoutNanoseconds int64 `protobuf:"varint,3,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The records of these organizations' restores do not end the hold.
+	OmittedOrgs   []string `protobuf:"bytes,4,rep,name=omitted_orgs,json=omittedOrgs,proto3" json:"omitted_orgs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
@@ -382,6 +402,13 @@ func (x *Hold) GetTimeoutNanoseconds() int64 {
 		return x.TimeoutNanoseconds
 	}
 	return 0
+}
+
+func (x *Hold) GetOmittedOrgs() []string {
+	if x != nil {
+		return x.OmittedOrgs
+	}
+	return nil
 }
 
 type CutResult struct {
@@ -554,7 +581,7 @@ var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
 	"\n" +
-	"\tcut.proto\x12\fgenswitch.v1\x1a\x0ekeyspace.proto\"\xae\x02\n" +
+	"\tcut.proto\x12\fgenswitch.v1\x1a\x0ekeyspace.proto\"\xfb\x02\n" +
 	"\tCutRecord\x12/\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x17.genswitch.v1.CutActionR\x06action\x12\x15\n" +
 	"\x06cut_id\x18\x02 \x01(\x06R\x05cutId\x12\x1d\n" +
@@ -563,7 +590,9 @@ const file_cut_proto_rawDesc = "" +
 	"\x05range\x18\x04 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\"\n" +
 	"\rparent_cut_id\x18\x05 \x01(\x06R\vparentCutId\x12.\n" +
 	"\x13previous_attempt_id\x18\x06 \x01(\x06R\x11previousAttemptId\x128\n" +
-	"\x18hold_timeout_nanoseconds\x18\a \x01(\x03R\x16holdTimeoutNanoseconds\"\xe0\x01\n" +
+	"\x18hold_timeout_nanoseconds\x18\a \x01(\x03R\x16holdTimeoutNanoseconds\x12!\n" +
+	"\fomitted_orgs\x18\b \x03(\tR\vomittedOrgs\x12(\n" +
+	"\x10obsolete_cut_ids\x18\t \x03(\x06R\x0eobsoleteCutIds\"\xe0\x01\n" +
 	"\tCutMarker\x12\x15\n" +
 	"\x06cut_id\x18\x01 \x01(\x06R\x05cutId\x12\x1d\n" +
 	"\n" +
@@ -574,12 +603,13 @@ const file_cut_proto_rawDesc = "" +
 	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\x12\x1b\n" +
 	"\tis_sealed\x18\a \x01(\bR\bisSealed\"B\n" +
 	"\rCutMarkerList\x121\n" +
-	"\amarkers\x18\x01 \x03(\v2\x17.genswitch.v1.CutMarkerR\amarkers\"\x84\x01\n" +
+	"\amarkers\x18\x01 \x03(\v2\x17.genswitch.v1.CutMarkerR\amarkers\"\xa7\x01\n" +
 	"\x04Hold\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x03 \x01(\x03R\x12timeoutNanoseconds\"|\n" +
+	"\x13timeout_nanoseconds\x18\x03 \x01(\x03R\x12timeoutNanoseconds\x12!\n" +
+	"\fomitted_orgs\x18\x04 \x03(\tR\vomittedOrgs\"|\n" +
 	"\tCutResult\x12/\n" +
 	"\x06marker\x18\x01 \x01(\v2\x17.genswitch.v1.CutMarkerR\x06marker\x12>\n" +
 	"\x0eparent_markers\x18\x02 \x03(\v2\x17.genswitch.v1.CutMarkerR\rparentMarkers\"\xa9\x02\n" +

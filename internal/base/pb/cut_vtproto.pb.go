@@ -33,6 +33,16 @@ func (m *CutRecord) CloneVT() *CutRecord {
 	r.ParentCutId = m.ParentCutId
 	r.PreviousAttemptId = m.PreviousAttemptId
 	r.HoldTimeoutNanoseconds = m.HoldTimeoutNanoseconds
+	if rhs := m.OmittedOrgs; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OmittedOrgs = tmpContainer
+	}
+	if rhs := m.ObsoleteCutIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ObsoleteCutIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -98,6 +108,11 @@ func (m *Hold) CloneVT() *Hold {
 	r.AttemptId = m.AttemptId
 	r.Range = m.Range.CloneVT()
 	r.TimeoutNanoseconds = m.TimeoutNanoseconds
+	if rhs := m.OmittedOrgs; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OmittedOrgs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -184,6 +199,24 @@ func (this *CutRecord) EqualVT(that *CutRecord) bool {
 	}
 	if this.HoldTimeoutNanoseconds != that.HoldTimeoutNanoseconds {
 		return false
+	}
+	if len(this.OmittedOrgs) != len(that.OmittedOrgs) {
+		return false
+	}
+	for i, vx := range this.OmittedOrgs {
+		vy := that.OmittedOrgs[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ObsoleteCutIds) != len(that.ObsoleteCutIds) {
+		return false
+	}
+	for i, vx := range this.ObsoleteCutIds {
+		vy := that.ObsoleteCutIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -279,6 +312,15 @@ func (this *Hold) EqualVT(that *Hold) bool {
 	}
 	if this.TimeoutNanoseconds != that.TimeoutNanoseconds {
 		return false
+	}
+	if len(this.OmittedOrgs) != len(that.OmittedOrgs) {
+		return false
+	}
+	for i, vx := range this.OmittedOrgs {
+		vy := that.OmittedOrgs[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -398,6 +440,24 @@ func (m *CutRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ObsoleteCutIds) > 0 {
+		for iNdEx := len(m.ObsoleteCutIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ObsoleteCutIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ObsoleteCutIds)*8))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if len(m.OmittedOrgs) > 0 {
+		for iNdEx := len(m.OmittedOrgs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OmittedOrgs[iNdEx])
+			copy(dAtA[i:], m.OmittedOrgs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedOrgs[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.HoldTimeoutNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldTimeoutNanoseconds))
@@ -608,6 +668,15 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OmittedOrgs) > 0 {
+		for iNdEx := len(m.OmittedOrgs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OmittedOrgs[iNdEx])
+			copy(dAtA[i:], m.OmittedOrgs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedOrgs[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.TimeoutNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutNanoseconds))
 		i--
@@ -812,6 +881,15 @@ func (m *CutRecord) SizeVT() (n int) {
 	if m.HoldTimeoutNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldTimeoutNanoseconds))
 	}
+	if len(m.OmittedOrgs) > 0 {
+		for _, s := range m.OmittedOrgs {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ObsoleteCutIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ObsoleteCutIds)*8)) + len(m.ObsoleteCutIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -879,6 +957,12 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.TimeoutNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutNanoseconds))
+	}
+	if len(m.OmittedOrgs) > 0 {
+		for _, s := range m.OmittedOrgs {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1086,6 +1170,90 @@ func (m *CutRecord) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedOrgs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OmittedOrgs = append(m.OmittedOrgs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 9:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ObsoleteCutIds = append(m.ObsoleteCutIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ObsoleteCutIds) == 0 {
+					m.ObsoleteCutIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ObsoleteCutIds = append(m.ObsoleteCutIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObsoleteCutIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -1455,6 +1623,38 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedOrgs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OmittedOrgs = append(m.OmittedOrgs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1962,6 +2162,94 @@ func (m *CutRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedOrgs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OmittedOrgs = append(m.OmittedOrgs, stringValue)
+			iNdEx = postIndex
+		case 9:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ObsoleteCutIds = append(m.ObsoleteCutIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ObsoleteCutIds) == 0 {
+					m.ObsoleteCutIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ObsoleteCutIds = append(m.ObsoleteCutIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObsoleteCutIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2330,6 +2618,42 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedOrgs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OmittedOrgs = append(m.OmittedOrgs, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1050,6 +1050,8 @@ type ReadChangesRequest struct {
 	Range *KeyRange `protobuf:"bytes,35,opt,name=range,proto3" json:"range,omitempty"`
 	// Return each change as an INSTALL of whole register states, or as an ERASE_ORG.
 	ReturnsStates bool `protobuf:"varint,36,opt,name=returns_states,json=returnsStates,proto3" json:"returns_states,omitempty"`
+	// The caller drops the changes of these organizations, so their restores do not refuse the request.
+	OmittedOrgs   []string `protobuf:"bytes,140,rep,name=omitted_orgs,json=omittedOrgs,proto3" json:"omitted_orgs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1168,13 @@ func (x *ReadChangesRequest) GetReturnsStates() bool {
 		return x.ReturnsStates
 	}
 	return false
+}
+
+func (x *ReadChangesRequest) GetOmittedOrgs() []string {
+	if x != nil {
+		return x.OmittedOrgs
+	}
+	return nil
 }
 
 type Change struct {
@@ -2393,7 +2402,7 @@ const file_data_proto_rawDesc = "" +
 	"\x0echanged_groups\x18\x02 \x01(\v2\x1b.genswitch.v1.ChangedGroupsR\rchangedGroups\";\n" +
 	"\rChangedGroups\x12\x16\n" +
 	"\x06gained\x18\x01 \x03(\tR\x06gained\x12\x12\n" +
-	"\x04lost\x18\x02 \x03(\tR\x04lost\"\xf1\x03\n" +
+	"\x04lost\x18\x02 \x03(\tR\x04lost\"\x95\x04\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
@@ -2408,7 +2417,8 @@ const file_data_proto_rawDesc = "" +
 	"snapshotId\x126\n" +
 	"\vrevocations\x18\v \x03(\v2\x14.genswitch.v1.ChangeR\vrevocations\x12,\n" +
 	"\x05range\x18# \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12%\n" +
-	"\x0ereturns_states\x18$ \x01(\bR\rreturnsStates\"~\n" +
+	"\x0ereturns_states\x18$ \x01(\bR\rreturnsStates\x12\"\n" +
+	"\fomitted_orgs\x18\x8c\x01 \x03(\tR\vomittedOrgs\"~\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
 	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +

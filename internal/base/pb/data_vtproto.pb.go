@@ -313,6 +313,11 @@ func (m *ReadChangesRequest) CloneVT() *ReadChangesRequest {
 		}
 		r.Revocations = tmpContainer
 	}
+	if rhs := m.OmittedOrgs; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OmittedOrgs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1138,6 +1143,15 @@ func (this *ReadChangesRequest) EqualVT(that *ReadChangesRequest) bool {
 	}
 	if this.ReturnsStates != that.ReturnsStates {
 		return false
+	}
+	if len(this.OmittedOrgs) != len(that.OmittedOrgs) {
+		return false
+	}
+	for i, vx := range this.OmittedOrgs {
+		vy := that.OmittedOrgs[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2528,6 +2542,17 @@ func (m *ReadChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OmittedOrgs) > 0 {
+		for iNdEx := len(m.OmittedOrgs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OmittedOrgs[iNdEx])
+			copy(dAtA[i:], m.OmittedOrgs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedOrgs[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.ReturnsStates {
 		i--
@@ -4010,6 +4035,12 @@ func (m *ReadChangesRequest) SizeVT() (n int) {
 	}
 	if m.ReturnsStates {
 		n += 3
+	}
+	if len(m.OmittedOrgs) > 0 {
+		for _, s := range m.OmittedOrgs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6649,6 +6680,38 @@ func (m *ReadChangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReturnsStates = bool(v != 0)
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedOrgs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OmittedOrgs = append(m.OmittedOrgs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -120,7 +120,9 @@ type Restore struct {
 	// Why the controller has abandoned the last phase.
 	Failure string `protobuf:"bytes,13,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The first configuration revision without the restore, once it has ended.
-	EndRevision   uint64 `protobuf:"varint,14,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
+	EndRevision uint64 `protobuf:"varint,14,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
+	// Unset if a client uploads the backups.
+	Source        *RestoreSource `protobuf:"bytes,15,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,102 @@ func (x *Restore) GetEndRevision() uint64 {
 	return 0
 }
 
+func (x *Restore) GetSource() *RestoreSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+// The repository from which the controller uploads the backups of a restore.
+type RestoreSource struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// The name of Restore.org in the backups.
+	Org string `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
+	// The last backup to load. It is 0 while a standby follows the repository, and in a request for the latest one.
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Follows  bool   `protobuf:"varint,4,opt,name=follows,proto3" json:"follows,omitempty"`
+	// The restore is activated after that backup. One that follows is also activated after a failure.
+	Activates bool `protobuf:"varint,5,opt,name=activates,proto3" json:"activates,omitempty"`
+	// Why the last attempt to load has failed. Only a restore that follows tries again without a request.
+	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreSource) Reset() {
+	*x = RestoreSource{}
+	mi := &file_restore_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreSource) ProtoMessage() {}
+
+func (x *RestoreSource) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
+func (*RestoreSource) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RestoreSource) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *RestoreSource) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *RestoreSource) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RestoreSource) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
+func (x *RestoreSource) GetActivates() bool {
+	if x != nil {
+		return x.Activates
+	}
+	return false
+}
+
+func (x *RestoreSource) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // The transfer of one backup.
 type RestoreUpload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -261,15 +359,20 @@ type RestoreUpload struct {
 	Org           string `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
 	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	// Equal for two transfers only if they have the same lines.
-	Fingerprint   string `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	StreamCount   uint32 `protobuf:"varint,5,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	Fingerprint string `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	StreamCount uint32 `protobuf:"varint,5,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	// With a source, an upload has consecutive backups. These are from the manifest of the last one.
+	Sequence  uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	StartTime int64  `protobuf:"varint,7,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// With a source, the lines of all chunks. Fewer belong to a scope of one organization.
+	MaxLineCount  uint64 `protobuf:"varint,8,opt,name=max_line_count,json=maxLineCount,proto3" json:"max_line_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreUpload) Reset() {
 	*x = RestoreUpload{}
-	mi := &file_restore_proto_msgTypes[1]
+	mi := &file_restore_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +384,7 @@ func (x *RestoreUpload) String() string {
 func (*RestoreUpload) ProtoMessage() {}
 
 func (x *RestoreUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[1]
+	mi := &file_restore_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +397,7 @@ func (x *RestoreUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreUpload.ProtoReflect.Descriptor instead.
 func (*RestoreUpload) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{1}
+	return file_restore_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RestoreUpload) GetFormatVersion() uint32 {
@@ -332,6 +435,27 @@ func (x *RestoreUpload) GetStreamCount() uint32 {
 	return 0
 }
 
+func (x *RestoreUpload) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RestoreUpload) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *RestoreUpload) GetMaxLineCount() uint64 {
+	if x != nil {
+		return x.MaxLineCount
+	}
+	return 0
+}
+
 // A partition's state in a restore. The partition refuses the reads and writes of the scope while it has one.
 type RestoreProgress struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -353,7 +477,7 @@ type RestoreProgress struct {
 
 func (x *RestoreProgress) Reset() {
 	*x = RestoreProgress{}
-	mi := &file_restore_proto_msgTypes[2]
+	mi := &file_restore_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +489,7 @@ func (x *RestoreProgress) String() string {
 func (*RestoreProgress) ProtoMessage() {}
 
 func (x *RestoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[2]
+	mi := &file_restore_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +502,7 @@ func (x *RestoreProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreProgress.ProtoReflect.Descriptor instead.
 func (*RestoreProgress) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{2}
+	return file_restore_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestoreProgress) GetRestoreId() string {
@@ -450,7 +574,7 @@ type RestoreStream struct {
 
 func (x *RestoreStream) Reset() {
 	*x = RestoreStream{}
-	mi := &file_restore_proto_msgTypes[3]
+	mi := &file_restore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +586,7 @@ func (x *RestoreStream) String() string {
 func (*RestoreStream) ProtoMessage() {}
 
 func (x *RestoreStream) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[3]
+	mi := &file_restore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +599,7 @@ func (x *RestoreStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStream.ProtoReflect.Descriptor instead.
 func (*RestoreStream) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{3}
+	return file_restore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestoreStream) GetNextIndex() uint64 {
@@ -509,7 +633,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_restore_proto_msgTypes[4]
+	mi := &file_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +645,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[4]
+	mi := &file_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +658,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{4}
+	return file_restore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreRecord) GetRestoreId() string {
@@ -576,7 +700,7 @@ var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
 	"\n" +
-	"\rrestore.proto\x12\fgenswitch.v1\"\x93\x04\n" +
+	"\rrestore.proto\x12\fgenswitch.v1\"\xc8\x04\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x120\n" +
@@ -595,13 +719,25 @@ const file_restore_proto_rawDesc = "" +
 	"\x17is_activation_requested\x18\v \x01(\bR\x15isActivationRequested\x12(\n" +
 	"\x10erased_org_count\x18\f \x01(\x04R\x0eerasedOrgCount\x12\x18\n" +
 	"\afailure\x18\r \x01(\tR\afailure\x12!\n" +
-	"\fend_revision\x18\x0e \x01(\x04R\vendRevision\"\xa3\x01\n" +
+	"\fend_revision\x18\x0e \x01(\x04R\vendRevision\x123\n" +
+	"\x06source\x18\x0f \x01(\v2\x1b.genswitch.v1.RestoreSourceR\x06source\"\xa1\x01\n" +
+	"\rRestoreSource\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
+	"\x03org\x18\x02 \x01(\tR\x03org\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
+	"\afollows\x18\x04 \x01(\bR\afollows\x12\x1c\n" +
+	"\tactivates\x18\x05 \x01(\bR\tactivates\x12\x18\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\"\x84\x02\n" +
 	"\rRestoreUpload\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\tR\vfingerprint\x12!\n" +
-	"\fstream_count\x18\x05 \x01(\rR\vstreamCount\"\xce\x02\n" +
+	"\fstream_count\x18\x05 \x01(\rR\vstreamCount\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\a \x01(\x03R\tstartTime\x12$\n" +
+	"\x0emax_line_count\x18\b \x01(\x04R\fmaxLineCount\"\xce\x02\n" +
 	"\x0fRestoreProgress\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\tR\trestoreId\x12\x10\n" +
@@ -647,25 +783,27 @@ func file_restore_proto_rawDescGZIP() []byte {
 }
 
 var file_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_restore_proto_goTypes = []any{
 	(RestorePhase)(0),       // 0: genswitch.v1.RestorePhase
 	(*Restore)(nil),         // 1: genswitch.v1.Restore
-	(*RestoreUpload)(nil),   // 2: genswitch.v1.RestoreUpload
-	(*RestoreProgress)(nil), // 3: genswitch.v1.RestoreProgress
-	(*RestoreStream)(nil),   // 4: genswitch.v1.RestoreStream
-	(*RestoreRecord)(nil),   // 5: genswitch.v1.RestoreRecord
+	(*RestoreSource)(nil),   // 2: genswitch.v1.RestoreSource
+	(*RestoreUpload)(nil),   // 3: genswitch.v1.RestoreUpload
+	(*RestoreProgress)(nil), // 4: genswitch.v1.RestoreProgress
+	(*RestoreStream)(nil),   // 5: genswitch.v1.RestoreStream
+	(*RestoreRecord)(nil),   // 6: genswitch.v1.RestoreRecord
 }
 var file_restore_proto_depIdxs = []int32{
 	0, // 0: genswitch.v1.Restore.phase:type_name -> genswitch.v1.RestorePhase
-	2, // 1: genswitch.v1.Restore.upload:type_name -> genswitch.v1.RestoreUpload
-	2, // 2: genswitch.v1.Restore.last_backup:type_name -> genswitch.v1.RestoreUpload
-	4, // 3: genswitch.v1.RestoreProgress.streams:type_name -> genswitch.v1.RestoreStream
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 1: genswitch.v1.Restore.upload:type_name -> genswitch.v1.RestoreUpload
+	3, // 2: genswitch.v1.Restore.last_backup:type_name -> genswitch.v1.RestoreUpload
+	2, // 3: genswitch.v1.Restore.source:type_name -> genswitch.v1.RestoreSource
+	5, // 4: genswitch.v1.RestoreProgress.streams:type_name -> genswitch.v1.RestoreStream
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }
@@ -679,7 +817,7 @@ func file_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

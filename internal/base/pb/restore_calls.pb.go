@@ -160,8 +160,10 @@ func (*ChangeRestoreRequest_Activation) isChangeRestoreRequest_Change() {}
 func (*ChangeRestoreRequest_Cancellation) isChangeRestoreRequest_Change() {}
 
 type RestoreCreation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Org           string                 `protobuf:"bytes,1,opt,name=org,proto3" json:"org,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Org   string                 `protobuf:"bytes,1,opt,name=org,proto3" json:"org,omitempty"`
+	// It also replaces the source of an existing restore.
+	Source        *RestoreSource `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *RestoreCreation) GetOrg() string {
 		return x.Org
 	}
 	return ""
+}
+
+func (x *RestoreCreation) GetSource() *RestoreSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 type RestoreUploadStart struct {
@@ -822,9 +831,10 @@ const file_restore_calls_proto_rawDesc = "" +
 	"activation\x18\x05 \x01(\bH\x00R\n" +
 	"activation\x12$\n" +
 	"\fcancellation\x18\x06 \x01(\bH\x00R\fcancellationB\b\n" +
-	"\x06change\"#\n" +
+	"\x06change\"X\n" +
 	"\x0fRestoreCreation\x12\x10\n" +
-	"\x03org\x18\x01 \x01(\tR\x03org\"n\n" +
+	"\x03org\x18\x01 \x01(\tR\x03org\x123\n" +
+	"\x06source\x18\x02 \x01(\v2\x1b.genswitch.v1.RestoreSourceR\x06source\"n\n" +
 	"\x12RestoreUploadStart\x12#\n" +
 	"\rupload_number\x18\x01 \x01(\x04R\fuploadNumber\x123\n" +
 	"\x06upload\x18\x02 \x01(\v2\x1b.genswitch.v1.RestoreUploadR\x06upload\"o\n" +
@@ -895,31 +905,33 @@ var file_restore_calls_proto_goTypes = []any{
 	(*AdvanceRestoreResponse)(nil), // 10: genswitch.v1.AdvanceRestoreResponse
 	(*InspectRestoreRequest)(nil),  // 11: genswitch.v1.InspectRestoreRequest
 	(*InspectRestoreResponse)(nil), // 12: genswitch.v1.InspectRestoreResponse
-	(*RestoreUpload)(nil),          // 13: genswitch.v1.RestoreUpload
-	(*Restore)(nil),                // 14: genswitch.v1.Restore
-	(*RestoreRecord)(nil),          // 15: genswitch.v1.RestoreRecord
-	(*Operation)(nil),              // 16: genswitch.v1.Operation
-	(*KeyRange)(nil),               // 17: genswitch.v1.KeyRange
-	(*RestoreProgress)(nil),        // 18: genswitch.v1.RestoreProgress
+	(*RestoreSource)(nil),          // 13: genswitch.v1.RestoreSource
+	(*RestoreUpload)(nil),          // 14: genswitch.v1.RestoreUpload
+	(*Restore)(nil),                // 15: genswitch.v1.Restore
+	(*RestoreRecord)(nil),          // 16: genswitch.v1.RestoreRecord
+	(*Operation)(nil),              // 17: genswitch.v1.Operation
+	(*KeyRange)(nil),               // 18: genswitch.v1.KeyRange
+	(*RestoreProgress)(nil),        // 19: genswitch.v1.RestoreProgress
 }
 var file_restore_calls_proto_depIdxs = []int32{
 	1,  // 0: genswitch.v1.ChangeRestoreRequest.creation:type_name -> genswitch.v1.RestoreCreation
 	2,  // 1: genswitch.v1.ChangeRestoreRequest.upload_start:type_name -> genswitch.v1.RestoreUploadStart
 	3,  // 2: genswitch.v1.ChangeRestoreRequest.commit:type_name -> genswitch.v1.RestoreCommit
-	13, // 3: genswitch.v1.RestoreUploadStart.upload:type_name -> genswitch.v1.RestoreUpload
-	14, // 4: genswitch.v1.ListRestoresResponse.restores:type_name -> genswitch.v1.Restore
-	6,  // 5: genswitch.v1.ListRestoresResponse.upload_progress:type_name -> genswitch.v1.UploadProgress
-	15, // 6: genswitch.v1.InstallLinesRequest.record:type_name -> genswitch.v1.RestoreRecord
-	16, // 7: genswitch.v1.InstallLinesRequest.operations:type_name -> genswitch.v1.Operation
-	17, // 8: genswitch.v1.AdvanceRestoreResponse.range:type_name -> genswitch.v1.KeyRange
-	18, // 9: genswitch.v1.AdvanceRestoreResponse.progress:type_name -> genswitch.v1.RestoreProgress
-	17, // 10: genswitch.v1.InspectRestoreResponse.range:type_name -> genswitch.v1.KeyRange
-	18, // 11: genswitch.v1.InspectRestoreResponse.progress:type_name -> genswitch.v1.RestoreProgress
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 3: genswitch.v1.RestoreCreation.source:type_name -> genswitch.v1.RestoreSource
+	14, // 4: genswitch.v1.RestoreUploadStart.upload:type_name -> genswitch.v1.RestoreUpload
+	15, // 5: genswitch.v1.ListRestoresResponse.restores:type_name -> genswitch.v1.Restore
+	6,  // 6: genswitch.v1.ListRestoresResponse.upload_progress:type_name -> genswitch.v1.UploadProgress
+	16, // 7: genswitch.v1.InstallLinesRequest.record:type_name -> genswitch.v1.RestoreRecord
+	17, // 8: genswitch.v1.InstallLinesRequest.operations:type_name -> genswitch.v1.Operation
+	18, // 9: genswitch.v1.AdvanceRestoreResponse.range:type_name -> genswitch.v1.KeyRange
+	19, // 10: genswitch.v1.AdvanceRestoreResponse.progress:type_name -> genswitch.v1.RestoreProgress
+	18, // 11: genswitch.v1.InspectRestoreResponse.range:type_name -> genswitch.v1.KeyRange
+	19, // 12: genswitch.v1.InspectRestoreResponse.progress:type_name -> genswitch.v1.RestoreProgress
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_restore_calls_proto_init() }

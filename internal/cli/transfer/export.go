@@ -19,9 +19,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/statefile"
 )
 
-// DefaultCatchUpTimeout is the default of ExportOptions.CatchUpTimeout.
-const DefaultCatchUpTimeout = time.Minute
-
 // ExportOptions select what Export writes.
 type ExportOptions struct {
 	// Org is empty for the whole cluster.

@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -79,4 +80,10 @@ func HasUnrecordedRestore(next, previous *pb.ClusterMap) bool {
 func IsRefusedFromRouter(offered, current *pb.ClusterMap, nodeID NodeID) bool {
 	isRemoved := offered.GetConfiguration().GetRecoveryNumber() > current.GetConfiguration().GetRecoveryNumber() && slices.Contains(offered.RetiredNodeIds, uint64(nodeID))
 	return !isRemoved && UndoesRequest(offered, current)
+}
+
+// FormatHistoryID names the sequence of positions that the cluster continues. Another cluster can
+// use the same positions for other changes, and so can this one once a recovery or a restore has discarded entries.
+func (m *Map) FormatHistoryID() string {
+	return fmt.Sprintf("%016x-%x", m.Encoded.ClusterId, m.Configuration.GetRecoveryNumber()^m.Encoded.SupersededNonce)
 }

@@ -25,7 +25,7 @@ func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesReques
 		return s.readKeptChanges(ctx, request)
 	}
 	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.ReadChangesResponse, error) {
-		if err := current.closedScopes.CheckRange(current.keys.Intersect(store.GetRequestedKeys(request))); err != nil {
+		if err := current.closedScopes.CheckRange(current.keys.Intersect(store.GetRequestedKeys(request)), request.OmittedOrgs...); err != nil {
 			return nil, err
 		}
 		taken, err := r.takeFeedSnapshot(current, request.SnapshotId)

@@ -186,16 +186,7 @@ func (s *Search) acceptAnswer(p *part, covered *pb.KeyRange, token uint64) error
 		// A forced recovery has discarded the record at baseline, so new writes can get earlier positions.
 		p.baseline, p.firstToken = 0, 0
 	}
-	return CheckRange(p.Partition, covered)
-}
-
-// CheckRange accepts an answer only if it covered the range that the map assigns to its partition.
-// Those ranges tile the key space, so accepted answers cover an organization exactly once.
-func CheckRange(partition *clustermap.Partition, covered *pb.KeyRange) error {
-	if actual := keyspace.DecodeRange(covered); actual != partition.Range {
-		return apierror.New(apierror.WrongRange, "partition %d covered the range %s, expected %s", partition.ID, actual, partition.Range)
-	}
-	return nil
+	return p.CheckRange(covered)
 }
 
 // checkGeneration compares UUIDs too, since restored disks can assign the ID of a lost generation again.

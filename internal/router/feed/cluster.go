@@ -9,15 +9,19 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
-	"github.com/genswitch/genswitch/internal/cluster/transport"
-	"github.com/genswitch/genswitch/internal/router/coordinator"
+	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 // Cluster is a router's access to the partitions' logs.
 type Cluster struct {
-	Dispatcher *dispatch.Dispatcher
-	// FollowSplits runs attempt, which uses only partitions that overlap keys, again with a newer map whenever one of them has split.
-	FollowSplits func(ctx context.Context, keys keyspace.Range, attempt func(*clustermap.Map) error) error
+	*dispatch.Dispatcher
+	Routing *routing.Table
+}
+
+// FollowSplits runs attempt, which uses only partitions that overlap keys, again with a newer map whenever one of them has split.
+func (c Cluster) FollowSplits(ctx context.Context, keys keyspace.Range, attempt func(*clustermap.Map) error) error {
+	_, err := routing.FollowSplits(ctx, c.Routing, keys, func(current *clustermap.Map) (struct{}, error) { return struct{}{}, attempt(current) })
+	return err
 }
 
 // ReadPartition returns WrongRange if the partition has split. It returns no response for a confirmation or a release.
@@ -32,7 +36,7 @@ func (c Cluster) ReadPartition(ctx context.Context, partition *clustermap.Partit
 	if err != nil {
 		return nil, err
 	}
-	return reply, coordinator.CheckRange(partition, reply.Range)
+	return reply, partition.CheckRange(reply.Range)
 }
 
 // readKeptChanges sends request to the replica that keeps its snapshot. The error is NotFound if no reachable one does.
@@ -54,19 +58,11 @@ func (c Cluster) readKeptChanges(ctx context.Context, partition *clustermap.Part
 	if err != nil || request.SnapshotAction != readSnapshot {
 		return nil, err
 	}
-	return reply, coordinator.CheckRange(partition, reply.Range)
+	return reply, partition.CheckRange(reply.Range)
 }
 
 // closePartition makes every later change of the partition have a greater timestamp.
 func (c Cluster) closePartition(ctx context.Context, id keyspace.PartitionID, timestamp uint64) error {
 	_, err := c.AppendRecord(ctx, id, &pb.AppendRequest{CloseTimestamp: timestamp})
 	return err
-}
-
-// AppendRecord appends a record without operations to the log of a partition.
-func (c Cluster) AppendRecord(ctx context.Context, id keyspace.PartitionID, request *pb.AppendRequest) (*pb.AppendResponse, error) {
-	request.PartitionId = uint32(id)
-	return dispatch.CallLeader(ctx, c.Dispatcher, id, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.AppendResponse, error) {
-		return client.Append(ctx, request)
-	})
 }

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -15,12 +14,6 @@ import (
 
 // maxClockSkew is less than a recovery or a restore takes.
 const maxClockSkew = 2 * time.Second
-
-// FormatHistoryID names the sequence of positions that the cluster continues. Another cluster can
-// use the same positions for other changes, and so can this one once a recovery or a restore has discarded entries.
-func FormatHistoryID(current *clustermap.Map) string {
-	return fmt.Sprintf("%016x-%x", current.Encoded.ClusterId, current.Configuration.GetRecoveryNumber()^current.Encoded.SupersededNonce)
-}
 
 // checkRecoveryNumbers refuses a page that has read a later history than that of current, whose history_id it would get.
 func (p *pageBuilder) checkRecoveryNumbers(ctx context.Context, current *clustermap.Map) error {

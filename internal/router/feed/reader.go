@@ -62,7 +62,7 @@ func (r *Reader) ReadPage(ctx context.Context, request Request, ticket *admissio
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	err = r.FollowSplits(ctx, empty.keys, func(current *clustermap.Map) (err error) {
-		if historyID := FormatHistoryID(current); hasHistoryID && afterHistoryID != historyID {
+		if historyID := current.FormatHistoryID(); hasHistoryID && afterHistoryID != historyID {
 			return apierror.New(apierror.InvalidRequest, "after has the history_id %.40q, expected %s: it is from another cluster or from before a recovery; read from the beginning",
 				afterHistoryID, historyID)
 		}
@@ -89,7 +89,7 @@ func (p *pageBuilder) buildPage(ctx context.Context, current *clustermap.Map) (P
 	if err != nil {
 		return Page{}, err
 	}
-	historyID := FormatHistoryID(current)
+	historyID := current.FormatHistoryID()
 	page := Page{Changes: p.changes, Next: formatResumePosition(p.getResumePosition(), historyID), CaughtUp: caughtUp, HistoryID: historyID}
 	if page.Latest = page.Next; !caughtUp {
 		page.Snapshot = p.formatSnapshot()

@@ -15,7 +15,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
-	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
 // A cut is the whole state of each partition at a moment of its own, such that together they grant
@@ -216,5 +215,5 @@ func (p *pageBuilder) readRevocations(ctx context.Context, home *partitionSource
 	if err != nil {
 		return nil, err
 	}
-	return reply, cmp.Or(coordinator.CheckRange(home.partition, reply.Range), p.ticket.ReserveBytes(int64(reply.SizeVT())))
+	return reply, cmp.Or(home.partition.CheckRange(reply.Range), p.ticket.ReserveBytes(int64(reply.SizeVT())))
 }

@@ -1,6 +1,8 @@
+// Package restore converts the requests and responses of restores.
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"net/url"
@@ -11,10 +13,15 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/backup"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/upload"
 )
 
-// maxLabelBytes bounds positions and fingerprints, which every partition stores.
-const maxLabelBytes = 256
+const (
+	// maxLabelBytes bounds positions and fingerprints, which every partition stores.
+	maxLabelBytes = 256
+	// maxBatchLineCount bounds the memory of a parsed request.
+	maxBatchLineCount = 10_000
+)
 
 var stateByPhase = map[pb.RestorePhase]string{
 	pb.RestorePhase_RESTORE_PHASE_PREPARING:  api.RestorePreparing,
@@ -84,7 +91,7 @@ func ParseCommit(commit api.CommitUploadRequest) (*pb.RestoreCommit, error) {
 }
 
 // ParseBatch validates a request with lines.
-func ParseBatch(restoreID string, query url.Values, body []byte) (_ *Batch, err error) {
+func ParseBatch(restoreID string, query url.Values, body []byte) (_ *upload.Batch, err error) {
 	getInteger := func(name string, minValue, maxValue int64) int64 {
 		value, parseErr := strconv.ParseInt(query.Get(name), 10, 64)
 		if parseErr != nil {
@@ -93,13 +100,33 @@ func ParseBatch(restoreID string, query url.Values, body []byte) (_ *Batch, err 
 		err = cmp.Or(err, parseErr, checkInteger(name, value, minValue, maxValue))
 		return value
 	}
-	batch := &Batch{
-		restoreID: restoreID, uploadNumber: uint64(getInteger("upload", 1, math.MaxInt64)),
-		stream: uint32(getInteger("stream", 0, api.MaxUploadStreamCount-1)), offset: uint64(getInteger("offset", 0, math.MaxInt64)),
-	}
+	batch := &upload.Batch{Record: &pb.RestoreRecord{
+		RestoreId: restoreID, UploadNumber: uint64(getInteger("upload", 1, math.MaxInt64)),
+		Stream: uint32(getInteger("stream", 0, api.MaxUploadStreamCount-1)), CompleteIndex: uint64(getInteger("offset", 0, math.MaxInt64)),
+	}}
 	formatVersion := getInteger("format", backup.FeedVersion, backup.CutVersion)
 	if err != nil {
 		return nil, err
 	}
-	return batch, batch.parseLines(int(formatVersion), body)
+	batch.Lines, err = parseLines(int(formatVersion), body)
+	return batch, err
+}
+
+// parseLines returns the lines of a request's body, whose backup has formatVersion.
+func parseLines(formatVersion int, body []byte) (lines []*pb.Operation, _ error) {
+	parseLine := backup.ParseLine
+	if formatVersion == backup.FeedVersion {
+		parseLine = backup.ParseFeedLine
+	}
+	for text := range bytes.Lines(body) {
+		if len(lines) == maxBatchLineCount {
+			return nil, apierror.New(apierror.TooLarge, "the request exceeds the limit of %d lines", maxBatchLineCount)
+		}
+		line, err := parseLine(text)
+		if err != nil {
+			return nil, apierror.New(apierror.InvalidRequest, "the backup's line %.120q is invalid: %s", text, apierror.Convert(err).Detail)
+		}
+		lines = append(lines, line)
+	}
+	return lines, nil
 }

@@ -85,7 +85,7 @@ func (s *Searcher) searchPartition(ctx context.Context, partition *clustermap.Pa
 		return nil, err
 	}
 	answers[0].Stale = answers[0].Stale || answers[0].OmitsAwaitingDocuments
-	return answers[0], coordinator.CheckRange(partition, answers[0].Range)
+	return answers[0], partition.CheckRange(answers[0].Range)
 }
 
 func (s *Searcher) searchPartitions(ctx context.Context, partitions []*clustermap.Partition, query *pb.SearchRequest,

@@ -19,7 +19,12 @@ var ErrHeld = apierror.New(apierror.Unavailable, "the write was not applied: it 
 // every other effect of a record, so a hold that remains proves that its keys are unchanged.
 func EnforceHolds(partition *pb.StoredPartition, record *pb.Record) (refusal error) {
 	isInterrupted := func(hold *pb.Hold) bool {
-		return record.Split != nil || record.Restore != nil || writesKeyOf(keyspace.DecodeRange(hold.Range), record.Operations)
+		if record.Restore != nil {
+			return !slices.ContainsFunc(partition.Restores, func(restore *pb.RestoreProgress) bool {
+				return restore.RestoreId == record.Restore.RestoreId && slices.Contains(hold.OmittedOrgs, restore.Org)
+			})
+		}
+		return record.Split != nil || writesKeyOf(keyspace.DecodeRange(hold.Range), record.Operations)
 	}
 	if !slices.ContainsFunc(partition.Holds, isInterrupted) {
 		return nil

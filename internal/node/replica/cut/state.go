@@ -4,6 +4,7 @@ package cut
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -107,7 +108,9 @@ func (s *State) addMarker(record *pb.CutRecord, keys keyspace.Range) (effect Eff
 			s.addHold(record, keys)
 		}
 	}
-	s.Markers = slices.DeleteFunc(s.Markers, func(other *pb.CutMarker) bool { return slices.Contains(predecessors, other) })
+	s.Markers = slices.DeleteFunc(s.Markers, func(other *pb.CutMarker) bool {
+		return slices.Contains(predecessors, other) || slices.Contains(record.ObsoleteCutIds, other.CutId)
+	})
 	if s.Markers = append(append(s.Markers, predecessors...), marker); len(s.Markers) > maxMarkerCount {
 		s.evictMarker()
 	}
@@ -159,7 +162,11 @@ func (s *State) evictMarker() {
 
 func (s *State) addHold(record *pb.CutRecord, keys keyspace.Range) {
 	s.removeHold(record.AttemptId)
-	holds := append(s.Partition.Holds, &pb.Hold{AttemptId: record.AttemptId, Range: keys.Encode(), TimeoutNanoseconds: record.HoldTimeoutNanoseconds})
+	hold := &pb.Hold{AttemptId: record.AttemptId, Range: keys.Encode(), TimeoutNanoseconds: record.HoldTimeoutNanoseconds}
+	for _, org := range record.OmittedOrgs {
+		hold.OmittedOrgs = append(hold.OmittedOrgs, strings.Clone(org))
+	}
+	holds := append(s.Partition.Holds, hold)
 	s.Partition.Holds = holds[max(len(holds)-maxHoldCount, 0):]
 }
 

@@ -47,10 +47,10 @@ func (c *ClosedScopes) CheckOrg(org string) error {
 	return nil
 }
 
-// CheckRange returns Restoring if a closed scope overlaps keys.
-func (c *ClosedScopes) CheckRange(keys keyspace.Range) error {
+// CheckRange returns Restoring if a closed scope, other than one of omittedOrgs, overlaps keys.
+func (c *ClosedScopes) CheckRange(keys keyspace.Range, omittedOrgs ...string) error {
 	for _, org := range c.getOrgs() {
-		if keyspace.GetScopeRange(org).Overlaps(keys) {
+		if keyspace.GetScopeRange(org).Overlaps(keys) && !slices.Contains(omittedOrgs, org) {
 			return apierror.NewRestoring(org)
 		}
 	}

@@ -20,7 +20,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	partitioncut "github.com/genswitch/genswitch/internal/node/replica/cut"
-	"github.com/genswitch/genswitch/internal/router/coordinator"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
@@ -142,10 +141,10 @@ func (s *simulation) ReadPartition(_ context.Context, partition *clustermap.Part
 			break
 		}
 	}
-	return reply, coordinator.CheckRange(partition, p.Partition.Range)
+	return reply, partition.CheckRange(p.Partition.Range)
 }
 
-func (s *simulation) followSplits(_ context.Context, _ keyspace.Range, attempt func(*clustermap.Map) error) error {
+func (s *simulation) FollowSplits(_ context.Context, _ keyspace.Range, attempt func(*clustermap.Map) error) error {
 	for {
 		placement := &pb.Placement{NodeIds: []uint64{1}}
 		encoded := &pb.ClusterMap{Version: 1, Nodes: []*pb.NodeInfo{{Id: 1}}, Control: placement}
@@ -167,7 +166,7 @@ func (s *simulation) followSplits(_ context.Context, _ keyspace.Range, attempt f
 
 // exportCut applies the lines of a cut to restoredVersions, and returns its position.
 func (s *simulation) exportCut(t *testing.T, parentPosition string, restoredVersions map[string]int) string {
-	c := Coordinator{s, s.followSplits}
+	c := Exporter{Coordinator{Cluster: s}, s.ReadPartition}
 	readToEnd := func(cursors []string) bool {
 		isComplete := true
 		for index := 0; index < len(cursors); {
@@ -236,7 +235,7 @@ func TestSimulationDetectsInjectedBugs(t *testing.T) {
 
 func TestCursorsAreValidated(t *testing.T) {
 	s := newSimulation(1)
-	c := Coordinator{s, s.followSplits}
+	c := Exporter{Coordinator{Cluster: s}, s.ReadPartition}
 	begun, err := c.BeginCut(t.Context(), simulatedOrg, "")
 	require.NoError(t, err)
 	cursors := begun.Sections[0].Cursors

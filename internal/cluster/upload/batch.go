@@ -1,16 +1,13 @@
-// Package restore is the router's part of a restore: it validates the requests, and sends the lines of a backup to their partitions.
-package restore
+// Package upload sends the lines of a backup to the partitions of a restore.
+package upload
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/backup"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -19,9 +16,6 @@ import (
 )
 
 const (
-	// maxBatchLineCount bounds the memory of a parsed request.
-	maxBatchLineCount = 10_000
-
 	// A log record ends with the line that reaches one of these.
 	maxRecordLineCount = 250
 	maxRecordBytes     = 512 << 10
@@ -31,35 +25,14 @@ const (
 
 // Batch is consecutive lines of one stream of an upload.
 type Batch struct {
-	restoreID    string
-	uploadNumber uint64
-	stream       uint32
-	// offset is the index of the first line in the stream.
-	offset uint64
-	lines  []*pb.Operation
+	// Record has no LineIndexes. Its CompleteIndex is the index of the first line in the stream.
+	Record *pb.RestoreRecord
+	// A nil line only takes an index.
+	Lines []*pb.Operation
 
 	mutex sync.Mutex
 	// completeRanges have all their lines of the batch. mutex guards it.
 	completeRanges []keyspace.Range
-}
-
-// parseLines sets the lines of the batch from a request's body, whose backup has formatVersion.
-func (b *Batch) parseLines(formatVersion int, body []byte) error {
-	parseLine := backup.ParseLine
-	if formatVersion == backup.FeedVersion {
-		parseLine = backup.ParseFeedLine
-	}
-	for text := range bytes.Lines(body) {
-		if len(b.lines) == maxBatchLineCount {
-			return apierror.New(apierror.TooLarge, "the request exceeds the limit of %d lines", maxBatchLineCount)
-		}
-		line, err := parseLine(text)
-		if err != nil {
-			return apierror.New(apierror.InvalidRequest, "the backup's line %.120q is invalid: %s", text, apierror.Convert(err).Detail)
-		}
-		b.lines = append(b.lines, line)
-	}
-	return nil
 }
 
 // Install sends each partition of current its lines in order, and stops at that partition's first error. After a split, call it
@@ -94,15 +67,17 @@ func (b *Batch) planRequests(current *clustermap.Map) map[*clustermap.Partition]
 		}
 		list := requests[partition]
 		if len(list) == 0 || len(list[len(list)-1].Operations) == maxRecordLineCount || lastRequestBytes[partition] >= maxRecordBytes {
-			record := &pb.RestoreRecord{RestoreId: b.restoreID, UploadNumber: b.uploadNumber, Stream: b.stream, CompleteIndex: b.offset}
-			list = append(list, &pb.InstallLinesRequest{PartitionId: uint32(partition.ID), Record: record})
+			list = append(list, &pb.InstallLinesRequest{PartitionId: uint32(partition.ID), Record: b.Record.CloneVT()})
 			requests[partition], lastRequestBytes[partition] = list, 0
 		}
 		last := list[len(list)-1]
-		last.Operations, last.Record.LineIndexes = append(last.Operations, line), append(last.Record.LineIndexes, b.offset+uint64(index))
+		last.Operations, last.Record.LineIndexes = append(last.Operations, line), append(last.Record.LineIndexes, b.Record.CompleteIndex+uint64(index))
 		lastRequestBytes[partition] += line.SizeVT()
 	}
-	for index, line := range b.lines {
+	for index, line := range b.Lines {
+		if line == nil {
+			continue
+		}
 		if line.Kind != pb.OperationKind_OPERATION_KIND_ERASE_ORG {
 			addLine(current.FindPartition(keyspace.GetOperationKey(line)), index, line)
 			continue

@@ -15,7 +15,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
-	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
 const (
@@ -37,12 +36,12 @@ func (c Coordinator) appendToAll(ctx context.Context, partitions []*clustermap.P
 	}
 	for index, partition := range partitions {
 		calls.Go(func() error {
-			reply, err := c.AppendRecord(ctx, partition.ID, &pb.AppendRequest{Cut: record})
+			reply, err := c.Cluster.AppendRecord(ctx, partition.ID, &pb.AppendRequest{Cut: record})
 			if err != nil {
 				return err
 			}
 			results[index] = reply.Cut
-			return coordinator.CheckRange(partition, reply.Range)
+			return partition.CheckRange(reply.Range)
 		})
 	}
 	return results, calls.Wait()
@@ -50,7 +49,8 @@ func (c Coordinator) appendToAll(ctx context.Context, partitions []*clustermap.P
 
 // releaseHolds outlives ctx, so that a client's disconnection does not leave writes waiting for the timeout.
 func (c Coordinator) releaseHolds(ctx context.Context, partitions []*clustermap.Partition, start *pb.CutRecord) ([]*pb.CutResult, error) {
-	return c.appendToAll(context.WithoutCancel(ctx), partitions, &pb.CutRecord{Action: pb.CutAction_CUT_ACTION_RELEASE, AttemptId: start.AttemptId, Range: start.Range})
+	release := &pb.CutRecord{Action: pb.CutAction_CUT_ACTION_RELEASE, AttemptId: start.AttemptId, Range: start.Range, OmittedOrgs: start.OmittedOrgs}
+	return c.appendToAll(context.WithoutCancel(ctx), partitions, release)
 }
 
 // measureHoldTimeout returns once all partitions have a leader, so that no hold waits for an election that has already begun.
@@ -74,7 +74,7 @@ func (c Coordinator) markPartitions(ctx context.Context, partitions []*clusterma
 	for {
 		// An abandoned call may still read the previous record.
 		mark = mark.CloneVT()
-		if mark.AttemptId = newID(); mark.Action == pb.CutAction_CUT_ACTION_MARK_DRAFT || len(partitions) == 1 {
+		if mark.AttemptId = NewID(); mark.Action == pb.CutAction_CUT_ACTION_MARK_DRAFT || len(partitions) == 1 {
 			return c.appendToAll(ctx, partitions, mark)
 		}
 		holdTimeout, err := c.measureHoldTimeout(ctx, partitions)
@@ -98,13 +98,14 @@ func (c Coordinator) markPartitions(ctx context.Context, partitions []*clusterma
 	}
 }
 
-func newID() uint64 { return rand.Uint64() | 1 }
+// NewID returns the ID of a new cut or attempt, which is not 0.
+func NewID() uint64 { return rand.Uint64() | 1 }
 
 // HoldKey delays the writes of one key until release is called, or for a few times roundTrip. The hold
 // may fail silently, so the caller must verify that the key has not changed.
 func (c Coordinator) HoldKey(ctx context.Context, current *clustermap.Map, key keyspace.Key, roundTrip time.Duration) (release func()) {
 	partitions := []*clustermap.Partition{current.FindPartition(key)}
-	hold := &pb.CutRecord{Action: pb.CutAction_CUT_ACTION_HOLD, AttemptId: newID(), Range: keyspace.Range{First: key, Last: key}.Encode(), HoldTimeoutNanoseconds: int64(getHoldTimeout(roundTrip))}
+	hold := &pb.CutRecord{Action: pb.CutAction_CUT_ACTION_HOLD, AttemptId: NewID(), Range: keyspace.Range{First: key, Last: key}.Encode(), HoldTimeoutNanoseconds: int64(getHoldTimeout(roundTrip))}
 	_, _ = c.appendToAll(ctx, partitions, hold)
 	// A hold whose release fails times out.
 	return func() { _, _ = c.releaseHolds(ctx, partitions, hold) }
