@@ -13,6 +13,8 @@ const (
 	// OpAwaitText hides a document until its text has at least the operation's version.
 	OpAwaitText = "await_text"
 	OpEraseOrg  = "erase_org"
+	// OpSetSynonyms replaces all synonyms of an organization.
+	OpSetSynonyms = "set_synonyms"
 
 	// Only the feed has these. They mean that a repair has discarded the value of a register.
 	OpResetContent = "reset_content"
@@ -29,11 +31,12 @@ type Operation struct {
 	Epoch int64 `json:"epoch,omitzero"`
 	// ID is for OpPut, OpDelete, OpSetAttributes, OpSetACL and OpAwaitText.
 	ID string `json:"id,omitempty"`
-	// Title, Body, Attributes and ACL are for OpPut. OpSetAttributes requires Attributes, which may be empty but not nil.
-	Title      string     `json:"title,omitempty"`
-	Body       string     `json:"body,omitempty"`
-	Attributes Attributes `json:"attributes,omitzero"`
-	ACL        *ACL       `json:"acl,omitempty"`
+	// Title, Body, ContentType, Attributes and ACL are for OpPut. OpSetAttributes requires Attributes, which may be empty but not nil.
+	Title       string     `json:"title,omitempty"`
+	Body        string     `json:"body,omitempty"`
+	ContentType string     `json:"content_type,omitempty"`
+	Attributes  Attributes `json:"attributes,omitzero"`
+	ACL         *ACL       `json:"acl,omitempty"`
 	// These five are for OpSetACL, and mean the same as in ACL. OpAwaitText also takes AwaitedAttributesVersion, and then needs no Version.
 	Allow                    []string `json:"allow,omitempty"`
 	Deny                     []string `json:"deny,omitempty"`
@@ -47,6 +50,8 @@ type Operation struct {
 	// Group and Principal are for OpAddMember and OpRemoveMember.
 	Group     string `json:"group,omitempty"`
 	Principal string `json:"principal,omitempty"`
+	// Sets is for OpSetSynonyms, and is as in Synonyms.
+	Sets [][]string `json:"sets,omitzero"`
 	// Position is set only by the feed. A bulk request refuses a line that has it.
 	Position string `json:"position,omitempty"`
 }

@@ -35,14 +35,22 @@ type ACL struct {
 
 // Document is the content of a document and, optionally, its ACL.
 type Document struct {
-	Version    int64      `json:"version"`
-	Title      string     `json:"title,omitempty"`
-	Body       string     `json:"body,omitempty"`
-	Attributes Attributes `json:"attributes,omitempty"`
-	ACL        *ACL       `json:"acl,omitempty"`
+	Version int64  `json:"version"`
+	Title   string `json:"title,omitempty"`
+	Body    string `json:"body,omitempty"`
+	// ContentType is the format of Body: ContentTypePlain or ContentTypeHTML. If it is empty, the scheme decides.
+	ContentType string     `json:"content_type,omitempty"`
+	Attributes  Attributes `json:"attributes,omitempty"`
+	ACL         *ACL       `json:"acl,omitempty"`
 	// Epoch is the content register's current one. Only a write with a fenced version needs it.
 	Epoch int64 `json:"epoch,omitzero"`
 }
+
+// The values of Document.ContentType.
+const (
+	ContentTypePlain = "text/plain"
+	ContentTypeHTML  = "text/html"
+)
 
 // The values of WriteResult.Result and WriteResult.ACLResult.
 const (

@@ -155,4 +155,6 @@ type GenerationList struct {
 type AnalyzeRequest struct {
 	Scheme json.RawMessage `json:"scheme"`
 	Text   string          `json:"text"`
+	// ContentType is as in Document.
+	ContentType string `json:"content_type,omitempty"`
 }

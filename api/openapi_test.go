@@ -27,7 +27,7 @@ var bodyTypes = map[string]any{
 	"CreateGeneration": CreateGenerationRequest{}, "Generations": GenerationList{}, "Verification": Verification{},
 	"Cutover": CutoverRequest{}, "Rollback": RollbackRequest{}, "Route": Route{},
 	"RecentQueries": RecentQueries{}, "CompareRequest": CompareRequest{}, "Comparison": Comparison{},
-	"SimilarRequest": SimilarRequest{}, "ExplainRequest": ExplainRequest{}, "Explanation": Explanation{}, "AnalyzeRequest": AnalyzeRequest{}, "Analysis": Analysis{},
+	"Synonyms": Synonyms{}, "SimilarRequest": SimilarRequest{}, "ExplainRequest": ExplainRequest{}, "Explanation": Explanation{}, "AnalyzeRequest": AnalyzeRequest{}, "Analysis": Analysis{},
 	"CreateToken": CreateTokenRequest{}, "CreateUserToken": CreateUserTokenRequest{}, "TokenList": TokenList{},
 	"AttributeUpdate": AttributeUpdate{}, "MemberList": MemberList{}, "GroupList": GroupList{},
 	"RestoreList": RestoreList{}, "CreateRestore": CreateRestoreRequest{}, "CommitUpload": CommitUploadRequest{},

@@ -66,6 +66,7 @@ type (
 	SearchRequest           = api.SearchRequest
 	SearchResponse          = api.SearchResponse
 	Sort                    = api.Sort
+	Synonyms                = api.Synonyms
 	TermExplanation         = api.TermExplanation
 	Token                   = api.Token
 	Variant                 = api.Variant
@@ -86,9 +87,13 @@ const (
 	OpRemoveMember  = api.OpRemoveMember
 	OpAwaitText     = api.OpAwaitText
 	OpEraseOrg      = api.OpEraseOrg
+	OpSetSynonyms   = api.OpSetSynonyms
 	OpResetContent  = api.OpResetContent
 	OpResetACL      = api.OpResetACL
 	OpResetMember   = api.OpResetMember
+
+	ContentTypePlain = api.ContentTypePlain
+	ContentTypeHTML  = api.ContentTypeHTML
 
 	RegisterContent    = api.RegisterContent
 	RegisterACL        = api.RegisterACL

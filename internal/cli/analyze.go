@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -25,14 +26,15 @@ type analysisColumn struct {
 }
 
 // analyzeText uses the indexer's analyzer, which stems each distinct word once.
-func (c *analysisColumn) analyzeText(text []byte) {
+func (c *analysisColumn) analyzeText(text []byte, contentType document.ContentType) {
 	analyzer, field := analysis.NewAnalyzer(c.Scheme), &analysis.Field{}
-	analyzer.AnalyzeField(text, field)
+	analyzer.AnalyzeContent(text, contentType, field)
 	c.Tokens, c.Chunks = analyzer.GetTokens(field), append([]analysis.Chunk{}, field.Chunks...)
 }
 
 func newAnalyzeCommand() *cobra.Command {
 	var connection connectionFlags
+	var contentType document.ContentType
 	var generationNames, schemeSources []string
 	command := &cobra.Command{
 		Use:   "analyze [TEXT]",
@@ -46,6 +48,7 @@ func newAnalyzeCommand() *cobra.Command {
 	connection.registerFlags(command)
 	command.Flags().StringArrayVar(&generationNames, "generation", nil, "use the scheme of the generation `NAME` (repeatable)")
 	command.Flags().StringArrayVar(&schemeSources, "scheme", nil, "use a YAML or JSON `FILE`, a preset or a JSON object (repeatable)")
+	command.Flags().TextVar(&contentType, "content-type", contentType, "`TYPE` of the text, as in a put: text/plain or text/html")
 	command.MarkFlagsOneRequired("generation", "scheme")
 	output := registerJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -71,7 +74,7 @@ func newAnalyzeCommand() *cobra.Command {
 		}
 		var analyses sync.WaitGroup
 		for i := range columns {
-			analyses.Go(func() { columns[i].analyzeText(text) })
+			analyses.Go(func() { columns[i].analyzeText(text, contentType) })
 		}
 		analyses.Wait()
 		if output.usesJSON {

@@ -9,7 +9,7 @@ import (
 )
 
 func newOrgCommand() *cobra.Command {
-	return newParentCommand("org", "Manage organizations", newOrgSplitCommand(), newOrgEraseCommand(), newOrgRepairCommand())
+	return newParentCommand("org", "Manage organizations", newOrgSplitCommand(), newOrgEraseCommand(), newOrgRepairCommand(), newOrgSynonymsCommand())
 }
 
 func newOrgSplitCommand() *cobra.Command {

@@ -31,7 +31,7 @@ const (
 )
 
 // writeRoleKinds are the bulk operations of the write role. Any other needs the admin role.
-var writeRoleKinds = []pb.OperationKind{kindPut, kindDelete, kindSetAttributes, kindSetACL, kindAwaitText, kindAddMember, kindRemoveMember}
+var writeRoleKinds = []pb.OperationKind{kindPut, kindDelete, kindSetAttributes, kindSetACL, kindAwaitText, kindAddMember, kindRemoveMember, kindSetSynonyms}
 
 // isCheckedByPartitions reports whether each success of e calls a partition, which then checks the token again. e may be nil.
 func (e *endpoint) isCheckedByPartitions() bool {

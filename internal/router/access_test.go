@@ -45,7 +45,7 @@ func getExpectedCallers(method, pattern string) string {
 		return "search org_search"
 	case "PUT " + documentPattern, "DELETE " + documentPattern, "PUT " + documentPattern + "/acl", "PUT " + memberPattern, "DELETE " + memberPattern:
 		return "write org_write admin org_admin"
-	case "PUT " + documentPattern + "/attributes", "GET " + documentPattern + "/acl",
+	case "PUT " + documentPattern + "/attributes", "GET " + documentPattern + "/acl", "PUT " + synonymsPattern, "GET " + synonymsPattern,
 		"GET /v1/orgs/{org}/users/{id}/groups", "GET /v1/orgs/{org}/groups/{group}/members":
 		return "write org_write admin org_admin"
 	case "POST /v1/bulk":

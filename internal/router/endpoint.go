@@ -50,6 +50,7 @@ const (
 	generationPattern = "/v1/generations/{name}"
 	restorePattern    = "/v1/restores/{id}"
 	repairsPattern    = "/v1/orgs/{org}/repairs"
+	synonymsPattern   = "/v1/orgs/{org}/synonyms"
 	userTokensPattern = "/v1/orgs/{org}/user-tokens"
 	drainPattern      = "/v1/nodes/{name}/drain"
 )
@@ -67,6 +68,8 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "GET", pattern: "/v1/orgs/{org}/groups/{group}/members", access: accessOrgWrite, class: classQuery, handle: (*server).handleListMembers, queryNames: []string{"after", "limit"}},
 	{method: "PUT", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version", "epoch"}},
 	{method: "DELETE", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version", "epoch", "verbatim"}},
+	{method: "PUT", pattern: synonymsPattern, access: accessOrgWrite, class: classEdit, handle: handleSetSynonyms, maxBodyBytes: maxSearchBodyBytes},
+	{method: "GET", pattern: synonymsPattern, access: accessOrgWrite, class: classQuery, handle: handleGetSynonyms},
 	{method: "POST", pattern: "/v1/bulk", access: accessBulk, class: classBulk, handle: (*server).handleBulk, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true, hasPuts: true},
 	{method: "GET", pattern: "/v1/changes", access: accessFeed, class: classExport, handle: handleChanges, queryNames: []string{"after", "limit", "org", "shard", "snapshot"}, isLongRunning: true},
 	{method: "POST", pattern: "/v1/cuts", access: accessFeed, class: classExport, handle: newCutHandler(handleBeginCut), queryNames: []string{"org"}, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},

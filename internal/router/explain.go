@@ -5,6 +5,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 // indexExpansion estimates the memory of indexing one byte of text.
@@ -43,15 +44,15 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	if err != nil {
 		return response{}, err
 	}
-	title, text := []byte(getValue(put.Title)), []byte(getValue(put.Body))
-	if err := x.ticket.ReserveBytes(indexExpansion * int64(len(title)+len(text))); err != nil {
+	text := segment.Document{ID: x.id, Title: []byte(getValue(put.Title)), Body: []byte(getValue(put.Body)), ContentType: put.ContentType}
+	if err := x.ticket.ReserveBytes(indexExpansion * int64(len(text.Title)+len(text.Body))); err != nil {
 		return response{}, err
 	}
 	reply, scheme, err := s.searcher.FetchStatistics(ctx, query)
 	if err != nil {
 		return response{}, err
 	}
-	explanation, err := search.ParseRequest(scheme, query).Explain(ctx, title, text, search.DecodeStatistics(reply.Statistics))
+	explanation, err := search.ParseRequest(scheme, query).Explain(ctx, text, search.DecodeStatistics(reply.Statistics))
 	if err != nil {
 		return response{}, err
 	}

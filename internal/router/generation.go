@@ -154,7 +154,8 @@ func (s *server) handleDropGeneration(ctx context.Context, x *exchange) (respons
 
 type analyzeRequestJSON struct {
 	api.AnalyzeRequest
-	Text *string `json:"text"`
+	Text        *string              `json:"text"`
+	ContentType document.ContentType `json:"content_type"`
 }
 
 type analyzeResponseJSON struct {
@@ -198,7 +199,7 @@ func (s *server) handleAnalyze(_ context.Context, x *exchange) (response, error)
 		return response{}, err
 	}
 	analyzer, field := analysis.NewAnalyzer(scheme), &analysis.Field{Chunks: []analysis.Chunk{}}
-	analyzer.AnalyzeField(text, field)
+	analyzer.AnalyzeContent(text, body.ContentType, field)
 	if err := x.ticket.ReserveBytes(variantBytes * int64(len(field.Variants))); err != nil {
 		return response{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/synonym"
 )
 
 const (
@@ -19,6 +20,7 @@ const (
 	kindAddMember     = pb.OperationKind_OPERATION_KIND_ADD_MEMBER
 	kindRemoveMember  = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
 	kindSetAttributes = pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES
+	kindSetSynonyms   = pb.OperationKind_OPERATION_KIND_SET_SYNONYMS
 	kindAwaitText     = pb.OperationKind_OPERATION_KIND_AWAIT_TEXT
 	kindEraseOrg      = pb.OperationKind_OPERATION_KIND_ERASE_ORG
 	kindResetContent  = pb.OperationKind_OPERATION_KIND_RESET_CONTENT
@@ -30,7 +32,7 @@ const (
 var operationNames = []string{
 	kindPut: "put", kindDelete: "delete", kindSetACL: "set_acl", kindAddMember: "add_member", kindRemoveMember: "remove_member",
 	kindEraseOrg: "erase_org", kindResetContent: "reset_content", kindResetACL: "reset_acl", kindResetMember: "reset_member",
-	kindSetAttributes: "set_attributes", kindAwaitText: "await_text",
+	kindSetAttributes: "set_attributes", kindAwaitText: "await_text", kindSetSynonyms: "set_synonyms",
 }
 
 // In the types of this file, a field that is absent or null is nil. They serve both requests and responses.
@@ -51,12 +53,13 @@ type boundsJSON struct {
 }
 
 type putJSON struct {
-	Version    version            `json:"version,omitzero"`
-	Title      *string            `json:"title,omitzero"`
-	Body       *string            `json:"body,omitzero"`
-	Attributes *attribute.Encoded `json:"attributes,omitzero"`
-	ACL        *aclJSON           `json:"acl,omitzero"`
-	Epoch      uint64             `json:"epoch,omitzero"`
+	Version     version              `json:"version,omitzero"`
+	Title       *string              `json:"title,omitzero"`
+	Body        *string              `json:"body,omitzero"`
+	ContentType document.ContentType `json:"content_type,omitzero"`
+	Attributes  *attribute.Encoded   `json:"attributes,omitzero"`
+	ACL         *aclJSON             `json:"acl,omitzero"`
+	Epoch       uint64               `json:"epoch,omitzero"`
 }
 
 // lineJSON is a line of a bulk request or a change of the feed.
@@ -72,6 +75,7 @@ type lineJSON struct {
 	boundsJSON
 	RefusedEdits refusedEditList `json:"refused_edits,omitzero"`
 	Refused      bool            `json:"refused,omitzero"`
+	Sets         synonym.Sets    `json:"sets,omitzero"`
 	// Position is only in the feed.
 	Position *string `json:"position,omitzero"`
 }
@@ -131,7 +135,7 @@ func (p *putJSON) buildOperation(org, id string) (*pb.Operation, error) {
 			return nil, err
 		}
 	}
-	operation.Content = document.EncodeContent(viewBytes(title), viewBytes(body), getValue(p.Attributes))
+	operation.Content = document.EncodeTypedContent(viewBytes(title), viewBytes(body), p.ContentType, getValue(p.Attributes))
 	return operation, nil
 }
 
@@ -167,7 +171,7 @@ func (l *lineJSON) buildLineOperation() (*pb.Operation, error) {
 	kind := pb.OperationKind(slices.Index(operationNames, l.Op))
 	switch {
 	case kind < kindPut:
-		return nil, newInvalidError("op is %.40q, expected put, delete, set_attributes, set_acl, await_text, add_member or remove_member", l.Op)
+		return nil, newInvalidError("op is %.40q, expected put, delete, set_attributes, set_acl, await_text, add_member, remove_member or set_synonyms", l.Op)
 	case kind == kindResetContent || kind == kindResetACL || kind == kindResetMember:
 		return nil, newBackupLineError("the op " + l.Op)
 	case l.Refused:
@@ -184,6 +188,9 @@ func (l *lineJSON) buildLineOperation() (*pb.Operation, error) {
 	}
 	if kind == kindEraseOrg {
 		return &pb.Operation{Kind: kind, Org: l.Org}, nil
+	}
+	if kind == kindSetSynonyms {
+		return synonymsJSON{l.Version, l.Sets}.buildOperation(l.Org)
 	}
 	if isMembership(kind) {
 		operation := &pb.Operation{Kind: kind, Org: l.Org, Id: getValue(l.Group), Principal: getValue(l.Principal), Version: int64(l.Version), Epoch: l.Epoch}
@@ -215,11 +222,13 @@ func (l *lineJSON) checkFields(kind pb.OperationKind) error {
 		name                 string
 		isPresent, isAllowed bool
 	}{
-		{"id", l.ID != nil, !isMembership(kind) && kind != kindEraseOrg},
+		{"id", l.ID != nil, !isMembership(kind) && kind != kindEraseOrg && kind != kindSetSynonyms},
 		{"group", l.Group != nil, isMembership(kind)},
 		{"principal", l.Principal != nil, isMembership(kind)},
 		{"title", l.Title != nil, kind == kindPut},
 		{"body", l.Body != nil, kind == kindPut},
+		{"content_type", l.ContentType != document.Undeclared, kind == kindPut},
+		{"sets", l.Sets != nil, kind == kindSetSynonyms},
 		{"attributes", l.Attributes != nil, kind == kindPut || kind == kindSetAttributes},
 		{"acl", l.ACL != nil, kind == kindPut},
 		{"allow", l.Allow != nil, kind == kindSetACL},
@@ -228,7 +237,7 @@ func (l *lineJSON) checkFields(kind pb.OperationKind) error {
 		{"awaited_attributes_version", l.AwaitedAttributesVersion != 0, kind == kindSetACL || kind == kindAwaitText},
 		{"refused_edits", l.RefusedEdits != nil, kind == kindSetACL || kind == kindAwaitText},
 		{"exact_text", l.ExactText, kind == kindSetACL},
-		{"epoch", l.Epoch != 0, kind != kindEraseOrg},
+		{"epoch", l.Epoch != 0, kind != kindEraseOrg && kind != kindSetSynonyms},
 	} {
 		if field.isPresent && !field.isAllowed {
 			return newInvalidError("unknown field %q for op %s", field.name, l.Op)
@@ -249,7 +258,7 @@ func formatPut(operation *pb.Operation) (putJSON, error) {
 	content := operation.GetContent()
 	title, body, err := document.DecodeText(content.GetText(), make([]byte, 0, content.GetTextBytes()))
 	return putJSON{
-		Version: version(operation.Version), Title: new(string(title)), Body: new(string(body)),
+		Version: version(operation.Version), Title: new(string(title)), Body: new(string(body)), ContentType: document.GetContentType(content.GetText()),
 		Attributes: new(attribute.Encoded(content.GetAttributes())), ACL: formatACL(operation.Acl),
 	}, err
 }
@@ -269,6 +278,9 @@ func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 		line.boundsJSON = boundsJSON{versionOrZero(operation.AwaitedVersion), versionOrZero(operation.AwaitedAttributesVersion), operation.ExactText}
 	case kindAwaitText:
 		line.AwaitedAttributesVersion = versionOrZero(operation.AwaitedAttributesVersion)
+	case kindSetSynonyms:
+		line.ID = nil
+		line.Sets, err = synonym.DecodeSets(operation.Content.GetAttributes())
 	case kindEraseOrg:
 		line.ID = nil
 	case kindAddMember, kindRemoveMember, kindResetMember:

@@ -164,7 +164,7 @@ func (r *completeRepairJSON) buildOperation(org string) (*pb.Operation, error) {
 		return nil, err
 	case operation.Org != org:
 		return nil, newInvalidError("write.org is %q, expected %q", operation.Org, org)
-	case operation.Kind == kindSetAttributes || operation.Kind == kindAwaitText || operation.Kind == kindEraseOrg:
+	case operation.Kind == kindSetAttributes || operation.Kind == kindAwaitText || operation.Kind == kindEraseOrg || operation.Kind == kindSetSynonyms:
 		return nil, newInvalidError("write.op is %s, expected put, delete, set_acl, add_member or remove_member", r.Write.Op)
 	}
 	if operation.RepairToken = token; isMembership(operation.Kind) {

@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -50,9 +51,13 @@ func handleSimilar(s *server, ctx context.Context, x *exchange) (response, error
 	if err := cmp.Or(x.authorizeAttributes(query), err); err != nil {
 		return response{}, err
 	}
-	var visible analysis.VisibleText
-	visible.Extract([]byte(truncateText(string(getValue(put.Body)), similarMarkupBytes)))
-	query.Query = truncateText(string(getValue(put.Title)), similarTitleBytes) + "\n" + truncateText(string(visible.Text), similarBodyBytes)
+	text := []byte(truncateText(getValue(put.Body), similarMarkupBytes))
+	if put.ContentType != document.PlainText {
+		var visible analysis.VisibleText
+		visible.Extract(text, put.ContentType)
+		text = visible.Text
+	}
+	query.Query = truncateText(string(getValue(put.Title)), similarTitleBytes) + "\n" + truncateText(string(text), similarBodyBytes)
 	limit := int(query.Limit)
 	query.IsPlain, query.Limit = true, query.Limit+1
 	reply, _, err := runTracedSearch(ctx, s, x, query)

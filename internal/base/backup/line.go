@@ -2,6 +2,8 @@ package backup
 
 import (
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/synonym"
 )
 
 // The values of "op". All but opSetBounds are those of a bulk request.
@@ -13,24 +15,27 @@ const (
 	opSetBounds     = "set_bounds"
 	opAddMember     = "add_member"
 	opRemoveMember  = "remove_member"
+	opSetSynonyms   = "set_synonyms"
 	opEraseOrg      = "erase_org"
 )
 
 // lineJSON is a pb.RegisterState with its names. Op names the first register that the state has, and the further ones are
 // nested. A register without a value has version 0, and is a delete, an empty ACL or a removal.
 type lineJSON struct {
-	Op         string            `json:"op"`
-	Org        string            `json:"org"`
-	ID         string            `json:"id,omitzero"`
-	Group      string            `json:"group,omitzero"`
-	Principal  string            `json:"principal,omitzero"`
-	Version    int64             `json:"version"`
-	Title      *string           `json:"title,omitzero"`
-	Body       *string           `json:"body,omitzero"`
-	Attributes attribute.Encoded `json:"attributes,omitzero"`
-	Allow      []string          `json:"allow,omitzero"`
-	Deny       []string          `json:"deny,omitzero"`
-	Repair     *repairJSON       `json:"repair_state,omitzero"`
+	Op          string               `json:"op"`
+	Org         string               `json:"org"`
+	ID          string               `json:"id,omitzero"`
+	Group       string               `json:"group,omitzero"`
+	Principal   string               `json:"principal,omitzero"`
+	Version     int64                `json:"version"`
+	Title       *string              `json:"title,omitzero"`
+	Body        *string              `json:"body,omitzero"`
+	ContentType document.ContentType `json:"content_type,omitzero"`
+	Attributes  attribute.Encoded    `json:"attributes,omitzero"`
+	Allow       []string             `json:"allow,omitzero"`
+	Deny        []string             `json:"deny,omitzero"`
+	Sets        synonym.Sets         `json:"sets,omitzero"`
+	Repair      *repairJSON          `json:"repair_state,omitzero"`
 
 	AttributeUpdate *attributeUpdateJSON `json:"attribute_update,omitzero"`
 	ACL             *aclJSON             `json:"acl,omitzero"`

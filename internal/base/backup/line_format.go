@@ -6,7 +6,9 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/synonym"
 )
 
 // FormatLine returns the line, without a terminator, of an INSTALL or an ERASE_ORG.
@@ -23,6 +25,12 @@ func FormatLine(operation *pb.Operation) ([]byte, error) {
 		if state.Membership.IsMember {
 			line.Op = opAddMember
 		}
+	case operation.Id == keyspace.SynonymsID:
+		sets, err := synonym.DecodeSets(state.Attributes.GetAttributes())
+		if err != nil {
+			return nil, err
+		}
+		line.Op, line.Version, line.Sets = opSetSynonyms, state.Attributes.GetVersion(), sets
 	default:
 		line.ID = operation.Id
 		if err := line.setContent(state); err != nil {
@@ -51,6 +59,7 @@ func (l *lineJSON) setContent(state *pb.RegisterState) error {
 	}
 	title, body, err := document.DecodeText(content.Text, make([]byte, 0, content.TextBytes))
 	l.Op, l.Title, l.Body, l.Attributes = opPut, new(string(title)), new(string(body)), replaceNil(content.Attributes)
+	l.ContentType = document.GetContentType(content.Text)
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/identifier"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -34,6 +35,10 @@ func (l *lineJSON) buildOperation() (*pb.Operation, error) {
 		operation.Id, operation.Principal = l.Group, l.Principal
 		operation.State = &pb.RegisterState{Membership: &pb.MembershipState{Version: l.Version, IsMember: l.Op == opAddMember, Repair: l.Repair.buildState()}}
 		return operation, cmp.Or(identifier.Validate("group", l.Group), identifier.ValidatePrincipal("principal", l.Principal), checkVersion(l.Version, l.Op == opAddMember))
+	case opSetSynonyms:
+		encoded, err := l.Sets.Encode()
+		operation.Id, operation.State = keyspace.SynonymsID, &pb.RegisterState{Attributes: &pb.AttributesState{Version: l.Version, Attributes: encoded}}
+		return operation, cmp.Or(err, checkVersion(l.Version, true))
 	case opPut, opDelete, opSetAttributes, opSetACL, opSetBounds:
 		operation.Id, operation.State = l.ID, &pb.RegisterState{}
 		return operation, cmp.Or(identifier.Validate("id", l.ID), l.parseContent(operation.State), l.parsePermissions(operation.State))
@@ -45,7 +50,7 @@ func (l *lineJSON) buildOperation() (*pb.Operation, error) {
 // checkFields rejects the fields of other ops, which a restore would otherwise drop.
 func (l *lineJSON) checkFields() error {
 	isContent, isMembership := l.Op == opPut || l.Op == opDelete, l.Op == opAddMember || l.Op == opRemoveMember
-	isDocument := !isMembership && l.Op != opEraseOrg
+	isDocument := !isMembership && l.Op != opEraseOrg && l.Op != opSetSynonyms
 	for _, field := range [...]struct {
 		name        string
 		isMisplaced bool
@@ -53,6 +58,8 @@ func (l *lineJSON) checkFields() error {
 		{"id or bounds", (l.ID != "" || l.Bounds != nil) && !isDocument},
 		{"group or principal", (l.Group != "" || l.Principal != "") && !isMembership},
 		{"title or body", (l.Title != nil || l.Body != nil) && l.Op != opPut},
+		{"content_type", l.ContentType != document.Undeclared && l.Op != opPut},
+		{"sets", l.Sets != nil && l.Op != opSetSynonyms},
 		{"attributes", l.Attributes != nil && l.Op != opPut && l.Op != opSetAttributes},
 		{"allow or deny", (l.Allow != nil || l.Deny != nil) && l.Op != opSetACL},
 		{"repair_state", l.Repair != nil && !isContent && !isMembership && l.Op != opSetACL},
@@ -89,7 +96,7 @@ func (l *lineJSON) parseContent(state *pb.RegisterState) error {
 		if textBytes := len(title) + len(body); textBytes > document.MaxTextBytes {
 			return apierror.New(apierror.TooLarge, "the text has %d bytes, the limit is %d", textBytes, document.MaxTextBytes)
 		}
-		state.Content.Content = document.EncodeContent([]byte(title), []byte(body), l.Attributes)
+		state.Content.Content = document.EncodeTypedContent([]byte(title), []byte(body), l.ContentType, l.Attributes)
 	}
 	return cmp.Or(checkVersion(l.Version, l.Op == opPut), checkVersion(update.Version, len(update.Attributes) > 0))
 }

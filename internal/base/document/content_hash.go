@@ -37,10 +37,11 @@ func GetInvalidPrincipals(text []byte) []string {
 // HashEditJSON is HashContent for the bulk line of an edit, or the body of a put. It ignores the other members, even invalid ones.
 func HashEditJSON(text []byte) uint64 {
 	var edit struct {
-		Op         string         `json:"op"`
-		Title      string         `json:"title"`
-		Body       string         `json:"body"`
-		Attributes jsontext.Value `json:"attributes"`
+		Op          string         `json:"op"`
+		Title       string         `json:"title"`
+		Body        string         `json:"body"`
+		ContentType ContentType    `json:"content_type"`
+		Attributes  jsontext.Value `json:"attributes"`
 	}
 	// Like the router, this option replaces a lone surrogate by U+FFFD.
 	options := jsontext.AllowInvalidUTF8(true)
@@ -57,5 +58,5 @@ func HashEditJSON(text []byte) uint64 {
 	if edit.Op == "set_attributes" {
 		return HashContent(nil, attributes)
 	}
-	return HashContent(DigestText([]byte(edit.Title), []byte(edit.Body)), attributes)
+	return HashContent(DigestText([]byte(edit.Title), []byte(edit.Body), edit.ContentType), attributes)
 }

@@ -26,6 +26,8 @@ const (
 	maxFrameBytes = 16 << 10
 	// A shorter body would shrink by about a tenth, and need its own Huffman table at every read.
 	maxRawBodyBytes = 255
+	// contentTypeShift is the number of bits of a text's header that hold the title's length.
+	contentTypeShift = 24
 )
 
 var errMalformedText = errors.New("stored text has a malformed title length")
@@ -55,13 +57,18 @@ func decompressFrames(frames, output []byte) ([]byte, error) {
 	return decoder.DecodeAll(frames, output)
 }
 
-// EncodeContent builds a content register value. The title stays uncompressed, so that a hit
+// EncodeContent is EncodeTypedContent without a content type.
+func EncodeContent(title, body, attributes []byte) *pb.Content {
+	return EncodeTypedContent(title, body, Undeclared, attributes)
+}
+
+// EncodeTypedContent builds a content register value. The title stays uncompressed, so that a hit
 // without a snippet needs no decompression:
 //
-//	uvarint title length | title | zstd frames of the body (none for an empty body)
-func EncodeContent(title, body, attributes []byte) *pb.Content {
+//	uvarint (content type << 24 | title length) | title | zstd frames of the body (none for an empty body)
+func EncodeTypedContent(title, body []byte, contentType ContentType, attributes []byte) *pb.Content {
 	text := make([]byte, 0, binary.MaxVarintLen32+len(title)+len(body)/2+32)
-	text = append(binary.AppendUvarint(text, uint64(len(title))), title...)
+	text = append(appendHeader(text, title, contentType), title...)
 	switch {
 	case len(body) == 0:
 	case len(body) <= maxRawBodyBytes:
@@ -77,15 +84,25 @@ func EncodeContent(title, body, attributes []byte) *pb.Content {
 	return &pb.Content{
 		Text:       text,
 		TextBytes:  uint32(len(title) + len(body)),
-		TextDigest: DigestText(title, body),
+		TextDigest: DigestText(title, body, contentType),
 		Attributes: attributes,
 	}
 }
 
+func appendHeader(output, title []byte, contentType ContentType) []byte {
+	return binary.AppendUvarint(output, uint64(contentType)<<contentTypeShift|uint64(len(title)))
+}
+
+// GetContentType returns that of an encoded text which DecodeTitle accepts.
+func GetContentType(text []byte) ContentType {
+	header, _ := binary.Uvarint(text)
+	return ContentType(header >> contentTypeShift)
+}
+
 // DigestText returns pb.Content.TextDigest.
-func DigestText(title, body []byte) []byte {
+func DigestText(title, body []byte, contentType ContentType) []byte {
 	digest := sha256.New()
-	digest.Write(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32), uint64(len(title))))
+	digest.Write(appendHeader(make([]byte, 0, binary.MaxVarintLen32), title, contentType))
 	digest.Write(title)
 	digest.Write(body)
 	return digest.Sum(nil)[:digestBytes]
@@ -102,8 +119,9 @@ func appendRawFrame(output, body []byte) []byte {
 
 // DecodeTitle returns the title of an encoded text, as a subslice, and the compressed body.
 func DecodeTitle(text []byte) (title, compressedBody []byte, err error) {
-	length, start := binary.Uvarint(text)
-	if start <= 0 || length > uint64(len(text)-start) {
+	header, start := binary.Uvarint(text)
+	length := header % (1 << contentTypeShift)
+	if start <= 0 || header>>contentTypeShift > uint64(HTML) || length > uint64(len(text)-start) {
 		return nil, nil, errMalformedText
 	}
 	return text[start : start+int(length)], text[start+int(length):], nil

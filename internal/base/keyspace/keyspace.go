@@ -32,8 +32,17 @@ var FullRange = Range{Last: Key{math.MaxUint64, math.MaxUint64}}
 // HashName hashes an organization name or a document ID. The function is part of the disk format.
 func HashName(name string) uint64 { return xxh3.HashString(name) }
 
+// SynonymsID is the ID, invalid for a document, of the row that holds an organization's synonyms as its attribute update.
+// That row is at the home key and is never live. It is copied, backed up and erased like that of any document.
+const SynonymsID = ""
+
 // GetDocumentKey returns the key of a document's content and ACL.
-func GetDocumentKey(org, id string) Key { return Key{HashName(org), HashName(id)} }
+func GetDocumentKey(org, id string) Key {
+	if id == SynonymsID {
+		return GetHomeKey(org)
+	}
+	return Key{HashName(org), HashName(id)}
+}
 
 // GetHomeKey returns the first key of org. Its partition holds the organization's memberships.
 func GetHomeKey(org string) Key { return Key{OrgHash: HashName(org)} }

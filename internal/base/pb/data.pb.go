@@ -2324,7 +2324,7 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x10permission.proto\x1a\frecord.proto\x1a\x13restore_calls.proto\x1a\frepair.proto\x1a\vtoken.proto\"\xd9\x01\n" +
+	"data.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x10permission.proto\x1a\frecord.proto\x1a\x13restore_calls.proto\x1a\frepair.proto\x1a\x0esynonyms.proto\x1a\vtoken.proto\"\xd9\x01\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x127\n" +
 	"\n" +
@@ -2539,7 +2539,7 @@ const file_data_proto_rawDesc = "" +
 	"\x14SNAPSHOT_ACTION_KEEP\x10\x01\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_READ\x10\x02\x12\x1b\n" +
 	"\x17SNAPSHOT_ACTION_RELEASE\x10\x03\x12\x1b\n" +
-	"\x17SNAPSHOT_ACTION_CONFIRM\x10\x042\x86\f\n" +
+	"\x17SNAPSHOT_ACTION_CONFIRM\x10\x042\xda\f\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
@@ -2556,7 +2556,8 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"GetErasure\x12\x1f.genswitch.v1.GetErasureRequest\x1a .genswitch.v1.GetErasureResponse\x12C\n" +
 	"\x06GetACL\x12\x1b.genswitch.v1.GetACLRequest\x1a\x1c.genswitch.v1.GetACLResponse\x12R\n" +
-	"\vListMembers\x12 .genswitch.v1.ListMembersRequest\x1a!.genswitch.v1.ListMembersResponse\x12U\n" +
+	"\vListMembers\x12 .genswitch.v1.ListMembersRequest\x1a!.genswitch.v1.ListMembersResponse\x12R\n" +
+	"\vGetSynonyms\x12 .genswitch.v1.GetSynonymsRequest\x1a!.genswitch.v1.GetSynonymsResponse\x12U\n" +
 	"\fInstallLines\x12!.genswitch.v1.InstallLinesRequest\x1a\".genswitch.v1.InstallLinesResponse\x12[\n" +
 	"\x0eAdvanceRestore\x12#.genswitch.v1.AdvanceRestoreRequest\x1a$.genswitch.v1.AdvanceRestoreResponse\x12[\n" +
 	"\x0eInspectRestore\x12#.genswitch.v1.InspectRestoreRequest\x1a$.genswitch.v1.InspectRestoreResponse\x12C\n" +
@@ -2621,17 +2622,19 @@ var file_data_proto_goTypes = []any{
 	(*GetRevisionRequest)(nil),      // 40: genswitch.v1.GetRevisionRequest
 	(*GetACLRequest)(nil),           // 41: genswitch.v1.GetACLRequest
 	(*ListMembersRequest)(nil),      // 42: genswitch.v1.ListMembersRequest
-	(*InstallLinesRequest)(nil),     // 43: genswitch.v1.InstallLinesRequest
-	(*AdvanceRestoreRequest)(nil),   // 44: genswitch.v1.AdvanceRestoreRequest
-	(*InspectRestoreRequest)(nil),   // 45: genswitch.v1.InspectRestoreRequest
-	(*RegisterStatus)(nil),          // 46: genswitch.v1.RegisterStatus
-	(*ListRepairsResponse)(nil),     // 47: genswitch.v1.ListRepairsResponse
-	(*GetRevisionResponse)(nil),     // 48: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),          // 49: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),     // 50: genswitch.v1.ListMembersResponse
-	(*InstallLinesResponse)(nil),    // 51: genswitch.v1.InstallLinesResponse
-	(*AdvanceRestoreResponse)(nil),  // 52: genswitch.v1.AdvanceRestoreResponse
-	(*InspectRestoreResponse)(nil),  // 53: genswitch.v1.InspectRestoreResponse
+	(*GetSynonymsRequest)(nil),      // 43: genswitch.v1.GetSynonymsRequest
+	(*InstallLinesRequest)(nil),     // 44: genswitch.v1.InstallLinesRequest
+	(*AdvanceRestoreRequest)(nil),   // 45: genswitch.v1.AdvanceRestoreRequest
+	(*InspectRestoreRequest)(nil),   // 46: genswitch.v1.InspectRestoreRequest
+	(*RegisterStatus)(nil),          // 47: genswitch.v1.RegisterStatus
+	(*ListRepairsResponse)(nil),     // 48: genswitch.v1.ListRepairsResponse
+	(*GetRevisionResponse)(nil),     // 49: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),          // 50: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),     // 51: genswitch.v1.ListMembersResponse
+	(*GetSynonymsResponse)(nil),     // 52: genswitch.v1.GetSynonymsResponse
+	(*InstallLinesResponse)(nil),    // 53: genswitch.v1.InstallLinesResponse
+	(*AdvanceRestoreResponse)(nil),  // 54: genswitch.v1.AdvanceRestoreResponse
+	(*InspectRestoreResponse)(nil),  // 55: genswitch.v1.InspectRestoreResponse
 }
 var file_data_proto_depIdxs = []int32{
 	29, // 0: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
@@ -2678,32 +2681,34 @@ var file_data_proto_depIdxs = []int32{
 	27, // 41: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
 	41, // 42: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
 	42, // 43: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	43, // 44: genswitch.v1.Data.InstallLines:input_type -> genswitch.v1.InstallLinesRequest
-	44, // 45: genswitch.v1.Data.AdvanceRestore:input_type -> genswitch.v1.AdvanceRestoreRequest
-	45, // 46: genswitch.v1.Data.InspectRestore:input_type -> genswitch.v1.InspectRestoreRequest
-	21, // 47: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	23, // 48: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 49: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 50: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 51: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	46, // 52: genswitch.v1.Data.GetRegister:output_type -> genswitch.v1.RegisterStatus
-	47, // 53: genswitch.v1.Data.ListRepairs:output_type -> genswitch.v1.ListRepairsResponse
-	11, // 54: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	15, // 55: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	17, // 56: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
-	20, // 57: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	20, // 58: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	48, // 59: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	28, // 60: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	49, // 61: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	50, // 62: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	51, // 63: genswitch.v1.Data.InstallLines:output_type -> genswitch.v1.InstallLinesResponse
-	52, // 64: genswitch.v1.Data.AdvanceRestore:output_type -> genswitch.v1.AdvanceRestoreResponse
-	53, // 65: genswitch.v1.Data.InspectRestore:output_type -> genswitch.v1.InspectRestoreResponse
-	22, // 66: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	26, // 67: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	49, // [49:68] is the sub-list for method output_type
-	30, // [30:49] is the sub-list for method input_type
+	43, // 44: genswitch.v1.Data.GetSynonyms:input_type -> genswitch.v1.GetSynonymsRequest
+	44, // 45: genswitch.v1.Data.InstallLines:input_type -> genswitch.v1.InstallLinesRequest
+	45, // 46: genswitch.v1.Data.AdvanceRestore:input_type -> genswitch.v1.AdvanceRestoreRequest
+	46, // 47: genswitch.v1.Data.InspectRestore:input_type -> genswitch.v1.InspectRestoreRequest
+	21, // 48: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	23, // 49: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 50: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 51: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 52: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	47, // 53: genswitch.v1.Data.GetRegister:output_type -> genswitch.v1.RegisterStatus
+	48, // 54: genswitch.v1.Data.ListRepairs:output_type -> genswitch.v1.ListRepairsResponse
+	11, // 55: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	15, // 56: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	17, // 57: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
+	20, // 58: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	20, // 59: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	49, // 60: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	28, // 61: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	50, // 62: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	51, // 63: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	52, // 64: genswitch.v1.Data.GetSynonyms:output_type -> genswitch.v1.GetSynonymsResponse
+	53, // 65: genswitch.v1.Data.InstallLines:output_type -> genswitch.v1.InstallLinesResponse
+	54, // 66: genswitch.v1.Data.AdvanceRestore:output_type -> genswitch.v1.AdvanceRestoreResponse
+	55, // 67: genswitch.v1.Data.InspectRestore:output_type -> genswitch.v1.InspectRestoreResponse
+	22, // 68: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	26, // 69: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	50, // [50:70] is the sub-list for method output_type
+	30, // [30:50] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -2719,6 +2724,7 @@ func file_data_proto_init() {
 	file_record_proto_init()
 	file_restore_calls_proto_init()
 	file_repair_proto_init()
+	file_synonyms_proto_init()
 	file_token_proto_init()
 	file_data_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}

@@ -33,6 +33,7 @@ const (
 	Data_GetErasure_FullMethodName      = "/genswitch.v1.Data/GetErasure"
 	Data_GetACL_FullMethodName          = "/genswitch.v1.Data/GetACL"
 	Data_ListMembers_FullMethodName     = "/genswitch.v1.Data/ListMembers"
+	Data_GetSynonyms_FullMethodName     = "/genswitch.v1.Data/GetSynonyms"
 	Data_InstallLines_FullMethodName    = "/genswitch.v1.Data/InstallLines"
 	Data_AdvanceRestore_FullMethodName  = "/genswitch.v1.Data/AdvanceRestore"
 	Data_InspectRestore_FullMethodName  = "/genswitch.v1.Data/InspectRestore"
@@ -76,6 +77,8 @@ type DataClient interface {
 	GetACL(ctx context.Context, in *GetACLRequest, opts ...grpc.CallOption) (*GetACLResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ListMembers(ctx context.Context, in *ListMembersRequest, opts ...grpc.CallOption) (*ListMembersResponse, error)
+	// Any replica of the home partition, behind the read barrier.
+	GetSynonyms(ctx context.Context, in *GetSynonymsRequest, opts ...grpc.CallOption) (*GetSynonymsResponse, error)
 	// Leader only. Appends lines of a backup as one log record. Idempotent.
 	InstallLines(ctx context.Context, in *InstallLinesRequest, opts ...grpc.CallOption) (*InstallLinesResponse, error)
 	// Leader only. Appends a record that does a part of the work of a restore's phase.
@@ -236,6 +239,16 @@ func (c *dataClient) ListMembers(ctx context.Context, in *ListMembersRequest, op
 	return out, nil
 }
 
+func (c *dataClient) GetSynonyms(ctx context.Context, in *GetSynonymsRequest, opts ...grpc.CallOption) (*GetSynonymsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetSynonymsResponse)
+	err := c.cc.Invoke(ctx, Data_GetSynonyms_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *dataClient) InstallLines(ctx context.Context, in *InstallLinesRequest, opts ...grpc.CallOption) (*InstallLinesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InstallLinesResponse)
@@ -322,6 +335,8 @@ type DataServer interface {
 	GetACL(context.Context, *GetACLRequest) (*GetACLResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
+	// Any replica of the home partition, behind the read barrier.
+	GetSynonyms(context.Context, *GetSynonymsRequest) (*GetSynonymsResponse, error)
 	// Leader only. Appends lines of a backup as one log record. Idempotent.
 	InstallLines(context.Context, *InstallLinesRequest) (*InstallLinesResponse, error)
 	// Leader only. Appends a record that does a part of the work of a restore's phase.
@@ -383,6 +398,9 @@ func (UnimplementedDataServer) GetACL(context.Context, *GetACLRequest) (*GetACLR
 }
 func (UnimplementedDataServer) ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListMembers not implemented")
+}
+func (UnimplementedDataServer) GetSynonyms(context.Context, *GetSynonymsRequest) (*GetSynonymsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSynonyms not implemented")
 }
 func (UnimplementedDataServer) InstallLines(context.Context, *InstallLinesRequest) (*InstallLinesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InstallLines not implemented")
@@ -672,6 +690,24 @@ func _Data_ListMembers_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Data_GetSynonyms_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSynonymsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).GetSynonyms(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_GetSynonyms_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).GetSynonyms(ctx, req.(*GetSynonymsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Data_InstallLines_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(InstallLinesRequest)
 	if err := dec(in); err != nil {
@@ -824,6 +860,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListMembers",
 			Handler:    _Data_ListMembers_Handler,
+		},
+		{
+			MethodName: "GetSynonyms",
+			Handler:    _Data_GetSynonyms_Handler,
 		},
 		{
 			MethodName: "InstallLines",

@@ -45,6 +45,8 @@ const (
 	OperationKind_OPERATION_KIND_AWAIT_TEXT OperationKind = 14
 	// Overwrites each register in state, whatever its version and epoch.
 	OperationKind_OPERATION_KIND_INSTALL OperationKind = 15
+	// SET_ATTRIBUTES for keyspace.SynonymsID. content.attributes is in the encoding of package synonym.
+	OperationKind_OPERATION_KIND_SET_SYNONYMS OperationKind = 16
 )
 
 // Enum value maps for OperationKind.
@@ -66,6 +68,7 @@ var (
 		13: "OPERATION_KIND_BEGIN_MEMBER_REPAIR",
 		14: "OPERATION_KIND_AWAIT_TEXT",
 		15: "OPERATION_KIND_INSTALL",
+		16: "OPERATION_KIND_SET_SYNONYMS",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":          0,
@@ -84,6 +87,7 @@ var (
 		"OPERATION_KIND_BEGIN_MEMBER_REPAIR":  13,
 		"OPERATION_KIND_AWAIT_TEXT":           14,
 		"OPERATION_KIND_INSTALL":              15,
+		"OPERATION_KIND_SET_SYNONYMS":         16,
 	}
 )
 
@@ -2562,7 +2566,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"text_bytes\x18\x01 \x01(\x04R\ttextBytes\x12%\n" +
 	"\x0edocument_count\x18\x02 \x01(\x04R\rdocumentCount\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\x92\x04\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\xb3\x04\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x19\n" +
@@ -2580,7 +2584,8 @@ const file_record_proto_rawDesc = "" +
 	"\x1fOPERATION_KIND_BEGIN_ACL_REPAIR\x10\f\x12&\n" +
 	"\"OPERATION_KIND_BEGIN_MEMBER_REPAIR\x10\r\x12\x1d\n" +
 	"\x19OPERATION_KIND_AWAIT_TEXT\x10\x0e\x12\x1a\n" +
-	"\x16OPERATION_KIND_INSTALL\x10\x0fB1Z/github.com/genswitch/genswitch/internal/base/pbP\x01b\x06proto3"
+	"\x16OPERATION_KIND_INSTALL\x10\x0f\x12\x1f\n" +
+	"\x1bOPERATION_KIND_SET_SYNONYMS\x10\x10B1Z/github.com/genswitch/genswitch/internal/base/pbP\x01b\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once

@@ -17,21 +17,22 @@ import (
 )
 
 const (
-	columnID         = "id"
-	columnOrg        = "org"
-	columnVersion    = "version"
-	columnTitle      = "title"
-	columnBody       = "body"
-	columnAllow      = "allow"
-	columnDeny       = "deny"
-	columnACLVersion = "acl_version"
-	columnAttributes = "attributes"
-	ignoredColumn    = "-"
-	attributePrefix  = columnAttributes + "."
+	columnID          = "id"
+	columnOrg         = "org"
+	columnVersion     = "version"
+	columnTitle       = "title"
+	columnBody        = "body"
+	columnContentType = "content_type"
+	columnAllow       = "allow"
+	columnDeny        = "deny"
+	columnACLVersion  = "acl_version"
+	columnAttributes  = "attributes"
+	ignoredColumn     = "-"
+	attributePrefix   = columnAttributes + "."
 )
 
 var (
-	fieldColumns = []string{columnID, columnOrg, columnVersion, columnTitle, columnBody, columnAllow, columnDeny, columnACLVersion, columnAttributes}
+	fieldColumns = []string{columnID, columnOrg, columnVersion, columnTitle, columnBody, columnAllow, columnDeny, columnACLVersion, columnAttributes, columnContentType}
 	// totalLabel matches the first cell of a row of sums.
 	totalLabel = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum):?$`)
 )
@@ -186,6 +187,7 @@ func (l *rowLayout) parseRow(next row) (*client.Operation, error) {
 		return nil, err
 	}
 	put := &client.Operation{Op: client.OpPut, ID: l.getTrimmedCell(cells, columnID), Title: l.getCell(cells, columnTitle), Body: l.joinBodyCells(cells)}
+	put.ContentType = l.getTrimmedCell(cells, columnContentType)
 	for _, field := range []string{columnID, columnOrg} {
 		if err := checkIdentifier(l.getTrimmedCell(cells, field)); err != nil {
 			return nil, fmt.Errorf("%s: %w, or import NDJSON", field, err)

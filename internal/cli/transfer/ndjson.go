@@ -85,17 +85,18 @@ func (s *ndjsonSource) readRecord() (record, error) {
 
 // inputLine has the fields of a plain document. The router validates their values.
 type inputLine struct {
-	Op         string         `json:"op"`
-	Org        jsontext.Value `json:"org,omitzero"`
-	ID         jsontext.Value `json:"id,omitzero"`
-	Version    jsontext.Value `json:"version,omitzero"`
-	Allow      jsontext.Value `json:"allow,omitzero"`
-	Deny       jsontext.Value `json:"deny,omitzero"`
-	ACL        jsontext.Value `json:"acl,omitzero"`
-	Title      jsontext.Value `json:"title,omitzero"`
-	Body       jsontext.Value `json:"body,omitzero"`
-	Attributes jsontext.Value `json:"attributes,omitzero"`
-	Others     jsontext.Value `json:",embed"`
+	Op          string         `json:"op"`
+	Org         jsontext.Value `json:"org,omitzero"`
+	ID          jsontext.Value `json:"id,omitzero"`
+	Version     jsontext.Value `json:"version,omitzero"`
+	Allow       jsontext.Value `json:"allow,omitzero"`
+	Deny        jsontext.Value `json:"deny,omitzero"`
+	ACL         jsontext.Value `json:"acl,omitzero"`
+	Title       jsontext.Value `json:"title,omitzero"`
+	Body        jsontext.Value `json:"body,omitzero"`
+	ContentType jsontext.Value `json:"content_type,omitzero"`
+	Attributes  jsontext.Value `json:"attributes,omitzero"`
+	Others      jsontext.Value `json:",embed"`
 }
 
 // findOtherField returns the first name in Others that matches, quoted, or "".

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"unsafe"
+
+	"github.com/genswitch/genswitch/internal/base/document"
 )
 
 const (
@@ -141,11 +143,7 @@ func (a *Analyzer) TrimCache() {
 
 // AnalyzeField overwrites field, reusing its buffers, with the tokens and chunks of text. It does not retain text.
 func (a *Analyzer) AnalyzeField(text []byte, field *Field) {
-	if a.scheme.Analyzer.StripHTML {
-		a.analyzeHTML(text, field)
-	} else {
-		a.analyzePlainText(text, field)
-	}
+	a.AnalyzeContent(text, document.Undeclared, field)
 }
 
 // GetTokens converts field, a result of AnalyzeField, to the form that Scheme.Analyze returns.

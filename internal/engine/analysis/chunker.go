@@ -3,6 +3,8 @@ package analysis
 import (
 	"bytes"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/document"
 )
 
 // Chunk is a non-empty range of token indexes (not positions). EndToken is exclusive.
@@ -15,7 +17,7 @@ type Chunk struct {
 func (s *Scheme) SplitChunks(text []byte, tokens []Token) []Chunk {
 	if s.Analyzer.StripHTML && s.Chunker.Type == ChunkerParagraph {
 		var visible VisibleText
-		visible.Extract(text)
+		visible.Extract(text, document.Undeclared)
 		text, tokens = visible.Text, s.WithoutHTML().Analyze(visible.Text)
 	}
 	starts := make([]uint32, len(tokens))

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
+
+	"github.com/genswitch/genswitch/internal/base/document"
 )
 
 // separator is the whitespace between two pieces of visible text. Of several, the greatest is kept.
@@ -42,46 +44,79 @@ func (s *Scheme) WithoutHTML() *Scheme {
 	return &plain
 }
 
-// Extract replaces v by the visible text of source.
-func (v *VisibleText) Extract(source []byte) { v.ExtractPrefix(source, len(source), math.MaxInt) }
+// HasMarkup reports whether s indexes only the visible part of a text of contentType.
+func (s *Scheme) HasMarkup(contentType document.ContentType) bool {
+	return contentType == document.HTML || contentType == document.Undeclared && s.Analyzer.StripHTML
+}
+
+// GetTitleType returns the content type of the title of a document whose body has bodyType.
+func GetTitleType(bodyType document.ContentType) document.ContentType {
+	return min(bodyType, document.PlainText)
+}
+
+// Extract replaces v by the visible text of source, whose contentType is HTML or Undeclared.
+func (v *VisibleText) Extract(source []byte, contentType document.ContentType) {
+	v.ExtractPrefix(source, contentType, len(source), math.MaxInt)
+}
 
 // ExtractPrefix is Extract, but may stop once it has marginBytes of text from after sourceOffset.
 // The first finalLength bytes of Text are the same for any longer source that starts with this one.
-func (v *VisibleText) ExtractPrefix(source []byte, sourceOffset, marginBytes int) (finalLength int) {
+func (v *VisibleText) ExtractPrefix(source []byte, contentType document.ContentType, sourceOffset, marginBytes int) (finalLength int) {
 	*v = VisibleText{Text: v.Text[:0], runs: v.runs[:0]}
 	scanner := markupScanner{source: source}
+	readToken := scanner.readToken
+	if contentType == document.HTML {
+		readToken = newHTMLReader(source)
+	}
 	templateDepth, requiredLength := 0, 0
-	for offset := 0; offset < len(source) && len(v.Text)-requiredLength < marginBytes; {
-		start, kind, element := offset, markupNone, atom.Atom(0)
-		if index := bytes.IndexByte(source[start:], '<'); index < 0 {
-			offset = len(source)
-		} else if offset += index; index == 0 {
-			kind, element, offset = scanner.scanMarkup(start)
-		}
+	for start := 0; start < len(source) && len(v.Text)-requiredLength < marginBytes; {
+		kind, element, end := readToken(start)
 		switch {
-		case kind == markupStartTag && isHiddenRawText(element):
-			if scanner.hasEndTag(start + 1) {
-				offset = scanner.findEndTag(element, offset)
-			}
-		case kind == markupStartTag && element == atom.Template && scanner.hasEndTag(start+1):
+		case kind == markupStartTag && element == atom.Template:
 			templateDepth++
 		case kind == markupEndTag && element == atom.Template:
 			templateDepth = max(templateDepth-1, 0)
 		case templateDepth > 0 || kind == markupComment:
 		case kind == markupNone:
-			v.appendText(source[:offset], start)
+			v.appendText(source[:end], start)
 		default:
 			v.addSeparator(getElementSeparator(element))
 		}
 		if start <= sourceOffset {
 			requiredLength = len(v.Text)
 		}
-		if !scanner.isInconclusive {
+		if start = end; !scanner.isInconclusive && (end < len(source) || contentType != document.HTML) {
 			finalLength = len(v.Text)
 		}
 	}
 	// The last word can be an incomplete character reference.
 	return min(finalLength, int(v.FindOffset(uint32(bytes.LastIndexAny(source, " \n<>")+1))))
+}
+
+// newHTMLReader is markupScanner.readToken for declared HTML, which it tokenizes as a browser does. Each call of the
+// result must start where the last one ended.
+func newHTMLReader(source []byte) func(start int) (markupKind, atom.Atom, int) {
+	tokenizer, isHidden := html.NewTokenizer(bytes.NewReader(source)), false
+	return func(start int) (kind markupKind, element atom.Atom, end int) {
+		tokenType := tokenizer.Next()
+		kind, end = markupComment, start+len(tokenizer.Raw())
+		switch tokenType {
+		case html.ErrorToken:
+			end = len(source)
+		case html.TextToken:
+			if !isHidden {
+				kind = markupNone
+			}
+		case html.StartTagToken, html.SelfClosingTagToken, html.EndTagToken:
+			name, _ := tokenizer.TagName()
+			if kind, element = markupStartTag, atom.Lookup(name); tokenType == html.EndTagToken {
+				kind = markupEndTag
+			}
+		default:
+		}
+		isHidden = kind == markupStartTag && isHiddenRawText(element)
+		return kind, element, end
+	}
 }
 
 func isHiddenRawText(element atom.Atom) bool {
@@ -231,7 +266,7 @@ func (m *sourceMapper) mapLaterRange(start, end uint32) (sourceStart, sourceEnd 
 // analyzeHTML is AnalyzeWithMarkers for a scheme with strip_html.
 func (s *Scheme) analyzeHTML(source []byte) []Token {
 	var visible VisibleText
-	visible.Extract(source)
+	visible.Extract(source, document.Undeclared)
 	tokens, mapper := s.WithoutHTML().AnalyzeWithMarkers(visible.Text), sourceMapper{visible.runs}
 	for i, token := range tokens {
 		start, end := mapper.mapRange(uint32(token.Start), uint32(token.End))
@@ -244,9 +279,13 @@ func (s *Scheme) analyzeHTML(source []byte) []Token {
 	return tokens
 }
 
-// analyzeHTML is AnalyzeField for a scheme with strip_html.
-func (a *Analyzer) analyzeHTML(source []byte, field *Field) {
-	a.visible.Extract(source)
+// AnalyzeContent is AnalyzeField for a text of contentType.
+func (a *Analyzer) AnalyzeContent(source []byte, contentType document.ContentType, field *Field) {
+	if !a.scheme.HasMarkup(contentType) {
+		a.analyzePlainText(source, field)
+		return
+	}
+	a.visible.Extract(source, contentType)
 	a.analyzePlainText(a.visible.Text, field)
 	mapper, variants := sourceMapper{a.visible.runs}, field.Variants
 	for i, start := range field.Starts {

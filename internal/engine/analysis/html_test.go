@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/document"
 )
 
 func parseHTMLScheme(t testing.TB) *Scheme {
@@ -30,7 +32,7 @@ func TestExtractVisibleText(t *testing.T) {
 		"  1 < 2 \r\n and\r\n\r\nso on <a href=":                                   "1 < 2 and\n\nso on <a href=",
 	} {
 		var visible VisibleText
-		if visible.Extract([]byte(source)); string(visible.Text) != expected {
+		if visible.Extract([]byte(source), document.Undeclared); string(visible.Text) != expected {
 			t.Errorf("source=%q: text=%q, expected %q", source, visible.Text, expected)
 		}
 	}

@@ -32,6 +32,7 @@ const (
 
 // markupScanner tells the markup of a source from a '<' in plain text. An HTML tokenizer cannot: to it, an address in
 // angle brackets is an element, and so is everything after "retries<max".
+// It serves only texts without a content type under strip_html, as earlier releases stored them. Its rules are frozen.
 type markupScanner struct {
 	source []byte
 	// lastEndTags maps a lowercase element name to the offset of its last end tag. It is built on first use.
@@ -54,6 +55,24 @@ type tagAttributes struct {
 	endsWithValue bool
 	// hasKnownValue means that an attribute that HTML defines has a quoted value.
 	hasKnownValue bool
+}
+
+// readToken classifies the bytes from start to end. Content that a browser hides counts as a comment.
+func (s *markupScanner) readToken(start int) (kind markupKind, element atom.Atom, end int) {
+	if index := bytes.IndexByte(s.source[start:], '<'); index < 0 {
+		return markupNone, 0, len(s.source)
+	} else if index > 0 {
+		return markupNone, 0, start + index
+	}
+	switch kind, element, end = s.scanMarkup(start); {
+	case kind == markupStartTag && isHiddenRawText(element):
+		if kind = markupComment; s.hasEndTag(start + 1) {
+			end = s.findEndTag(element, end)
+		}
+	case kind == markupStartTag && element == atom.Template && !s.hasEndTag(start+1):
+		element = 0
+	}
+	return kind, element, end
 }
 
 // scanMarkup classifies the bytes from the '<' at start to end. Its time is linear in end-start, amortized.

@@ -3,6 +3,8 @@ package analysis
 import (
 	"strings"
 	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/document"
 )
 
 func TestPlainTextSurvivesHTMLStripping(t *testing.T) {
@@ -19,7 +21,7 @@ func TestPlainTextSurvivesHTMLStripping(t *testing.T) {
 	} {
 		for _, format := range []struct{ prefix, suffix string }{{"", ""}, {`<p class="x"><b>`, "</b></p>"}} {
 			var visible VisibleText
-			if visible.Extract([]byte(format.prefix + text + format.suffix)); string(visible.Text) != text {
+			if visible.Extract([]byte(format.prefix+text+format.suffix), document.Undeclared); string(visible.Text) != text {
 				t.Errorf("source=%q: text=%q", format.prefix+text+format.suffix, visible.Text)
 			}
 		}
@@ -36,7 +38,7 @@ func TestComparisonBeforeAnUnrelatedEndTagIsKept(t *testing.T) {
 		`<b primary title="a" >one</b> <b>two</b>`:    "one two",
 	} {
 		var visible VisibleText
-		if visible.Extract([]byte(source)); string(visible.Text) != expected {
+		if visible.Extract([]byte(source), document.Undeclared); string(visible.Text) != expected {
 			t.Errorf("source=%q: text=%q", source, visible.Text)
 		}
 	}
@@ -58,11 +60,11 @@ func TestTagBeforeItsEndTagIsMarkupAsInABrowser(t *testing.T) {
 		"run it </b then prints > <b>log</b>":                  "run it </b then prints > log",
 	} {
 		var visible VisibleText
-		if visible.Extract([]byte(source)); string(visible.Text) != expected {
+		if visible.Extract([]byte(source), document.Undeclared); string(visible.Text) != expected {
 			t.Errorf("source=%q: text=%q, expected %q", source, visible.Text, expected)
 		}
 		for length := range len(source) {
-			finalLength := visible.ExtractPrefix([]byte(source[:length]), length, len(source))
+			finalLength := visible.ExtractPrefix([]byte(source[:length]), document.Undeclared, length, len(source))
 			if text := string(visible.Text[:finalLength]); !strings.HasPrefix(expected, text) {
 				t.Errorf("source=%q: final text=%q, expected a prefix of %q", source[:length], text, expected)
 			}
@@ -82,7 +84,7 @@ func TestUnusualMarkupIsStripped(t *testing.T) {
 		`<SCRIPT>a</b>c</SCRIPT >text`, `<script src="a"/>text`, `<a href=/kb/17>text</a>`, `<!--[if mso]><p>a</p><![endif]-->text`,
 	} {
 		var visible VisibleText
-		if visible.Extract([]byte(source)); string(visible.Text) != "text" {
+		if visible.Extract([]byte(source), document.Undeclared); string(visible.Text) != "text" {
 			t.Errorf("source=%q: text=%q", source, visible.Text)
 		}
 	}
@@ -93,7 +95,7 @@ func TestUnterminatedMarkupIsScannedOnce(t *testing.T) {
 	for _, unit := range []string{"<!--", "<?a", `<a_x="`, `<a_x='_y="`, "<script>", "<a_"} {
 		source := strings.Repeat(strings.ReplaceAll(unit, "_", " "), 4<<20/len(unit)) + "end"
 		var visible VisibleText
-		if visible.Extract([]byte(source)); string(visible.Text) != source {
+		if visible.Extract([]byte(source), document.Undeclared); string(visible.Text) != source {
 			t.Errorf("unit=%q: the text has %d of %d bytes", unit, len(visible.Text), len(source))
 		}
 	}

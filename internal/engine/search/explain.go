@@ -4,6 +4,7 @@ import (
 	"context"
 	"sort"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -68,9 +69,10 @@ type TermExplanation struct {
 
 // Explain scores one document under statistics. Matches and Score come from the same code as a
 // search, on an index of that document alone. The parts are counted from its tokens.
-func (q *Query) Explain(ctx context.Context, title, body []byte, statistics Statistics) (*Explanation, error) {
+func (q *Query) Explain(ctx context.Context, text segment.Document, statistics Statistics) (*Explanation, error) {
 	builder, index := segment.NewBuilder(q.scheme), NewIndex()
-	builder.Add(segment.Document{Title: title, Body: body, TextTimestamp: 1})
+	text.TextTimestamp = 1
+	builder.Add(text)
 	source := builder.Finish()
 	index.Add(source, []Ordinal{0})
 	hits, err := index.GetView().NewLookup(q).Search(ctx, Options{Statistics: statistics, Limit: 1})
@@ -85,11 +87,11 @@ func (q *Query) Explain(ctx context.Context, title, body []byte, statistics Stat
 	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme),
 		frequencies: make([]uint32, q.scoredCount)}
 	titles := fieldStatistics{scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
-	counter.analyzeField(title)
+	counter.analyzeField(text.Title, analysis.GetTitleType(text.ContentType))
 	result.Title = titles.explainField(&counter, analysis.Chunk{EndToken: len(counter.field.Terms)})
 
 	chunks := fieldStatistics{scorer, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
-	counter.analyzeField(body)
+	counter.analyzeField(text.Body, text.ContentType)
 	field := &counter.field
 	var bestChunk analysis.Chunk
 	bestScore := -1.0
@@ -124,8 +126,8 @@ type termCounter struct {
 	presentTerms []int
 }
 
-func (c *termCounter) analyzeField(text []byte) {
-	c.analyzer.AnalyzeField(text, &c.field)
+func (c *termCounter) analyzeField(text []byte, contentType document.ContentType) {
+	c.analyzer.AnalyzeContent(text, contentType, &c.field)
 	for id := len(c.queryTerms); id < c.analyzer.GetTermCount(); id++ {
 		index, found := c.query.termIndexes[string(c.analyzer.GetTerm(analysis.TermID(id)))]
 		if !found || index >= c.query.scoredCount {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -35,7 +36,7 @@ func TestExplanationSumsToScoreOfSearch(t *testing.T) {
 				scores[hit.ID] = hit.Score
 			}
 			for _, document := range documents {
-				explanation, err := query.Explain(t.Context(), []byte(document.Title), []byte(document.Body), statistics)
+				explanation, err := query.Explain(t.Context(), segment.Document{Title: []byte(document.Title), Body: []byte(document.Body)}, statistics)
 				require.NoError(t, err)
 				sum := 0.0
 				for _, term := range append(explanation.Title.Terms, explanation.Chunk.Terms...) {

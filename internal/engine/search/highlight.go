@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -50,10 +51,11 @@ func (q *Query) prepareHighlighter(included []clause) {
 	h.sourcePrefixes = q.buildSourcePrefixes()
 }
 
-// HighlightTitle returns the increasing, disjoint byte ranges of what q matches in title. checkpoint is as in a Lookup.
-func (q *Query) HighlightTitle(title []byte, checkpoint func() error) ([][2]int, error) {
+// HighlightTitle returns the increasing, disjoint byte ranges of what q matches in title, whose document has a body of
+// bodyType. checkpoint is as in a Lookup.
+func (q *Query) HighlightTitle(title []byte, bodyType document.ContentType, checkpoint func() error) ([][2]int, error) {
 	pool := q.analyzerPool
-	if q.scheme.Analyzer.StripHTML {
+	if q.scheme.HasMarkup(analysis.GetTitleType(bodyType)) {
 		pool = getAnalyzerPool(q.scheme.Analyzer)
 	}
 	a := acquireAnalyzer(pool, checkpoint)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -68,10 +69,10 @@ func TestHighlightingARepetitivePhraseIsBoundedAndInterruptible(t *testing.T) {
 	const phraseLength = 4000
 	query := ParseQuery(getPreset(t, "simple"), `"`+strings.Repeat("0 ", phraseLength)+`"`, false)
 	text := []byte(strings.Repeat("0,", phraseLength-1) + "1," + strings.Repeat("0,", 2*phraseLength))
-	highlights, err := query.HighlightTitle(text, limitCheckpoints(100))
+	highlights, err := query.HighlightTitle(text, document.Undeclared, limitCheckpoints(100))
 	require.NoError(t, err)
 	require.Len(t, highlights, 2*phraseLength)
-	_, err = query.HighlightTitle(text, limitCheckpoints(0))
+	_, err = query.HighlightTitle(text, document.Undeclared, limitCheckpoints(0))
 	require.ErrorIs(t, err, errTooManyCheckpoints)
 
 	hit, readBody := Hit{ChunkStart: 2 * phraseLength, ChunkEnd: 2*phraseLength + 1}, func(int, int) ([]byte, int, error) { return text, 0, nil }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/grant"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -50,6 +51,8 @@ type Hit struct {
 	// starts. Both are 0 if only the title matches.
 	ChunkStart, ChunkEnd uint32
 	SortKey              []byte // from Options.GetSortKey
+	// ContentType is that of the body. The caller of BuildSnippet sets it.
+	ContentType document.ContentType
 }
 
 // termScorer is the state of one query term during a search.

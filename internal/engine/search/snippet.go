@@ -66,7 +66,7 @@ func (q *Query) BuildSnippet(hit Hit, readBody BodyReader, checkpoint func() err
 
 // buildSnippetSource takes the body from excerptStart on. Unless isWhole, the result ends with the excerpt range of hit.
 func (q *Query) buildSnippetSource(hit Hit, excerpt []byte, excerptStart int, isWhole bool) snippetSource {
-	if q.scheme.Analyzer.StripHTML {
+	if q.scheme.HasMarkup(hit.ContentType) {
 		hit, excerpt = extractVisibleText(hit, excerpt, isWhole)
 	}
 	source := snippetSource{text: excerpt, hasTextBefore: excerptStart > 0}

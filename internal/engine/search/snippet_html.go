@@ -9,10 +9,10 @@ import (
 // markupMarginBytes of source usually hold the visible text that follows a match in its snippet.
 const markupMarginBytes = 32 << 10
 
-// GetSourceRange returns the part of the body that probably suffices for BuildSnippet. With strip_html it starts at 0,
+// GetSourceRange returns the part of the body that probably suffices for BuildSnippet. With markup it starts at 0,
 // because what HTML displays at an offset depends on everything before it.
 func (q *Query) GetSourceRange(hit Hit) (start, end int) {
-	if start, end = hit.GetExcerptRange(); q.scheme.Analyzer.StripHTML {
+	if start, end = hit.GetExcerptRange(); q.scheme.HasMarkup(hit.ContentType) {
 		return 0, end + markupMarginBytes
 	}
 	return start, end
@@ -20,11 +20,11 @@ func (q *Query) GetSourceRange(hit Hit) (start, end int) {
 
 // NeedsWholeBody reports whether the snippet can depend on more of the body than excerpt, which covers GetSourceRange.
 func (q *Query) NeedsWholeBody(hit Hit, excerpt []byte) bool {
-	if _, end := q.GetSourceRange(hit); !q.scheme.Analyzer.StripHTML || len(excerpt) < end {
+	if _, end := q.GetSourceRange(hit); !q.scheme.HasMarkup(hit.ContentType) || len(excerpt) < end {
 		return false
 	}
 	var visible analysis.VisibleText
-	finalLength := visible.ExtractPrefix(excerpt, int(hit.ChunkEnd), 2*(maxMatchBytes+maxContextSearch))
+	finalLength := visible.ExtractPrefix(excerpt, hit.ContentType, int(hit.ChunkEnd), 2*(maxMatchBytes+maxContextSearch))
 	return finalLength < int(visible.FindOffset(hit.ChunkEnd))+maxMatchBytes+maxContextSearch
 }
 
@@ -36,7 +36,7 @@ func extractVisibleText(hit Hit, body []byte, isWhole bool) (Hit, []byte) {
 	if isWhole {
 		marginBytes = math.MaxInt
 	}
-	visible.ExtractPrefix(body, int(hit.ChunkEnd), marginBytes)
+	visible.ExtractPrefix(body, hit.ContentType, int(hit.ChunkEnd), marginBytes)
 	hit.ChunkStart, hit.ChunkEnd = visible.FindOffset(hit.ChunkStart), visible.FindOffset(hit.ChunkEnd)
 	return hit, visible.Text
 }

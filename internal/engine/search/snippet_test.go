@@ -6,6 +6,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -33,7 +34,7 @@ func (q testQuery) findExpectedMatches(field string, isTitle bool) (matches []by
 func checkTitleHighlights(t testing.TB, query testQuery, title string) {
 	t.Helper()
 	expected := buildHighlights(query.findExpectedMatches(title, true), byteRange{0, len(title)})
-	if actual, err := query.HighlightTitle([]byte(title), nil); err != nil || !slices.Equal(actual, expected) {
+	if actual, err := query.HighlightTitle([]byte(title), document.Undeclared, nil); err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("query=%q, title=%q: highlights=%v, expected %v", query.text, title, actual, expected)
 	}
 }

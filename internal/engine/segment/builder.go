@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -23,6 +24,7 @@ type Document struct {
 	ID                     string
 	KeyHash, TextTimestamp uint64
 	Title, Body            []byte
+	ContentType            document.ContentType
 }
 
 // Builder turns batches of documents into segments. It is not safe for concurrent use. Keep it for
@@ -54,8 +56,8 @@ func (b *Builder) IsFull(maxMemoryBytes int64) bool {
 
 // Add appends document to the batch. It retains none of document's memory.
 func (b *Builder) Add(document Document) {
-	b.analyzer.AnalyzeField(document.Title, &b.title)
-	b.analyzer.AnalyzeField(document.Body, &b.body)
+	b.analyzer.AnalyzeContent(document.Title, analysis.GetTitleType(document.ContentType), &b.title)
+	b.analyzer.AnalyzeContent(document.Body, document.ContentType, &b.body)
 	titleStart, bodyStart := b.writer.documents.addDocument(&document, &b.title, &b.body)
 	b.inverter.addField(&b.title, titleStart)
 	b.inverter.addField(&b.body, bodyStart)

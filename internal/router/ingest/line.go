@@ -97,6 +97,8 @@ func describeRefusal(operation *pb.Operation, result *pb.WriteResult) error {
 		return apierror.New(apierror.Unavailable, "the partition returned the unexpected outcome %s", outcome)
 	case isPutACL || operation.Kind == kindSetACL:
 		return apierror.New(apierror.VersionConflict, "the document has a different acl with version %d", operation.Acl.GetVersion())
+	case operation.Kind == pb.OperationKind_OPERATION_KIND_SET_SYNONYMS:
+		return apierror.New(apierror.VersionConflict, "the organization has different synonyms with version %d", operation.Version)
 	case operation.Version != 0:
 		return apierror.New(apierror.VersionConflict, "the document has different content with version %d", operation.Version)
 	default:

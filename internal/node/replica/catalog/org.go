@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -38,6 +40,7 @@ type Org struct {
 	memberships      membershipTable
 	closed           closedMemberships
 	awaiting         awaitingSet
+	synonyms         *synonym.Value
 	payloadBytes     int64
 	membershipBytes  int64
 	size             Size
@@ -79,7 +82,7 @@ func (o *Org) getViewLocked() *View {
 			Revision: o.revision, TextRevision: o.textRevision, ACLRevision: o.aclRevision,
 			Size: o.size, PayloadBytes: o.payloadBytes, MembershipBytes: o.membershipBytes,
 			org: o, documents: o.documents.takeSnapshot(), memberships: o.memberships.takeSnapshot(), principals: o.principals.takeSnapshot(),
-			closedMemberships: o.closed.takeSnapshot(), awaitingOrdinals: o.awaiting.takeSnapshot(),
+			closedMemberships: o.closed.takeSnapshot(), awaitingOrdinals: o.awaiting.takeSnapshot(), Synonyms: o.synonyms,
 		}
 	}
 	return o.view
@@ -167,6 +170,9 @@ func (o *Org) setDocument(update store.Update) (added Size, hasNewText bool) {
 	ordinal, wasLive := o.findOrdinalLocked(update.PreviousTextTimestamp)
 	switch {
 	case wasLive:
+	case update.Document.ID == keyspace.SynonymsID:
+		o.synonyms = &synonym.Value{Version: update.Document.GetVisibleVersion(), Encoded: bytes.Clone(update.Document.GetVisibleAttributes())}
+		return Size{}, false
 	case !update.Document.IsLive():
 		return Size{}, false
 	case len(o.freeOrdinals) > 0:

@@ -64,7 +64,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 		}
 		copied.memberships = o.memberships.clone()
 		copied.closed, copied.awaiting = closedMemberships{o.closed.table.clone(), o.closed.count}, awaitingSet{ordinals: *o.awaiting.ordinals.Clone()}
-		copied.membershipBytes = o.membershipBytes
+		copied.membershipBytes, copied.synonyms = o.membershipBytes, o.synonyms
 		copied.groupCounts, copied.groupFilter = maps.Clone(o.groupCounts), *o.groupFilter.Clone()
 		copied.addPayloadBytesLocked(o.payloadBytes)
 		return copied
@@ -118,7 +118,7 @@ func (o *Org) clearLocked(timestamp keyspace.Timestamp) (added Size) {
 	added = Size{DocumentCount: -o.size.DocumentCount, TextBytes: -o.size.TextBytes}
 	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, membershipTable{}, nil, hashIndex{}
 	o.principals, o.membershipBytes, o.groupCounts = principalNames{}, 0, nil
-	o.closed, o.awaiting, o.textHints = closedMemberships{}, awaitingSet{}, nil
+	o.closed, o.awaiting, o.textHints, o.synonyms = closedMemberships{}, awaitingSet{}, nil, nil
 	o.groupFilter.Clear()
 	o.addPayloadBytesLocked(-o.payloadBytes)
 	o.size, o.grants, o.view, o.revision = Size{}, nil, nil, timestamp

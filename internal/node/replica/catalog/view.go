@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -20,6 +21,8 @@ type View struct {
 	PayloadBytes int64
 	// MembershipBytes is the weight of the memberships, which are all at the home key.
 	MembershipBytes int64
+	// Synonyms is nil outside the home partition, and before the first write of any.
+	Synonyms *synonym.Value
 
 	org         *Org
 	documents   tableView[identity]

@@ -101,7 +101,7 @@ func (w *worker) fillText(text *pb.HitText, documents *catalog.Org, reference *p
 			return err
 		}
 		if w.request.TitleHighlights {
-			highlights, err := w.query.HighlightTitle(title, w.yieldIfDue)
+			highlights, err := w.query.HighlightTitle(title, document.GetContentType(encoded), w.yieldIfDue)
 			text.TitleHighlights = encodeHighlights(highlights)
 			if err := cmp.Or(err, w.chargePage(binary.MaxVarintLen32*len(text.TitleHighlights))); err != nil {
 				return err
@@ -110,7 +110,8 @@ func (w *worker) fillText(text *pb.HitText, documents *catalog.Org, reference *p
 		if text.Title = string(title); !w.request.Snippets {
 			return nil
 		}
-		return fillSnippet(text, w.query, search.Hit{ChunkStart: reference.GetMatchStart(), ChunkEnd: reference.GetMatchEnd()}, compressedBody, w.yieldIfDue)
+		match := search.Hit{ChunkStart: reference.GetMatchStart(), ChunkEnd: reference.GetMatchEnd(), ContentType: document.GetContentType(encoded)}
+		return fillSnippet(text, w.query, match, compressedBody, w.yieldIfDue)
 	})
 	if errors.Is(err, store.ErrTextNotFound) {
 		return apierror.New(apierror.ReplicaNotReady, "%v", err)

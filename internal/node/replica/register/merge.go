@@ -43,6 +43,9 @@ func Merge(state State, operation *pb.Operation, timestamp uint64) (State, *pb.W
 	case pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES:
 		incoming.Value = NewAttributesValue(operation.Version, operation.Content.GetAttributes())
 		result.Outcome = state.mergeAttributes(&incoming)
+	case pb.OperationKind_OPERATION_KIND_SET_SYNONYMS:
+		incoming.Value, target = NewAttributesValue(operation.Version, operation.Content.GetAttributes()), &state.Attributes
+		result.Outcome = state.mergeAttributes(&incoming)
 	case pb.OperationKind_OPERATION_KIND_SET_ACL:
 		incoming.Value, target = NewACLValue(operation.Acl), &state.ACL
 		result.Outcome = state.mergeACL(operation, &incoming, operation.AwaitedVersion)

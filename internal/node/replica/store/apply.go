@@ -14,7 +14,7 @@ import (
 // CanApplyKind reports whether a record of RecordFormatVersion may have an operation of kind.
 func CanApplyKind(kind pb.OperationKind) bool {
 	isReset := pb.OperationKind_OPERATION_KIND_RESET_CONTENT <= kind && kind <= pb.OperationKind_OPERATION_KIND_RESET_MEMBER
-	return pb.OperationKind_OPERATION_KIND_PUT <= kind && kind <= pb.OperationKind_OPERATION_KIND_INSTALL && !isReset
+	return pb.OperationKind_OPERATION_KIND_PUT <= kind && kind <= pb.OperationKind_OPERATION_KIND_SET_SYNONYMS && !isReset
 }
 
 // ApplyOperation merges operation into its registers. It uses the CountPositions timestamps that end

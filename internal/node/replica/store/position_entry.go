@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/register"
 )
@@ -159,6 +160,9 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 	case isUpdate:
 		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, document.AttributeUpdate.Version
 		change.Content = &pb.Content{Attributes: document.AttributeUpdate.Attributes}
+		if document.ID == keyspace.SynonymsID {
+			change.Kind = pb.OperationKind_OPERATION_KIND_SET_SYNONYMS
+		}
 		err = admit(change.SizeVT())
 	case isACL && withholdsACL:
 		change.Kind, change.Epoch = pb.OperationKind_OPERATION_KIND_RESET_ACL, document.AclRepair.GetEpoch()

@@ -35,6 +35,6 @@ func (b *Builder) AddText(text Text) error {
 		return err
 	}
 	b.body = body
-	b.Add(segment.Document{ID: text.ID, KeyHash: text.KeyHash, TextTimestamp: text.Timestamp, Title: title, Body: body})
+	b.Add(segment.Document{ID: text.ID, KeyHash: text.KeyHash, TextTimestamp: text.Timestamp, Title: title, Body: body, ContentType: document.GetContentType(text.Encoded)})
 	return nil
 }

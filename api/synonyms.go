@@ -1,0 +1,8 @@
+package api
+
+// Synonyms are the equivalent words and phrases of an organization. The highest version wins.
+type Synonyms struct {
+	Version int64 `json:"version"`
+	// Sets may be empty but not nil. A search for one entry of a set also finds the others.
+	Sets [][]string `json:"sets"`
+}

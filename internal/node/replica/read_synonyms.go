@@ -1,0 +1,20 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// GetSynonyms implements pb.DataServer.
+func (s *Service) GetSynonyms(ctx context.Context, request *pb.GetSynonymsRequest) (*pb.GetSynonymsResponse, error) {
+	return serveOrgRead(ctx, s, request.PartitionId, request.Org, func(_ *replica, current *state) (*pb.GetSynonymsResponse, error) {
+		response := &pb.GetSynonymsResponse{}
+		if synonyms := current.catalog.GetView(request.Org).Synonyms; synonyms != nil {
+			response.Version, response.Sets = synonyms.Version, synonyms.Encoded
+		}
+		return response, cmp.Or(current.checkKey(keyspace.GetHomeKey(request.Org)), s.reserveReply(ctx, request.Org, len(response.Sets)))
+	})
+}
