@@ -3,11 +3,9 @@ package cli
 import (
 	"errors"
 	"runtime"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/router"
 )
 
@@ -21,9 +19,6 @@ func newRouterCommand() *cobra.Command {
 		Short: "Run one stateless router, which serves the HTTP API",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if config.BatchInterval < 0 || config.BatchInterval > batching.MaxInterval {
-				return newUsageError("--batch-interval %s must be between 0 and %s", config.BatchInterval, batching.MaxInterval)
-			}
 			if config.SlowSearchThreshold < 0 {
 				return newUsageError("--slow-search %s must not be negative", config.SlowSearchThreshold)
 			}
@@ -45,8 +40,8 @@ func newRouterCommand() *cobra.Command {
 	command.Flags().StringVar(&config.CertificateFile, "tls-cert", "", "PEM `FILE` with the certificate chain for HTTPS; it is reread when it changes")
 	command.Flags().StringVar(&config.KeyFile, "tls-key", "", "PEM `FILE` with the private key of --tls-cert")
 	command.Flags().BoolVar(&config.AllowsPlainHTTP, "allow-plain-http", false, "listen beyond loopback without TLS, as behind a proxy that ends TLS")
-	command.Flags().DurationVar(&config.BatchInterval, "batch-interval", time.Millisecond,
-		"under load, how long each message and sync may wait for others; 0 gives the least latency")
+	command.Flags().Duration("batch-interval", 0, "has no effect")
+	command.Flags().Lookup("batch-interval").Hidden = true
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.MarkFlagsMutuallyExclusive("tls-cert", "allow-plain-http")
 	command.Flags().DurationVar(&config.SlowSearchThreshold, "slow-search", router.DefaultSlowSearchThreshold,

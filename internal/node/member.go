@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/routerspeed"
@@ -60,11 +59,6 @@ func (p *process) runMember(parent context.Context) (err error) {
 			return err
 		}
 	}
-	batchClock, err := batching.NewClock()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, batchClock.Close()) }()
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
 	m := &member{process: p, id: clustermap.NodeID(identity.NodeId), pressure: pressure.New(p.directory.filesystem, p.directory.root)}
@@ -90,7 +84,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
 		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, DialLink: p.dialLogLink, OnFatalError: stop, Logger: p.Logger,
-		SalvagedLog: salvagedLog, IsNodeReplaced: p.isNodeReplaced, BatchClock: batchClock, MayHoldLastCopy: m.mayHoldLastCopy,
+		SalvagedLog: salvagedLog, IsNodeReplaced: p.isNodeReplaced, MayHoldLastCopy: m.mayHoldLastCopy,
 		PreloadStateMachines: replicas.PreloadStateMachines, ListStoredGroups: replicas.ListStoredGroups, IsStateDamaged: replica.IsCorruption,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {
@@ -121,7 +115,6 @@ func (p *process) runMember(parent context.Context) (err error) {
 	var requests requestTracker
 	server := transport.NewServer(p.Credentials, p.countFailures, requests.interceptRequest)
 	server.SetIdentity(p.pool, transport.Identity{NodeID: identity.NodeId, PredecessorID: salvagedLog.GetOwner().GetNodeId()})
-	server.EnableBatching(batchClock)
 	server.EnableForwarding(func(id uint64, traffic transport.Traffic) (grpc.ClientConnInterface, error) {
 		return p.dialNode(changelog.NodeID(id), traffic)
 	})

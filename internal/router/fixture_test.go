@@ -154,7 +154,7 @@ func startFixture(t *testing.T, node *fakeNode, generations ...*pb.Generation) *
 }
 
 func startRouter(t *testing.T, config Config) *fixture {
-	f := &fixture{t: t, token: config.Credentials.AdminToken, server: newServer(config, nil)}
+	f := &fixture{t: t, token: config.Credentials.AdminToken, server: newServer(config)}
 	t.Cleanup(f.server.close)
 	httpServer := httptest.NewServer(f.server)
 	t.Cleanup(httpServer.Close)

@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -60,8 +59,6 @@ type Config struct {
 	// Join lists the addresses of some data nodes.
 	Join        []string
 	Credentials *transport.Credentials
-	// BatchInterval is how long calls, and then the nodes' messages and syncs, may wait under load. 0 disables that.
-	BatchInterval time.Duration
 	// SlowSearchThreshold is the duration from which a search is logged with its profile. 0 disables that.
 	SlowSearchThreshold time.Duration
 	// Logger defaults to slog.Default().
@@ -77,16 +74,11 @@ func Run(ctx context.Context, config Config) error {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	batchClock, err := batching.NewClock()
-	if err != nil {
-		return err
-	}
-	defer func() { _ = batchClock.Close() }() // It holds no data.
 	listener, err := openListener(config)
 	if err != nil {
 		return err
 	}
-	handler := newServer(config, batchClock)
+	handler := newServer(config)
 	defer handler.close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -147,7 +139,7 @@ type server struct {
 	background    sync.WaitGroup
 }
 
-func newServer(config Config, batchClock *batching.Clock) *server {
+func newServer(config Config) *server {
 	s := &server{
 		logger:       config.Logger,
 		auditLogger:  cmp.Or(config.AuditLogger, config.Logger),
@@ -162,7 +154,6 @@ func newServer(config Config, batchClock *batching.Clock) *server {
 		refusalPacer: newRefusalPacer(runtime.GOMAXPROCS(0)),
 	}
 	s.handler = console.Mount(http.HandlerFunc(s.serveAPI))
-	s.pool.EnableBatching(batchClock, config.BatchInterval)
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
 	s.watcher.SupersedeMap = func(ctx context.Context, lost *pb.ClusterMap) { _ = s.supersedeMap(ctx, lost) } // The watcher repeats the call.
 	// The dispatcher and the authorizer depend on the table, so it refers to them through s.

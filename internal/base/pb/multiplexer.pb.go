@@ -32,13 +32,11 @@ type MultiplexedCall struct {
 	TimeoutNanoseconds int64  `protobuf:"varint,3,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
 	Request            []byte `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
 	// If not 0, the server passes the call on to this node, on its connection for this transport.Traffic.
-	ForwardNodeId  uint64 `protobuf:"fixed64,5,opt,name=forward_node_id,json=forwardNodeId,proto3" json:"forward_node_id,omitempty"`
-	ForwardTraffic int32  `protobuf:"varint,6,opt,name=forward_traffic,json=forwardTraffic,proto3" json:"forward_traffic,omitempty"`
-	// If not 0, the caller batches at this interval, and asks the server to do the same.
-	BatchIntervalMicroseconds uint32      `protobuf:"varint,7,opt,name=batch_interval_microseconds,json=batchIntervalMicroseconds,proto3" json:"batch_interval_microseconds,omitempty"`
-	TokenCheck                *TokenCheck `protobuf:"bytes,46,opt,name=token_check,json=tokenCheck,proto3" json:"token_check,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	ForwardNodeId  uint64      `protobuf:"fixed64,5,opt,name=forward_node_id,json=forwardNodeId,proto3" json:"forward_node_id,omitempty"`
+	ForwardTraffic int32       `protobuf:"varint,6,opt,name=forward_traffic,json=forwardTraffic,proto3" json:"forward_traffic,omitempty"`
+	TokenCheck     *TokenCheck `protobuf:"bytes,46,opt,name=token_check,json=tokenCheck,proto3" json:"token_check,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MultiplexedCall) Reset() {
@@ -109,13 +107,6 @@ func (x *MultiplexedCall) GetForwardNodeId() uint64 {
 func (x *MultiplexedCall) GetForwardTraffic() int32 {
 	if x != nil {
 		return x.ForwardTraffic
-	}
-	return 0
-}
-
-func (x *MultiplexedCall) GetBatchIntervalMicroseconds() uint32 {
-	if x != nil {
-		return x.BatchIntervalMicroseconds
 	}
 	return 0
 }
@@ -200,15 +191,14 @@ var File_multiplexer_proto protoreflect.FileDescriptor
 
 const file_multiplexer_proto_rawDesc = "" +
 	"\n" +
-	"\x11multiplexer.proto\x12\fgenswitch.v1\x1a\verror.proto\x1a\vtoken.proto\"\xd0\x02\n" +
+	"\x11multiplexer.proto\x12\fgenswitch.v1\x1a\verror.proto\x1a\vtoken.proto\"\x90\x02\n" +
 	"\x0fMultiplexedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12/\n" +
 	"\x13timeout_nanoseconds\x18\x03 \x01(\x03R\x12timeoutNanoseconds\x12\x18\n" +
 	"\arequest\x18\x04 \x01(\fR\arequest\x12&\n" +
 	"\x0fforward_node_id\x18\x05 \x01(\x06R\rforwardNodeId\x12'\n" +
-	"\x0fforward_traffic\x18\x06 \x01(\x05R\x0eforwardTraffic\x12>\n" +
-	"\x1bbatch_interval_microseconds\x18\a \x01(\rR\x19batchIntervalMicroseconds\x129\n" +
+	"\x0fforward_traffic\x18\x06 \x01(\x05R\x0eforwardTraffic\x129\n" +
 	"\vtoken_check\x18. \x01(\v2\x18.genswitch.v1.TokenCheckR\n" +
 	"tokenCheck\"\x94\x01\n" +
 	"\x10MultiplexedReply\x12\x0e\n" +

@@ -30,7 +30,6 @@ func (m *MultiplexedCall) CloneVT() *MultiplexedCall {
 	r.TimeoutNanoseconds = m.TimeoutNanoseconds
 	r.ForwardNodeId = m.ForwardNodeId
 	r.ForwardTraffic = m.ForwardTraffic
-	r.BatchIntervalMicroseconds = m.BatchIntervalMicroseconds
 	r.TokenCheck = m.TokenCheck.CloneVT()
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -94,9 +93,6 @@ func (this *MultiplexedCall) EqualVT(that *MultiplexedCall) bool {
 		return false
 	}
 	if this.ForwardTraffic != that.ForwardTraffic {
-		return false
-	}
-	if this.BatchIntervalMicroseconds != that.BatchIntervalMicroseconds {
 		return false
 	}
 	if !this.TokenCheck.EqualVT(that.TokenCheck) {
@@ -181,11 +177,6 @@ func (m *MultiplexedCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xf2
-	}
-	if m.BatchIntervalMicroseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchIntervalMicroseconds))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.ForwardTraffic != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardTraffic))
@@ -312,9 +303,6 @@ func (m *MultiplexedCall) SizeVT() (n int) {
 	}
 	if m.ForwardTraffic != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForwardTraffic))
-	}
-	if m.BatchIntervalMicroseconds != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchIntervalMicroseconds))
 	}
 	if m.TokenCheck != nil {
 		l = m.TokenCheck.SizeVT()
@@ -507,25 +495,6 @@ func (m *MultiplexedCall) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForwardTraffic |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BatchIntervalMicroseconds", wireType)
-			}
-			m.BatchIntervalMicroseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BatchIntervalMicroseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -60,16 +60,13 @@ func (c *multiplexedConnection) sendCall(ctx context.Context, call *pb.Multiplex
 		call.TimeoutNanoseconds = int64(max(time.Until(deadline), 1))
 	}
 	call.TokenCheck = GetTokenCheck(ctx)
-	interval := c.pool.batchPolicy.RecordCall()
-	c.pool.batchClock.RequestInterval(interval)
-	call.BatchIntervalMicroseconds = uint32(interval.Microseconds())
 	link := c.getLink()
 	replies := link.registerCall(call)
 	if replies == nil || !link.QueueMessage(call) {
 		link.takeWaiter(call.Id)
 		return c.describeFailure(link)
 	}
-	c.pool.batchClock.ScheduleTask(link.Flush)
+	link.Flush()
 	select {
 	case reply, isOpen := <-replies:
 		switch {

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -31,7 +30,6 @@ type multiplexer struct {
 	methods     map[string]unaryMethod
 	interceptor grpc.UnaryServerInterceptor
 	dialNode    NodeDialer
-	batchClock  *batching.Clock
 }
 
 // runningCall is a call that has been received and not answered. ctx lasts until a large reply is written, so
@@ -81,7 +79,6 @@ func (e *exchange) startCalls(messages [][]byte) error {
 			e.cancelCall(call.Id)
 			continue
 		}
-		e.batchClock.RequestInterval(time.Duration(call.BatchIntervalMicroseconds) * time.Microsecond)
 		running := e.registerCall(WithTokenCheck(e.link.ctx, call.TokenCheck), call)
 		select {
 		case e.calls <- running:
@@ -142,7 +139,7 @@ func (e *exchange) answerCall(call runningCall) {
 // most one of them, and those of canceled calls are dropped.
 func (e *exchange) sendReply(ctx context.Context, reply *pb.MultiplexedReply) (isLinkUsable bool) {
 	if len(reply.Response) <= maxInlineWriteBytes {
-		defer e.batchClock.ScheduleTask(e.link.Flush)
+		defer e.link.Flush()
 		return e.link.QueueMessage(reply)
 	}
 	select {

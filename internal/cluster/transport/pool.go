@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/fault"
 )
 
@@ -44,8 +43,6 @@ type Pool struct {
 	usesDNS          bool
 	options          []grpc.DialOption
 	keepaliveTimeout time.Duration
-	batchClock       *batching.Clock
-	batchPolicy      batching.Policy
 	// ctx ends at Close, and with it the links of multiplexed calls.
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
@@ -98,11 +95,6 @@ func NewPoolWithDialer(credentials *Credentials, dial DialFunc) *Pool {
 			}),
 		},
 	}
-}
-
-// EnableBatching lets frequent multiplexed calls wait for up to interval. Call it before the first of them.
-func (p *Pool) EnableBatching(clock *batching.Clock, interval time.Duration) {
-	p.batchClock, p.batchPolicy.Interval = clock, interval
 }
 
 // tcpDialer has no Timeout, which would include the lookup: that takes 5 s for each silent name server. The

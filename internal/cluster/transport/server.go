@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/batching"
 )
 
 // MaxMessageBytes bounds one request or reply.
@@ -65,9 +64,6 @@ func (s *Server) RegisterLinkService(protocol string, serve func(*Link)) {
 func (s *Server) SetIdentity(pool *Pool, identity Identity) {
 	s.links.binding, s.links.identity = pool.binding, identity
 }
-
-// EnableBatching lets callers set the interval of clock, which then batches the replies. Call it before Serve.
-func (s *Server) EnableBatching(clock *batching.Clock) { s.multiplexer.batchClock = clock }
 
 // Stop closes all connections and waits for running handlers.
 func (s *Server) Stop() {

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
-	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/node/changelog/timing"
@@ -59,8 +58,6 @@ type Config struct {
 	MayHoldLastCopy func(context.Context, GroupID) bool
 	// OnFatalError is called at most once, after the host has stopped all groups.
 	OnFatalError func(error)
-	// BatchClock batches messages and syncs. It may be nil.
-	BatchClock *batching.Clock
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 

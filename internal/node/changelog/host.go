@@ -131,7 +131,7 @@ func (h *Host) recoverReplicas() (err error) {
 	}
 	replayed := newReplayedLog()
 	h.wal, err = wal.Open(wal.Config{
-		FS: h.config.FS, Directory: h.config.Directory, SegmentBytes: h.config.SegmentBytes, BatchClock: h.config.BatchClock,
+		FS: h.config.FS, Directory: h.config.Directory, SegmentBytes: h.config.SegmentBytes,
 		OnSync: h.mark.writePosition, OnBatchEnd: h.messenger.flushMessages, OnError: h.reportFatalError,
 	}, replayed.replayRecord)
 	if err != nil {

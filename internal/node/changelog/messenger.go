@@ -146,12 +146,9 @@ func (m *messenger) flushDeferredMessages() {
 // flushMessages sends all queued messages without blocking, with one system call for each link. The
 // caller should hold no Group.mutex.
 func (m *messenger) flushMessages() {
-	if m.hasUnflushed.Load() && m.hasUnflushed.Swap(false) {
-		m.host.config.BatchClock.ScheduleTask(m.flushLinks)
+	if !m.hasUnflushed.Load() || !m.hasUnflushed.Swap(false) {
+		return
 	}
-}
-
-func (m *messenger) flushLinks() {
 	m.mutex.Lock()
 	unflushed := m.unflushed
 	m.unflushed = nil

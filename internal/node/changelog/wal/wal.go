@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 )
@@ -18,14 +17,12 @@ import (
 // maxQueuedBytes is the queue size above which WaitForCapacity blocks.
 const maxQueuedBytes = 64 << 20
 
-// Config configures a Log. All fields but BatchClock are required.
+// Config configures a Log. All fields are required.
 type Config struct {
 	FS        vfs.FS
 	Directory string
 	// SegmentBytes is the size at which a segment is closed.
 	SegmentBytes int64
-	// BatchClock delays the start of a batch on an idle log.
-	BatchClock *batching.Clock
 	// OnSync runs after each fsync, before the callbacks of the appends that it covers.
 	OnSync func(Position) error
 	// OnBatchEnd runs after those callbacks.
@@ -129,9 +126,7 @@ func (l *Log) queueRequest(request appendRequest) {
 	if !l.isStopped {
 		l.queue = append(l.queue, request)
 		l.queuedBytes += request.size
-		if len(l.queue) == 1 {
-			l.config.BatchClock.ScheduleTask(l.hasRequests.Signal)
-		}
+		l.hasRequests.Signal()
 	}
 }
 
