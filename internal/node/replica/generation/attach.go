@@ -45,6 +45,7 @@ func (g *Generation) ReleaseFiles() {
 func (g *Generation) attachFiles(files []*storedFile) {
 	for _, file := range files {
 		g.attachFile(file, nil)
+		g.resumeSync(file)
 	}
 }
 

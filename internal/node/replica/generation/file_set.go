@@ -115,7 +115,7 @@ func (s *fileSet) openFiles(scheme *analysis.Scheme) (files []*storedFile, err e
 			unusable[path] = errors.New("the file has a temporary name")
 			continue
 		}
-		file, entries, err := segment.OpenFile(s.indexer.cache, path)
+		file, entries, err := s.indexer.reopenFile(path)
 		if err == nil {
 			err = segment.CheckAnalysisVersion(entries, scheme)
 		}

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,8 +13,11 @@ import (
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
-// temporarySuffix marks a file that is not yet synced.
-const temporarySuffix = ".tmp"
+const (
+	// temporarySuffix marks a file that is not yet in use.
+	temporarySuffix = ".tmp"
+	syncStepBytes   = 512 << 10
+)
 
 // createFile lets produce write a file at a temporary path, and then opens and verifies it. If the cache has room, that also
 // loads it, so the first queries are as fast as later ones. commitFile or discardFile must follow.
@@ -63,7 +67,7 @@ func (s *fileSet) writeFile(write func(io.Writer) error) (*storedFile, error) {
 // commitFile syncs a created file within the disk budget of class, and gives it its name. After a failure
 // it discards the file. A crash before syncDirectory can lose the name, which costs only indexing.
 func (s *fileSet) commitFile(file *storedFile, class pressure.Class) error {
-	err := s.syncFile(file.path+temporarySuffix, class)
+	err := s.syncFile(context.Background(), file.path+temporarySuffix, file.GetSize(), class)
 	if err == nil {
 		err = s.indexer.FS.Rename(file.path+temporarySuffix, file.path)
 	}
@@ -75,12 +79,21 @@ func (s *fileSet) commitFile(file *storedFile, class pressure.Class) error {
 	return nil
 }
 
-func (s *fileSet) syncFile(path string, class pressure.Class) error {
+// syncFile stops within syncStepBytes after ctx ends.
+func (s *fileSet) syncFile(ctx context.Context, path string, size int, class pressure.Class) error {
 	opened, err := s.indexer.Pressure.WrapBackground(s.indexer.FS, class).Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(opened.Sync(), opened.Close())
+	for offset := 0; offset < size && err == nil; offset += syncStepBytes {
+		if err = ctx.Err(); err == nil {
+			_, err = opened.SyncTo(int64(min(offset+syncStepBytes, size)))
+		}
+	}
+	if err == nil {
+		err = opened.Sync()
+	}
+	return errors.Join(err, opened.Close())
 }
 
 // discardFile leaves to the next sweep what it cannot delete. A peer may still be copying the file, so the garbage collector closes it.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
@@ -20,10 +22,12 @@ const (
 	unsyncedMemoryDivisor = 32
 	concurrentSyncCount   = 3
 	writebackPollInterval = 20 * time.Millisecond
+	// A file has unsyncedModeBit from before it gets its name until after its sync. Unlike a suffix, that also marks its hard links.
+	syncedFileMode, unsyncedModeBit fs.FileMode = 0o600, 0o100
 )
 
 // writebackQueue syncs the files of scans after they are in use. A scan's file replaces no other, so a power loss before its sync
-// costs only its indexing: the file then fails its checksums, like any damaged one. journal/faster-rebuild.md has the measurements.
+// costs only its indexing: the next start verifies the whole file, and deletes a torn one. journal/faster-rebuild.md has the measurements.
 type writebackQueue struct {
 	turns         *semaphore.Weighted
 	unsyncedBytes atomic.Int64
@@ -50,7 +54,11 @@ func (g *Generation) adoptScannedFile(file *storedFile) error {
 	x, byteCount := g.indexer, int64(file.GetSize())
 	err := x.reserveUnsyncedBytes(g.context, byteCount)
 	if err == nil {
-		if err = x.FS.Rename(file.path+temporarySuffix, file.path); err != nil {
+		temporaryPath := file.path + temporarySuffix
+		if err = os.Chmod(temporaryPath, syncedFileMode|unsyncedModeBit); err == nil {
+			err = x.FS.Rename(temporaryPath, file.path)
+		}
+		if err != nil {
 			x.writeback.unsyncedBytes.Add(-byteCount)
 		}
 	}
@@ -59,23 +67,51 @@ func (g *Generation) adoptScannedFile(file *storedFile) error {
 		return err
 	}
 	g.attachFile(file, &pressure.Yielder{})
+	g.queueSync(file)
+	return nil
+}
+
+// queueSync requires that unsyncedBytes includes file.
+func (g *Generation) queueSync(file *storedFile) {
+	x := g.indexer
 	g.running.Go(func() {
-		defer x.writeback.unsyncedBytes.Add(-byteCount)
-		// Close leaves the remaining files to the kernel.
+		defer x.writeback.unsyncedBytes.Add(-int64(file.GetSize()))
+		// Close leaves the remaining files to the kernel and to resumeSync.
 		if x.writeback.turns.Acquire(g.context, 1) == nil {
 			defer x.writeback.turns.Release(1)
 			g.syncAttachedFile(file)
 		}
 	})
-	return nil
+}
+
+func isUnsynced(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode()&unsyncedModeBit != 0
+}
+
+// reopenFile reads all of a file that a power loss may have torn. Otherwise its generation could pass the gate, and only then find the damage.
+func (x *Indexer) reopenFile(path string) (*segment.File, []segment.Entry, error) {
+	if isUnsynced(path) {
+		return segment.LoadFile(x.cache, path)
+	}
+	return segment.OpenFile(x.cache, path)
+}
+
+// resumeSync takes an attached file from reopenFile.
+func (g *Generation) resumeSync(file *storedFile) {
+	if isUnsynced(file.path) {
+		g.indexer.writeback.unsyncedBytes.Add(int64(file.GetSize()))
+		g.queueSync(file)
+	}
 }
 
 func (g *Generation) syncAttachedFile(file *storedFile) {
 	defer g.files.pinFiles().release()
-	switch err := g.files.syncFile(file.path, pressure.Build); {
+	switch err := g.files.syncFile(g.context, file.path, file.GetSize(), pressure.Build); {
 	case err == nil:
+		_ = os.Chmod(file.path, syncedFileMode) // After a failure, the next start only verifies and syncs the file again.
 		file.DropPageCache()
-	case !errors.Is(err, fs.ErrNotExist):
+	case !errors.Is(err, fs.ErrNotExist) && g.context.Err() == nil:
 		g.indexer.Logger.Error("cannot sync a segment file, which is therefore written again", "path", file.path, "error", err)
 		g.files.markDamaged(file.File)
 		g.needsSweep.Store(true)
