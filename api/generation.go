@@ -26,6 +26,8 @@ type Progress struct {
 	DocumentsTotal uint64 `json:"documents_total"`
 	BytesDone      uint64 `json:"bytes_done"`
 	BytesTotal     uint64 `json:"bytes_total"`
+	// BytesShared is the part of BytesTotal whose index an older generation has too.
+	BytesShared uint64 `json:"bytes_shared,omitzero"`
 	// ETASeconds is 0, and null in a response, while there is no rate to estimate from.
 	ETASeconds float64 `json:"eta_seconds"`
 }
@@ -50,6 +52,8 @@ type CreateGenerationRequest struct {
 	Name   string          `json:"name"`
 	Scheme json.RawMessage `json:"scheme"`
 	Paused bool            `json:"paused,omitempty"`
+	// Full indexes all text again. Otherwise an organization whose analyzer and chunker are unchanged keeps its index.
+	Full bool `json:"full,omitzero"`
 }
 
 // Check is one check of the gate: "built", "lag", "documents" or "permissions".
@@ -157,4 +161,6 @@ type AnalyzeRequest struct {
 	Text   string          `json:"text"`
 	// ContentType is as in Document.
 	ContentType string `json:"content_type,omitempty"`
+	// Org selects one of the scheme's overrides.
+	Org string `json:"org,omitempty"`
 }

@@ -35,6 +35,7 @@ func (c *analysisColumn) analyzeText(text []byte, contentType document.ContentTy
 func newAnalyzeCommand() *cobra.Command {
 	var connection connectionFlags
 	var contentType document.ContentType
+	var org string
 	var generationNames, schemeSources []string
 	command := &cobra.Command{
 		Use:   "analyze [TEXT]",
@@ -49,6 +50,7 @@ func newAnalyzeCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&generationNames, "generation", nil, "use the scheme of the generation `NAME` (repeatable)")
 	command.Flags().StringArrayVar(&schemeSources, "scheme", nil, "use a YAML or JSON `FILE`, a preset or a JSON object (repeatable)")
 	command.Flags().TextVar(&contentType, "content-type", contentType, "`TYPE` of the text, as in a put: text/plain or text/html")
+	command.Flags().StringVar(&org, "org", "", "apply the schemes' overrides for `ORG`")
 	command.MarkFlagsOneRequired("generation", "scheme")
 	output := registerJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -74,6 +76,7 @@ func newAnalyzeCommand() *cobra.Command {
 		}
 		var analyses sync.WaitGroup
 		for i := range columns {
+			columns[i].Scheme = columns[i].Scheme.ResolveOrg(org)
 			analyses.Go(func() { columns[i].analyzeText(text, contentType) })
 		}
 		analyses.Wait()

@@ -111,8 +111,12 @@ func (d *buildDisplay) endLine() {
 func (d *buildDisplay) formatProgress(generation *client.Generation, now time.Time) string {
 	progress := generation.Progress
 	if generation.State != client.StateBuilding {
-		return fmt.Sprintf("%s 100%%  %d documents, %s, lag %s", formatBar(1), progress.DocumentsTotal,
+		line := fmt.Sprintf("%s 100%%  %d documents, %s, lag %s", formatBar(1), progress.DocumentsTotal,
 			strings.ReplaceAll(generation.State, "_", " "), formatSeconds(generation.LagSeconds))
+		if progress.BytesShared > 0 {
+			line += fmt.Sprintf(", %d%% shared", 100*progress.BytesShared/max(progress.BytesTotal, 1))
+		}
+		return line
 	}
 	share := min(float64(progress.BytesDone)/float64(max(progress.BytesTotal, 1)), 1)
 	line := fmt.Sprintf("%s %3d%%  %d/%d documents", formatBar(share), int(100*share), progress.DocumentsDone, progress.DocumentsTotal)

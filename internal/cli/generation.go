@@ -11,6 +11,8 @@ import (
 	"github.com/genswitch/genswitch/client"
 )
 
+const fullFlagUsage = "index all text again, even where an existing generation has the same analyzer and chunker"
+
 func newGenerationCommand() *cobra.Command {
 	children := []*cobra.Command{
 		newGenerationStatusCommand(),
@@ -29,7 +31,7 @@ func newGenerationCommand() *cobra.Command {
 
 func newGenerationCreateCommand() *cobra.Command {
 	var schemeSource string
-	var paused, wait bool
+	var paused, wait, isFull bool
 	command := &cobra.Command{
 		Use:     "create NAME",
 		Short:   "Start building a generation under a scheme",
@@ -39,6 +41,7 @@ func newGenerationCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&schemeSource, "scheme", "", schemeFlagUsage)
 	command.Flags().BoolVar(&paused, "paused", false, "record the snapshot position without starting to index")
 	command.Flags().BoolVar(&wait, "wait", false, "return once the generation is ready")
+	command.Flags().BoolVar(&isFull, "full", false, fullFlagUsage)
 	markFlagsRequired(command, "scheme")
 	command.MarkFlagsMutuallyExclusive("paused", "wait")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
@@ -46,7 +49,7 @@ func newGenerationCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		generation, err := call.client.CreateGeneration(ctx, client.CreateGenerationRequest{Name: call.arguments[0], Scheme: scheme, Paused: paused})
+		generation, err := call.client.CreateGeneration(ctx, client.CreateGenerationRequest{Name: call.arguments[0], Scheme: scheme, Paused: paused, Full: isFull})
 		if err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ type plannedCutover struct {
 
 func newRebuildCommand() *cobra.Command {
 	var schemeSource, name string
-	var cutsOver, onlyEstimates bool
+	var cutsOver, onlyEstimates, isFull bool
 	var gateTimeout time.Duration
 	var stage stageFlags
 	// --org selects a stage.
@@ -47,7 +47,7 @@ func newRebuildCommand() *cobra.Command {
 		Long: `Build a generation under a scheme, wait until it has caught up, and run the gate.
 
 Interrupting the command leaves the build running. Running it again reattaches to the generation that
-has this scheme, so the command is safe to repeat.`,
+has this scheme, so the command is safe to repeat. To build an existing scheme again, pass --full and a new --name.`,
 		Example: "  genswitch rebuild --scheme english\n  genswitch rebuild --scheme scheme.yaml --cutover --percent 10",
 		Args:    cobra.NoArgs,
 	}
@@ -57,6 +57,7 @@ has this scheme, so the command is safe to repeat.`,
 	command.Flags().DurationVar(&gateTimeout, "gate-timeout", time.Minute, "how long to repeat the gate while a replica is still building or lagging")
 	command.Flags().BoolVar(&onlyEstimates, "estimate", false, "index a sample, print the time, disk space and memory of the build, and build nothing")
 	command.MarkFlagsMutuallyExclusive("estimate", "cutover")
+	command.Flags().BoolVar(&isFull, "full", false, fullFlagUsage)
 	stage.registerFlags(command)
 	files.registerFlags(command)
 	markFlagsRequired(command, "scheme")
@@ -93,7 +94,7 @@ has this scheme, so the command is safe to repeat.`,
 		}
 		var result rebuildResult
 		var message string
-		if result.Generation, message, err = attachGeneration(ctx, call, name, scheme); err != nil {
+		if result.Generation, message, err = attachGeneration(ctx, call, name, scheme, isFull); err != nil {
 			return err
 		}
 		var request *plannedCutover
@@ -128,14 +129,14 @@ has this scheme, so the command is safe to repeat.`,
 
 // attachGeneration returns the generation that has scheme, and name unless that is empty. It creates one if there is none.
 // message says which of the two it did.
-func attachGeneration(ctx context.Context, call clientCall, name string, scheme *analysis.Scheme) (_ *client.Generation, message string, _ error) {
+func attachGeneration(ctx context.Context, call clientCall, name string, scheme *analysis.Scheme, isFull bool) (_ *client.Generation, message string, _ error) {
 	generations, err := call.client.ListGenerations(ctx)
 	if err != nil {
 		return nil, "", err
 	}
 	lastNumber := 1
 	for _, generation := range slices.Backward(generations) {
-		if (name == "" || name == generation.Name) && isSameScheme(generation.Scheme, scheme) {
+		if (name == "" || name == generation.Name) && isSameScheme(generation.Scheme, scheme) && (!isFull || generation.Progress.BytesShared == 0) {
 			return &generation, fmt.Sprintf("Reattaching to %s, which has this scheme.", generation.Name), nil
 		}
 		if number, err := strconv.Atoi(strings.TrimPrefix(generation.Name, "g")); err == nil {
@@ -145,7 +146,7 @@ func attachGeneration(ctx context.Context, call clientCall, name string, scheme 
 	if name == "" {
 		name = "g" + strconv.Itoa(lastNumber+1)
 	}
-	generation, err := call.client.CreateGeneration(ctx, client.CreateGenerationRequest{Name: name, Scheme: scheme.EncodeJSON()})
+	generation, err := call.client.CreateGeneration(ctx, client.CreateGenerationRequest{Name: name, Scheme: scheme.EncodeJSON(), Full: isFull})
 	return generation, fmt.Sprintf("Building %s. Interrupting this command does not stop the build.", name), err
 }
 

@@ -103,8 +103,7 @@ func findPreset(name any) ([]byte, error) {
 	return nil, fmt.Errorf("no preset is named %q; the presets are %s", fmt.Sprint(name), strings.Join(names, ", "))
 }
 
-// convertScheme turns YAML, which includes JSON, into JSON. With the key "preset", each field that
-// text has replaces that of the preset.
+// convertScheme turns YAML, which includes JSON, into JSON.
 func convertScheme(text []byte) ([]byte, error) {
 	var compact bytes.Buffer
 	// YAML does not allow the tabs with which JSON may be indented.
@@ -115,11 +114,29 @@ func convertScheme(text []byte) ([]byte, error) {
 	if err := yaml.Unmarshal(text, &sections); err != nil {
 		return nil, fmt.Errorf("expected an object with analyzer, chunker and scorer: %w", err)
 	}
+	overrides, _ := sections["overrides"].([]any)
+	for i, override := range overrides {
+		if fields, isObject := override.(map[string]any); isObject {
+			var err error
+			if overrides[i], err = expandPreset(fmt.Sprintf("scheme.overrides[%d]", i), fields); err != nil {
+				return nil, err
+			}
+		}
+	}
+	merged, err := expandPreset("scheme", sections)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(merged)
+}
+
+// expandPreset returns sections without the key "preset". Each field that they have replaces that of the preset.
+func expandPreset(field string, sections map[string]any) (map[string]any, error) {
 	merged := map[string]any{}
 	if name, found := sections["preset"]; found {
 		preset, err := findPreset(name)
 		if err != nil {
-			return nil, fmt.Errorf("scheme.preset: %w", err)
+			return nil, fmt.Errorf("%s.preset: %w", field, err)
 		}
 		if err := json.Unmarshal(preset, &merged); err != nil {
 			return nil, err
@@ -129,7 +146,7 @@ func convertScheme(text []byte) ([]byte, error) {
 	for name, section := range sections {
 		merged[name] = mergeSection(merged[name], section)
 	}
-	return json.Marshal(merged)
+	return merged, nil
 }
 
 // mergeSection returns presetSection with the fields of section. A new type discards the parameters of the preset's type.

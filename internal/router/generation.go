@@ -42,7 +42,7 @@ func formatGeneration(info *pb.GenerationInfo) *generationJSON {
 	}}
 	if p := info.GetProgress(); p != nil {
 		formatted.Progress = progressJSON{ETASeconds: p.EtaSeconds, Progress: api.Progress{
-			DocumentsDone: p.DocumentsDone, DocumentsTotal: p.DocumentsTotal, BytesDone: p.BytesDone, BytesTotal: p.BytesTotal,
+			DocumentsDone: p.DocumentsDone, DocumentsTotal: p.DocumentsTotal, BytesDone: p.BytesDone, BytesTotal: p.BytesTotal, BytesShared: p.BytesShared,
 		}}
 	}
 	return formatted
@@ -88,7 +88,7 @@ func (s *server) handleCreateGeneration(ctx context.Context, x *exchange) (respo
 		return response{}, err
 	}
 	x.auditFields = []any{"generation", body.Name}
-	request := &pb.CreateGenerationRequest{Name: body.Name, Scheme: scheme.EncodeJSON(), Paused: body.Paused}
+	request := &pb.CreateGenerationRequest{Name: body.Name, Scheme: scheme.EncodeJSON(), Paused: body.Paused, IsFull: body.Full}
 	reply, err := callCommand(ctx, s, x, pb.ControlClient.CreateGeneration, request, &request.Identity)
 	result := response{body: formatGeneration(reply.GetGeneration())}
 	if reply.GetCreated() {
@@ -198,7 +198,7 @@ func (s *server) handleAnalyze(_ context.Context, x *exchange) (response, error)
 	if err := x.ticket.ReserveBytes(tokenExpansion * int64(len(text))); err != nil {
 		return response{}, err
 	}
-	analyzer, field := analysis.NewAnalyzer(scheme), &analysis.Field{Chunks: []analysis.Chunk{}}
+	analyzer, field := analysis.NewAnalyzer(scheme.ResolveOrg(body.Org)), &analysis.Field{Chunks: []analysis.Chunk{}}
 	analyzer.AnalyzeContent(text, body.ContentType, field)
 	if err := x.ticket.ReserveBytes(variantBytes * int64(len(field.Variants))); err != nil {
 		return response{}, err

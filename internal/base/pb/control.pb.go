@@ -2068,6 +2068,7 @@ type GenerationProgress struct {
 	BytesTotal     uint64                 `protobuf:"varint,4,opt,name=bytes_total,json=bytesTotal,proto3" json:"bytes_total,omitempty"`
 	// Unset while there is no rate to estimate from.
 	EtaSeconds    *float64 `protobuf:"fixed64,5,opt,name=eta_seconds,json=etaSeconds,proto3,oneof" json:"eta_seconds,omitempty"`
+	BytesShared   uint64   `protobuf:"varint,150,opt,name=bytes_shared,json=bytesShared,proto3" json:"bytes_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2133,6 +2134,13 @@ func (x *GenerationProgress) GetBytesTotal() uint64 {
 func (x *GenerationProgress) GetEtaSeconds() float64 {
 	if x != nil && x.EtaSeconds != nil {
 		return *x.EtaSeconds
+	}
+	return 0
+}
+
+func (x *GenerationProgress) GetBytesShared() uint64 {
+	if x != nil {
+		return x.BytesShared
 	}
 	return 0
 }
@@ -2262,9 +2270,11 @@ type CreateGenerationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// JSON that analysis.ParseScheme accepts.
-	Scheme        []byte           `protobuf:"bytes,2,opt,name=scheme,proto3" json:"scheme,omitempty"`
-	Paused        bool             `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
-	Identity      *CommandIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
+	Scheme   []byte           `protobuf:"bytes,2,opt,name=scheme,proto3" json:"scheme,omitempty"`
+	Paused   bool             `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
+	Identity *CommandIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The generation shares no index with an existing one.
+	IsFull        bool `protobuf:"varint,150,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2325,6 +2335,13 @@ func (x *CreateGenerationRequest) GetIdentity() *CommandIdentity {
 		return x.Identity
 	}
 	return nil
+}
+
+func (x *CreateGenerationRequest) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
 }
 
 type CreateGenerationResponse struct {
@@ -4065,7 +4082,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10MembershipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x05value:\x028\x01J\x04\b\x01\x10\x02\"\x15\n" +
-	"\x13RecoverNodeResponse\"\xda\x01\n" +
+	"\x13RecoverNodeResponse\"\xfe\x01\n" +
 	"\x12GenerationProgress\x12%\n" +
 	"\x0edocuments_done\x18\x01 \x01(\x04R\rdocumentsDone\x12'\n" +
 	"\x0fdocuments_total\x18\x02 \x01(\x04R\x0edocumentsTotal\x12\x1d\n" +
@@ -4074,7 +4091,8 @@ const file_control_proto_rawDesc = "" +
 	"\vbytes_total\x18\x04 \x01(\x04R\n" +
 	"bytesTotal\x12$\n" +
 	"\veta_seconds\x18\x05 \x01(\x01H\x00R\n" +
-	"etaSeconds\x88\x01\x01B\x0e\n" +
+	"etaSeconds\x88\x01\x01\x12\"\n" +
+	"\fbytes_shared\x18\x96\x01 \x01(\x04R\vbytesSharedB\x0e\n" +
 	"\f_eta_seconds\"\xd0\x02\n" +
 	"\x0eGenerationInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -4088,12 +4106,13 @@ const file_control_proto_rawDesc = "" +
 	"\bprogress\x18\b \x01(\v2 .genswitch.v1.GenerationProgressR\bprogress\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12)\n" +
-	"\x10cutover_sequence\x18< \x01(\x04R\x0fcutoverSequence\"\x98\x01\n" +
+	"\x10cutover_sequence\x18< \x01(\x04R\x0fcutoverSequence\"\xb2\x01\n" +
 	"\x17CreateGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\fR\x06scheme\x12\x16\n" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x129\n" +
-	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"r\n" +
+	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\x12\x18\n" +
+	"\ais_full\x18\x96\x01 \x01(\bR\x06isFull\"r\n" +
 	"\x18CreateGenerationResponse\x12<\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\v2\x1c.genswitch.v1.GenerationInfoR\n" +

@@ -777,6 +777,7 @@ func (m *GenerationProgress) CloneVT() *GenerationProgress {
 	r.DocumentsTotal = m.DocumentsTotal
 	r.BytesDone = m.BytesDone
 	r.BytesTotal = m.BytesTotal
+	r.BytesShared = m.BytesShared
 	if rhs := m.EtaSeconds; rhs != nil {
 		tmpVal := *rhs
 		r.EtaSeconds = &tmpVal
@@ -830,6 +831,7 @@ func (m *CreateGenerationRequest) CloneVT() *CreateGenerationRequest {
 	r.Name = m.Name
 	r.Paused = m.Paused
 	r.Identity = m.Identity.CloneVT()
+	r.IsFull = m.IsFull
 	if rhs := m.Scheme; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2644,6 +2646,9 @@ func (this *GenerationProgress) EqualVT(that *GenerationProgress) bool {
 	if p, q := this.EtaSeconds, that.EtaSeconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.BytesShared != that.BytesShared {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2716,6 +2721,9 @@ func (this *CreateGenerationRequest) EqualVT(that *CreateGenerationRequest) bool
 		return false
 	}
 	if !this.Identity.EqualVT(that.Identity) {
+		return false
+	}
+	if this.IsFull != that.IsFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5657,6 +5665,13 @@ func (m *GenerationProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BytesShared != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesShared))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.EtaSeconds != nil {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(*m.EtaSeconds))))
@@ -5819,6 +5834,18 @@ func (m *CreateGenerationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFull {
+		i--
+		if m.IsFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Identity != nil {
 		size, err := m.Identity.MarshalToSizedBufferVT(dAtA[:i])
@@ -8171,6 +8198,9 @@ func (m *GenerationProgress) SizeVT() (n int) {
 	if m.EtaSeconds != nil {
 		n += 9
 	}
+	if m.BytesShared != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BytesShared))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8240,6 +8270,9 @@ func (m *CreateGenerationRequest) SizeVT() (n int) {
 	if m.Identity != nil {
 		l = m.Identity.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsFull {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14376,6 +14409,25 @@ func (m *GenerationProgress) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 			v2 := float64(math.Float64frombits(v))
 			m.EtaSeconds = &v2
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesShared", wireType)
+			}
+			m.BytesShared = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BytesShared |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14854,6 +14906,26 @@ func (m *CreateGenerationRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1921,8 +1921,10 @@ type GenerationStatus struct {
 	IsReplaying bool `protobuf:"varint,9,opt,name=is_replaying,json=isReplaying,proto3" json:"is_replaying,omitempty"`
 	// The documents in the generation's segments, dead ones included.
 	SegmentDocumentCount uint64 `protobuf:"varint,10,opt,name=segment_document_count,json=segmentDocumentCount,proto3" json:"segment_document_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The part of bytes_total whose index an older generation has too.
+	BytesShared   uint64 `protobuf:"varint,150,opt,name=bytes_shared,json=bytesShared,proto3" json:"bytes_shared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationStatus) Reset() {
@@ -2021,6 +2023,13 @@ func (x *GenerationStatus) GetIsReplaying() bool {
 func (x *GenerationStatus) GetSegmentDocumentCount() uint64 {
 	if x != nil {
 		return x.SegmentDocumentCount
+	}
+	return 0
+}
+
+func (x *GenerationStatus) GetBytesShared() uint64 {
+	if x != nil {
+		return x.BytesShared
 	}
 	return 0
 }
@@ -2478,7 +2487,7 @@ const file_data_proto_rawDesc = "" +
 	"\x13permissions_failure\x18\x05 \x01(\tR\x12permissionsFailure\x12-\n" +
 	"\x12permissions_digest\x18\x06 \x01(\x06R\x11permissionsDigest\x12%\n" +
 	"\x0edocument_count\x18\a \x01(\x04R\rdocumentCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xf6\x02\n" +
+	"\x10GetStatusRequest\"\x9a\x03\n" +
 	"\x10GenerationStatus\x12#\n" +
 	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12\x14\n" +
 	"\x05built\x18\x02 \x01(\bR\x05built\x12\x1f\n" +
@@ -2494,7 +2503,8 @@ const file_data_proto_rawDesc = "" +
 	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\x12!\n" +
 	"\fis_replaying\x18\t \x01(\bR\visReplaying\x124\n" +
 	"\x16segment_document_count\x18\n" +
-	" \x01(\x04R\x14segmentDocumentCount\"\xc5\x03\n" +
+	" \x01(\x04R\x14segmentDocumentCount\x12\"\n" +
+	"\fbytes_shared\x18\x96\x01 \x01(\x04R\vbytesShared\"\xc5\x03\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +

@@ -581,6 +581,7 @@ func (m *GenerationStatus) CloneVT() *GenerationStatus {
 	r.DiskBytes = m.DiskBytes
 	r.IsReplaying = m.IsReplaying
 	r.SegmentDocumentCount = m.SegmentDocumentCount
+	r.BytesShared = m.BytesShared
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1534,6 +1535,9 @@ func (this *GenerationStatus) EqualVT(that *GenerationStatus) bool {
 		return false
 	}
 	if this.SegmentDocumentCount != that.SegmentDocumentCount {
+		return false
+	}
+	if this.BytesShared != that.BytesShared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3343,6 +3347,13 @@ func (m *GenerationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BytesShared != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesShared))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SegmentDocumentCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SegmentDocumentCount))
 		i--
@@ -4335,6 +4346,9 @@ func (m *GenerationStatus) SizeVT() (n int) {
 	}
 	if m.SegmentDocumentCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SegmentDocumentCount))
+	}
+	if m.BytesShared != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BytesShared))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8460,6 +8474,25 @@ func (m *GenerationStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SegmentDocumentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesShared", wireType)
+			}
+			m.BytesShared = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BytesShared |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1421,7 +1421,9 @@ type Generation struct {
 	// A replica whose watermark is below this timestamp refuses queries. The gate raises it.
 	RequiredTimestamp uint64 `protobuf:"fixed64,7,opt,name=required_timestamp,json=requiredTimestamp,proto3" json:"required_timestamp,omitempty"`
 	// 16 random bytes, which differ even if restored disks assign id again. Empty for a generation of an earlier release.
-	Uuid          []byte `protobuf:"bytes,21,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	Uuid []byte `protobuf:"bytes,21,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	// If it is empty, the generation has one index, with its own id and uuid. See package sharing.
+	Indexes       []*IndexUse `protobuf:"bytes,22,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1514,76 @@ func (x *Generation) GetUuid() []byte {
 	return nil
 }
 
+func (x *Generation) GetIndexes() []*IndexUse {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// An index, and the organizations for which one generation uses it.
+type IndexUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the generation for which the index was built, which may have been dropped since.
+	Id   uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Uuid []byte `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	// Sorted. It is empty for a generation's first index, which has all other organizations.
+	Orgs          []string `protobuf:"bytes,3,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexUse) Reset() {
+	*x = IndexUse{}
+	mi := &file_record_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexUse) ProtoMessage() {}
+
+func (x *IndexUse) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexUse.ProtoReflect.Descriptor instead.
+func (*IndexUse) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *IndexUse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *IndexUse) GetUuid() []byte {
+	if x != nil {
+		return x.Uuid
+	}
+	return nil
+}
+
+func (x *IndexUse) GetOrgs() []string {
+	if x != nil {
+		return x.Orgs
+	}
+	return nil
+}
+
 type Route struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Epoch              uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1527,7 +1599,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1611,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1624,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -1604,7 +1676,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1688,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1701,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -1687,7 +1759,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1771,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1784,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -1796,7 +1868,7 @@ type MapOrigin struct {
 
 func (x *MapOrigin) Reset() {
 	*x = MapOrigin{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1880,7 @@ func (x *MapOrigin) String() string {
 func (*MapOrigin) ProtoMessage() {}
 
 func (x *MapOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1893,7 @@ func (x *MapOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOrigin.ProtoReflect.Descriptor instead.
 func (*MapOrigin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MapOrigin) GetVersion() uint64 {
@@ -1850,7 +1922,7 @@ type MapBranch struct {
 
 func (x *MapBranch) Reset() {
 	*x = MapBranch{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1934,7 @@ func (x *MapBranch) String() string {
 func (*MapBranch) ProtoMessage() {}
 
 func (x *MapBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1947,7 @@ func (x *MapBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapBranch.ProtoReflect.Descriptor instead.
 func (*MapBranch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MapBranch) GetFirstVersion() uint64 {
@@ -1904,7 +1976,7 @@ type RecentRevocations struct {
 
 func (x *RecentRevocations) Reset() {
 	*x = RecentRevocations{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1988,7 @@ func (x *RecentRevocations) String() string {
 func (*RecentRevocations) ProtoMessage() {}
 
 func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2001,7 @@ func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
 func (*RecentRevocations) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecentRevocations) GetBaseRevision() uint64 {
@@ -1956,7 +2028,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2040,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2053,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Revocation) GetTokenId() string {
@@ -2031,7 +2103,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2115,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2128,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Record) GetOutvotedNodeIds() []uint64 {
@@ -2171,7 +2243,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2255,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2268,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -2259,7 +2331,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2343,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2356,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -2314,7 +2386,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2398,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2411,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -2487,7 +2559,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12*\n" +
 	"\x11min_stuck_version\x18\x02 \x01(\x03R\x0fminStuckVersion\x12#\n" +
 	"\rstuck_version\x18\x03 \x01(\x03R\fstuckVersion\x12.\n" +
-	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\xe8\x01\n" +
+	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\x9a\x02\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -2497,7 +2569,12 @@ const file_record_proto_rawDesc = "" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x14\n" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x12-\n" +
 	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\x12\x12\n" +
-	"\x04uuid\x18\x15 \x01(\fR\x04uuid\"\xee\x01\n" +
+	"\x04uuid\x18\x15 \x01(\fR\x04uuid\x120\n" +
+	"\aindexes\x18\x16 \x03(\v2\x16.genswitch.v1.IndexUseR\aindexes\"B\n" +
+	"\bIndexUse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04uuid\x18\x02 \x01(\fR\x04uuid\x12\x12\n" +
+	"\x04orgs\x18\x03 \x03(\tR\x04orgs\"\xee\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\x14active_generation_id\x18\x02 \x01(\x04R\x12activeGenerationId\x124\n" +
@@ -2600,7 +2677,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
 	(*Content)(nil),           // 1: genswitch.v1.Content
@@ -2619,27 +2696,28 @@ var file_record_proto_goTypes = []any{
 	(*Repair)(nil),            // 14: genswitch.v1.Repair
 	(*RepairInterval)(nil),    // 15: genswitch.v1.RepairInterval
 	(*Generation)(nil),        // 16: genswitch.v1.Generation
-	(*Route)(nil),             // 17: genswitch.v1.Route
-	(*Rollout)(nil),           // 18: genswitch.v1.Rollout
-	(*Configuration)(nil),     // 19: genswitch.v1.Configuration
-	(*MapOrigin)(nil),         // 20: genswitch.v1.MapOrigin
-	(*MapBranch)(nil),         // 21: genswitch.v1.MapBranch
-	(*RecentRevocations)(nil), // 22: genswitch.v1.RecentRevocations
-	(*Revocation)(nil),        // 23: genswitch.v1.Revocation
-	(*Record)(nil),            // 24: genswitch.v1.Record
-	(*Split)(nil),             // 25: genswitch.v1.Split
-	(*Ancestor)(nil),          // 26: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),       // 27: genswitch.v1.SplitLimits
-	(*KeyRange)(nil),          // 28: genswitch.v1.KeyRange
-	(*Restore)(nil),           // 29: genswitch.v1.Restore
-	(*CutRecord)(nil),         // 30: genswitch.v1.CutRecord
-	(*RestoreRecord)(nil),     // 31: genswitch.v1.RestoreRecord
+	(*IndexUse)(nil),          // 17: genswitch.v1.IndexUse
+	(*Route)(nil),             // 18: genswitch.v1.Route
+	(*Rollout)(nil),           // 19: genswitch.v1.Rollout
+	(*Configuration)(nil),     // 20: genswitch.v1.Configuration
+	(*MapOrigin)(nil),         // 21: genswitch.v1.MapOrigin
+	(*MapBranch)(nil),         // 22: genswitch.v1.MapBranch
+	(*RecentRevocations)(nil), // 23: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 24: genswitch.v1.Revocation
+	(*Record)(nil),            // 25: genswitch.v1.Record
+	(*Split)(nil),             // 26: genswitch.v1.Split
+	(*Ancestor)(nil),          // 27: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 28: genswitch.v1.SplitLimits
+	(*KeyRange)(nil),          // 29: genswitch.v1.KeyRange
+	(*Restore)(nil),           // 30: genswitch.v1.Restore
+	(*CutRecord)(nil),         // 31: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 32: genswitch.v1.RestoreRecord
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
 	1,  // 1: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	2,  // 2: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
-	28, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
+	29, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
 	8,  // 4: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
 	4,  // 5: genswitch.v1.Operation.refused_edits:type_name -> genswitch.v1.RefusedEdit
 	14, // 6: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
@@ -2658,26 +2736,27 @@ var file_record_proto_depIdxs = []int32{
 	5,  // 19: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
 	5,  // 20: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
 	15, // 21: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
-	18, // 22: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	16, // 23: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	17, // 24: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	29, // 25: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
-	22, // 26: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	20, // 27: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	21, // 28: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	23, // 29: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	3,  // 30: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	19, // 31: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	28, // 32: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	25, // 33: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	30, // 34: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
-	31, // 35: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	28, // 36: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	17, // 22: genswitch.v1.Generation.indexes:type_name -> genswitch.v1.IndexUse
+	19, // 23: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	16, // 24: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	18, // 25: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	30, // 26: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
+	23, // 27: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	21, // 28: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	22, // 29: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	24, // 30: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	3,  // 31: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	20, // 32: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	29, // 33: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	26, // 34: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	31, // 35: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	32, // 36: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	29, // 37: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2694,7 +2773,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

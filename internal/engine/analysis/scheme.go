@@ -51,6 +51,8 @@ type Scheme struct {
 	Analyzer AnalyzerConfig `json:"analyzer"`
 	Chunker  ChunkerConfig  `json:"chunker"`
 	Scorer   ScorerConfig   `json:"scorer"`
+	// Overrides replace the sections above for their organizations. Only ResolveOrg and EncodeJSON consider them.
+	Overrides []Override `json:"-"`
 }
 
 // AnalyzerConfig names a tokenizer and the filters that follow it, in order.
@@ -78,9 +80,10 @@ type ScorerConfig struct {
 
 // schemeJSON is the wire form of a Scheme. A nil pointer is an absent field.
 type schemeJSON struct {
-	Analyzer analyzerJSON `json:"analyzer"`
-	Chunker  *chunkerJSON `json:"chunker"`
-	Scorer   *scorerJSON  `json:"scorer"`
+	Analyzer  analyzerJSON   `json:"analyzer"`
+	Chunker   *chunkerJSON   `json:"chunker"`
+	Scorer    *scorerJSON    `json:"scorer"`
+	Overrides []overrideJSON `json:"overrides,omitempty"`
 }
 
 type analyzerJSON struct {
@@ -108,6 +111,17 @@ func ParseScheme(data []byte) (*Scheme, error) {
 	if err := decodeSchemeJSON(data, &wire); err != nil {
 		return nil, err
 	}
+	scheme, err := parseSections(wire)
+	if err != nil {
+		return nil, err
+	}
+	if scheme.Overrides, err = parseOverrides(wire); err != nil {
+		return nil, err
+	}
+	return scheme, nil
+}
+
+func parseSections(wire schemeJSON) (*Scheme, error) {
 	analyzer, err := parseAnalyzer(wire.Analyzer)
 	if err != nil {
 		return nil, err
@@ -125,6 +139,16 @@ func ParseScheme(data []byte) (*Scheme, error) {
 
 // EncodeJSON returns the canonical form of s, with every default spelled out: equal schemes have equal bytes.
 func (s *Scheme) EncodeJSON() []byte {
+	wire := s.encodeSections()
+	wire.Overrides = encodeOverrides(s.Overrides)
+	data, err := json.Marshal(wire)
+	if err != nil {
+		panic(fmt.Sprintf("scheme %+v is not encodable: %v", *s, err))
+	}
+	return data
+}
+
+func (s *Scheme) encodeSections() schemeJSON {
 	wire := schemeJSON{
 		Analyzer: analyzerJSON{Tokenizer: s.Analyzer.Tokenizer, Filters: append([]string{}, s.Analyzer.Filters...), StripHTML: s.Analyzer.StripHTML},
 		Chunker:  &chunkerJSON{Type: s.Chunker.Type},
@@ -136,11 +160,7 @@ func (s *Scheme) EncodeJSON() []byte {
 	if s.Scorer.Type == ScorerBM25 {
 		wire.Scorer.K1, wire.Scorer.B = &s.Scorer.K1, &s.Scorer.B
 	}
-	data, err := json.Marshal(wire)
-	if err != nil {
-		panic(fmt.Sprintf("scheme %+v is not encodable: %v", *s, err))
-	}
-	return data
+	return wire
 }
 
 // GetAnalysisVersion counts the changes to what s makes of a text. Segments record it, and those of another version are

@@ -94,7 +94,7 @@ func (s *searcher) newCompletionList() (list termList, combinedStep float64) {
 	titleStep, chunkStep := s.source.segment.GetImpactSteps(&s.saturations)
 	list.Postings = &s.postings[s.query.completionTerm]
 	list.titleStep, list.chunkStep = boundMargin*titleStep*p.weight.title.factor, boundMargin*chunkStep
-	return list, boundMargin * max(titleStep, chunkStep) * p.getMaxScore()
+	return list, s.source.segment.CombineSteps(list.titleStep, list.chunkStep)
 }
 
 // scorePrefixes sets s.prefixes.sums for the documents of s.selection. A sum below minScore may be too low or missing.
@@ -226,7 +226,7 @@ func (s *searcher) boundLonePrefix() (maxScore float64) {
 		var stem segment.Postings
 		stem.Reset(s.source.segment, prefix.findStem(s.source.segment))
 		completions := s.source.segment.FindCompletions([]byte(prefix.text))
-		s.maxScore = max(combinedStep*float64(completions.GetMaxCombinedImpact()), list.computeBound(stem.MaxImpacts))
+		s.maxScore = max(combinedStep*float64(max(completions.GetMaxCombinedImpact(), 1)), list.computeBound(stem.MaxImpacts))
 		maxScore = max(maxScore, s.maxScore)
 	}
 	s.sortPlans()

@@ -47,12 +47,23 @@ func (s *Saturation) computeImpact(density float32) byte {
 	return byte(math.Ceil(float64(MaxImpact * min(float32(math.Sqrt(float64(density))), 1))))
 }
 
-// computeMaxRatio bounds s divided by reference, which has the same scorer and another average length.
+// computeMaxRatio bounds s divided by reference, which has another average length and can have another scorer. The result
+// MaxImpact makes every impact a bound of 1, which holds for any scorer.
 func (s *Saturation) computeMaxRatio(reference *Saturation) float64 {
-	if reference.Slope > s.Slope {
-		return reference.Slope / s.Slope
+	ratio := 1.0
+	switch {
+	case s.IsBM25 && reference.IsBM25:
+		// The quotient of the denominators is highest for a frequency of 1, or for an unlimited length.
+		if ratio = (1 + reference.Constant) / (1 + s.Constant); reference.Slope > s.Slope {
+			ratio = max(ratio, reference.Slope/s.Slope)
+		}
+	case s.IsBM25:
+		// For d = frequency/length, d/(d+Slope) divided by sqrt(d) is highest at d = Slope.
+		ratio = 0.5 / math.Sqrt(s.Slope)
+	case reference.IsBM25:
+		ratio = MaxImpact
 	}
-	return 1
+	return min(max(ratio, 1), MaxImpact)
 }
 
 // FieldSaturations are the saturations of titles and of chunks.
@@ -68,4 +79,11 @@ func NewFieldSaturations(unscaled Saturation, totals Counts) FieldSaturations {
 func (s *Segment) GetImpactSteps(saturations *FieldSaturations) (title, chunk float64) {
 	return saturations.Title.computeMaxRatio(&s.saturations.Title) / MaxImpact,
 		saturations.Chunk.computeMaxRatio(&s.saturations.Chunk) / MaxImpact
+}
+
+// CombineSteps returns the factor that turns a combined impact into a bound of the impacts of title and chunk, each times its step.
+// If s was built without a title boost, that holds only for a combined impact of at least 1.
+func (s *Segment) CombineSteps(titleStep, chunkStep float64) float64 {
+	titleBoost := s.documents.titleBoost
+	return max(titleStep/max(titleBoost, minDivisor), chunkStep) * (titleBoost + 1)
 }

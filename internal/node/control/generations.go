@@ -15,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/sharing"
 )
 
 // The states of a generation in the API.
@@ -146,7 +147,7 @@ func (s *Service) CreateGeneration(ctx context.Context, request *pb.CreateGenera
 		statuses := c.surveyNodes(ctx)
 		apply := func(next *pb.ClusterMap, record *pb.CommandRecord) (err error) {
 			record.GenerationName = request.Name
-			record.GenerationId, err = addGeneration(next.Configuration, &pb.Generation{Name: request.Name, Scheme: scheme.EncodeJSON(), Paused: request.Paused}, statuses)
+			record.GenerationId, err = addGeneration(next.Configuration, &pb.Generation{Name: request.Name, Scheme: scheme.EncodeJSON(), Paused: request.Paused}, request.IsFull, statuses)
 			return err
 		}
 		updated, record, err := c.commitCommand(ctx, command{request.Identity, apply, hasSameTarget})
@@ -161,13 +162,25 @@ func (s *Service) CreateGeneration(ctx context.Context, request *pb.CreateGenera
 	})
 }
 
-// addGeneration assigns the ID and the snapshot timestamp, unless the generation exists. It returns the ID.
-func addGeneration(configuration *pb.Configuration, generation *pb.Generation, statuses *survey) (uint64, error) {
+// addGeneration assigns the ID, the indexes and the snapshot timestamp, unless the generation exists. It returns the ID.
+func addGeneration(configuration *pb.Configuration, generation *pb.Generation, isFull bool, statuses *survey) (uint64, error) {
 	if existing, err := findGeneration(configuration, generation.Name); err == nil {
 		if !bytes.Equal(existing.Scheme, generation.Scheme) {
 			return 0, apierror.New(apierror.GenerationExists, "generation %q exists with another scheme", generation.Name)
 		}
+		if isFull && slices.ContainsFunc(existing.Indexes, func(use *pb.IndexUse) bool { return use.Id != existing.Id }) {
+			return 0, apierror.New(apierror.GenerationExists, "generation %q exists, and was not built in full", generation.Name)
+		}
 		return existing.Id, nil
+	}
+	generation.Id, generation.Uuid = chooseGenerationID(configuration.LastGenerationId), make([]byte, uuidBytes)
+	_, _ = rand.Read(generation.Uuid) // It never fails.
+	sources := configuration
+	if isFull {
+		sources = nil
+	}
+	if err := sharing.PlanIndexes(generation, sources); err != nil {
+		return 0, apierror.New(apierror.InvalidRequest, "%v", err)
 	}
 	// Any timestamp is correct, since every partition closes it. One past all clocks also assigns
 	// every acknowledged write to the scan, which is faster than replay.
@@ -178,14 +191,12 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, s
 			textBytes += replica.TextBytes
 			generation.SnapshotTimestamp = max(generation.SnapshotTimestamp, replica.Clock)
 		}
-		if requiredBytes := uint64(float64(textBytes) * indexBytesPerTextByte); requiredBytes > node.DiskBuildBytes {
+		if requiredBytes := uint64(float64(textBytes) * indexBytesPerTextByte); requiredBytes > node.DiskBuildBytes && sharing.ListUses(generation)[0].Id == generation.Id {
 			return 0, apierror.New(apierror.InsufficientDisk, "node %s needs about %d bytes for the generation, but has %d available for builds",
 				statuses.clusterMap.GetNodeName(id), requiredBytes, node.DiskBuildBytes)
 		}
 	}
-	configuration.LastGenerationId = chooseGenerationID(configuration.LastGenerationId)
-	generation.Id, generation.Uuid = configuration.LastGenerationId, make([]byte, uuidBytes)
-	_, _ = rand.Read(generation.Uuid) // It never fails.
+	configuration.LastGenerationId = generation.Id
 	configuration.Generations = append(configuration.Generations, generation)
 	return generation.Id, nil
 }

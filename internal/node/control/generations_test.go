@@ -106,9 +106,9 @@ func TestDropIsNotAcknowledgedBeforeEveryPartitionHasIt(t *testing.T) {
 func TestRestoredConfigurationRepeatsTheIDButNotTheUUID(t *testing.T) {
 	// The fake clock gives both creations the same time.
 	fakeclock.RunTest(t, func(t *testing.T) {
-		lost, repeated := &pb.Generation{Name: "g2"}, &pb.Generation{Name: "g2"}
+		lost, repeated := &pb.Generation{Name: "g2", Scheme: []byte(analysis.InitialSchemeJSON)}, &pb.Generation{Name: "g2", Scheme: []byte(analysis.InitialSchemeJSON)}
 		for _, generation := range []*pb.Generation{lost, repeated} {
-			_, err := addGeneration(&pb.Configuration{}, generation, &survey{Survey: clustermap.NewSurvey(nil)})
+			_, err := addGeneration(&pb.Configuration{}, generation, false, &survey{Survey: clustermap.NewSurvey(nil)})
 			require.NoError(t, err)
 		}
 		require.Equal(t, lost.Id, repeated.Id)

@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 // startNewTerm replaces the controller, as a restore of the disks does.
@@ -114,7 +115,7 @@ func TestRestoredConfigurationRepeatsNoGenerationID(t *testing.T) {
 		for _, lastID := range []uint64{firstGenerationID, 1e15} {
 			addToRestoredConfiguration := func() uint64 {
 				f.startNewTerm()
-				id, err := addGeneration(&pb.Configuration{LastGenerationId: lastID}, &pb.Generation{Name: "g2"}, &survey{Survey: &clustermap.Survey{}})
+				id, err := addGeneration(&pb.Configuration{LastGenerationId: lastID}, &pb.Generation{Name: "g2", Scheme: []byte(analysis.InitialSchemeJSON)}, false, &survey{Survey: &clustermap.Survey{}})
 				require.NoError(t, err)
 				require.Greater(t, id, lastID)
 				return id

@@ -120,6 +120,7 @@ func (s *survey) summarizeGeneration(generationID uint64) generationSummary {
 		summary.progress.DocumentsTotal += slowest.GetDocumentsTotal()
 		summary.progress.BytesDone += slowest.GetBytesDone()
 		summary.progress.BytesTotal += slowest.GetBytesTotal()
+		summary.progress.BytesShared += slowest.GetBytesShared()
 	}
 	return summary
 }

@@ -114,7 +114,7 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	if result.changedTexts, err = updateCatalog(next.catalog, batch); err != nil {
 		return nil, err
 	}
-	for _, g := range next.generations {
+	for _, g := range next.indexes {
 		if len(record.Operations) == 1 && len(result.changedTexts) == 1 {
 			g.NotifyEdit(result.changedTexts[0], next.clock, int(record.Operations[0].Content.GetTextBytes()))
 		} else {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/bits-and-blooms/bitset"
@@ -13,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -23,7 +25,7 @@ const maxListedMismatches = 5
 // of each generation's segments are then compared with that catalog, entry by entry.
 type audit struct {
 	*checkpoint
-	generations []*generation.Generation
+	generations []*composite.Generation
 	// registers is nil in a gate.
 	registers *registerDigest
 	// summary, unless it is nil, saves reading the rows that have not been written since. compareAll replaces it.
@@ -89,9 +91,13 @@ func (a *audit) compareOrg(name string, actual, expected catalog.Digests) error 
 		return a.describeCatalogDamage(name, view, actual, expected)
 	}
 	if org := a.state.catalog.GetOrg(name); org != nil {
-		for _, g := range a.generations {
-			if mismatched := a.compareGeneration(g, org, view); len(mismatched) > 0 {
-				g.ReindexDocuments(org, mismatched)
+		for i, g := range a.generations {
+			index := g.GetIndex(name)
+			if slices.ContainsFunc(a.generations[:i], func(compared *composite.Generation) bool { return compared.GetIndex(name) == index }) {
+				continue
+			}
+			if mismatched := a.compareGeneration(index, org, view); len(mismatched) > 0 {
+				index.ReindexDocuments(org, mismatched)
 			}
 		}
 	}

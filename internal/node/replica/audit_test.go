@@ -9,7 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pressure"
-	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -26,7 +26,7 @@ func TestAuditNamesTheDocumentsInWhichAGenerationDiffers(t *testing.T) {
 	captured := r.captureCheckpoint(1, current)
 	defer func() { require.NoError(t, captured.snapshot.Close()) }()
 
-	audit := &audit{checkpoint: captured, generations: []*generation.Generation{current.generations[1]}}
+	audit := &audit{checkpoint: captured, generations: []*composite.Generation{current.generations[1]}}
 	require.NoError(t, audit.compareAll(t.Context()))
 	expected := []string{
 		`g1 holds a deleted, superseded or repeated text of "300" in organization "acme"`,
@@ -67,7 +67,7 @@ func BenchmarkAudit(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				audit := template
-				audit.checkpoint, audit.generations = captured, []*generation.Generation{current.generations[1], current.generations[1]}
+				audit.checkpoint, audit.generations = captured, []*composite.Generation{current.generations[1], current.generations[1]}
 				if require.NoError(b, audit.compareAll(b.Context())); audit.documentCount != documentCount || audit.documents.count > 0 {
 					b.Fatalf("documentCount=%d, expected %d; mismatches: %s", audit.documentCount, documentCount, &audit.documents)
 				}

@@ -35,7 +35,7 @@ func TestDropClosesFilesOnceTheLastViewIsReleased(t *testing.T) {
 		})
 	}
 	configure(2, &pb.Generation{Id: 2, Scheme: []byte(analysis.InitialSchemeJSON), Ready: true})
-	dropped := r.state.Load().generations[2]
+	dropped := r.state.Load().generations[2].Indexes[0]
 	for deadline := time.Now().Add(time.Minute); !dropped.GetStatus().Built && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}

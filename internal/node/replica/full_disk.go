@@ -117,11 +117,11 @@ func (r *replica) dropGenerationsEarly(latest *pb.Configuration) {
 		return
 	}
 	next := *previous
-	next.generations = maps.Clone(previous.generations)
+	next.indexes, next.generations = maps.Clone(previous.indexes), nil
 	var dropped []*generation.Generation
-	for id, g := range previous.generations {
-		if isDropped(latest, g.GetKey()) {
-			delete(next.generations, id)
+	for key, g := range previous.indexes {
+		if isDropped(latest, key) {
+			delete(next.indexes, key)
 			dropped = append(dropped, g)
 		}
 	}

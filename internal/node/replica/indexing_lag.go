@@ -34,7 +34,7 @@ const (
 // waitForIndexingCapacity returns false after maxLargeRecordWait. It covers organizations that are each within
 // their lag, but together have queued more text than can become visible in time.
 func (s *Service) waitForIndexingCapacity(ctx context.Context, current *state, cost int64) bool {
-	for start := time.Now(); current != nil && !s.indexer.HasCapacityForText(cost*int64(len(current.generations))); {
+	for start := time.Now(); current != nil && !s.indexer.HasCapacityForText(cost*int64(len(current.indexes))); {
 		if time.Since(start) > maxLargeRecordWait || !ctxtime.TrySleep(ctx, capacityPollInterval) {
 			return false
 		}
@@ -69,7 +69,7 @@ func (s *state) replacesNewText(stored store.Document, put *pb.Operation) bool {
 		put.Version <= stored.Version || bytes.Equal(put.Content.TextDigest, stored.TextDigest) {
 		return false
 	}
-	for _, g := range s.generations {
+	for _, g := range s.indexes {
 		if g.GetSettings().Ready && g.IsNewText(org, stored.GetTextKey()) {
 			return true
 		}
@@ -117,7 +117,7 @@ func (s *Service) checkIndexingLag(r *replica, current *state, operations []*pb.
 
 // getIndexingLag returns the largest lag of org among the ready generations, since a switch can make any of them answer.
 func (s *state) getIndexingLag(org *catalog.Org) (lag time.Duration) {
-	for _, g := range s.generations {
+	for _, g := range s.indexes {
 		if g.GetSettings().Ready {
 			lag = max(lag, g.GetReplayLag(org))
 		}
@@ -127,7 +127,7 @@ func (s *state) getIndexingLag(org *catalog.Org) (lag time.Duration) {
 
 // cancelsIndexing reports whether put replaces a large text that org is waiting for.
 func (s *state) cancelsIndexing(org *catalog.Org, put *pb.Operation) bool {
-	for _, g := range s.generations {
+	for _, g := range s.indexes {
 		if g.CancelsIndexing(org, keyspace.GetOperationKey(put).DocumentHash, put.Content.GetTextBytes()) {
 			return true
 		}
@@ -161,7 +161,7 @@ func (result *applyResult) paceWriter(ctx context.Context, lags *lagReports, ope
 }
 
 func (result *applyResult) waitForIndexing(ctx context.Context) {
-	for _, g := range result.state.generations {
+	for _, g := range result.state.indexes {
 		if g.GetSettings().Ready {
 			for _, org := range result.changedTexts {
 				g.WaitForWatermark(ctx, org, result.state.clock)

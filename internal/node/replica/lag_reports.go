@@ -123,7 +123,7 @@ func (r *replica) measureIndexingLag(current *state, queueDelay time.Duration) *
 	if queueDelay > maxUnpacedLag {
 		report.QueueNanoseconds = int64(queueDelay)
 	}
-	for _, g := range current.generations {
+	for _, g := range current.indexes {
 		if g.GetSettings().Ready {
 			g.VisitReplayLags(func(org string, lag time.Duration) {
 				if lag > maxUnpacedLag {

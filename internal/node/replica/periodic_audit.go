@@ -15,7 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
-	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -91,7 +91,7 @@ func (s *Service) AuditReplica(ctx context.Context, request *pb.AuditReplicaRequ
 }
 
 // waitForReadyGenerations returns the ready generations that have reached timestamp within auditWatermarkTimeout.
-func (r *replica) waitForReadyGenerations(ctx context.Context, timestamp keyspace.Timestamp) (reached []*generation.Generation) {
+func (r *replica) waitForReadyGenerations(ctx context.Context, timestamp keyspace.Timestamp) (reached []*composite.Generation) {
 	ctx, cancel := context.WithTimeout(ctx, auditWatermarkTimeout)
 	defer cancel()
 	for isWaiting := true; isWaiting && ctxtime.TrySleep(ctx, auditPollInterval); {

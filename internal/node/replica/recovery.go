@@ -32,7 +32,7 @@ func (s *Service) WaitUntilRecovered(ctx context.Context) error {
 
 // isIndexed reports whether no ready generation lags by more than a query would wait.
 func (s *state) isIndexed() bool {
-	for _, g := range s.generations {
+	for _, g := range s.indexes {
 		if settings := g.GetSettings(); settings.Ready && !settings.Paused && g.GetBacklog().GetAge() > query.MaxFreshnessWait {
 			return false
 		}

@@ -81,7 +81,7 @@ func (r *replica) redactState(erasedOrgs []string, lastIndex uint64) (err error)
 	next := *previous
 	next.clock = keyspace.Timestamp(r.stored.Clock)
 	changed, err := updateCatalog(next.catalog, batch)
-	for _, g := range next.generations {
+	for _, g := range next.indexes {
 		g.NotifyChanges(changed, next.clock)
 	}
 	r.state.Store(&next)

@@ -17,6 +17,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/cut"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 	"github.com/genswitch/genswitch/internal/node/replica/restore"
 )
 
@@ -65,9 +66,11 @@ type state struct {
 	// catalogNumber is unique to catalog within the process.
 	catalogNumber uint64
 	// splits lists the partition's splits. splitTime is when this process applied the last split from or of it.
-	splits      []*pb.Split
-	splitTime   time.Time
-	generations map[generation.ID]*generation.Generation
+	splits    []*pb.Split
+	splitTime time.Time
+	indexes   composite.Indexes
+	// generations is nil after dropGenerationsEarly.
+	generations composite.Generations
 	// closedScopes is what is being restored. Every read of registers must check it.
 	closedScopes *restore.ClosedScopes
 }
@@ -81,8 +84,7 @@ func (r *replica) getState() (*state, error) {
 	if r.redactedIndex.Load() != 0 {
 		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d on this node waits for a snapshot after a missed erasure", r.id)
 	}
-	// A generation is missing after dropGenerationsEarly.
-	if current := r.state.Load(); current != nil && len(current.generations) == len(current.configuration.GetGenerations()) {
+	if current := r.state.Load(); current != nil && current.generations != nil {
 		return current, nil
 	}
 	return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is not loaded on this node", r.id)
@@ -103,7 +105,7 @@ func (s *state) checkKey(key keyspace.Key) error {
 }
 
 // findGeneration returns nil unless the generation with key is open.
-func (s *state) findGeneration(key generation.Key) *generation.Generation {
+func (s *state) findGeneration(key generation.Key) *composite.Generation {
 	if g := s.generations[key.ID]; g != nil && g.GetKey() == key {
 		return g
 	}
@@ -139,7 +141,7 @@ func (r *replica) loadState() error {
 // unloadState stops all indexing. Requests that hold the old state finish on it.
 func (r *replica) unloadState() {
 	if previous := r.state.Swap(nil); previous != nil {
-		for _, g := range previous.generations {
+		for _, g := range previous.indexes {
 			g.Close()
 		}
 	}
@@ -162,24 +164,17 @@ func (r *replica) reloadState(damaged *catalog.Catalog) error {
 
 // configureGenerations opens, updates and drops the generations of next to match configuration.
 func (r *replica) configureGenerations(next *state, configuration *pb.Configuration) (err error) {
-	previous := next.generations
-	next.configuration, next.generations = configuration, map[generation.ID]*generation.Generation{}
-	for _, description := range configuration.Generations {
-		id := generation.ID(description.Id)
-		settings := generation.Settings{Generation: description, IsActive: description.Id == configuration.Route.GetActiveGenerationId()}
-		g := previous[id]
-		if g != nil && g.GetKey() == generation.GetKey(description) {
-			g.SetSettings(settings)
-		} else if g, err = r.registry.indexer.Open(r.id, r, next.catalog, next.clock, settings); err != nil {
-			return fmt.Errorf("partition %d: %w", r.id, err)
-		}
-		next.generations[id] = g
-	}
+	previous := next.indexes
 	var dropped []*generation.Generation
-	for id, g := range previous {
-		if next.generations[id] != g {
-			dropped = append(dropped, g)
-		}
+	next.configuration = configuration
+	next.indexes, dropped, err = previous.ApplyConfiguration(configuration, func(settings generation.Settings) (*generation.Generation, error) {
+		return r.registry.indexer.Open(r.id, r, next.catalog, next.clock, settings)
+	})
+	if err == nil {
+		next.generations, err = next.indexes.ComposeGenerations(configuration, next.catalog)
+	}
+	if err != nil {
+		return fmt.Errorf("partition %d: %w", r.id, err)
 	}
 	// At load, files can remain from a drop that a crash interrupted.
 	if len(dropped) > 0 || previous == nil {
@@ -214,7 +209,7 @@ func (r *replica) retryDeletion(err error, isDeleted func(generation.Key) bool) 
 		if err != nil {
 			return err
 		}
-		return r.registry.indexer.DeleteFiles(r.id, func(key generation.Key) bool { return isDeleted(key) && current.findGeneration(key) == nil })
+		return r.registry.indexer.DeleteFiles(r.id, func(key generation.Key) bool { return isDeleted(key) && current.indexes[key] == nil })
 	})
 }
 
@@ -228,8 +223,7 @@ func (r *replica) deleteFiles(closed []*generation.Generation, isDeleted func(ge
 }
 
 func isDropped(configuration *pb.Configuration, key generation.Key) bool {
-	return uint64(key.ID) <= configuration.LastGenerationId &&
-		!slices.ContainsFunc(configuration.Generations, func(g *pb.Generation) bool { return generation.GetKey(g) == key })
+	return uint64(key.ID) <= configuration.LastGenerationId && !composite.IsIndexUsed(configuration, key)
 }
 
 // GetAppliedIndex implements changelog.StateMachine.
@@ -265,7 +259,7 @@ func (r *replica) Restore(index uint64, input io.Reader) error {
 func (r *replica) deleteLostGenerations() {
 	current := r.state.Load()
 	isLost := func(key generation.Key) bool {
-		return current != nil && current.findGeneration(key) == nil && uint64(key.ID) > current.configuration.LastGenerationId
+		return current != nil && current.indexes[key] == nil && uint64(key.ID) > current.configuration.LastGenerationId
 	}
 	if err := r.registry.indexer.DeleteFiles(r.id, isLost); err != nil {
 		r.registry.config.Logger.Error("cannot delete a generation of a lost history", "partition", r.id, "error", err)
@@ -281,7 +275,7 @@ func (r *replica) Destroy() error {
 	r.isDestroyed = true
 	var generations []*generation.Generation
 	if current := r.state.Load(); current != nil {
-		generations = slices.Collect(maps.Values(current.generations))
+		generations = slices.Collect(maps.Values(current.indexes))
 	}
 	r.unloadState()
 	if err := r.deleteFiles(generations, func(generation.Key) bool { return true }); err != nil {

@@ -91,7 +91,7 @@ func TestScoringOnAnotherReplicaFollowsSplit(t *testing.T) {
 }
 
 func pauseIndexing(r *replica) {
-	g := r.state.Load().generations[1]
+	g := r.state.Load().generations[1].Indexes[0]
 	paused := g.GetSettings().CloneVT()
 	paused.Paused = true
 	g.SetSettings(generation.Settings{Generation: paused, IsActive: true})

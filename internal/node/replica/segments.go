@@ -56,7 +56,7 @@ func serveGeneration[Response any](s *Service, partition uint32, id uint64, uuid
 		if err != nil {
 			return nil, err
 		}
-		if g := current.findGeneration(generation.Key{ID: generation.ID(id), UUID: string(uuid)}); g != nil {
+		if g := current.indexes[generation.Key{ID: generation.ID(id), UUID: string(uuid)}]; g != nil {
 			return handle(g)
 		}
 		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d has no generation %d on this node", partition, id)

@@ -17,6 +17,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -71,11 +72,12 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 	// Cached replies state the old range.
 	next.catalogNumber = lastCatalogNumber.Add(1)
 	changed := removeSuffix()
-	for _, g := range next.generations {
+	for _, g := range next.indexes {
 		g.NotifySplit(changed, next.clock)
 	}
 	r.checkpoints.discardAll()
-	err = errors.Join(err, tasks.Wait())
+	generations, composeErr := next.indexes.ComposeGenerations(next.configuration, next.catalog)
+	next.generations, err = generations, errors.Join(err, composeErr, tasks.Wait())
 	next.splitTime = time.Now()
 	r.state.Store(&next)
 	if childState != nil {
@@ -125,21 +127,23 @@ func (r *replica) inheritState(parent *state, tasks *errgroup.Group) (*state, er
 	childState := &state{
 		keys: keys, clock: keyspace.Timestamp(r.stored.Clock), configuration: parent.configuration,
 		catalog: parent.catalog.CopySuffix(keys.First), catalogNumber: lastCatalogNumber.Add(1),
-		generations: map[generation.ID]*generation.Generation{}, loadTimestamp: keyspace.Timestamp(r.stored.Clock),
+		indexes: composite.Indexes{}, loadTimestamp: keyspace.Timestamp(r.stored.Clock),
 		closedScopes: parent.closedScopes,
 	}
-	for id, g := range parent.generations {
+	for key, g := range parent.indexes {
 		child, attach, err := g.OpenChild(r.id, r, childState.catalog, childState.clock)
 		if err != nil {
 			return childState, err
 		}
-		childState.generations[id] = child
+		childState.indexes[key] = child
 		tasks.Go(func() error {
 			attach()
 			return nil
 		})
 	}
-	return childState, nil
+	var err error
+	childState.generations, err = childState.indexes.ComposeGenerations(childState.configuration, childState.catalog)
+	return childState, err
 }
 
 // hasSplitSince reports whether the catalog may lack a part of the range of an earlier state.

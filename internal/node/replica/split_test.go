@@ -92,7 +92,7 @@ func (n splitNode) splitParent(parent *replica) {
 
 // countIndexedDocuments waits for a fresh view.
 func (n splitNode) countIndexedDocuments(r *replica) (count int) {
-	view, err := r.state.Load().generations[1].PinView(n.Context(), splitOrg, time.Minute)
+	view, err := r.state.Load().generations[1].Indexes[0].PinView(n.Context(), splitOrg, time.Minute)
 	if require.NoError(n, err); view.IsStale {
 		n.Fatalf("partition %d is stale", r.id)
 	}
@@ -246,7 +246,7 @@ func BenchmarkSplit(b *testing.B) {
 		b.StartTimer()
 		n.splitParent(parent)
 		for _, r := range []*replica{parent, n.openReplica(splitChildID)} {
-			_, err := r.state.Load().generations[1].PinView(b.Context(), splitOrg, time.Minute)
+			_, err := r.state.Load().generations[1].Indexes[0].PinView(b.Context(), splitOrg, time.Minute)
 			require.NoError(b, err)
 		}
 		b.StopTimer()

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 )
 
 const (
@@ -78,8 +79,12 @@ func (s *Service) finishAudit(r *replica, audit *audit, compareErr error) error 
 		return apierror.New(apierror.WrongRange, "partition %d split after verification %d", r.id, audit.id)
 	}
 	// The files of a generation that was closed meanwhile read as if they lacked its documents.
+	r.waitForApply()
 	latest := r.state.Load()
-	isClosed := func(g *generation.Generation) bool { return latest.generations[generation.ID(g.GetSettings().Id)] != g }
+	isClosed := func(g *composite.Generation) bool {
+		current := latest.findGeneration(g.GetKey())
+		return current == nil || !slices.Equal(current.Indexes, g.Indexes)
+	}
 	if latest == nil || latest.catalog != audit.state.catalog || slices.ContainsFunc(audit.generations, isClosed) {
 		return apierror.New(apierror.ReplicaNotReady, "partition %d was unloaded on this node during verification %d", r.id, audit.id)
 	}
@@ -93,16 +98,16 @@ func (s *Service) finishAudit(r *replica, audit *audit, compareErr error) error 
 }
 
 // getVerifiedGenerations returns the candidate and then the active generation, or nil if one is unknown.
-func (s *state) getVerifiedGenerations(request *pb.VerifyRequest) []*generation.Generation {
+func (s *state) getVerifiedGenerations(request *pb.VerifyRequest) []*composite.Generation {
 	candidate := s.findGeneration(generation.Key{ID: generation.ID(request.CandidateGenerationId), UUID: string(request.CandidateUuid)})
 	active := s.generations[generation.ID(request.ActiveGenerationId)]
 	switch {
 	case candidate == nil || active == nil:
 		return nil
 	case candidate == active:
-		return []*generation.Generation{candidate}
+		return []*composite.Generation{candidate}
 	default:
-		return []*generation.Generation{candidate, active}
+		return []*composite.Generation{candidate, active}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
-// FetchStatistics returns the generation that would answer query, with its statistics and its scheme.
+// FetchStatistics returns the generation that would answer query, with its statistics and the organization's scheme.
 func (s *Searcher) FetchStatistics(ctx context.Context, query *pb.SearchRequest) (*pb.PartitionStatistics, *analysis.Scheme, error) {
 	orgRange := keyspace.GetOrgRange(query.Org)
 	var scheme *analysis.Scheme
@@ -24,7 +24,10 @@ func (s *Searcher) FetchStatistics(ctx context.Context, query *pb.SearchRequest)
 		}
 		return reply, err
 	})
-	return reply, scheme, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return reply, scheme.ResolveOrg(query.Org), nil
 }
 
 // fetchScheme waits for a map that has had reply's generation. It returns GenerationGone if a drop has reached the

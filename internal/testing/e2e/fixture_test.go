@@ -29,8 +29,10 @@ const (
 )
 
 var schemeByGeneration = map[string]string{
-	oldGeneration: analysis.InitialSchemeJSON,
-	newGeneration: analysis.BenchmarkSchemeJSON,
+	oldGeneration:        analysis.InitialSchemeJSON,
+	newGeneration:        analysis.BenchmarkSchemeJSON,
+	rescoredGeneration:   rescoredScheme,
+	overriddenGeneration: overriddenScheme,
 }
 
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }

@@ -216,7 +216,7 @@ func (o *organization) buildReference(generation string) *reference.Index {
 	for id, document := range o.documents {
 		documents = append(documents, reference.Document{ID: id, Title: document.Title, Body: document.Body})
 	}
-	return reference.NewIndex(scheme, documents)
+	return reference.NewIndex(scheme.ResolveOrg(o.name), documents)
 }
 
 // requireHits compares hits with the first limit matches that readerUser may read.

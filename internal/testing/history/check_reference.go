@@ -92,7 +92,7 @@ func (c *checker) compareGroup(source corpus.Source, period editFreePeriod, sear
 			indexes[text.ID], attributes[text.ID] = index, content.value.Attributes
 		}
 	}
-	referenceIndex := reference.NewIndex(period.scheme, documents)
+	referenceIndex := reference.NewIndex(period.scheme.ResolveOrg(bounds.Name), documents)
 	counts := newTally()
 	for _, search := range searches {
 		user := c.resolveAccess(search.Org, search.User, search.getSpanStart(), search.End)

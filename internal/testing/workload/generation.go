@@ -10,6 +10,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
@@ -108,18 +109,37 @@ func (w *Workload) retryAdmin(ctx context.Context, call history.Admin, attempt a
 		func() error { return w.sendAdmin(ctx, &call, attempt) })
 }
 
-// CreateGeneration starts a build. Like the other administrative methods, it records each attempt
+// CreateGeneration starts a build that shares no index. Like the other administrative methods, it records each attempt
 // and retries transient failures until ctx ends.
 func (w *Workload) CreateGeneration(ctx context.Context, name, schemeJSON string, paused bool) error {
-	scheme := json.RawMessage(schemeJSON)
-	if !json.Valid(scheme) {
-		return errors.New("schemeJSON is not valid JSON")
+	return w.SendCreateRequest(ctx, client.CreateGenerationRequest{Name: name, Scheme: json.RawMessage(schemeJSON), Paused: paused, Full: true})
+}
+
+// SendCreateRequest omits request.Full where it changes nothing, since the earlier releases that benchmarks compare refuse it.
+func (w *Workload) SendCreateRequest(ctx context.Context, request client.CreateGenerationRequest) error {
+	hasKnownAnalysis, err := w.recordAnalyses(request.Scheme)
+	if err != nil {
+		return err
 	}
-	return w.retryAdmin(ctx, history.Admin{Op: history.AdminCreate, Generation: name, Scheme: scheme, Paused: paused},
+	request.Full = request.Full && hasKnownAnalysis
+	return w.retryAdmin(ctx, history.Admin{Op: history.AdminCreate, Generation: request.Name, Scheme: request.Scheme, Paused: request.Paused},
 		func(ctx context.Context, router *client.Client) error {
-			_, err := router.CreateGeneration(ctx, client.CreateGenerationRequest{Name: name, Scheme: scheme, Paused: paused})
+			_, err := router.CreateGeneration(ctx, request)
 			return err
 		})
+}
+
+// recordAnalyses reports whether an earlier scheme had one of the analyses of schemeJSON.
+func (w *Workload) recordAnalyses(schemeJSON []byte) (hasKnownAnalysis bool, _ error) {
+	scheme, err := analysis.ParseScheme(schemeJSON)
+	if err != nil {
+		return false, err
+	}
+	for _, override := range append(scheme.Overrides, analysis.Override{Scheme: scheme}) {
+		_, isKnown := w.analyses.LoadOrStore(string(override.Scheme.EncodeAnalysis()), nil)
+		hasKnownAnalysis = hasKnownAnalysis || isKnown
+	}
+	return hasKnownAnalysis, nil
 }
 
 // PauseGeneration stops the indexing of a generation, and the queries that name it.

@@ -59,6 +59,8 @@ type Workload struct {
 	hitCount          atomic.Int64 // of scheduled queries
 	waitsForDiskSpace bool
 	tail              *tailRecorder
+	// analyses is the set of recordAnalyses.
+	analyses sync.Map
 
 	mutex      sync.Mutex
 	counters   Counters
@@ -142,6 +144,9 @@ func (w *Workload) readHeader(ctx context.Context, config Config) (history.Heade
 		return header, fmt.Errorf("list the generations: %w", err)
 	}
 	for _, generation := range generations {
+		if _, err := w.recordAnalyses(generation.Scheme); err != nil {
+			return header, err
+		}
 		header.Schemes[generation.Name] = generation.Scheme
 		w.generations.setLive(generation.Name, isLive(&generation))
 	}

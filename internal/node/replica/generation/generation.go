@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/sharing"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
@@ -26,9 +27,11 @@ const scanTimestamp keyspace.Timestamp = 1
 type Settings struct {
 	*pb.Generation
 	IsActive bool
+	// Scope is the organizations that are indexed. SetSettings cannot extend it.
+	Scope sharing.Scope
 }
 
-// Generation is one generation on one partition replica.
+// Generation is one index on one partition replica. Package composite assigns it to the generations that share it.
 type Generation struct {
 	key    Key
 	Scheme *analysis.Scheme
@@ -114,7 +117,7 @@ func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, doc
 	g.sweepTime, g.flushTime = g.openTime, g.openTime
 	g.settings.Store(&settings)
 	g.clock.Store(uint64(clock))
-	g.scan.total = documents.GetSize()
+	g.scan.total = g.getSizeInScope()
 	for _, org := range documents.GetOrgs() {
 		g.getOrgIndex(org)
 	}
@@ -137,6 +140,9 @@ func (g *Generation) SetSettings(settings Settings) {
 	previous := g.settings.Swap(&settings)
 	if !settings.Paused {
 		g.clearPausedBacklog()
+	}
+	if !settings.Scope.ContainsScope(previous.Scope) {
+		g.running.Go(g.discardOutsideScope)
 	}
 	g.startScan()
 	g.startBatchedRounds(0)
@@ -267,7 +273,7 @@ func (g *Generation) GetStatus() *pb.GenerationStatus {
 	if g.scan.pendingCount == 0 {
 		// Until the build has ended on all partitions, an edit must not look like progress.
 		if settings := g.GetSettings(); settings.Ready || settings.Paused {
-			total = g.catalog.GetSize()
+			total = g.getSizeInScope()
 		}
 		done = total
 	}

@@ -82,6 +82,9 @@ func newOrgIndex(g *Generation, org *catalog.Org, since keyspace.Timestamp) *org
 }
 
 func (o *orgIndex) publishLocked() {
+	if !o.isInScope() {
+		o.discardLocked()
+	}
 	var heapBytes, documentCount int64
 	for live := range o.index.GetView().GetSegments() {
 		documentCount += int64(live.GetDocumentCount())
@@ -113,6 +116,9 @@ func (o *orgIndex) isMissingLocked(ordinal catalog.Ordinal, textTimestamp keyspa
 // Once rounds have started, a later call returns only those that change again.
 func (o *orgIndex) takeMissingLocked() (view *catalog.View, missing []catalog.Ordinal) {
 	view, changed := o.subscription.TakeChanges()
+	if !o.isInScope() {
+		return view, nil
+	}
 	if o.scanChanges != nil {
 		o.scanChanges.Or(changed)
 		changed = o.scanChanges.Clone()

@@ -62,7 +62,7 @@ func (g *Generation) recordMissingTexts() {
 	}
 	var oldest keyspace.Timestamp
 	for _, o := range g.getOrgIndexes() {
-		view := o.org.GetView()
+		view := o.getDocumentsInScope()
 		o.mutex.Lock()
 		for ordinal := range view.GetOrdinalCount() {
 			if _, timestamp := view.GetIdentity(ordinal); timestamp != 0 && (oldest == 0 || timestamp < oldest) && o.isMissingLocked(ordinal, timestamp) {

@@ -88,7 +88,7 @@ func (g *Generation) startScan() {
 	g.bulk.isBuild.Store(!g.GetSettings().Ready && !g.bulk.hadDirectory || g.bulk.isBuild.Load() || g.bulk.hasBuildMarker())
 	views := map[*orgIndex]*catalog.View{}
 	for _, o := range scanned {
-		views[o] = o.org.GetView()
+		views[o] = o.getDocumentsInScope()
 	}
 	g.running.Go(func() {
 		if g.bulk.runPasses(g.context, views); g.context.Err() == nil {
@@ -111,7 +111,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	g, scanned := s.generation, slices.Collect(maps.Keys(views))
 	isServing, threshold := !s.isBuild.Load(), int64(minBulkBytes)
 	if isServing {
-		threshold = max(minServingBulkBytes, getTotalCost(g.catalog.GetSize())/indexingToCopyCostRatio)
+		threshold = max(minServingBulkBytes, getTotalCost(g.getSizeInScope())/indexingToCopyCostRatio)
 	}
 	var units []*unit
 	var peerIDs []unitID

@@ -199,7 +199,7 @@ func computeUnitCosts(units []*unit) []int64 {
 // listTexts returns the part's current texts, in the order of their segment, and subtracts their
 // cost from freeBytes. It stops when that is used up.
 func (p unitPart) listTexts(freeBytes *int64) []store.HintedText {
-	view, texts, order := p.orgIndex.org.GetView(), make([]store.HintedText, 0, len(p.ordinals)), make([]uint64, 0, len(p.ordinals))
+	view, texts, order := p.orgIndex.getDocumentsInScope(), make([]store.HintedText, 0, len(p.ordinals)), make([]uint64, 0, len(p.ordinals))
 	var yielder pressure.Yielder
 	for _, ordinal := range p.ordinals {
 		yielder.Yield()
@@ -227,7 +227,7 @@ func (o *orgIndex) isMissing(ordinal catalog.Ordinal, entry catalog.Entry) bool 
 
 // countMissingBytes returns the cost of the part's current documents that the index lacks.
 func (p unitPart) countMissingBytes() (count int64) {
-	view := p.orgIndex.org.GetView()
+	view := p.orgIndex.getDocumentsInScope()
 	var yielder pressure.Yielder
 	for _, ordinal := range p.ordinals {
 		yielder.Yield()

@@ -153,7 +153,7 @@ func (g *Generation) NotifySplit(orgs []*catalog.Org, clock keyspace.Timestamp) 
 		}
 	}
 	// Which documents of an unfinished scan were done is not recorded, so the done share is kept.
-	remaining := g.catalog.GetSize()
+	remaining := g.getSizeInScope()
 	share := min(1, float64(g.scan.done.TextBytes)/float64(max(1, g.scan.total.TextBytes)))
 	g.scan.total = remaining
 	g.scan.done.DocumentCount = int64(share * float64(remaining.DocumentCount))

@@ -62,6 +62,10 @@ func (g *Generation) PinViewFrom(ctx context.Context, orgName string, minPositio
 		}
 	}
 	view, err := o.waitForView(ctx, maxWait)
+	if !o.isInScope() {
+		// The caller's generation has been dropped, and view may lack its segments.
+		err = ErrCatchingUp
+	}
 	if err != nil {
 		files.release()
 		return View{}, err

@@ -15,7 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
-	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 )
 
 // maxHedgeTime bounds the work that hedging duplicates.
@@ -84,7 +84,7 @@ func (w *worker) runRemainingTasks() (err error) {
 }
 
 // acquireSlot must precede any work whose cost depends on the query or the documents. It sets w.query.
-func (w *worker) acquireSlot(g *generation.Generation) (err error) {
+func (w *worker) acquireSlot(g *composite.Generation) (err error) {
 	if w.ticket != nil {
 		err = w.yieldIfDue()
 	} else {
@@ -92,7 +92,7 @@ func (w *worker) acquireSlot(g *generation.Generation) (err error) {
 	}
 	// The home partition's generation differs from that of the others after a wrong guess.
 	if id := g.GetSettings().Id; err == nil && id != w.generationID {
-		w.query, w.generationID = search.ParseRequest(g.Scheme, w.request), id
+		w.query, w.generationID = search.ParseRequest(g.GetScheme(w.request.Org), w.request), id
 	}
 	return err
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
-	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -26,7 +26,7 @@ var excerptPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTexts, error) {
 	answer, org := &pb.PartitionTexts{}, w.request.Org
-	var g *generation.Generation
+	var g *composite.Generation
 	var memberships *catalog.View
 	var documents *catalog.Org
 	err := replica.ReadState(func(current State) (err error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 	"github.com/genswitch/genswitch/internal/node/replica/restore"
 )
 
@@ -44,7 +45,7 @@ type State struct {
 	Keys          keyspace.Range
 	Clock         keyspace.Timestamp
 	Configuration *pb.Configuration
-	Generations   map[generation.ID]*generation.Generation
+	Generations   composite.Generations
 	Documents     *catalog.Catalog
 	// CatalogNumber is unique to Documents and Keys within the process.
 	CatalogNumber uint64
@@ -63,7 +64,7 @@ func (s *State) checkKey(key keyspace.Key) error {
 func (s *State) isHome(org string) bool { return s.Keys.Contains(keyspace.GetHomeKey(org)) }
 
 // getKnownGeneration returns a generation that the home partition has named, possibly from a later configuration than this one.
-func (s *State) getKnownGeneration(id uint64) (*generation.Generation, error) {
+func (s *State) getKnownGeneration(id uint64) (*composite.Generation, error) {
 	g := s.Generations[generation.ID(id)]
 	switch {
 	case g == nil && id <= s.Configuration.LastGenerationId:
@@ -75,7 +76,7 @@ func (s *State) getKnownGeneration(id uint64) (*generation.Generation, error) {
 }
 
 // getGeneration is getKnownGeneration for a generation whose index is to be searched.
-func (s *State) getGeneration(org string, id uint64) (*generation.Generation, error) {
+func (s *State) getGeneration(org string, id uint64) (*composite.Generation, error) {
 	g, err := s.getKnownGeneration(id)
 	if err == nil && !g.GetSettings().Ready && (g.GetSettings().Paused || s.isHome(org)) {
 		return nil, apierror.New(apierror.GenerationNotReady, "generation %q is not ready", g.GetSettings().Name)
@@ -84,7 +85,7 @@ func (s *State) getGeneration(org string, id uint64) (*generation.Generation, er
 }
 
 // selectGeneration returns the generation that answers request, or nil if that would be guessedID and is not served.
-func (s *State) selectGeneration(request *pb.SearchRequest, guessedID uint64) (*generation.Generation, error) {
+func (s *State) selectGeneration(request *pb.SearchRequest, guessedID uint64) (*composite.Generation, error) {
 	switch {
 	case !s.Keys.Overlaps(keyspace.GetOrgRange(request.Org)):
 		return nil, apierror.New(apierror.WrongRange, "organization %q is outside the partition's range %s", request.Org, s.Keys)
@@ -110,7 +111,7 @@ type view struct {
 	State
 	generation.View
 	// generation is nil, and View is unset, after a wrong guess.
-	generation *generation.Generation
+	generation *composite.Generation
 }
 
 // pinViews sets c.views. It holds no slot, because it may wait for the indexer.
@@ -137,10 +138,10 @@ func (c *call) pinViews(guessedID uint64) error {
 			}
 			maxWait := max(MaxFreshnessWait-time.Since(start), splitFreshnessWait-time.Since(v.SplitTime))
 			token := keyspace.Timestamp(c.reads[i].MinTimestamp)
-			v.View, err = v.generation.PinViewFrom(c.ctx, org, token, current.Clock, maxWait)
+			v.View, err = v.generation.GetIndex(org).PinViewFrom(c.ctx, org, token, current.Clock, maxWait)
 			v.Clock = cmp.Or(token, current.Clock)
 			if fault.IsInjected(fault.ScoreIndexedView) && token != 0 {
-				v.View = v.generation.RewindView(org, v.View)
+				v.View = v.generation.GetIndex(org).RewindView(org, v.View)
 			}
 			return err
 		})
@@ -175,7 +176,7 @@ func (v *view) reportIndexError(orgName string, err error) error {
 	}
 	// A split may have moved the organization away.
 	if org := v.Documents.GetOrg(orgName); org != nil {
-		v.generation.ReportIndexError(org, err)
+		v.generation.GetIndex(orgName).ReportIndexError(org, err)
 	}
 	return apierror.New(apierror.ReplicaNotReady, "the replica is rebuilding a corrupt segment")
 }

@@ -6,8 +6,8 @@
  * @typedef {{active: string, previous: ?string, epoch: number, pending_partitions: number[], rollout?: Rollout,
  *   rollback_target?: string, rolled_back?: boolean, rollback_target_rejected?: boolean} & View} Route
  * @typedef {{name: string, passed: boolean, detail: string, measured: ?number, threshold: number, unit: string}} Check
- * @typedef {{documents_done: number, documents_total: number, bytes_done: number, bytes_total: number, eta_seconds: ?number}} Progress
- * @typedef {{analyzer: {tokenizer: string, filters: string[]}, chunker: {type: string, size?: number}, scorer: {type: string}}} Scheme
+ * @typedef {{documents_done: number, documents_total: number, bytes_done: number, bytes_total: number, bytes_shared?: number, eta_seconds: ?number}} Progress
+ * @typedef {{analyzer: {tokenizer: string, filters: string[]}, chunker: {type: string, size?: number}, scorer: {type: string}, overrides?: object[]}} Scheme
  * @typedef {{id: number, name: string, scheme: Scheme, state: string, paused: boolean, snapshot_position: string, lag_seconds: number,
  *   progress: Progress, disk_bytes: number} & View} Generation
  */

@@ -130,6 +130,7 @@ export function openCreateDialog(existingNames, sequence) {
   preset.onchange = () => { scheme.value = JSON.stringify(presets[preset.selectedIndex].scheme, null, 2); };
   preset.value = "technical";
   if (!presetError) preset.onchange();
+  const full = createElement("input", {id: "full-build", type: "checkbox"});
   const estimate = createElement("div", {id: "estimate"});
   const estimateButton = createElement("button", {id: "run-estimate", type: "button"}, "Estimate");
   estimateButton.onclick = () => {
@@ -141,10 +142,11 @@ export function openCreateDialog(existingNames, sequence) {
     createElement("label", {}, "Name", name),
     presetError ? createElement("p", {className: "error"}, presetError) : createElement("label", {}, "Preset", preset),
     createElement("label", {}, "Scheme (JSON)", scheme),
+    createElement("label", {className: "inline"}, full, "Index all text again, even where the analyzer and chunker are unchanged"),
     createElement("div", {}, estimateButton, estimate),
     createNote("The build runs beside live traffic, and changes no answer until a cutover."),
   ], async (signal, sendChange) => {
-    const body = {name: readText(name, "name"), scheme: readJsonObject(scheme, "scheme")};
+    const body = {name: readText(name, "name"), scheme: readJsonObject(scheme, "scheme"), full: full.checked};
     let isCreated = false;
     await sendChange("POST", ["generations"], body, {signal, onResponse: ({status}) => { isCreated = status === 201; }});
     if (!isCreated) throw new Error(`${body.name} already exists with this scheme, so no build was started. Choose another name.`);

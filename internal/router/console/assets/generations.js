@@ -80,7 +80,8 @@ function createCard(generation) {
   element.dataset.name = findElement("h3", element).textContent = name;
   Object.assign(findElement(".scheme", element), {
     textContent: [[scheme.analyzer.tokenizer, ...scheme.analyzer.filters].join(", "),
-      [scheme.chunker.type, scheme.chunker.size].join(" ").trim(), scheme.scorer.type].join(" · "),
+      [scheme.chunker.type, scheme.chunker.size].join(" ").trim(), scheme.scorer.type,
+      scheme.overrides && `overrides: ${scheme.overrides.length}`].filter(Boolean).join(" · "),
     title: JSON.stringify(scheme, null, 2),
   });
   findElement("#generations").append(element);
@@ -116,6 +117,7 @@ function updateStatus({element, samples}, {state, paused, progress, disk_bytes: 
     state === "building" && !paused && rate > 0 && `${(rate / 1e6).toFixed(1)} MB/s`,
     !paused && progress.eta_seconds && `${formatDuration(progress.eta_seconds)} left`,
     `${(diskBytes / 1e6).toLocaleString("en", {maximumFractionDigits: 1})} MB of index on disk`,
+    progress.bytes_shared && `${formatShare(progress.bytes_shared / progress.bytes_total)} shared with older generations`,
   ].filter(Boolean).join(" · ");
 }
 

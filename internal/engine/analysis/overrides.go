@@ -1,0 +1,85 @@
+package analysis
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/genswitch/genswitch/internal/base/identifier"
+)
+
+// MaxOverrideCount bounds the overrides of a scheme.
+const MaxOverrideCount = 32
+
+// Override gives some organizations another scheme.
+type Override struct {
+	// Orgs is sorted.
+	Orgs []string
+	// Scheme has no overrides.
+	Scheme *Scheme
+}
+
+// overrideJSON is the wire form of an Override. A section that it lacks is that of the enclosing scheme.
+type overrideJSON struct {
+	Orgs     []string      `json:"orgs"`
+	Analyzer *analyzerJSON `json:"analyzer"`
+	Chunker  *chunkerJSON  `json:"chunker"`
+	Scorer   *scorerJSON   `json:"scorer"`
+}
+
+// ResolveOrg returns the scheme whose analyzer, chunker and scorer apply to org.
+func (s *Scheme) ResolveOrg(org string) *Scheme {
+	for _, override := range s.Overrides {
+		if _, found := slices.BinarySearch(override.Orgs, org); found {
+			return override.Scheme
+		}
+	}
+	return s
+}
+
+// EncodeAnalysis returns equal bytes for schemes with equal analyzers and chunkers, which can share an index.
+func (s *Scheme) EncodeAnalysis() []byte {
+	return (&Scheme{Analyzer: s.Analyzer, Chunker: s.Chunker, Scorer: ScorerConfig{Type: ScorerTFIDF}}).EncodeJSON()
+}
+
+func parseOverrides(base schemeJSON) (overrides []Override, _ error) {
+	if len(base.Overrides) > MaxOverrideCount {
+		return nil, fmt.Errorf("scheme.overrides has %d entries, expected at most %d", len(base.Overrides), MaxOverrideCount)
+	}
+	indexesByOrg := map[string]int{}
+	for i, wire := range base.Overrides {
+		field := fmt.Sprintf("scheme.overrides[%d]", i)
+		if len(wire.Orgs) == 0 || wire.Analyzer == nil && wire.Chunker == nil && wire.Scorer == nil {
+			return nil, fmt.Errorf("%s requires orgs, and an analyzer, a chunker or a scorer", field)
+		}
+		orgs := slices.Compact(slices.Sorted(slices.Values(wire.Orgs)))
+		for _, org := range orgs {
+			if len(org) == 0 || len(org) > identifier.MaxBytes {
+				return nil, fmt.Errorf("%s.orgs has a name of %d bytes, expected 1 to %d", field, len(org), identifier.MaxBytes)
+			}
+			if earlier, found := indexesByOrg[org]; found {
+				return nil, fmt.Errorf("%s.orgs has %q, which scheme.overrides[%d] has too", field, org, earlier)
+			}
+			indexesByOrg[org] = i
+		}
+		scheme, err := parseSections(schemeJSON{
+			Analyzer: getOrDefault(wire.Analyzer, base.Analyzer), Chunker: cmp.Or(wire.Chunker, base.Chunker), Scorer: cmp.Or(wire.Scorer, base.Scorer),
+		})
+		if err != nil {
+			return nil, errors.New(strings.ReplaceAll(err.Error(), "scheme.", field+"."))
+		}
+		overrides = append(overrides, Override{orgs, scheme})
+	}
+	slices.SortFunc(overrides, func(a, b Override) int { return strings.Compare(a.Orgs[0], b.Orgs[0]) })
+	return overrides, nil
+}
+
+func encodeOverrides(overrides []Override) (encoded []overrideJSON) {
+	for _, override := range overrides {
+		wire := override.Scheme.encodeSections()
+		encoded = append(encoded, overrideJSON{override.Orgs, &wire.Analyzer, wire.Chunker, wire.Scorer})
+	}
+	return encoded
+}
