@@ -23,6 +23,7 @@ type schema struct {
 var bodyTypes = map[string]any{
 	"Put": Document{}, "WriteResult": WriteResult{}, "BulkResponse": BulkResponse{}, "Changes": ChangesResponse{},
 	"SearchRequest": SearchRequest{}, "Range": Range{}, "Condition": Condition{}, "SearchResponse": SearchResponse{}, "Facet": Facet{},
+	"RangeFacet": RangeFacet{}, "RangeCount": RangeCount{},
 	"EstimateRequest": EstimateRequest{}, "Estimate": Estimate{},
 	"CreateGeneration": CreateGenerationRequest{}, "Generations": GenerationList{}, "Verification": Verification{},
 	"Cutover": CutoverRequest{}, "Rollback": RollbackRequest{}, "Route": Route{},

@@ -72,6 +72,10 @@ type SearchRequest struct {
 	Facets []string `json:"facets,omitempty"`
 	// FacetLimit is the number of values of each facet, and defaults to 20.
 	FacetLimit int `json:"facet_limit,omitempty"`
+	// RangeFacets maps attribute names to the ranges in which all readable matches are counted. It implies Total.
+	RangeFacets map[string]RangeFacet `json:"range_facets,omitzero"`
+	// GroupBy names an attribute. All pages together then have only the first hit for each of its values, and Total counts those hits.
+	GroupBy string `json:"group_by,omitempty"`
 	// Profile requests SearchResponse.Profile. It needs the admin role for all organizations.
 	Profile bool `json:"profile,omitempty"`
 }
@@ -121,9 +125,13 @@ type FacetValue struct {
 // UnmarshalJSON decodes a number as Attributes does, so that no integer is rounded.
 func (v *FacetValue) UnmarshalJSON(data []byte) error {
 	type fields FacetValue
+	return decodeWithNumbers(data, (*fields)(v))
+}
+
+func decodeWithNumbers(data []byte, target any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
-	return decoder.Decode((*fields)(v))
+	return decoder.Decode(target)
 }
 
 // SearchResponse is a page of hits, all from one generation.
@@ -138,6 +146,10 @@ type SearchResponse struct {
 	Hits  []Hit  `json:"hits"`
 	// Facets has an entry for each of SearchRequest.Facets.
 	Facets map[string]Facet `json:"facets,omitzero"`
+	// RangeFacets has an entry for each of SearchRequest.RangeFacets.
+	RangeFacets map[string][]RangeCount `json:"range_facets,omitzero"`
+	// TotalIsEstimate means that a split organization has too many groups for an exact Total.
+	TotalIsEstimate bool `json:"total_is_estimate,omitzero"`
 	// Profile is set if it was requested.
 	Profile *SearchProfile `json:"profile,omitzero"`
 }

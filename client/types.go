@@ -54,6 +54,8 @@ type (
 	Progress                = api.Progress
 	QueryChange             = api.QueryChange
 	Range                   = api.Range
+	RangeCount              = api.RangeCount
+	RangeFacet              = api.RangeFacet
 	Register                = api.Register
 	RegisterState           = api.RegisterState
 	RepairList              = api.RepairList
@@ -138,6 +140,13 @@ const (
 
 	OperatorAnd = api.OperatorAnd
 	OperatorOr  = api.OperatorOr
+
+	IntervalHour    = api.IntervalHour
+	IntervalDay     = api.IntervalDay
+	IntervalWeek    = api.IntervalWeek
+	IntervalMonth   = api.IntervalMonth
+	IntervalQuarter = api.IntervalQuarter
+	IntervalYear    = api.IntervalYear
 
 	OrderAscending  = api.OrderAscending
 	OrderDescending = api.OrderDescending

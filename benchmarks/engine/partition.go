@@ -23,6 +23,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/listing"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 	"github.com/genswitch/genswitch/internal/testing/history"
@@ -33,6 +34,8 @@ const (
 	seed        = 1
 	batchBytes  = 16 << 20
 	workerCount = 4
+	// columnCacheBytes is that of a node with 8 cores.
+	columnCacheBytes = 128 << 20
 )
 
 // partition is the first documents of the organization. A document's ordinal is its index, and its timestamp is 1 more.
@@ -44,11 +47,13 @@ type partition struct {
 	textBytes int // estimated from every 16th document
 	index     *search.Index
 	documents *catalog.View
+	columns   *listing.ColumnCache
 }
 
 func openPartition() (_ *partition, err error) {
 	source := corpus.NewSynthetic(corpus.Config{Seed: seed, DocumentCount: *orgDocumentCount, OrgCount: 1, MeanBytes: *meanBytes})
 	p := &partition{source: source, layout: history.NewOrgLayout(0, source.GetOrgs()[0]), random: rand.New(rand.NewPCG(seed, 0))}
+	p.columns = listing.NewColumnCache(columnCacheBytes)
 	if p.scheme, err = analysis.ParseScheme([]byte(*schemeJSON)); err != nil {
 		return nil, err
 	}
@@ -171,7 +176,7 @@ func (p *partition) loadCatalog() error {
 		if stored.Attributes, err = attribute.Encode(attributesJSON); err != nil {
 			return err
 		}
-		document := store.Document{Key: keyspace.Key{DocumentHash: i}, Org: org, StoredDocument: stored}
+		document := store.Document{Key: keyspace.Key{DocumentHash: i}, Org: org, ID: p.source.GetID(int(i)), StoredDocument: stored}
 		documents.ApplyUpdate(store.Update{Timestamp: keyspace.Timestamp(i + 1), Document: document})
 	}
 	p.documents = documents.GetView(org)

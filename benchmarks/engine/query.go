@@ -15,9 +15,11 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/listing"
 	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
@@ -63,44 +65,27 @@ func (p *partition) parseQuery(q *query) *search.Query {
 
 // runQuery does what a node does for a query, except reading titles and snippets.
 func (p *partition) runQuery(ctx context.Context, q *query) (hits []search.Hit, total int, err error) {
-	lookup := p.index.GetView().NewLookup(p.parseQuery(q))
-	options, err := p.buildOptions(q, lookup)
+	s, options, err := p.prepareSearch(q, p.index.GetView().NewLookup(p.parseQuery(q)))
 	if err != nil {
 		return nil, 0, err
 	}
-	if q.Total {
-		return lookup.SearchAndCount(ctx, options)
-	}
-	hits, err = lookup.Search(ctx, options)
-	return hits, 0, err
+	var answer pb.SearchResponse
+	hits, err = s.FindHits(ctx, options, &answer)
+	return hits, int(answer.Total), err
 }
 
-func (p *partition) buildOptions(q *query, lookup *search.Lookup) (options search.Options, err error) {
-	var filter *attribute.Filter
-	if q.filterJSON != nil {
-		if filter, err = attribute.ParseFilter(q.filterJSON, time.Now()); err != nil {
-			return options, err
-		}
-	}
-	subject := p.documents.ResolveUser(q.User)
-	matcher := p.documents.NewMatcher(subject, filter)
-	options = search.Options{
-		Limit: q.Limit + 1, MinScore: q.minScore,
-		Accept: func(ordinal search.Ordinal, timestamp uint64) bool {
-			return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(timestamp))
-		},
-		Prefetch: func(ordinals []search.Ordinal) { catalog.PrefetchDocuments(matcher, ordinals) },
-		Grants:   matcher,
-	}
+func (p *partition) prepareSearch(q *query, lookup *search.Lookup) (s *listing.Search, options search.Options, err error) {
+	request := &pb.SearchRequest{CountTotal: q.Total}
 	if q.Sort != nil {
-		order := attribute.SortOrder{Name: q.Sort.Attribute, IsDescending: q.Sort.Order == client.OrderDescending}
-		source := p.documents.NewMatcher(subject, nil)
-		options.GetSortKey = func(ordinal search.Ordinal) []byte {
-			return order.BuildKey(source.GetAttributes(catalog.Ordinal(ordinal)))
-		}
+		request.Sort = &pb.Sort{Attribute: q.Sort.Attribute, Descending: q.Sort.Order == client.OrderDescending}
 	}
+	s = &listing.Search{Request: request, Lookup: lookup, Documents: p.documents, Subject: p.documents.ResolveUser(q.User), Columns: p.columns}
+	if s.Filter, err = attribute.ParseFilter(q.filterJSON, time.Time{}); err != nil {
+		return nil, options, err
+	}
+	options = search.Options{Limit: q.Limit + 1, MinScore: q.minScore}
 	options.Statistics, err = lookup.CollectStatistics()
-	return options, err
+	return s, options, err
 }
 
 // setThresholds gives each ranked query the minimum score that a router would estimate from other partitions.
@@ -135,14 +120,15 @@ func (p *partition) computeBestScores(ctx context.Context, queries []query) ([]b
 				len(queries))
 			for i := range queries {
 				parsed[i] = p.parseQuery(&queries[i])
-				if options[i], err = p.buildOptions(&queries[i], view.NewLookup(parsed[i])); err != nil {
+				s, measured, err := p.prepareSearch(&queries[i], view.NewLookup(parsed[i]))
+				if err != nil {
 					return err
 				}
-				accept := options[i].Accept
-				options[i] = search.Options{Statistics: options[i].Statistics, Limit: 2,
+				matcher := p.documents.NewMatcher(s.Subject, s.Filter)
+				options[i] = search.Options{Statistics: measured.Statistics, Limit: 2,
 					Accept: func(ordinal search.Ordinal, _ uint64) bool {
 						ordinal %= search.Ordinal(*documentCount)
-						return accept(ordinal, uint64(ordinal)+1)
+						return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(ordinal)+1)
 					}}
 			}
 			for batch := range slices.Chunk(part, 4*p.getBatchDocumentCount()) {

@@ -83,7 +83,7 @@ func describeType(goType reflect.Type) string {
 		return "true or false"
 	case goType.Kind() == reflect.Slice:
 		return "an array"
-	case goType.Kind() == reflect.Struct:
+	case goType.Kind() == reflect.Struct || goType.Kind() == reflect.Map:
 		return "a JSON object"
 	case goType.Kind() == reflect.Uint64:
 		return "a non-negative integer"

@@ -24,15 +24,17 @@ const (
 
 type searchRequestJSON struct {
 	api.SearchRequest
-	Query            *string        `json:"query"`
-	Operator         *string        `json:"operator"`
-	Limit            *int64         `json:"limit"`
-	Snippets         *bool          `json:"snippets"`
-	Filter           jsontext.Value `json:"filter"`
-	Generation       *string        `json:"generation"`
-	Sort             *sortJSON      `json:"sort"`
-	FacetLimit       *int64         `json:"facet_limit"`
-	MinMatchingWords *int64         `json:"min_matching_words"`
+	Query            *string                   `json:"query"`
+	Operator         *string                   `json:"operator"`
+	Limit            *int64                    `json:"limit"`
+	Snippets         *bool                     `json:"snippets"`
+	Filter           jsontext.Value            `json:"filter"`
+	Generation       *string                   `json:"generation"`
+	Sort             *sortJSON                 `json:"sort"`
+	FacetLimit       *int64                    `json:"facet_limit"`
+	GroupBy          *string                   `json:"group_by"`
+	RangeFacets      map[string]rangeFacetJSON `json:"range_facets"`
+	MinMatchingWords *int64                    `json:"min_matching_words"`
 }
 
 type hitJSON struct {
@@ -43,7 +45,8 @@ type hitJSON struct {
 
 type searchResponseJSON struct {
 	api.SearchResponse
-	Hits []hitJSON `json:"hits"`
+	Hits        []hitJSON                   `json:"hits"`
+	RangeFacets map[string][]rangeCountJSON `json:"range_facets,omitzero"`
 }
 
 func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error) {
@@ -82,7 +85,10 @@ func formatSearchReply(s *server, x *exchange, query *pb.SearchRequest, reply *p
 	}
 	result.Generation, result.Stale = reply.GenerationName, reply.Stale
 	if query.CountTotal {
-		result.Total = new(int64(reply.Total))
+		result.Total, result.TotalIsEstimate = new(int64(reply.Total)), reply.IsTotalEstimated
+	}
+	if result.RangeFacets, err = formatRangeFacets(query, reply.RangeCounts); err != nil {
+		return nil, err
 	}
 	result.Facets, err = formatFacets(query, reply.Facets)
 	return result, err
@@ -137,7 +143,7 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 	}
 	query := &pb.SearchRequest{Org: org, Query: *body.Query, User: body.User, IsPlain: isPlain, MatchAny: operator == "or",
 		Limit: uint32(limit), Snippets: body.Snippets == nil || *body.Snippets, GenerationName: getValue(body.Generation)}
-	if err := body.setListOptions(query); err != nil {
+	if err := cmp.Or(body.setListOptions(query), setRangeFacets(query, body.RangeFacets, now)); err != nil {
 		return nil, err
 	}
 	if query.Sort, err = body.Sort.buildSort(); err != nil {

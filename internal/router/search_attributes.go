@@ -41,13 +41,16 @@ func validateAttributeScope(names []string, user string) error {
 	return validateAttributeNames("attributes", names, maxAttributeNames)
 }
 
-// authorizeAttributes limits a token that is bound to a user to the attributes that it lists. A filter or a sort reveals values too,
+// authorizeAttributes limits a token that is bound to a user to the attributes that it lists. A filter, a sort or a grouping reveals values too,
 // but a token that lists none may use any, as it may read whole documents.
 func (x *exchange) authorizeAttributes(query *pb.SearchRequest) error {
 	if x.claims.User == "" {
 		return nil
 	}
 	names := slices.Concat(query.Attributes, query.Facets)
+	for _, facet := range query.RangeFacets {
+		names = append(names, facet.Attribute)
+	}
 	if len(x.claims.Attributes) > 0 {
 		filter, err := attribute.ParseFilter(query.Filter, time.UnixMilli(query.FilterTime))
 		if err != nil {
@@ -55,6 +58,9 @@ func (x *exchange) authorizeAttributes(query *pb.SearchRequest) error {
 		}
 		if names = append(names, filter.ListNames()...); query.Sort != nil {
 			names = append(names, query.Sort.Attribute)
+		}
+		if query.GroupBy != "" {
+			names = append(names, query.GroupBy)
 		}
 	}
 	for _, name := range names {
@@ -77,6 +83,11 @@ func (body *searchRequestJSON) setListOptions(query *pb.SearchRequest) error {
 	query.Attributes, query.Facets, query.FacetLimit = body.Attributes, body.Facets, uint32(facetLimit)
 	query.CountTotal, query.TitleHighlights = body.Total || len(body.Facets) > 0, body.TitleHighlights
 	query.MinMatchingWords = uint32(getValue(body.MinMatchingWords))
+	if query.GroupBy = getValue(body.GroupBy); body.GroupBy != nil {
+		if err := identifier.Validate("group_by", query.GroupBy); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(
 		validateAttributeNames("attributes", body.Attributes, maxAttributeNames), validateAttributeNames("facets", body.Facets, maxFacetCount))
 }

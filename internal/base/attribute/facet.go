@@ -17,19 +17,19 @@ const (
 
 // Facet counts the documents that have each value of one attribute. An array counts as its distinct elements, and null as no value.
 type Facet struct {
-	name          string
-	indexes       map[string]int
-	counts        []valueCount
-	valueBytes    int // without the tag of each value
-	documentCount uint64
+	name       string
+	indexes    map[string]int
+	counts     []valueCount
+	valueBytes int    // without the tag of each value
+	addedCount uint64 // calls of AddValue
 }
 
 // valueCount is an encoded scalar and the number of documents that have it.
 type valueCount struct {
 	value []byte
 	count uint64
-	// lastDocument is the Facet's documentCount when count last rose.
-	lastDocument uint64
+	// lastAdded is the Facet's addedCount when count last rose.
+	lastAdded uint64
 }
 
 // NewFacet returns the empty Facet of an attribute.
@@ -48,20 +48,15 @@ func (f *Facet) findCount(value []byte) *valueCount {
 	return &f.counts[index]
 }
 
-// AddDocument counts the encoded attributes of one document.
-func (f *Facet) AddDocument(encoded []byte) {
-	f.documentCount++
-	value := findValue(encoded, f.name)
-	var rest []byte
-	if value != nil && value[0] == tagArray {
-		value, rest = cutField(value[1:])
-	}
-	for ; value != nil && !f.isOverLimit(); value, rest = cutField(rest) {
-		if value[0] == tagNull {
-			continue
+// AddValue counts documentCount documents with one encoded value, which is nil for an absent attribute.
+func (f *Facet) AddValue(value []byte, documentCount uint64) {
+	f.addedCount++
+	for element := range ListElements(value) {
+		if f.isOverLimit() {
+			break
 		}
-		if counted := f.findCount(value); counted.lastDocument != f.documentCount {
-			counted.count, counted.lastDocument = counted.count+1, f.documentCount
+		if counted := f.findCount(element); counted.lastAdded != f.addedCount {
+			counted.count, counted.lastAdded = counted.count+documentCount, f.addedCount
 		}
 	}
 }

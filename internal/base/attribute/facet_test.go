@@ -17,7 +17,7 @@ func TestFacetRefusesTooManyValuesInBoundedMemory(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			facet.AddDocument(encoded)
+			facet.AddValue(findValue(encoded, "a"), 1)
 		}
 		_, err := facet.Encode()
 		if !apierror.HasCode(err, expectedCode) || len(facet.counts) > MaxFacetValues+1 || facet.valueBytes > maxFacetBytes+MaxEncodedBytes {
@@ -32,7 +32,7 @@ func TestFacetAcceptsStringsOfExactlyTheLimit(t *testing.T) {
 	addValue := func(width, value int) error {
 		encoded, err := Encode(fmt.Appendf(nil, `{"a":"%*d"}`, width, value))
 		require.NoError(t, err)
-		facet.AddDocument(encoded)
+		facet.AddValue(findValue(encoded, "a"), 1)
 		_, err = facet.Encode()
 		return err
 	}

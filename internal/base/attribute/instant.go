@@ -23,10 +23,14 @@ type instantBuffer [40]byte
 // its time in UTC without an offset or trailing zeros, and at midnight only the date. The bytewise order of these
 // strings is that of their instants. The result aliases scalar or buffer.
 func normalizeScalar(scalar []byte, buffer *instantBuffer) []byte {
-	if len(scalar) <= minuteBytes || scalar[1+hourBytes] != ':' {
+	if !mayBeTimestamp(scalar) {
 		return scalar
 	}
 	return normalizeTimestamp(scalar, buffer)
+}
+
+func mayBeTimestamp(scalar []byte) bool {
+	return len(scalar) > minuteBytes && scalar[1+hourBytes] == ':'
 }
 
 func normalizeTimestamp(scalar []byte, buffer *instantBuffer) []byte {

@@ -34,8 +34,10 @@ func TestTimestampsCompareAndSortAsInstants(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, isExpected, matchFilter(t, filter, encodeValue(t, leftJSON)), "%s %s %s", leftJSON, format, rightJSON)
 		}
-		for sign, order := range map[int]*SortOrder{1: {Name: "t"}, -1: {Name: "t", IsDescending: true}} {
-			buildKey := func(valueJSON string) []byte { return bytes.Clone(order.BuildKey(encodeValue(t, valueJSON))) }
+		for sign, order := range map[int]*SortOrder{1: {}, -1: {IsDescending: true}} {
+			buildKey := func(valueJSON string) []byte {
+				return bytes.Clone(order.BuildKey(findValue(encodeValue(t, valueJSON), "t")))
+			}
 			leftKey, rightKey := buildKey(leftJSON), buildKey(rightJSON)
 			require.Equal(t, sign*expectedOrder, bytes.Compare(leftKey, rightKey), "%s %s", leftJSON, rightJSON)
 			require.Equal(t, min(string(leftKey), string(rightKey)), string(buildKey("["+leftJSON+","+rightJSON+"]")))
@@ -110,7 +112,7 @@ func TestDateConditions(t *testing.T) {
 func BenchmarkTimestampSortKey(b *testing.B) {
 	for _, value := range []string{"pending", "2024-03-24T13:00:00Z", "2024-03-24T13:00:00.125+01:00"} {
 		b.Run(value, func(b *testing.B) {
-			encoded, order := encodeValue(b, `"`+value+`"`), SortOrder{Name: "t"}
+			encoded, order := findValue(encodeValue(b, `"`+value+`"`), "t"), SortOrder{}
 			for b.Loop() {
 				order.BuildKey(encoded)
 			}

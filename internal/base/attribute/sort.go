@@ -1,70 +1,140 @@
 package attribute
 
-import "bytes"
+import (
+	"bytes"
+	"strings"
 
-// maxSortedStringBytes is the length of the prefix by which strings are sorted. It bounds cursors and replies.
-const maxSortedStringBytes = 1024
+	"golang.org/x/text/collate"
+	"golang.org/x/text/language"
+)
 
-// missingSortKey is above the key of every value.
-var missingSortKey = []byte{0xff}
+const (
+	// maxSortedStringBytes is the length of the prefix by which strings are sorted. It bounds cursors and replies.
+	maxSortedStringBytes = 1024
+	// maxCollationKeyBytes cuts the weights of the few characters that stand for many letters.
+	maxCollationKeyBytes = 3 * maxSortedStringBytes
+	// timestampTemplate is the longest normalized timestamp without a fraction. Each 0 stands for a digit.
+	timestampTemplate = "0000-00-00T00:00:00"
+)
 
-// SortOrder maps attributes to keys whose bytewise order is that of one attribute: false, true,
-// numbers, normalized strings, or the reverse. An array counts as its first element in that order. An absent
-// attribute, null and an empty array come last in both directions. It is not safe for concurrent use.
+// A key starts with the tag of its boolean or number, or with one of these classes.
+const (
+	timestampClass = tagString + iota
+	textClass
+	// The key of a missing value is that of the highest class, or in descending order of the lowest.
+	lowestClass, highestClass byte = 0, 0x7f
+)
+
+// SortOrder maps the values of an attribute to keys whose bytewise order is false, true, numbers, timestamps and other
+// strings, or the reverse. An array counts as its first element in that order. An absent attribute, null and an empty array
+// come last in both directions. No key is a prefix of another. It is not safe for concurrent use.
 type SortOrder struct {
-	Name         string
 	IsDescending bool
-	key, first   []byte
-	buffer       instantBuffer
+
+	key, elementKey, text []byte
+	instant               instantBuffer
+	collator              *collate.Collator // nil until a text is sorted
+	collationBuffer       *collate.Buffer
 }
 
-// BuildKey returns the key of encoded attributes, which is valid until the next call.
-func (o *SortOrder) BuildKey(encoded []byte) []byte {
-	scalar := o.selectScalar(findValue(encoded, o.Name))
-	if scalar == nil {
-		return missingSortKey
+// BuildKey returns the key of an encoded value, which is nil for an absent attribute. The key is valid until the next call on o.
+func (o *SortOrder) BuildKey(value []byte) []byte {
+	key, _ := o.buildAscendingKey(value)
+	if o.IsDescending {
+		invertBits(key)
 	}
-	scalar = scalar[:min(len(scalar), 1+maxSortedStringBytes)]
-	if !o.IsDescending {
-		return scalar
-	}
-	o.key = append(o.key[:0], scalar...)
-	invertBits(o.key)
-	if scalar[0] == tagString {
-		// A string must follow its extensions, so its terminator has to exceed every other byte.
-		// UTF-8 has no byte 0xff, so no inverted byte is 0.
-		for i := 1; i < len(o.key); i++ {
-			o.key[i]--
-		}
-		o.key = append(o.key, 0xff)
-	}
-	return o.key
+	return key
 }
 
-func findValue(encoded []byte, name string) []byte {
-	for len(encoded) > 0 {
-		var next, value []byte
-		next, encoded = cutField(encoded)
-		if value, encoded = cutField(encoded); string(next) == name {
-			return value
+// buildAscendingKey returns the key that the first element of value has in ascending order, and the number of elements.
+func (o *SortOrder) buildAscendingKey(value []byte) (key []byte, elementCount int) {
+	if o.key = append(o.key[:0], highestClass); o.IsDescending {
+		o.key[0] = lowestClass
+	}
+	for element := range ListElements(value) {
+		o.elementKey = o.appendScalarKey(o.elementKey[:0], element)
+		if elementCount++; elementCount == 1 || bytes.Compare(o.elementKey, o.key) > 0 == o.IsDescending {
+			o.key, o.elementKey = o.elementKey, o.key
 		}
 	}
-	return nil
+	return o.key, elementCount
 }
 
-// selectScalar returns nil if value has no scalar other than null.
-func (o *SortOrder) selectScalar(value []byte) (first []byte) {
-	switch {
-	case value == nil || value[0] == tagNull:
-		return nil
-	case value[0] != tagArray:
-		return normalizeScalar(value, &o.buffer)
+func (o *SortOrder) appendScalarKey(key, scalar []byte) []byte {
+	if scalar[0] != tagString {
+		return append(key, scalar...)
 	}
-	for element, rest := cutField(value[1:]); element != nil; element, rest = cutField(rest) {
-		if element = normalizeScalar(element, &o.buffer); element[0] != tagNull && (first == nil || bytes.Compare(element, first) > 0 == o.IsDescending) {
-			o.first = append(o.first[:0], element...)
-			first = o.first
+	if text := normalizeScalar(scalar, &o.instant)[1:]; isNormalizedTimestamp(text) {
+		return appendTimestampKey(key, text)
+	}
+	return o.appendTextKey(key, scalar[1:min(len(scalar), 1+maxSortedStringBytes)])
+}
+
+// isNormalizedTimestamp reports whether text has the form that normalizeScalar gives to timestamps.
+func isNormalizedTimestamp(text []byte) bool {
+	if len(text) > secondBytes {
+		if text[secondBytes] != '.' || countLeadingDigits(text[secondBytes+1:]) != len(text)-secondBytes-1 || text[len(text)-1] <= '0' {
+			return false
+		}
+	} else if len(text) != dateBytes && len(text) != secondBytes {
+		return false
+	}
+	for i, actual := range text[:min(len(text), secondBytes)] {
+		if expected := timestampTemplate[i]; actual != expected && (expected != '0' || actual-'0' > 9) {
+			return false
 		}
 	}
-	return first
+	return true
+}
+
+func countLeadingDigits(text []byte) (count int) {
+	for count < len(text) && text[count]-'0' <= 9 {
+		count++
+	}
+	return count
+}
+
+// timestampPairOffsets are the offsets of the pairs of digits in timestampTemplate.
+var timestampPairOffsets = [...]int{0, 2, 5, 8, 11, 14, 17}
+
+// appendTimestampKey packs the digits up to the second into 7 bytes, so that a KeyPrefix holds them.
+func appendTimestampKey(key, text []byte) []byte {
+	key = append(key, timestampClass)
+	for _, offset := range timestampPairOffsets {
+		if key = append(key, 0); offset < len(text) {
+			key[len(key)-1] = text[offset]<<4 | text[offset+1]&15
+		}
+	}
+	return append(append(key, text[min(len(text), secondBytes+1):]...), 0)
+}
+
+// appendTextKey orders by the Unicode Collation Algorithm without case and accents, and then bytewise.
+func (o *SortOrder) appendTextKey(key, text []byte) []byte {
+	if o.collator == nil {
+		o.collator, o.collationBuffer = collate.New(language.Und, collate.Loose), new(collate.Buffer)
+	}
+	o.collationBuffer.Reset()
+	o.text = appendSortableDigits(o.text[:0], text)
+	weights := o.collator.Key(o.collationBuffer, o.text)
+	key = append(append(append(key, textClass), weights[:min(len(weights), maxCollationKeyBytes)]...), 0, 0)
+	for _, next := range text {
+		key = append(key, next+1) // UTF-8 has no byte 0xff, so the terminator is below every byte.
+	}
+	return append(key, 0)
+}
+
+// appendSortableDigits appends text with each run of digits after its length and without leading zeros, so that 9 sorts before 10.
+// collate.Numeric does not serve: it puts "P0 urgent" after "P1 high".
+func appendSortableDigits(output, text []byte) []byte {
+	for len(text) > 0 {
+		count := countLeadingDigits(text)
+		if count == 0 {
+			output, text = append(output, text[0]), text[1:]
+			continue
+		}
+		digits := bytes.TrimLeft(text[:count], "0")
+		output = append(append(output, strings.Repeat("9", len(digits)/9)...), byte('0'+len(digits)%9))
+		output, text = append(output, digits...), text[count:]
+	}
+	return output
 }

@@ -6,10 +6,21 @@ import (
 	"testing"
 )
 
+func findValue(encoded []byte, name string) []byte {
+	var dictionary Dictionary
+	packed := dictionary.AppendPacked(nil, encoded)
+	return dictionary.NewExtractor(name).FindValue(packed)
+}
+
 func TestSortKeysFollowValueOrder(t *testing.T) {
-	ascending := []string{`false`, `true`, `-10`, `-1.55`, `-1.5`, `0`, `1.5`, `1.55`, `9007199254740992`, `9007199254740993`, `""`, `"a"`, `"a\u0000"`, `"ab"`, `"é"`}
+	ascending := []string{
+		`false`, `true`, `-10`, `-1.55`, `-1.5`, `0`, `1.5`, `1.55`, `9007199254740992`, `9007199254740993`,
+		`"2024-03-01"`, `"2024-03-01T01:00:00.05+01:00"`, `"2024-03-01T00:00:00.5Z"`, `"2024-03-01T00:00:00.55Z"`, `"2024-03-01 00:01"`,
+		`""`, `"_x"`, `"007"`, `"9"`, `"10"`, `"999999999"`, `"1000000000"`, `"A"`, `"a"`, `"a\u0000"`, `"ab"`, `"adam"`, `"é"`, `"emile"`, `"Émile"`, `"Emma"`,
+		`"INC-9"`, `"inc-10"`, `"Øre"`, `"Otto"`, `"P0 urgent"`, `"P1 high"`, `"Straße"`, `"Strasser"`, `"v1.0.1"`, `"v1.2"`, `"v1.10"`, `"Zoe"`, `"ёж"`, `"Яна"`, `"東京"`,
+	}
 	for _, isDescending := range []bool{false, true} {
-		order, values, first := SortOrder{Name: "k", IsDescending: isDescending}, slices.Clone(ascending), "1"
+		order, values, first := SortOrder{IsDescending: isDescending}, slices.Clone(ascending), "1"
 		if isDescending {
 			slices.Reverse(values)
 			first = "3"
@@ -19,7 +30,7 @@ func TestSortKeysFollowValueOrder(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			return bytes.Clone(order.BuildKey(encoded))
+			return bytes.Clone(order.BuildKey(findValue(encoded, "k")))
 		}
 		values = append(values, "null")
 		for i := 1; i < len(values); i++ {

@@ -109,10 +109,12 @@ func (x *Statistics) GetChunkFrequencies() []uint64 {
 
 // The last hit of the previous page.
 type SearchAfter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Score         float64                `protobuf:"fixed64,1,opt,name=score,proto3" json:"score,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	SortKey       []byte                 `protobuf:"bytes,3,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Score   float64                `protobuf:"fixed64,1,opt,name=score,proto3" json:"score,omitempty"`
+	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	SortKey []byte                 `protobuf:"bytes,3,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
+	// With group_by, the groups of the hits of all earlier pages, in increasing order.
+	Groups        []uint64 `protobuf:"fixed64,115,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *SearchAfter) GetId() string {
 func (x *SearchAfter) GetSortKey() []byte {
 	if x != nil {
 		return x.SortKey
+	}
+	return nil
+}
+
+func (x *SearchAfter) GetGroups() []uint64 {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -261,9 +270,15 @@ type SearchRequest struct {
 	// The number of values of each facet that the router shows. Nodes return all.
 	FacetLimit uint32 `protobuf:"varint,22,opt,name=facet_limit,json=facetLimit,proto3" json:"facet_limit,omitempty"`
 	// The Unix milliseconds that "now" in filter stands for: the router's clock at the first page. 0 if filter has none.
-	FilterTime    int64 `protobuf:"varint,23,opt,name=filter_time,json=filterTime,proto3" json:"filter_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FilterTime int64 `protobuf:"varint,23,opt,name=filter_time,json=filterTime,proto3" json:"filter_time,omitempty"`
+	// If set, a page has only the first hit for each value of this attribute.
+	GroupBy string `protobuf:"bytes,115,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
+	// Only with count_total.
+	RangeFacets []*RangeFacet `protobuf:"bytes,116,rep,name=range_facets,json=rangeFacets,proto3" json:"range_facets,omitempty"`
+	// If not 0, an answer that counts groups has a group_sample of about this many hashes at most.
+	MaxSampledGroups uint32 `protobuf:"varint,117,opt,name=max_sampled_groups,json=maxSampledGroups,proto3" json:"max_sampled_groups,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
@@ -457,6 +472,27 @@ func (x *SearchRequest) GetFilterTime() int64 {
 	return 0
 }
 
+func (x *SearchRequest) GetGroupBy() string {
+	if x != nil {
+		return x.GroupBy
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetRangeFacets() []*RangeFacet {
+	if x != nil {
+		return x.RangeFacets
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetMaxSampledGroups() uint32 {
+	if x != nil {
+		return x.MaxSampledGroups
+	}
+	return 0
+}
+
 // An immutable stored text, and the byte range of its body in which a match starts.
 type TextReference struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -636,7 +672,9 @@ type Hit struct {
 	Reference *TextReference `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	Text      *HitText       `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
 	// In the encoding of package attribute.
-	Attributes    []byte `protobuf:"bytes,8,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Attributes []byte `protobuf:"bytes,8,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// The result of attribute.HashGroup for the request's group_by. 0 means that the hit is a group by itself.
+	Group         uint64 `protobuf:"fixed64,115,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +763,13 @@ func (x *Hit) GetAttributes() []byte {
 		return x.Attributes
 	}
 	return nil
+}
+
+func (x *Hit) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
 }
 
 // The number of matches that have each value of an attribute, by descending count and then by value.
@@ -888,6 +933,12 @@ type SearchResponse struct {
 	Node *NodeReport `protobuf:"bytes,12,opt,name=node,proto3" json:"node,omitempty"`
 	// One for each of the request's facets.
 	Facets []*Facet `protobuf:"bytes,13,rep,name=facets,proto3" json:"facets,omitempty"`
+	// One for each of the request's range_facets.
+	RangeCounts []*RangeCounts `protobuf:"bytes,115,rep,name=range_counts,json=rangeCounts,proto3" json:"range_counts,omitempty"`
+	// If it is set, total counts only the matches that are groups by themselves.
+	GroupSample *GroupSample `protobuf:"bytes,116,opt,name=group_sample,json=groupSample,proto3" json:"group_sample,omitempty"`
+	// Set by the coordinator.
+	IsTotalEstimated bool `protobuf:"varint,117,opt,name=is_total_estimated,json=isTotalEstimated,proto3" json:"is_total_estimated,omitempty"`
 	// Only in the reply to Score, at or after the last write to each document in total.
 	CountTimestamp uint64 `protobuf:"fixed64,14,opt,name=count_timestamp,json=countTimestamp,proto3" json:"count_timestamp,omitempty"`
 	// A match may be missing because of max_write_timestamp.
@@ -1028,6 +1079,27 @@ func (x *SearchResponse) GetFacets() []*Facet {
 		return x.Facets
 	}
 	return nil
+}
+
+func (x *SearchResponse) GetRangeCounts() []*RangeCounts {
+	if x != nil {
+		return x.RangeCounts
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetGroupSample() *GroupSample {
+	if x != nil {
+		return x.GroupSample
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetIsTotalEstimated() bool {
+	if x != nil {
+		return x.IsTotalEstimated
+	}
+	return false
 }
 
 func (x *SearchResponse) GetCountTimestamp() uint64 {
@@ -1760,7 +1832,7 @@ var File_query_proto protoreflect.FileDescriptor
 const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\fgenswitch.v1\x1a\n" +
-	"data.proto\x1a\frecord.proto\x1a\rtimings.proto\"\x86\x02\n" +
+	"data.proto\x1a\rlisting.proto\x1a\frecord.proto\x1a\rtimings.proto\"\x86\x02\n" +
 	"\n" +
 	"Statistics\x12%\n" +
 	"\x0edocument_count\x18\x01 \x01(\x04R\rdocumentCount\x12*\n" +
@@ -1769,16 +1841,17 @@ const file_query_proto_rawDesc = "" +
 	"chunkCount\x12*\n" +
 	"\x11chunk_token_count\x18\x04 \x01(\x04R\x0fchunkTokenCount\x12+\n" +
 	"\x11title_frequencies\x18\x05 \x03(\x04R\x10titleFrequencies\x12+\n" +
-	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\"N\n" +
+	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\"f\n" +
 	"\vSearchAfter\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x01R\x05score\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x19\n" +
-	"\bsort_key\x18\x03 \x01(\fR\asortKey\"D\n" +
+	"\bsort_key\x18\x03 \x01(\fR\asortKey\x12\x16\n" +
+	"\x06groups\x18s \x03(\x06R\x06groups\"D\n" +
 	"\x04Sort\x12\x1c\n" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\x83\x06\n" +
+	"descending\"\x89\a\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -1810,7 +1883,10 @@ const file_query_proto_rawDesc = "" +
 	"\vfacet_limit\x18\x16 \x01(\rR\n" +
 	"facetLimit\x12\x1f\n" +
 	"\vfilter_time\x18\x17 \x01(\x03R\n" +
-	"filterTime\"\xc3\x01\n" +
+	"filterTime\x12\x19\n" +
+	"\bgroup_by\x18s \x01(\tR\agroupBy\x12;\n" +
+	"\frange_facets\x18t \x03(\v2\x18.genswitch.v1.RangeFacetR\vrangeFacets\x12,\n" +
+	"\x12max_sampled_groups\x18u \x01(\rR\x10maxSampledGroups\"\xc3\x01\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
@@ -1828,7 +1904,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x05 \x01(\fR\n" +
 	"attributes\x12#\n" +
-	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\"\x8f\x02\n" +
+	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\"\xa5\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
@@ -1839,7 +1915,8 @@ const file_query_proto_rawDesc = "" +
 	"\x04text\x18\a \x01(\v2\x15.genswitch.v1.HitTextR\x04text\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\b \x01(\fR\n" +
-	"attributes\"7\n" +
+	"attributes\x12\x14\n" +
+	"\x05group\x18s \x01(\x06R\x05group\"7\n" +
 	"\x05Facet\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xad\x01\n" +
@@ -1849,7 +1926,7 @@ const file_query_proto_rawDesc = "" +
 	"\tis_paging\x18\x02 \x01(\bR\bisPaging\x123\n" +
 	"\atimings\x18\x03 \x01(\v2\x19.genswitch.v1.CallTimingsR\atimings\x12#\n" +
 	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\x12\x14\n" +
-	"\x05delay\x18\x05 \x01(\x03R\x05delay\"\xa7\x06\n" +
+	"\x05delay\x18\x05 \x01(\x03R\x05delay\"\xd1\a\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1867,7 +1944,10 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\x06R\faclTimestamp\x12\x1b\n" +
 	"\tmin_score\x18\v \x01(\x01R\bminScore\x12,\n" +
 	"\x04node\x18\f \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\x12+\n" +
-	"\x06facets\x18\r \x03(\v2\x13.genswitch.v1.FacetR\x06facets\x12'\n" +
+	"\x06facets\x18\r \x03(\v2\x13.genswitch.v1.FacetR\x06facets\x12<\n" +
+	"\frange_counts\x18s \x03(\v2\x19.genswitch.v1.RangeCountsR\vrangeCounts\x12<\n" +
+	"\fgroup_sample\x18t \x01(\v2\x19.genswitch.v1.GroupSampleR\vgroupSample\x12,\n" +
+	"\x12is_total_estimated\x18u \x01(\bR\x10isTotalEstimated\x12'\n" +
 	"\x0fcount_timestamp\x18\x0e \x01(\x06R\x0ecountTimestamp\x12.\n" +
 	"\x13omits_recent_writes\x18\x0f \x01(\bR\x11omitsRecentWrites\x128\n" +
 	"\x18omits_awaiting_documents\x18\x15 \x01(\bR\x16omitsAwaitingDocuments\x12'\n" +
@@ -1984,54 +2064,60 @@ var file_query_proto_goTypes = []any{
 	(*FetchTextsRequest)(nil),   // 17: genswitch.v1.FetchTextsRequest
 	(*PartitionTexts)(nil),      // 18: genswitch.v1.PartitionTexts
 	(*FetchTextsResponse)(nil),  // 19: genswitch.v1.FetchTextsResponse
-	(*CallTimings)(nil),         // 20: genswitch.v1.CallTimings
-	(*KeyRange)(nil),            // 21: genswitch.v1.KeyRange
-	(*Principals)(nil),          // 22: genswitch.v1.Principals
+	(*RangeFacet)(nil),          // 20: genswitch.v1.RangeFacet
+	(*CallTimings)(nil),         // 21: genswitch.v1.CallTimings
+	(*KeyRange)(nil),            // 22: genswitch.v1.KeyRange
+	(*RangeCounts)(nil),         // 23: genswitch.v1.RangeCounts
+	(*GroupSample)(nil),         // 24: genswitch.v1.GroupSample
+	(*Principals)(nil),          // 25: genswitch.v1.Principals
 }
 var file_query_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
 	1,  // 1: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
 	2,  // 2: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
-	4,  // 3: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
-	5,  // 4: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
-	20, // 5: genswitch.v1.NodeReport.timings:type_name -> genswitch.v1.CallTimings
-	21, // 6: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
-	6,  // 7: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
-	0,  // 8: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	8,  // 9: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
-	7,  // 10: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
-	10, // 11: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 12: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
-	21, // 13: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	0,  // 14: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	22, // 15: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	12, // 16: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	8,  // 17: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	10, // 18: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 19: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	22, // 20: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	9,  // 21: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	8,  // 22: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	4,  // 23: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	16, // 24: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	3,  // 25: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	5,  // 26: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	22, // 27: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	18, // 28: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	8,  // 29: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	3,  // 30: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	11, // 31: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	14, // 32: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	17, // 33: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	9,  // 34: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	13, // 35: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	15, // 36: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	19, // 37: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	34, // [34:38] is the sub-list for method output_type
-	30, // [30:34] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 3: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
+	4,  // 4: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
+	5,  // 5: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
+	21, // 6: genswitch.v1.NodeReport.timings:type_name -> genswitch.v1.CallTimings
+	22, // 7: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	6,  // 8: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
+	0,  // 9: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
+	8,  // 10: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
+	7,  // 11: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
+	23, // 12: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
+	24, // 13: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
+	10, // 14: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 15: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
+	22, // 16: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	0,  // 17: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	25, // 18: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	12, // 19: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	8,  // 20: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	10, // 21: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 22: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	25, // 23: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	9,  // 24: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	8,  // 25: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	4,  // 26: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	16, // 27: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	3,  // 28: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	5,  // 29: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	25, // 30: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	18, // 31: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	8,  // 32: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	3,  // 33: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	11, // 34: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	14, // 35: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	17, // 36: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	9,  // 37: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	13, // 38: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	15, // 39: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	19, // 40: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	37, // [37:41] is the sub-list for method output_type
+	33, // [33:37] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -2040,6 +2126,7 @@ func file_query_proto_init() {
 		return
 	}
 	file_data_proto_init()
+	file_listing_proto_init()
 	file_record_proto_init()
 	file_timings_proto_init()
 	file_query_proto_msgTypes[9].OneofWrappers = []any{}

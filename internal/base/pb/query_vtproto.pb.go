@@ -63,6 +63,11 @@ func (m *SearchAfter) CloneVT() *SearchAfter {
 		copy(tmpBytes, rhs)
 		r.SortKey = tmpBytes
 	}
+	if rhs := m.Groups; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Groups = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -117,6 +122,8 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.TitleHighlights = m.TitleHighlights
 	r.FacetLimit = m.FacetLimit
 	r.FilterTime = m.FilterTime
+	r.GroupBy = m.GroupBy
+	r.MaxSampledGroups = m.MaxSampledGroups
 	if rhs := m.Filter; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -131,6 +138,13 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Facets = tmpContainer
+	}
+	if rhs := m.RangeFacets; rhs != nil {
+		tmpContainer := make([]*RangeFacet, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RangeFacets = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -209,6 +223,7 @@ func (m *Hit) CloneVT() *Hit {
 	r.WriteTimestamp = m.WriteTimestamp
 	r.Reference = m.Reference.CloneVT()
 	r.Text = m.Text.CloneVT()
+	r.Group = m.Group
 	if rhs := m.SortKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -298,6 +313,8 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 	r.AclTimestamp = m.AclTimestamp
 	r.MinScore = m.MinScore
 	r.Node = m.Node.CloneVT()
+	r.GroupSample = m.GroupSample.CloneVT()
+	r.IsTotalEstimated = m.IsTotalEstimated
 	r.CountTimestamp = m.CountTimestamp
 	r.OmitsRecentWrites = m.OmitsRecentWrites
 	r.OmitsAwaitingDocuments = m.OmitsAwaitingDocuments
@@ -314,6 +331,13 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Facets = tmpContainer
+	}
+	if rhs := m.RangeCounts; rhs != nil {
+		tmpContainer := make([]*RangeCounts, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RangeCounts = tmpContainer
 	}
 	if rhs := m.GenerationUuid; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -650,6 +674,15 @@ func (this *SearchAfter) EqualVT(that *SearchAfter) bool {
 	if string(this.SortKey) != string(that.SortKey) {
 		return false
 	}
+	if len(this.Groups) != len(that.Groups) {
+		return false
+	}
+	for i, vx := range this.Groups {
+		vy := that.Groups[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -769,6 +802,29 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 	if this.IsPlain != that.IsPlain {
 		return false
 	}
+	if this.GroupBy != that.GroupBy {
+		return false
+	}
+	if len(this.RangeFacets) != len(that.RangeFacets) {
+		return false
+	}
+	for i, vx := range this.RangeFacets {
+		vy := that.RangeFacets[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RangeFacet{}
+			}
+			if q == nil {
+				q = &RangeFacet{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.MaxSampledGroups != that.MaxSampledGroups {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -884,6 +940,9 @@ func (this *Hit) EqualVT(that *Hit) bool {
 		return false
 	}
 	if string(this.Attributes) != string(that.Attributes) {
+		return false
+	}
+	if this.Group != that.Group {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1050,6 +1109,29 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 		return false
 	}
 	if this.LagMilliseconds != that.LagMilliseconds {
+		return false
+	}
+	if len(this.RangeCounts) != len(that.RangeCounts) {
+		return false
+	}
+	for i, vx := range this.RangeCounts {
+		vy := that.RangeCounts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RangeCounts{}
+			}
+			if q == nil {
+				q = &RangeCounts{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.GroupSample.EqualVT(that.GroupSample) {
+		return false
+	}
+	if this.IsTotalEstimated != that.IsTotalEstimated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1574,6 +1656,17 @@ func (m *SearchAfter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Groups) > 0 {
+		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Groups[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Groups)*8))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x9a
+	}
 	if len(m.SortKey) > 0 {
 		i -= len(m.SortKey)
 		copy(dAtA[i:], m.SortKey)
@@ -1676,6 +1769,36 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxSampledGroups != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSampledGroups))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.RangeFacets) > 0 {
+		for iNdEx := len(m.RangeFacets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RangeFacets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
+	if len(m.GroupBy) > 0 {
+		i -= len(m.GroupBy)
+		copy(dAtA[i:], m.GroupBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GroupBy)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.IsPlain {
 		i--
@@ -2076,6 +2199,14 @@ func (m *Hit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Group != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Group))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x99
+	}
 	if len(m.Attributes) > 0 {
 		i -= len(m.Attributes)
 		copy(dAtA[i:], m.Attributes)
@@ -2302,6 +2433,44 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTotalEstimated {
+		i--
+		if m.IsTotalEstimated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.GroupSample != nil {
+		size, err := m.GroupSample.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa2
+	}
+	if len(m.RangeCounts) > 0 {
+		for iNdEx := len(m.RangeCounts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RangeCounts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if m.LagMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMilliseconds))
@@ -3196,6 +3365,9 @@ func (m *SearchAfter) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Groups) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Groups)*8)) + len(m.Groups)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3306,6 +3478,19 @@ func (m *SearchRequest) SizeVT() (n int) {
 	if m.IsPlain {
 		n += 3
 	}
+	l = len(m.GroupBy)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RangeFacets) > 0 {
+		for _, e := range m.RangeFacets {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.MaxSampledGroups != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxSampledGroups))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3408,6 +3593,9 @@ func (m *Hit) SizeVT() (n int) {
 	l = len(m.Attributes)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Group != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3535,6 +3723,19 @@ func (m *SearchResponse) SizeVT() (n int) {
 	}
 	if m.LagMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMilliseconds))
+	}
+	if len(m.RangeCounts) > 0 {
+		for _, e := range m.RangeCounts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.GroupSample != nil {
+		l = m.GroupSample.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsTotalEstimated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4180,6 +4381,58 @@ func (m *SearchAfter) UnmarshalVT(dAtA []byte) error {
 				m.SortKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 115:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Groups = append(m.Groups, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Groups) == 0 {
+					m.Groups = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Groups = append(m.Groups, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Groups", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4922,6 +5175,91 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPlain = bool(v != 0)
+		case 115:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GroupBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 116:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeFacets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RangeFacets = append(m.RangeFacets, &RangeFacet{})
+			if err := m.RangeFacets[len(m.RangeFacets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 117:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSampledGroups", wireType)
+			}
+			m.MaxSampledGroups = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSampledGroups |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5625,6 +5963,16 @@ func (m *Hit) UnmarshalVT(dAtA []byte) error {
 				m.Attributes = []byte{}
 			}
 			iNdEx = postIndex
+		case 115:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
+			}
+			m.Group = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Group = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6423,6 +6771,96 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 115:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeCounts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RangeCounts = append(m.RangeCounts, &RangeCounts{})
+			if err := m.RangeCounts[len(m.RangeCounts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 116:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupSample", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.GroupSample == nil {
+				m.GroupSample = &GroupSample{}
+			}
+			if err := m.GroupSample.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 117:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTotalEstimated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTotalEstimated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

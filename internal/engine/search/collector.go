@@ -3,6 +3,7 @@ package search
 import (
 	"bytes"
 	"cmp"
+	"slices"
 )
 
 // boundTolerance is the relative rounding error that a bound may have. Stored bounds are 32-bit floats.
@@ -15,25 +16,33 @@ type candidate struct {
 	sourceIndex, document uint32
 	match                 bodyMatch
 	sortKey               []byte
+	group                 uint64 // set by collector.isCompetitive
 }
 
 // getID is called only to break ties, because the ID is seldom in the CPU cache.
 func (c *candidate) getID() []byte { return c.source.segment.GetID(int(c.document)) }
 
-// collector keeps the best candidates of a page.
+func (c *candidate) isSameDocument(other *candidate) bool {
+	return c.document == other.document && c.source == other.source
+}
+
+// collector keeps the best candidates of a page, and of each group only the best.
 type collector struct {
 	limit       int
 	ordersByKey bool
-	after       *After      // the last hit of the previous page, or nil
-	heap        []candidate // once it has limit elements, a binary heap with the worst at the root
+	after       *After // the last hit of the previous page, or nil
+	getGroup    func(Ordinal) uint64
+	// pinned is the document of Options.Pinned. Its source is nil unless that is accepted.
+	pinned candidate
+	heap   []candidate // once it has limit elements, a binary heap with the worst at the root
 	// threshold is a bound below which no document can enter the page. It never falls.
 	threshold  float64
 	addedCount int
 }
 
-func (c *collector) reset(options *Options, ordersByKey bool) {
+func (c *collector) reset(options *Options) {
 	clear(c.heap)
-	*c = collector{limit: options.Limit, after: options.After, ordersByKey: ordersByKey, heap: c.heap[:0]}
+	*c = collector{limit: options.Limit, after: options.After, ordersByKey: options.FillPage != nil, getGroup: options.GetGroup, heap: c.heap[:0]}
 	c.threshold = options.MinScore * (1 - boundTolerance)
 }
 
@@ -54,42 +63,83 @@ func (c *collector) compareCandidates(left, right *candidate) int {
 	return bytes.Compare(left.getID(), right.getID())
 }
 
-// isCompetitive reports whether next belongs on the page, given the candidates so far.
-func (c *collector) isCompetitive(next *candidate) bool {
-	if c.after != nil {
-		if order := c.compareValues(next, c.after.Score, c.after.SortKey); order < 0 || order == 0 && string(next.getID()) <= c.after.ID {
-			return false
-		}
+func (c *collector) isAfterCursor(next *candidate) bool {
+	if c.after == nil {
+		return true
 	}
+	order := c.compareValues(next, c.after.Score, c.after.SortKey)
+	return order > 0 || order == 0 && string(next.getID()) > c.after.ID
+}
+
+// isBeforeLast reports whether the page has room for next, or a worse candidate.
+func (c *collector) isBeforeLast(next *candidate) bool {
 	return (c.ordersByKey || next.score >= c.threshold) && (!c.isFull() || c.compareCandidates(next, &c.heap[0]) < 0)
 }
 
-// hasCandidate reports whether the document of next is on the page. Several steps of a search may propose it.
-func (c *collector) hasCandidate(next *candidate) bool {
+// isCompetitive reports whether next belongs on the page, given the candidates so far. Several steps of a search may propose one document.
+func (c *collector) isCompetitive(next *candidate) bool {
+	if !c.isAfterCursor(next) || !c.isBeforeLast(next) || !c.loadGroup(next) {
+		return false
+	} else if !c.ordersByKey && c.pinned.isSameDocument(next) && next != &c.pinned {
+		return false
+	}
+	rival := c.findRival(next)
+	return rival < 0 || next.group != 0 && c.compareCandidates(next, &c.heap[rival]) < 0
+}
+
+// loadGroup sets next.group, and returns false if an earlier page has that group.
+func (c *collector) loadGroup(next *candidate) bool {
+	if c.getGroup == nil {
+		return true
+	}
+	if next.group = c.getGroup(next.source.ordinals[next.document]); c.after == nil {
+		return true
+	}
+	_, isRepeated := slices.BinarySearch(c.after.Groups, next.group)
+	return !isRepeated
+}
+
+// findRival returns the index in c.heap of the document or the group of next, or -1.
+func (c *collector) findRival(next *candidate) int {
 	for i := range c.heap {
-		if c.heap[i].document == next.document && c.heap[i].source == next.source {
-			return true
+		if other := &c.heap[i]; other.isSameDocument(next) || next.group != 0 && other.group == next.group {
+			return i
 		}
 	}
-	return false
+	return -1
+}
+
+// canLeadGroup reports whether next can be the hit of its group, with a score of at most bound.
+func (c *collector) canLeadGroup(next *candidate, bound float64) bool {
+	if !c.loadGroup(next) {
+		return false
+	}
+	rival := c.findRival(next)
+	return rival < 0 || bound+roundingSlack >= c.heap[rival].score*(1-boundTolerance)
 }
 
 // addCandidate inserts a competitive candidate.
 func (c *collector) addCandidate(next *candidate) {
 	c.addedCount++
-	if c.isFull() {
-		c.siftDown(0, next)
-	} else {
+	rival := -1
+	if next.group != 0 {
+		rival = c.findRival(next)
+	}
+	switch {
+	case c.isFull():
+		c.siftDown(max(rival, 0), next)
+	case rival >= 0:
+		c.heap[rival] = *next
+	default:
 		c.heap = append(c.heap, *next)
-		if !c.isFull() {
-			return
-		}
-		for i := len(c.heap)/2 - 1; i >= 0; i-- {
+		for i := len(c.heap)/2 - 1; i >= 0 && c.isFull(); i-- {
 			parent := c.heap[i]
 			c.siftDown(i, &parent)
 		}
 	}
-	c.threshold = max(c.threshold, c.heap[0].score*(1-boundTolerance))
+	if c.isFull() {
+		c.threshold = max(c.threshold, c.heap[0].score*(1-boundTolerance))
+	}
 }
 
 // siftDown replaces the element at index by next, and restores the heap order below it.

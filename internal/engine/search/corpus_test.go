@@ -78,7 +78,7 @@ func TestCheckpointCanEndEveryKindOfSearchAnywhere(t *testing.T) {
 				}
 				return nil
 			}
-			_, _, err = lookup.SearchAndCount(t.Context(), Options{Statistics: statistics, Limit: 10})
+			_, _, err = findHitsAndCount(t, lookup, Options{Statistics: statistics, Limit: 10})
 			if isEnded = callCount > remaining; callCount == 0 || callCount > remaining+1 || errors.Is(err, errEnded) != isEnded {
 				t.Fatalf("query=%.40q: error=%v after %d checkpoints, of which %d pass", text, err, callCount, remaining)
 			}

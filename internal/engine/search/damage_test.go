@@ -124,7 +124,7 @@ func searchAndCount(t *testing.T, view *View, query *Query, afterStatistics func
 	afterStatistics()
 	options := Options{Statistics: statistics, Limit: 5, Accept: func(_ Ordinal, timestamp uint64) bool { return timestamp == 0 }}
 	if len(query.terms)%2 == 0 {
-		hits, count, err := lookup.SearchAndCount(t.Context(), options)
+		hits, count, err := findHitsAndCount(t, lookup, options)
 		return []any{statistics, hits, count}, err
 	}
 	hits, err := lookup.Search(t.Context(), options)

@@ -53,7 +53,7 @@ func BenchmarkExpensiveQueries(b *testing.B) {
 				}
 				statistics, err := lookup.CollectStatistics()
 				require.NoError(b, err)
-				_, _, err = lookup.SearchAndCount(b.Context(), Options{Statistics: statistics, Limit: 11})
+				_, _, err = findHitsAndCount(b, lookup, Options{Statistics: statistics, Limit: 11})
 				require.NoError(b, err)
 			}
 			b.ReportMetric(float64(maxInterval.Microseconds()), "max-µs/checkpoint")

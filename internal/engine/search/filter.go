@@ -18,20 +18,16 @@ func (f *documentFilter) reset(options Options) {
 	*f = documentFilter{options: options, timestamps: f.timestamps, ordinals: f.ordinals}
 }
 
-// announceDocuments precedes the calls of isAccepted for documents.
-func (f *documentFilter) announceDocuments(source *snapshot, documents []uint32) {
+func (f *documentFilter) removeRejected(source *snapshot, documents []uint32) []uint32 {
+	if f.options.Accept == nil {
+		return documents
+	}
 	if f.options.Prefetch != nil {
 		f.ordinals = f.ordinals[:0]
 		for _, document := range documents {
 			f.ordinals = append(f.ordinals, source.ordinals[document])
 		}
 		f.options.Prefetch(f.ordinals)
-	}
-}
-
-func (f *documentFilter) removeRejected(source *snapshot, documents []uint32) []uint32 {
-	if f.options.Accept == nil {
-		return documents
 	}
 	// In a loop of their own, the cache misses overlap.
 	f.timestamps = extendSlice(f.timestamps, len(documents))

@@ -286,8 +286,11 @@ func (s *searcher) isPlausible(document uint32) bool {
 	return mask == nil || mask.getBit(document) != 0
 }
 
-// selectPlausible removes the documents of s.source that are outside its mask.
+// selectPlausible removes the documents of s.source that are outside its mask, or outside Options.Matches.
 func (s *searcher) selectPlausible(documents []pendingDocument) []pendingDocument {
+	if matches := s.filter.options.Matches; matches != nil {
+		return slices.DeleteFunc(documents, func(next pendingDocument) bool { return !matches.Test(uint(s.source.ordinals[next.document])) })
+	}
 	mask, count := s.getMask(len(documents)), 0
 	if mask == nil {
 		return documents

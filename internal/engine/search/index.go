@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,11 +25,10 @@ const NoOrdinal Ordinal = math.MaxUint32
 
 // membership relates a segment's documents to the index. Views share it with the index.
 type membership struct {
-	ordinals         []Ordinal // by document; immutable
-	deleteNumbers    deleteNumbers
-	dead             deadSets
-	ordinalOrderOnce sync.Once
-	ordinalOrder     []uint32 // see getOrdinalOrder
+	ordinals      []Ordinal // by document; immutable
+	deleteNumbers deleteNumbers
+	dead          deadSets
+	idOrder       atomic.Pointer[[]uint32] // see getIDOrder
 	// searchWork is the work of all searches, as far as an extended segment would save it.
 	searchWork atomic.Int64
 }

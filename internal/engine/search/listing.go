@@ -1,135 +1,73 @@
 package search
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
+
+	"github.com/bits-and-blooms/bitset"
 )
 
-// SearchAndCount is Search, and also returns the number of accepted matches on all pages.
-func (l *Lookup) SearchAndCount(ctx context.Context, options Options) (hits []Hit, count int, err error) {
-	var matched []Ordinal
-	hits, err = l.runSearcher(ctx, &options, func(s *searcher) error {
-		err := s.visitSegments(func() error {
-			segmentCount, err := s.countSegment()
-			count += segmentCount
-			return err
-		})
-		if err == nil && !s.collector.ordersByKey && options.Limit > 0 {
-			err = s.rankDocuments()
+// FindMatches sets ordinals to those of the matches on all pages. Unless acceptsEach, it may include
+// matches that Options.Accept would reject, for a caller that can decide on all of them at once.
+func (l *Lookup) FindMatches(ctx context.Context, options Options, acceptsEach bool, ordinals *bitset.BitSet) error {
+	matches := documentSet(ordinals.Words())
+	matches.resetEmpty(len(l.view.locations))
+	ordinals.SetBitsetFrom(matches)
+	return l.runSearcher(ctx, &options, func(s *searcher) error {
+		if pinned := s.collector.pinned; pinned.source != nil {
+			matches.addDocument(uint32(options.Pinned.Ordinal))
 		}
-		matched, s.matched = append(matched, s.matched...), s.matched[:0]
-		return err
+		return s.visitPasses(func() error {
+			return s.visitSegments(func() error {
+				if err := s.matchSegment(acceptsEach); err != nil {
+					return err
+				}
+				s.source.addOrdinals(matches, s.matches.documents)
+				return s.lookup.addWork(len(s.matches.documents))
+			})
+		})
 	})
-	for i := 0; i < len(matched) && err == nil; i++ {
-		options.VisitMatch(matched[i])
-		err = l.addWork(positionsPerSeek)
-	}
-	return hits, count, err
 }
 
-// countSegment returns the number of accepted matches in s.source. It offers them to a collector that orders by key.
-func (s *searcher) countSegment() (count int, err error) {
+// addOrdinals adds the ordinal of each of documents to ordinals.
+func (m *membership) addOrdinals(ordinals, documents documentSet) {
+	byDocument := m.ordinals
+	for document := range documents.listDocuments {
+		ordinals.addDocument(uint32(byDocument[document]))
+	}
+}
+
+// matchSegment sets s.matches to the live matches of s.source that are inside its mask.
+func (s *searcher) matchSegment(acceptsEach bool) error {
 	// Positions cost more than Options.Accept, which costs more than levels.
 	isConstrained := func(c *clause) bool { return slices.ContainsFunc(c.alternatives, sequence.isConstrained) }
 	if err := s.computeMatches(func(c *clause) bool { return !isConstrained(c) }); err != nil {
-		return 0, err
+		return err
 	}
-	isFiltered := slices.ContainsFunc(s.query.clauses, func(c clause) bool { return isConstrained(&c) })
-	if isFiltered {
-		if err := cmp.Or(s.removeRejected(s.matches.documents), s.applyClauses(isConstrained)); err != nil {
-			return 0, err
-		}
-	}
-	visitMatch, isOffered := s.filter.options.VisitMatch, s.collector.ordersByKey && s.collector.limit > 0
-	err = s.visitPlausible(s.matches.documents, func(batch []uint32) error {
-		if !isFiltered {
-			batch = s.filter.removeRejected(s.source, batch)
-		}
-		for i := 0; visitMatch != nil && i < len(batch); i++ {
-			s.matched = append(s.matched, s.source.ordinals[batch[i]])
-		}
-		if count += len(batch); isOffered {
-			s.addByKey(batch)
-		}
+	if !acceptsEach && !slices.ContainsFunc(s.query.clauses, func(c clause) bool { return isConstrained(&c) }) {
+		s.removeImplausible(s.matches.documents)
 		return nil
-	})
-	return count, cmp.Or(err, s.scoreCollected())
+	}
+	return cmp.Or(s.removeRejected(s.matches.documents), s.applyClauses(isConstrained))
 }
 
 // removeRejected removes the documents of s.source that are dead or that Options.Accept rejects.
 func (s *searcher) removeRejected(documents documentSet) error {
-	return s.visitPlausible(documents, func(batch []uint32) error {
-		for _, document := range batch {
-			if !s.filter.isAccepted(s.source, document) {
-				documents.removeDocument(document)
-			}
-		}
-		return nil
-	})
-}
-
-// visitPlausible removes the documents that are dead or outside the mask, and visits the others in batches that
-// Options.Prefetch has announced. It starts with the last ones: attributes such as dates often rise with the
-// ordinal, and in one pass each document would enter a page that is sorted by them.
-func (s *searcher) visitPlausible(documents documentSet, visit func(batch []uint32) error) error {
 	s.removeImplausible(documents)
-	s.plausible = s.source.listByOrdinal(s.plausible, documents)
-	tailStart := len(s.plausible) - len(s.plausible)/16
-	for _, part := range [...][]uint32{s.plausible[tailStart:], s.plausible[:tailStart]} {
-		for batch := range slices.Chunk(part, 2*maxBatchSize) {
-			s.filter.announceDocuments(s.source, batch)
-			if err := cmp.Or(visit(batch), s.lookup.addWork(positionsPerSeek*len(batch))); err != nil {
-				return err
-			}
+	s.plausible = slices.AppendSeq(s.plausible[:0], documents.listDocuments)
+	clear(documents)
+	for batch := range slices.Chunk(s.plausible, 2*maxBatchSize) {
+		for _, document := range s.filter.removeRejected(s.source, batch) {
+			documents.addDocument(document)
+		}
+		if err := s.lookup.addWork(positionsPerSeek * len(batch)); err != nil {
+			return err
 		}
 	}
 	// Chunk lists would not save this work.
 	s.addSegmentWork(s.sourceIndex, -positionsPerSeek*len(s.plausible))
 	return nil
-}
-
-// listByOrdinal returns documents in buffer. If they are many, that is in the order of their ordinals, in which the catalog has them.
-func (m *membership) listByOrdinal(buffer []uint32, documents documentSet) []uint32 {
-	const documentsPerCacheMiss = 32
-	if documents.countDocuments()*documentsPerCacheMiss < len(m.ordinals) || m.getOrdinalOrder() == nil {
-		return slices.AppendSeq(buffer[:0], documents.listDocuments)
-	}
-	buffer, count := extendSlice(buffer[:0], len(m.ordinals)), 0
-	for _, document := range m.getOrdinalOrder() {
-		buffer[count] = document
-		count += documents.getBit(document)
-	}
-	return buffer[:count]
-}
-
-// getOrdinalOrder returns all documents by increasing ordinal, or nil if that is their own order.
-func (m *membership) getOrdinalOrder() []uint32 {
-	m.ordinalOrderOnce.Do(func() {
-		if slices.IsSorted(m.ordinals) {
-			return
-		}
-		m.ordinalOrder = make([]uint32, len(m.ordinals))
-		for document := range m.ordinalOrder {
-			m.ordinalOrder[document] = uint32(document)
-		}
-		slices.SortFunc(m.ordinalOrder, func(left, right uint32) int { return cmp.Compare(m.ordinals[left], m.ordinals[right]) })
-	})
-	return m.ordinalOrder
-}
-
-// sortSegment offers the matches of s.source to a collector that orders by key, and scores those that it keeps.
-func (s *searcher) sortSegment() error {
-	// The other clauses are checked only for documents that would enter the page.
-	err := s.computeMatches(func(c *clause) bool { return len(c.alternatives) > 1 && !c.isExcluded || c.needsMatchSet() })
-	if err != nil {
-		return err
-	}
-	if err := s.visitPlausible(s.matches.documents, s.offerByKey); err != nil {
-		return err
-	}
-	return s.scoreCollected()
 }
 
 // searchUnscored offers the matches of s.source that have no scored term or prefix, as those of "a OR NOT b" can.
@@ -146,84 +84,83 @@ func (s *searcher) searchUnscored() error {
 	for prefix := range q.scoredPrefixCount {
 		unscored.alternatives = append(unscored.alternatives, sequence{prefix: prefix})
 	}
-	if err := cmp.Or(s.computeMatches(func(*clause) bool { return true }), s.applyClause(&unscored)); err != nil {
+	err := cmp.Or(s.computeMatches(func(*clause) bool { return true }), s.applyClause(&unscored))
+	if err := cmp.Or(err, s.removeRejected(s.matches.documents)); err != nil {
 		return err
 	}
-	return s.visitPlausible(s.matches.documents, func(batch []uint32) error {
-		s.addByKey(s.filter.removeRejected(s.source, batch))
-		return nil
-	})
-}
-
-func (s *searcher) buildKeyedCandidate(document uint32) candidate {
-	next := candidate{source: s.source, sourceIndex: s.sourceIndex, document: document}
-	if getSortKey := s.filter.options.GetSortKey; getSortKey != nil {
-		next.sortKey = getSortKey(s.source.ordinals[document])
-	}
-	return next
-}
-
-func (s *searcher) offerByKey(documents []uint32) error {
-	e := &s.evaluator
-	documents = slices.DeleteFunc(documents, func(document uint32) bool {
-		next := s.buildKeyedCandidate(document)
-		return !s.collector.isCompetitive(&next) || !s.filter.isAccepted(s.source, document)
-	})
-	for range e.listBatches(s.listUnbounded(documents)) {
-		if err := e.selectByClauses(false); err != nil {
-			return err
-		}
-		for _, matched := range e.remaining {
-			s.addByKey([]uint32{matched.document})
+	for document := range s.matches.documents.listDocuments {
+		if next := (candidate{source: s.source, sourceIndex: s.sourceIndex, document: document}); s.collector.isCompetitive(&next) {
+			s.collector.addCandidate(&next)
 		}
 	}
 	return nil
 }
 
-// addByKey adds the competitive ones of accepted matches to the collector.
-func (s *searcher) addByKey(documents []uint32) {
-	for _, document := range documents {
-		if next := s.buildKeyedCandidate(document); s.collector.isCompetitive(&next) {
-			next.sortKey = bytes.Clone(next.sortKey)
-			s.collector.addCandidate(&next)
+// scoreCollected sets the scores and the matches of the collector's documents in the segments of the pass.
+func (s *searcher) scoreCollected() error {
+	if first := uint32(s.lookup.firstSource); s.query.scoredPrefixCount == 0 {
+		return s.scoreCandidates(s.listCollected(first, first+uint32(len(s.segmentWork))))
+	}
+	return s.visitSegments(func() error {
+		collected, documents := s.listCollected(s.sourceIndex, s.sourceIndex+1), &s.matches.candidates
+		if len(collected) == 0 {
+			return nil
+		}
+		documents.resetEmpty(len(s.source.ordinals))
+		for _, next := range collected {
+			documents.addDocument(next.document)
+		}
+		s.selection.reset(*documents)
+		if err := s.scorePrefixes(0); err != nil {
+			return err
+		}
+		return s.scoreCandidates(collected)
+	})
+}
+
+// listCollected returns the collector's candidates in the view's segments from first to end.
+func (s *searcher) listCollected(first, end uint32) (collected []*candidate) {
+	for i := range s.collector.heap {
+		if next := &s.collector.heap[i]; first <= next.sourceIndex && next.sourceIndex < end {
+			collected = append(collected, next)
 		}
 	}
+	return collected
+}
+
+func (s *searcher) scoreCandidates(candidates []*candidate) error {
+	e := &s.evaluator
+	s.unbounded = s.unbounded[:0]
+	for _, next := range candidates {
+		s.unbounded = append(s.unbounded, pendingDocument{sourceIndex: next.sourceIndex, document: next.document})
+	}
+	for batch := range e.listBatches(s.unbounded) {
+		s.setPrefixScores()
+		e.addAllTerms(0)
+		for _, scored := range e.remaining {
+			e.locateMatch(scored)
+		}
+		for i := range batch {
+			if !s.collector.pinned.isSameDocument(candidates[i]) {
+				candidates[i].score, candidates[i].match = e.batch[i].score, e.batch[i].match
+			}
+		}
+		if candidates = candidates[len(batch):]; s.lookup.passCheckpoint() != nil {
+			break
+		}
+	}
+	return s.lookup.checkpointError
 }
 
 // selectCollected sets documents to the selected ones that the collector has in s.source, and returns their candidates.
 func (s *searcher) selectCollected(documents *documentSet, isSelected func(*candidate) bool) map[uint32]*candidate {
 	collected := map[uint32]*candidate{}
 	documents.resetEmpty(s.source.segment.GetDocumentCount())
-	for i := range s.collector.heap {
-		if next := &s.collector.heap[i]; next.source == s.source && isSelected(next) {
+	for _, next := range s.listCollected(s.sourceIndex, s.sourceIndex+1) {
+		if isSelected(next) {
 			collected[next.document] = next
 			documents.addDocument(next.document)
 		}
 	}
 	return collected
-}
-
-// scoreCollected sets the score and the match of the collector's documents in s.source.
-func (s *searcher) scoreCollected() error {
-	documents, e := &s.matches.candidates, &s.evaluator
-	collected := s.selectCollected(documents, func(*candidate) bool { return true })
-	if len(collected) > 0 && s.query.scoredPrefixCount > 0 {
-		s.selection.reset(*documents)
-		if err := s.scorePrefixes(0); err != nil {
-			return err
-		}
-	}
-	s.batch = slices.AppendSeq(s.batch[:0], documents.listDocuments)
-	for range e.listBatches(s.listUnbounded(s.batch)) {
-		s.setPrefixScores()
-		e.addAllTerms(0)
-		for _, scored := range e.remaining {
-			e.locateMatch(scored)
-			collected[scored.document].score, collected[scored.document].match = scored.score, scored.match
-		}
-		if err := s.lookup.passCheckpoint(); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -9,49 +9,59 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
-func checkEqualToSearch(t *testing.T, lookup *Lookup, options Options, hits []Hit) {
-	t.Helper()
-	expected, err := lookup.Search(t.Context(), options)
-	if require.NoError(t, err); !reflect.DeepEqual(hits, expected) {
-		t.Fatalf("hits=%v, expected %v as without a count", hits, expected)
+// findHitsAndCount returns the hits and the number of accepted matches.
+func findHitsAndCount(t testing.TB, lookup *Lookup, options Options) (hits []Hit, count int, err error) {
+	var matches bitset.BitSet
+	if err := lookup.FindMatches(t.Context(), options, true, &matches); err != nil {
+		return nil, 0, err
 	}
+	options.Matches = &matches
+	hits, err = lookup.Search(t.Context(), options)
+	return hits, int(matches.Count()), err
 }
 
 // checkCountAndSort compares the count, and the first pages in an order with many ties, with matches.
 func (s modelState) checkCountAndSort(t *testing.T, query *Query, options Options, matches []reference.Hit) {
 	t.Helper()
-	count, visitCount := 0, 0
-	options.VisitMatch = func(Ordinal) { visitCount++ }
+	count := 0
 	for _, view := range s.views {
-		hits, part, err := view.NewLookup(query).SearchAndCount(t.Context(), options)
+		hits, part, err := findHitsAndCount(t, view.NewLookup(query), options)
 		require.NoError(t, err)
-		checkEqualToSearch(t, view.NewLookup(query), options, hits)
+		expected, err := view.NewLookup(query).Search(t.Context(), options)
+		if require.NoError(t, err); !reflect.DeepEqual(hits, expected) {
+			t.Fatalf("hits=%v, expected %v as without a count", hits, expected)
+		}
 		count += part
 	}
-	if count != len(matches) || visitCount != count {
-		t.Fatalf("count=%d, visitCount=%d, expected %d", count, visitCount, len(matches))
-	}
+	require.Len(t, matches, count)
 	getKey := func(id string) string { return id[len(id)-1:] }
 	compareIDs := func(left, right string) int {
 		return cmp.Or(cmp.Compare(getKey(left), getKey(right)), cmp.Compare(left, right))
 	}
 	expected := slices.SortedFunc(slices.Values(matches), func(left, right reference.Hit) int { return compareIDs(left.ID, right.ID) })
-	var key []byte
-	options.GetSortKey = func(ordinal Ordinal) []byte {
-		key = append(key[:0], getKey(s.documents[ordinal].ID)...)
-		return key
-	}
 	for page := 0; page < 2 && len(expected) > 0; page++ {
 		var hits []Hit
 		for _, view := range s.views {
-			part, _, err := view.NewLookup(query).SearchAndCount(t.Context(), options)
+			var ordinals bitset.BitSet
+			require.NoError(t, view.NewLookup(query).FindMatches(t.Context(), options, false, &ordinals))
+			options.FillPage = func(page Page) error {
+				var ties [10]bitset.BitSet
+				for ordinal := range ordinals.EachSet() {
+					ties[getKey(s.documents[Ordinal(ordinal)].ID)[0]-'0'].Set(ordinal)
+				}
+				for digit := 0; digit < len(ties) && !page.IsFull(); digit++ {
+					page.OfferTies([]byte{'0' + byte(digit)}, &ties[digit])
+				}
+				return nil
+			}
+			part, err := view.NewLookup(query).Search(t.Context(), options)
 			require.NoError(t, err)
-			checkEqualToSearch(t, view.NewLookup(query), options, part)
 			hits = append(hits, part...)
 		}
 		slices.SortFunc(hits, func(left, right Hit) int { return compareIDs(left.ID, right.ID) })

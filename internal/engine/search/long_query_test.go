@@ -30,7 +30,7 @@ func TestLongQueriesHoldFewSegmentsAtATime(t *testing.T) {
 		}
 		statistics, err := lookup.CollectStatistics()
 		require.NoError(t, err)
-		hits, total, err := lookup.SearchAndCount(t.Context(), Options{Statistics: statistics, Limit: 150})
+		hits, total, err := findHitsAndCount(t, lookup, Options{Statistics: statistics, Limit: 150})
 		require.NoError(t, err)
 		expected := reference.NewIndex(m.scheme, documents).SearchWithMinWords(text, true, 0)
 		require.NoError(t, reference.CompareHits(expected, convertHits(hits), 150))

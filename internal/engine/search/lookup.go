@@ -35,6 +35,12 @@ func (v *View) NewLookup(q *Query) *Lookup {
 	return &Lookup{view: v, query: q, workMeter: workMeter{ctx: context.Background()}}
 }
 
+// HasScores is false if every match has the score 0.
+func (l *Lookup) HasScores() bool { return l.query.hasScores() }
+
+// AddWork counts the caller's own work toward the next checkpoint, in units of a few nanoseconds. It returns an error if the search must end.
+func (l *Lookup) AddWork(work int) error { return l.addWork(work) }
+
 // readSegments calls read, which may use the view's segments.
 func (l *Lookup) readSegments(read func() error) error {
 	if l.view.tableError != nil {

@@ -31,7 +31,7 @@ func checkMatch(t *testing.T, scheme *analysis.Scheme, text, body string, isExpe
 		lookup := view.NewLookup(query.Query)
 		statistics, err := lookup.CollectStatistics()
 		require.NoError(t, err)
-		hits, count, err := lookup.SearchAndCount(t.Context(), Options{Statistics: statistics, Limit: 1})
+		hits, count, err := findHitsAndCount(t, lookup, Options{Statistics: statistics, Limit: 1})
 		require.NoError(t, err)
 		if len(hits) != count || (count == 1) != isExpected {
 			t.Errorf("%v: query=%+q, body=%+q: %d hits, count=%d, expected a match: %t", scheme.Analyzer, text, body, len(hits), count, isExpected)

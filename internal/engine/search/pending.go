@@ -102,7 +102,7 @@ func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 	e, threshold := &s.evaluator, s.collector.threshold
 	e.remaining = e.remaining[:0]
 	for i, next := range batch {
-		if next.bound >= s.getMinTermScore() {
+		if next.bound >= s.getMinTermScore() && (s.collector.getGroup == nil || s.collector.canLeadGroup(&e.batch[i].candidate, next.bound+s.prefixBound)) {
 			e.remaining = append(e.remaining, &e.batch[i])
 		}
 	}
@@ -132,7 +132,7 @@ func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 		return err
 	}
 	for _, next := range e.remaining {
-		if s.collector.isCompetitive(&next.candidate) && !s.collector.hasCandidate(&next.candidate) {
+		if s.collector.isCompetitive(&next.candidate) {
 			e.locateMatch(next)
 			s.collector.addCandidate(&next.candidate)
 		}

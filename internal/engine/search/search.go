@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/grant"
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -15,8 +17,16 @@ import (
 type After struct {
 	Score float64
 	ID    string
-	// SortKey replaces Score if Options.GetSortKey is set.
+	// SortKey replaces Score if Options.FillPage is set.
 	SortKey []byte
+	// Groups has those of the hits of all earlier pages, in increasing order and without 0.
+	Groups []uint64
+}
+
+// Pinned is a document that matches whatever the query is, with a given score.
+type Pinned struct {
+	Ordinal Ordinal
+	Score   float64
 }
 
 // Options are the parameters of one search.
@@ -28,18 +38,20 @@ type Options struct {
 	// MinScore lets the search skip documents that score below it. Some of them may still be returned,
 	// so the hits are the best ones only down to the last that reaches MinScore.
 	MinScore float64
-	// GetSortKey, if set, orders hits by its bytewise result and then by ID. It may be called for a
-	// document that Accept rejects, and its result need only be valid until the next call.
-	GetSortKey func(Ordinal) []byte
-	// Accept filters documents before they are ranked; nil accepts all. It is called at most once
-	// for a document, and not for those that cannot enter the page.
+	// FillPage, if set, replaces the order by score. It must offer the page all accepted matches that can be on it, and no other documents.
+	FillPage func(Page) error
+	// GetGroup, if set, limits all pages to the first hit of each group. A document in group 0 is a group by itself.
+	GetGroup func(Ordinal) uint64
+	Pinned   *Pinned
+	// Accept filters documents before they are ranked; nil accepts all. It is not called
+	// for those that cannot enter the page.
 	Accept func(ordinal Ordinal, textTimestamp uint64) bool
 	// Prefetch, if set, announces the documents for which Accept is called next.
 	Prefetch func([]Ordinal)
 	// Grants, if set, names a superset of the documents that Accept accepts. The search skips the others.
 	Grants grant.Source
-	// VisitMatch, if set, is called by SearchAndCount for each match that it counts.
-	VisitMatch func(Ordinal)
+	// Matches, if set, has the ordinals of all accepted matches. The search skips the other documents.
+	Matches *bitset.BitSet
 }
 
 // Hit is a matching document.
@@ -50,7 +62,8 @@ type Hit struct {
 	// ChunkStart and ChunkEnd delimit a short byte range of the best chunk, in which a match
 	// starts. Both are 0 if only the title matches.
 	ChunkStart, ChunkEnd uint32
-	SortKey              []byte // from Options.GetSortKey
+	SortKey              []byte // from Options.FillPage
+	Group                uint64 // from Options.GetGroup
 	// ContentType is that of the body. The caller of BuildSnippet sets it.
 	ContentType document.ContentType
 }
@@ -72,6 +85,7 @@ type searcher struct {
 	masks       maskBuilder
 	ranges      []documentRange
 	collector   collector
+	locator     documentLocator
 	evaluator   evaluator
 	reader      positionReader
 	terms       []termScorer // parallel to query.terms
@@ -93,9 +107,8 @@ type searcher struct {
 	// usesMatchSet means that ranking applies prefixes, nested clauses or Query.minWordCount to each band, which must be in one segment.
 	usesMatchSet bool
 	selection    selection
-	batch        []uint32  // documents
-	plausible    []uint32  // of visitPlausible
-	matched      []Ordinal // for Options.VisitMatch
+	batch        []uint32 // documents
+	plausible    []uint32 // of removeRejected
 	phraseTokens []sequenceToken
 
 	// These are grouped by segment, and in the order of documents.
@@ -111,44 +124,59 @@ var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
 // Search returns the best options.Limit accepted documents after options.After, by descending score
 // and then by ID. A damaged segment causes a *segment.CorruptionError.
 func (l *Lookup) Search(ctx context.Context, options Options) (hits []Hit, err error) {
-	return l.runSearcher(ctx, &options, func(s *searcher) error {
-		switch {
-		case s.collector.limit <= 0:
+	err = l.runSearcher(ctx, &options, func(s *searcher) error {
+		if options.Limit <= 0 {
 			return nil
-		case s.collector.ordersByKey:
-			return s.visitSegments(s.sortSegment)
 		}
-		return s.rankDocuments()
+		runPass := s.rankDocuments
+		if c := &s.collector; c.ordersByKey {
+			if err := options.FillPage(Page{c, &s.filter, &s.locator, &l.workMeter}); err != nil {
+				return err
+			}
+			runPass = s.scoreCollected
+		} else if c.pinned.source != nil && c.isCompetitive(&c.pinned) {
+			c.addCandidate(&c.pinned)
+		}
+		err := s.visitPasses(func() error { return cmp.Or(runPass(), s.locateMissingMatches()) })
+		if err == nil {
+			hits = s.buildHits()
+		}
+		return err
 	})
+	return hits, err
 }
 
-// runSearcher returns the hits that runPass collects. It calls that for some of the view's segments at a time, which are then s.plans.
-func (l *Lookup) runSearcher(ctx context.Context, options *Options, runPass func(*searcher) error) (hits []Hit, err error) {
+// runSearcher calls run while the view's segments are readable, unless nothing can match.
+func (l *Lookup) runSearcher(ctx context.Context, options *Options, run func(*searcher) error) error {
 	q := l.query
-	if err := q.checkStatistics(&options.Statistics); err != nil || !q.hasScores() && !q.matchesUnscored {
-		return nil, err
+	if err := q.checkStatistics(&options.Statistics); err != nil || !q.hasScores() && !q.matchesUnscored && options.Pinned == nil {
+		return err
 	}
 	l.ctx = ctx
 	l.view.lookups.count.Add(uint64(len(q.terms)))
-	err = l.readSegments(func() error {
+	return l.readSegments(func() error {
 		s := searcherPool.Get().(*searcher)
 		s.prepareQuery(l, options)
-		for first, count := 0, q.countSegmentsPerPass(); first < len(l.view.segments); first += count {
-			s.planSegments(first, min(first+count, len(l.view.segments)))
-			// After an error the buffers may hold partial sums, so s is not reused.
-			if err := runPass(s); err != nil {
-				return err
-			}
-			if err := cmp.Or(s.locateMissingMatches(), l.checkpointError); err != nil {
-				return err
-			}
-			s.finishPass()
+		// After an error the buffers may hold partial sums, so s is not reused.
+		if err := run(s); err != nil || l.checkpointError != nil {
+			return cmp.Or(err, l.checkpointError)
 		}
-		hits = s.buildHits()
 		s.release()
 		return nil
 	})
-	return hits, err
+}
+
+// visitPasses calls runPass for some of the view's segments at a time, which are then s.plans.
+func (s *searcher) visitPasses(runPass func() error) error {
+	segmentCount := len(s.lookup.view.segments)
+	for first, count := 0, s.query.countSegmentsPerPass(); first < segmentCount && s.lookup.checkpointError == nil; first += count {
+		s.planSegments(first, min(first+count, segmentCount))
+		if err := runPass(); err != nil {
+			return err
+		}
+		s.finishPass()
+	}
+	return s.lookup.checkpointError
 }
 
 // computeMatches sets s.matches to the documents of s.source that have the required terms and words, and
@@ -179,7 +207,13 @@ func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 	s.lookup, s.query, s.consideredCount, s.nextEvaluationCount = l, q, 0, 0
 	s.filter.reset(*options)
 	s.masks.reset(options.Grants)
-	s.collector.reset(options, options.GetSortKey != nil || !q.hasScores())
+	s.collector.reset(options)
+	if s.locator = (documentLocator{view: l.view}); options.Pinned != nil {
+		if pinned, found := s.locator.findCandidate(options.Pinned.Ordinal); found && s.filter.isAccepted(pinned.source, pinned.document) {
+			pinned.score = options.Pinned.Score
+			s.collector.pinned = pinned
+		}
+	}
 	s.terms, s.ranked = slices.Grow(s.terms[:0], len(q.terms))[:len(q.terms)], s.ranked[:0]
 	scorer, statistics := &q.scheme.Scorer, &options.Statistics
 	for i := range s.terms {
@@ -195,7 +229,7 @@ func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 	slices.SortStableFunc(s.ranked, func(left, right *termScorer) int { return cmp.Compare(right.chunk.factor, left.chunk.factor) })
 	s.prefixes.weight = newPrefixWeight(scorer, statistics)
 	s.saturations = segment.FieldSaturations{Title: s.prefixes.weight.title.Saturation, Chunk: s.prefixes.weight.chunk.Saturation}
-	s.usesMatchSet = len(q.prefixes)+q.minWordCount > 0 || q.isNested
+	s.usesMatchSet = len(q.prefixes)+q.minWordCount > 0 || q.isNested || q.matchesUnscored
 }
 
 // finishPass records the work of s.plans, and drops the references to their segments.
@@ -214,15 +248,16 @@ func (s *searcher) release() {
 	}
 	s.masks.reset(nil)
 	s.evaluator.release()
-	s.collector.reset(&Options{}, false)
+	s.collector.reset(&Options{})
 	s.filter.reset(Options{})
-	s.lookup, s.query = nil, nil
+	s.lookup, s.query, s.locator = nil, nil, documentLocator{}
 	searcherPool.Put(s)
 }
 
 // locateMissingMatches finds the matches that only a prefix gives to the collected documents of s.plans.
 func (s *searcher) locateMissingMatches() error {
-	if s.query.scoredPrefixCount == 0 || !slices.ContainsFunc(s.collector.heap, func(hit candidate) bool { return !hit.match.isFound }) {
+	if s.query.scoredPrefixCount == 0 || s.lookup.checkpointError != nil ||
+		!slices.ContainsFunc(s.collector.heap, func(hit candidate) bool { return !hit.match.isFound }) {
 		return nil
 	}
 	return s.visitSegments(s.locateCompletions)
@@ -246,7 +281,7 @@ func (s *searcher) buildHits() []Hit {
 }
 
 func (s *searcher) buildHit(best *candidate) Hit {
-	hit := Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score, SortKey: best.sortKey}
+	hit := Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score, SortKey: best.sortKey, Group: best.group}
 	if best.match.isFound {
 		hit.ChunkStart, hit.ChunkEnd = best.source.segment.GetByteRange(best.document, best.match.chunk, best.match.position)
 	}

@@ -26,17 +26,35 @@ func (s *Search) mergeAnswers(parts []*part) *pb.SearchResponse {
 		page.Total += p.answer.Total
 	}
 	slices.SortFunc(page.Hits, document.CompareHits)
+	if s.query.GroupBy != "" {
+		page.Hits = selectFirstOfGroups(page.Hits)
+	}
 	if len(page.Hits) > int(s.query.Limit) {
 		page.Hits, page.HasMore = page.Hits[:s.query.Limit], true
 	}
 	return page
 }
 
-// listPageHits returns the part's share of page. An answer is in page order too, so that is a prefix.
+// selectFirstOfGroups removes each hit whose group has an earlier one.
+func selectFirstOfGroups(hits []*pb.Hit) []*pb.Hit {
+	hasHit := map[uint64]bool{}
+	return slices.DeleteFunc(hits, func(hit *pb.Hit) bool {
+		isRepeated := hasHit[hit.Group]
+		hasHit[hit.Group] = hit.Group != 0
+		return isRepeated
+	})
+}
+
+// listPageHits returns the part's share of page. An answer is in page order too, so without groups that is a prefix.
 func (p *part) listPageHits(page *pb.SearchResponse) []*pb.Hit {
 	hits := p.answer.GetHits()
 	for i, hit := range hits {
-		if document.CompareHits(hit, page.Hits[len(page.Hits)-1]) > 0 {
+		if hit.Group != 0 {
+			return slices.DeleteFunc(slices.Clone(hits), func(hit *pb.Hit) bool {
+				_, isOnPage := slices.BinarySearchFunc(page.Hits, hit, document.CompareHits)
+				return !isOnPage
+			})
+		} else if document.CompareHits(hit, page.Hits[len(page.Hits)-1]) > 0 {
 			return hits[:i]
 		}
 	}

@@ -31,10 +31,10 @@ func (s *Search) scoreParts(principals *pb.Principals) (*pb.SearchResponse, erro
 	if s.pagePartitionCount = len(parts); len(parts) > maxEarlyTextParts {
 		s.pagePartitionCount = 0
 	}
-	if len(s.query.Facets) > 0 {
-		return s.scoreWithFacets(parts, principals)
+	if s.query.CountTotal {
+		return s.scoreAndCount(parts, principals)
 	}
-	if s.query.Sort != nil || s.query.CountTotal {
+	if s.query.Sort != nil {
 		err := s.requestScores(parts, principals, nil)
 		return s.mergeAnswers(parts), err
 	}

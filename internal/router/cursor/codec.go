@@ -16,14 +16,14 @@ import (
 )
 
 const (
-	// cursorVersion must rise whenever the bits of a score or the terms of a query change.
-	cursorVersion  = 5
+	// cursorVersion must rise whenever the bits of a score, a sort key or the terms of a query change.
+	cursorVersion  = 6
 	cursorMACBytes = aes.BlockSize
 )
 
 var (
 	cursorEncoding   = base64.RawURLEncoding.Strict()
-	errInvalidCursor = apierror.New(apierror.InvalidRequest, "cursor is not the next_cursor of a page of this query and sort in this organization")
+	errInvalidCursor = apierror.New(apierror.InvalidRequest, "cursor is not the next_cursor of a page of this query, sort and group_by in this organization")
 )
 
 // Position is where a search continues. It holds no permissions: those are checked on every page.

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
+
+// maxPagedGroups limits the groups of earlier pages, each of which takes 11 characters of a cursor.
+const maxPagedGroups = 10_000
 
 // Pager connects the pages of a search.
 type Pager struct {
@@ -23,7 +27,13 @@ func (p *Pager) FormatNextCursor(query *pb.SearchRequest, reply *pb.SearchRespon
 		return "", nil
 	}
 	last := reply.Hits[len(reply.Hits)-1]
-	after := &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey}
+	after := &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey, Groups: slices.Clone(query.After.GetGroups())}
+	for _, hit := range reply.Hits {
+		if hit.Group != 0 {
+			after.Groups = append(after.Groups, hit.Group)
+		}
+	}
+	slices.Sort(after.Groups)
 	origin := Origin{p.GetClusterID(), isGenerationNamed, p.getSnapshotTimestamp(reply.GenerationId)}
 	next := Position{origin, reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after, query.FilterTime}
 	return p.Codec.EncodeCursor(query.Org, formatCursorScope(query), next)
@@ -38,6 +48,9 @@ func (p *Pager) ApplyCursor(ctx context.Context, query *pb.SearchRequest, text s
 	position, err := p.Codec.DecodeCursor(query.Org, formatCursorScope(query), text)
 	if err != nil {
 		return false, err
+	}
+	if len(position.After.GetGroups()) >= maxPagedGroups {
+		return false, apierror.New(apierror.InvalidRequest, "cursor is past the first %d groups, which is the limit of group_by: use a narrower query or filter", maxPagedGroups)
 	}
 	current, err := p.Routing.WaitForMap(ctx)
 	if err != nil {
@@ -66,12 +79,15 @@ func (p *Pager) getSnapshotTimestamp(generationID uint64) uint64 {
 	return 0
 }
 
-// formatCursorScope returns what a cursor is valid for: the query text and the order. Neither
-// contains the byte 0xff.
+// formatCursorScope returns what a cursor is valid for: the query text, the groups and the order. None
+// contains a byte from 0xfd on.
 func formatCursorScope(query *pb.SearchRequest) string {
 	text := query.Query
 	if query.IsPlain {
 		text = "\xfe" + text
+	}
+	if query.GroupBy != "" {
+		text += "\xfd" + query.GroupBy
 	}
 	if query.Sort == nil {
 		return text

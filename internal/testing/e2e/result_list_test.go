@@ -29,7 +29,11 @@ func buildListAttributes(i int) client.Attributes {
 }
 
 func TestResultLists(t *testing.T) {
-	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"split": 3}})
+	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"split": 3, "random-split": 3}})
+	for _, org := range []*organization{f.newOrganization("random-whole"), f.newOrganization("random-split")} {
+		checkRandomLists(t, org)
+		checkInvalidLists(t, org)
+	}
 	for _, org := range []*organization{f.newOrganization("whole"), f.newOrganization("split")} {
 		org.writeRange(0, listDocumentCount, func(i int) client.Operation {
 			put := org.newPut(formatID(i))
@@ -112,6 +116,7 @@ func checkAttributeScope(t *testing.T, org *organization) {
 	listRequests := func(name string) []client.SearchRequest {
 		return []client.SearchRequest{
 			{Query: "*", Attributes: []string{name}}, {Query: "*", Facets: []string{name}},
+			{Query: "*", RangeFacets: map[string]client.RangeFacet{name: {Interval: client.IntervalDay}}}, {Query: "*", GroupBy: name},
 			{Query: "*", Filter: map[string]any{name: "s"}}, {Query: "*", Sort: &client.Sort{Attribute: name}},
 		}
 	}
@@ -119,7 +124,7 @@ func checkAttributeScope(t *testing.T, org *organization) {
 		_, err := scoped.Search(org.ctx, org.name, request)
 		requireCode(t, err, client.CodeForbidden)
 		org.searchUntilFresh(scoped, listRequests("status")[i])
-		if _, err := unscoped.Search(org.ctx, org.name, request); i < 2 {
+		if _, err := unscoped.Search(org.ctx, org.name, request); i < 3 {
 			requireCode(t, err, client.CodeForbidden)
 		} else {
 			require.NoError(t, err)

@@ -30,7 +30,7 @@ type Document struct {
 	dictionary *attribute.Dictionary
 }
 
-// GetAttributes returns the attributes in the encoding of package attribute. A Matcher is faster.
+// GetAttributes returns the attributes in the encoding of package attribute.
 func (d *Document) GetAttributes() []byte {
 	if d.TextTimestamp == 0 {
 		return nil

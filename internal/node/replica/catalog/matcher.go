@@ -9,11 +9,10 @@ import (
 // Matcher is a view's decision on the hits that a generation proposes for one query. It is not safe
 // for concurrent use.
 type Matcher struct {
-	view       *View
-	subject    *Subject
-	filter     *attribute.PackedFilter
-	attributes []byte
-	grants     grant.Snapshot
+	view    *View
+	subject *Subject
+	filter  *attribute.PackedFilter
+	grants  grant.Snapshot
 }
 
 // NewMatcher returns the matcher for subject and filter, which may be nil.
@@ -25,10 +24,8 @@ func (v *View) NewMatcher(subject *Subject, filter *attribute.Filter) *Matcher {
 	return m
 }
 
-// PrefetchDocuments loads what m.Accept reads into the CPU cache.
-func PrefetchDocuments[T ~uint32](m *Matcher, ordinals []T) {
-	prefetchSlots(&m.view.documents, ordinals)
-}
+// PrefetchDocuments loads what Matcher.Accept and AttributeReader.GetValue read into the CPU cache.
+func PrefetchDocuments[T ~uint32](v *View, ordinals []T) { prefetchSlots(&v.documents, ordinals) }
 
 // Accept reports whether textTimestamp names the document's current text, the subject may read the
 // document, and its attributes pass the filter.
@@ -37,14 +34,4 @@ func (m *Matcher) Accept(ordinal Ordinal, textTimestamp keyspace.Timestamp) bool
 	// Most proposals are among the grants, so the filter rejects more of them than the ACL.
 	return id.getTextTimestamp() == textTimestamp && len(encoded) > 0 &&
 		(m.filter == nil || m.filter.Matches(payload(encoded).getPackedAttributes())) && m.subject.passesACL(encoded)
-}
-
-// GetAttributes returns a document's encoded attributes, which are valid until the next call on m.
-func (m *Matcher) GetAttributes(ordinal Ordinal) []byte {
-	_, encoded := m.view.documents.getSlot(uint32(ordinal))
-	if len(encoded) == 0 {
-		return nil
-	}
-	m.attributes = m.view.org.dictionary.AppendUnpacked(m.attributes[:0], payload(encoded).getPackedAttributes())
-	return m.attributes
 }

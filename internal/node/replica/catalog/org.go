@@ -81,7 +81,8 @@ func (o *Org) getViewLocked() *View {
 		o.view = &View{
 			Revision: o.revision, TextRevision: o.textRevision, ACLRevision: o.aclRevision,
 			Size: o.size, PayloadBytes: o.payloadBytes, MembershipBytes: o.membershipBytes,
-			org: o, documents: o.documents.takeSnapshot(), memberships: o.memberships.takeSnapshot(), principals: o.principals.takeSnapshot(),
+			org: o, tableID: o.documents.getID(), documents: o.documents.takeSnapshot(),
+			memberships: o.memberships.takeSnapshot(), principals: o.principals.takeSnapshot(),
 			closedMemberships: o.closed.takeSnapshot(), awaitingOrdinals: o.awaiting.takeSnapshot(), Synonyms: o.synonyms,
 		}
 	}

@@ -24,6 +24,8 @@ type table[T any] struct {
 	rootEpoch uint64
 	// The table that this one was cloned from may append to the payloads of a page whose epoch is below firstEpoch.
 	firstEpoch uint64
+	// id is unique in the process, so that it and an epoch identify the content of a page. It is 0 until getID is called.
+	id uint64
 }
 
 // tableView is an immutable snapshot of a table.
@@ -39,7 +41,9 @@ type branch[T any] struct {
 
 type page[T any] struct {
 	epoch uint64
-	slots []slot[T]
+	// The page is a copy of that of sourceEpoch, except in the slots whose bits are set in changedSlots.
+	sourceEpoch, changedSlots uint64
+	slots                     []slot[T]
 	// payloads holds each payload after its length. It is append-only, so copies of the page share it.
 	payloads []byte
 }
@@ -114,7 +118,7 @@ func (t *table[T]) setSlot(index uint32, value T, payload []byte) {
 		current.addSlot()
 	}
 	target := &current.slots[index%pageSlots]
-	target.value = value
+	target.value, current.changedSlots = value, current.changedSlots|1<<(index%pageSlots)
 	if slices.Equal(current.getPayload(target), payload) {
 		return
 	}
@@ -193,7 +197,7 @@ func (t *table[T]) getWritablePage(index uint32) *page[T] {
 		if current.epoch < t.firstEpoch {
 			payloads = slices.Clip(payloads)
 		}
-		current = &page[T]{t.epoch, slices.Clone(current.slots), payloads}
+		current = &page[T]{epoch: t.epoch, sourceEpoch: current.epoch, slots: slices.Clone(current.slots), payloads: payloads}
 		parent.pages[pageIndex] = current
 	}
 	return current

@@ -25,6 +25,7 @@ type View struct {
 	Synonyms *synonym.Value
 
 	org         *Org
+	tableID     uint64
 	documents   tableView[identity]
 	memberships membershipView
 	principals  nameView

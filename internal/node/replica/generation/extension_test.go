@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -41,7 +42,9 @@ func TestQueriesMakeAWorkerExtendASegmentAndOrderItByAudience(t *testing.T) {
 		lookup := index.NewLookup(query)
 		statistics, err := lookup.CollectStatistics()
 		require.NoError(t, err)
-		hits, _, err = lookup.SearchAndCount(t.Context(), search.Options{Statistics: statistics, Limit: 10})
+		options := search.Options{Statistics: statistics, Limit: 10}
+		require.NoError(t, lookup.FindMatches(t.Context(), options, true, new(bitset.BitSet)))
+		hits, err = lookup.Search(t.Context(), options)
 		require.NoError(t, err)
 		return hits, slices.Collect(index.GetSegments())[0]
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/listing"
 )
 
 // collectStatistics takes the value of cacheKey.request.
@@ -110,16 +111,17 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	}
 	subject := getSubject()
 	answer.OmitsAwaitingDocuments = v.Catalog.HasAwaitingDocument(subject)
-	if err := setFilters(&options, request, v.Catalog, subject); err != nil {
+	filter, err := parseFilter(request)
+	if err != nil {
 		return err
 	}
-	if request.CountTotal && request.Statistics != nil || limits.maxWriteTimestamp != 0 {
-		trackWrites(&options, v.Catalog, limits.maxWriteTimestamp, answer)
+	hits, err := (&listing.Search{
+		Request: request, Filter: filter, Lookup: lookup, Documents: v.Catalog, Subject: subject, IsIndexStale: v.IsStale,
+		MaxWriteTimestamp: keyspace.Timestamp(limits.maxWriteTimestamp), Columns: w.columns,
+	}).FindHits(w.ctx, options, answer)
+	if err == nil && request.CountTotal {
+		err = w.chargePage((&pb.SearchResponse{Facets: answer.Facets, RangeCounts: answer.RangeCounts, GroupSample: answer.GroupSample}).SizeVT())
 	}
-	if after := request.After; after != nil {
-		options.After = &search.After{Score: after.Score, ID: after.Id, SortKey: after.SortKey}
-	}
-	hits, err := w.searchAndCount(v, lookup, options, answer)
 	if errors.Is(err, search.ErrStatisticsMismatch) {
 		return apierror.New(apierror.InvalidRequest, "cursor does not belong to this query: %v", err)
 	} else if err != nil {
@@ -146,47 +148,16 @@ func (w *worker) selectAttributes(document catalog.Document) ([]byte, error) {
 	return attributes, w.chargePage(len(attributes))
 }
 
-// trackWrites makes options reject the documents written after maxTimestamp, unless that is 0. It records in answer
-// whether there was one, and the last write to the others.
-func trackWrites(options *search.Options, documents *catalog.View, maxTimestamp uint64, answer *pb.SearchResponse) {
-	accept := options.Accept
-	options.Accept = func(ordinal search.Ordinal, textTimestamp uint64) bool {
-		if !accept(ordinal, textTimestamp) {
-			return false
-		}
-		timestamp := uint64(documents.GetDocument(catalog.Ordinal(ordinal)).WriteTimestamp)
-		if maxTimestamp != 0 && timestamp > maxTimestamp {
-			answer.OmitsRecentWrites = true
-			return false
-		}
-		answer.CountTimestamp = max(answer.CountTimestamp, timestamp)
-		return true
+// parseFilter returns nil if request has no filter.
+func parseFilter(request *pb.SearchRequest) (*attribute.Filter, error) {
+	if len(request.Filter) == 0 || fault.IsInjected(fault.IgnoreFilters) {
+		return nil, nil
 	}
-}
-
-// setFilters makes the catalog decide on each proposed hit: it must be the document's
-// current text, readable by the user, and pass the filter.
-func setFilters(options *search.Options, request *pb.SearchRequest, documents *catalog.View, subject *catalog.Subject) (err error) {
-	var filter *attribute.Filter
-	if len(request.Filter) > 0 && !fault.IsInjected(fault.IgnoreFilters) {
-		if filter, err = attribute.ParseFilter(request.Filter, time.UnixMilli(request.FilterTime)); err != nil {
-			return apierror.New(apierror.InvalidRequest, "filter: %v", err)
-		}
+	filter, err := attribute.ParseFilter(request.Filter, time.UnixMilli(request.FilterTime))
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidRequest, "filter: %v", err)
 	}
-	matcher := documents.NewMatcher(subject, filter)
-	options.Accept = func(ordinal search.Ordinal, textTimestamp uint64) bool {
-		return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(textTimestamp))
-	}
-	if sort := request.Sort; sort != nil {
-		// Accept must not overwrite a key, so keys come from a matcher of their own.
-		order, source := attribute.SortOrder{Name: sort.Attribute, IsDescending: sort.Descending}, documents.NewMatcher(subject, nil)
-		options.GetSortKey = func(ordinal search.Ordinal) []byte {
-			return order.BuildKey(source.GetAttributes(catalog.Ordinal(ordinal)))
-		}
-	}
-	options.Prefetch = func(ordinals []search.Ordinal) { catalog.PrefetchDocuments(matcher, ordinals) }
-	options.Grants = matcher
-	return nil
+	return filter, nil
 }
 
 // convertHits returns hits that refer to exactly the texts that the view names.
@@ -200,7 +171,7 @@ func (v *view) convertHits(hits []search.Hit) ([]*pb.Hit, error) {
 		texts[i] = pb.TextReference{
 			DocumentHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), MatchStart: hit.ChunkStart, MatchEnd: hit.ChunkEnd,
 		}
-		values[i] = pb.Hit{Id: hit.ID, Version: entry.Version, Score: hit.Score, SortKey: hit.SortKey, Reference: &texts[i]}
+		values[i] = pb.Hit{Id: hit.ID, Version: entry.Version, Score: hit.Score, SortKey: hit.SortKey, Group: hit.Group, Reference: &texts[i]}
 		converted[i], values[i].WriteTimestamp = &values[i], uint64(entry.WriteTimestamp)
 	}
 	return converted, nil

@@ -38,7 +38,8 @@ func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchRes
 			return err
 		}
 		answer.GenerationUuid = v.generation.GetSettings().Uuid
-		if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil {
+		// The hits of two partitions can be in one group, and would then not fill the page.
+		if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil && c.request.GroupBy == "" {
 			threshold.addAnswer(answer)
 		}
 		if request.PagePartitionCount == 0 || scoredCount.Add(1) < int64(len(answers)) {

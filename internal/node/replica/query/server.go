@@ -11,11 +11,16 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/pressure"
+	"github.com/genswitch/genswitch/internal/node/replica/listing"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 // loadSampleCount is the number of calls over which a node averages its load.
 const loadSampleCount = 32
+
+// columnCacheBytesPerCore holds five columns of 400,000 documents.
+const columnCacheBytesPerCore = 16 << 20
 
 // Config configures a Server.
 type Config struct {
@@ -38,6 +43,7 @@ type Server struct {
 	pb.UnimplementedQueryServer
 	config    Config
 	cache     *answerCache // nil if disabled
+	columns   *listing.ColumnCache
 	scheduler *scheduler
 	// catalogIDOffset is random, and makes State.CatalogNumber unique among processes.
 	catalogIDOffset uint64
@@ -49,7 +55,10 @@ type Server struct {
 
 // NewServer returns a Server, which has no goroutine of its own.
 func NewServer(config Config) *Server {
-	return &Server{config: config, cache: newAnswerCache(config.CacheBytes), scheduler: config.Limiter.scheduler, catalogIDOffset: rand.Uint64()}
+	return &Server{
+		config: config, cache: newAnswerCache(config.CacheBytes), scheduler: config.Limiter.scheduler, catalogIDOffset: rand.Uint64(),
+		columns: listing.NewColumnCache(uint64(pressure.GetBudgetCoreCount()) * columnCacheBytesPerCore),
+	}
 }
 
 // serveCall runs handle behind the read barriers of reads.

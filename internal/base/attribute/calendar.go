@@ -1,0 +1,114 @@
+package attribute
+
+import (
+	"fmt"
+	"time"
+	_ "time/tzdata" // A container may lack the database of time zones.
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+)
+
+// CheckPeriodCount limits the periods in which an attribute has matches. Errors are *apierror.Error.
+func CheckPeriodCount(name string, periodCount int) error {
+	if periodCount > MaxFacetValues {
+		return apierror.New(apierror.InvalidRequest, "range_facets.%s: the matches are in over %d periods: use a longer interval, or a filter", name, MaxFacetValues)
+	}
+	return nil
+}
+
+// Calendar divides time into periods, such as the months of one time zone.
+type Calendar struct {
+	interval string
+	location *time.Location
+	// truncatedBits are the last bytes of a KeyPrefix: its minute and second, and for periods of days also its hour.
+	truncatedBits KeyPrefix
+}
+
+// NewCalendar takes the fields of an api.RangeFacet. An empty timeZone is UTC.
+func NewCalendar(interval, timeZone string) (Calendar, error) {
+	truncatedBits := KeyPrefix(0xffffff)
+	switch interval {
+	case api.IntervalHour:
+		truncatedBits >>= 8
+	case api.IntervalDay, api.IntervalWeek, api.IntervalMonth, api.IntervalQuarter, api.IntervalYear:
+	default:
+		return Calendar{}, fmt.Errorf("interval is %.40q, expected hour, day, week, month, quarter or year", interval)
+	}
+	if instant, err := time.Parse("Z07:00", timeZone); err == nil {
+		if _, offset := instant.Zone(); max(offset, -offset) < 24*3600 {
+			return Calendar{interval, time.FixedZone("", offset), truncatedBits}, nil
+		}
+	}
+	// The local time differs among processes.
+	if location, err := time.LoadLocation(timeZone); err == nil && timeZone != "Local" && timeZone != "localtime" {
+		return Calendar{interval, location, truncatedBits}, nil
+	}
+	return Calendar{}, fmt.Errorf("time_zone is %.40q, expected a name such as Europe/Berlin or an offset such as -05:00", timeZone)
+}
+
+// TruncatePrefix returns the prefix of the start of a timestamp's day in UTC, or of its hour if the periods are hours.
+func (c *Calendar) TruncatePrefix(prefix KeyPrefix) KeyPrefix { return prefix &^ c.truncatedBits }
+
+// FindPeriod returns the start and the exclusive end of the period that contains instant, in the calendar's time zone.
+func (c *Calendar) FindPeriod(instant time.Time) (start, end time.Time) {
+	instant = instant.In(c.location)
+	year, month, day := instant.Date()
+	var monthCount time.Month
+	var dayCount int
+	switch c.interval {
+	case api.IntervalHour:
+		return findHour(instant)
+	case api.IntervalDay:
+		dayCount = 1
+	case api.IntervalWeek:
+		day, dayCount = day-int(instant.Weekday()+6)%7, 7
+	case api.IntervalMonth:
+		day, monthCount = 1, 1
+	case api.IntervalQuarter:
+		month, day, monthCount = month-(month-1)%3, 1, 3
+	case api.IntervalYear:
+		month, day, monthCount = 1, 1, 12
+	}
+	// Where clocks go back across midnight, an instant can have the date of the previous period.
+	for end = c.findDayStart(year, month, day); !instant.Before(end); {
+		month, day = month+monthCount, day+dayCount
+		start, end = end, c.findDayStart(year, month, day)
+	}
+	return start, end
+}
+
+// findDayStart returns the first instant with a date or a later one. A change of the offset can skip or repeat midnight.
+func (c *Calendar) findDayStart(year int, month time.Month, day int) time.Time {
+	midnight := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
+	// No offset reaches a day, so the search starts before the result.
+	for zoneStart := midnight.AddDate(0, 0, -1).In(c.location); ; {
+		_, offset := zoneStart.Zone()
+		start := midnight.Add(-time.Duration(offset) * time.Second).In(c.location)
+		_, zoneEnd := zoneStart.ZoneBounds()
+		if start.Before(zoneStart) {
+			return zoneStart
+		} else if !zoneEnd.After(zoneStart) || start.Before(zoneEnd) {
+			return start
+		}
+		zoneStart = zoneEnd
+	}
+}
+
+// findHour is FindPeriod for the hours of the clock. A change of the offset ends an hour too.
+func findHour(instant time.Time) (start, end time.Time) {
+	start = instant.Add(-time.Duration(60*instant.Minute()+instant.Second()) * time.Second).Truncate(time.Second)
+	end = start.Add(time.Hour)
+	zoneStart, zoneEnd := instant.ZoneBounds()
+	if _, offset := instant.Zone(); !hasOffset(start, offset) {
+		start = zoneStart
+	} else if !hasOffset(end.Add(-time.Second), offset) {
+		end = zoneEnd
+	}
+	return start, end
+}
+
+func hasOffset(instant time.Time, offset int) bool {
+	_, actual := instant.Zone()
+	return actual == offset
+}

@@ -1,0 +1,161 @@
+package listing
+
+import (
+	"iter"
+	"math/bits"
+	"sync"
+	"unsafe"
+
+	"github.com/bits-and-blooms/bitset"
+	"github.com/maypok86/otter/v2"
+
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+const (
+	// An organization with fewer than minCachedDocuments has no cached columns.
+	minCachedDocuments = 256
+	// Computing fewer than minCachedCells cells of a block costs less than finding it in the cache and bringing it up to date.
+	minCachedCells = 8
+	wordsPerBlock  = catalog.BlockSize / 64
+	// workPerComputedCell is in the units of search.Lookup.AddWork, of which reading a cached cell takes one.
+	workPerComputedCell = 32
+)
+
+// ColumnCache holds the recently used blocks of columns. It is safe for concurrent use.
+type ColumnCache struct {
+	blocks *otter.Cache[blockKey, *cachedBlock]
+}
+
+type blockKey struct {
+	columnKey
+	tableID    uint64
+	blockIndex int
+}
+
+// cachedBlock has the cells that searches have computed in one block of a column. Each reader moves it to its own view,
+// which is seldom more than a few writes away.
+type cachedBlock struct {
+	mutex    sync.Mutex
+	validity catalog.Validity
+	// The length of cells is constant, and below catalog.BlockSize only in a small organization.
+	cells []uint64
+}
+
+// NewColumnCache returns a cache of maxBytes.
+func NewColumnCache(maxBytes uint64) *ColumnCache {
+	return &ColumnCache{otter.Must(&otter.Options[blockKey, *cachedBlock]{
+		MaximumWeight: maxBytes,
+		Weigher: func(key blockKey, block *cachedBlock) uint32 {
+			return uint32(int(unsafe.Sizeof(*block)) + len(key.attribute) + 8*len(block.cells))
+		},
+		Executor: func(maintain func()) { maintain() },
+	})}
+}
+
+// GetSize returns the bytes that c holds.
+func (c *ColumnCache) GetSize() uint64 { return c.blocks.WeightedSize() }
+
+// getBlock returns a block of at least cellCount cells.
+func (c *ColumnCache) getBlock(key blockKey, cellCount int) *cachedBlock {
+	block, _ := c.blocks.GetIfPresent(key)
+	if block == nil || len(block.cells) < cellCount {
+		block = &cachedBlock{cells: make([]uint64, min(1<<bits.Len(uint(key.blockIndex*catalog.BlockSize+cellCount)), catalog.BlockSize))}
+		c.blocks.Set(key, block)
+	}
+	return block
+}
+
+// columnBlock is the part of a column and of a set of documents that starts at the ordinal first.
+type columnBlock struct {
+	first catalog.Ordinal
+	// words aliases the set. Only the cells of its documents are valid.
+	words, cells []uint64
+}
+
+func (b columnBlock) findMaxCell() (maxCell uint64) {
+	for i, word := range b.words {
+		for cells := b.getCells(i); word != 0; word &= word - 1 {
+			maxCell = max(maxCell, cells[getLowestBit(word)])
+		}
+	}
+	return maxCell
+}
+
+// getCells returns the cells of one of b.words.
+func (b *columnBlock) getCells(wordIndex int) *[64]uint64 {
+	return (*[64]uint64)(b.cells[64*wordIndex:])
+}
+
+func (b *columnBlock) getOrdinal(wordIndex int, bit uint) catalog.Ordinal {
+	return b.first + catalog.Ordinal(64*wordIndex) + catalog.Ordinal(bit)
+}
+
+// getLowestBit takes a word that is not 0.
+func getLowestBit(word uint64) uint { return uint(bits.TrailingZeros64(word)) % 64 }
+
+// columnReader reads the columns of one view.
+type columnReader struct {
+	cache   *ColumnCache
+	view    *catalog.View
+	addWork func(int) error
+	// err is the first error of addWork. From then on, columns have no blocks.
+	err error
+
+	missing       []catalog.Ordinal
+	uncachedCells [catalog.BlockSize]uint64
+}
+
+func (r *columnReader) resetReader(cache *ColumnCache, view *catalog.View, addWork func(int) error) {
+	r.cache, r.view, r.addWork, r.err = cache, view, addWork, nil
+}
+
+// readColumn yields the blocks of a column that have some of documents. The loop's body may remove documents. It
+// holds the block's lock, and so must not read another column or wait.
+func (r *columnReader) readColumn(c column, documents *bitset.BitSet) iter.Seq[columnBlock] {
+	return func(yield func(columnBlock) bool) {
+		words := documents.Words()
+		for index := 0; index*wordsPerBlock < len(words) && r.err == nil; index++ {
+			block := columnBlock{first: catalog.Ordinal(index * catalog.BlockSize), words: words[index*wordsPerBlock : min((index+1)*wordsPerBlock, len(words))]}
+			count := int(bitset.From(block.words).Count())
+			if count == 0 {
+				continue
+			} else if !r.yieldBlock(c, block, count, yield) {
+				return
+			}
+			r.err = r.addWork(count + workPerComputedCell*len(r.missing))
+		}
+	}
+}
+
+func (r *columnReader) yieldBlock(c column, block columnBlock, documentCount int, yield func(columnBlock) bool) bool {
+	if documentCount < minCachedCells || r.view.GetOrdinalCount() < minCachedDocuments {
+		block.cells = r.uncachedCells[:]
+		r.computeCells(c, block, new([wordsPerBlock]uint64))
+		return yield(block)
+	}
+	index := int(block.first / catalog.BlockSize)
+	cached := r.cache.getBlock(blockKey{c.columnKey, r.view.GetTableID(), index}, 64*len(block.words))
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	cached.validity.Synchronize(r.view, index)
+	block.cells = cached.cells
+	r.computeCells(c, block, &cached.validity.Words)
+	return yield(block)
+}
+
+// computeCells sets the cells of the documents of block that are not in validWords, and adds them to that.
+func (r *columnReader) computeCells(c column, block columnBlock, validWords *[wordsPerBlock]uint64) {
+	r.missing = r.missing[:0]
+	for i, word := range block.words {
+		for word &^= validWords[i]; word != 0; word &= word - 1 {
+			r.missing = append(r.missing, block.getOrdinal(i, getLowestBit(word)))
+		}
+	}
+	catalog.PrefetchDocuments(r.view, r.missing)
+	for _, ordinal := range r.missing {
+		offset := ordinal - block.first
+		block.cells[offset] = c.computeCell(ordinal)
+		validWords[offset/64] |= 1 << (offset % 64)
+	}
+}

@@ -1,0 +1,154 @@
+// Package listing applies the catalog to the search of one partition: permissions, filters, sorts, groups, totals and facets.
+//
+// A ranked search asks the catalog about the few documents that can enter its page. The others need an answer for every match.
+// They take the matches as a bitmap of ordinals, and read one column of the catalog after another.
+package listing
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+// Search is one request on one partition.
+type Search struct {
+	Request *pb.SearchRequest
+	// Filter may be nil.
+	Filter    *attribute.Filter
+	Lookup    *search.Lookup
+	Documents *catalog.View
+	Subject   *catalog.Subject
+	// IsIndexStale means that the index may hold other texts than Documents names.
+	IsIndexStale bool
+	// MaxWriteTimestamp is that of pb.PartitionRead.
+	MaxWriteTimestamp keyspace.Timestamp
+	Columns           *ColumnCache
+}
+
+// matchList is the matches of a Search on all pages.
+type matchList struct {
+	*Search
+	columnReader
+	matcher *catalog.Matcher
+	matches bitset.BitSet
+	// These are buffers.
+	undecided bitset.BitSet
+	ties      [maxKeyPartCount]bitset.BitSet
+	table     hashTable
+}
+
+var matchListPool = sync.Pool{New: func() any { return new(matchList) }}
+
+// FindHits returns the hits, and sets the counts of answer that the request asks for. It sets the fields of options that involve the catalog.
+func (s *Search) FindHits(ctx context.Context, options search.Options, answer *pb.SearchResponse) ([]search.Hit, error) {
+	matcher := s.Documents.NewMatcher(s.Subject, s.Filter)
+	s.setOptions(&options, matcher, answer)
+	isRanked := s.Request.Sort == nil && s.Lookup.HasScores()
+	if isRanked && !s.Request.CountTotal {
+		return s.Lookup.Search(ctx, options)
+	}
+	l := matchListPool.Get().(*matchList)
+	l.Search, l.matcher = s, matcher
+	l.resetReader(s.Columns, s.Documents, s.Lookup.AddWork)
+	defer l.release()
+	if err := l.findMatches(ctx, options); err != nil {
+		return nil, err
+	}
+	if s.Request.CountTotal {
+		if err := l.countMatches(answer); err != nil {
+			return nil, err
+		}
+	}
+	if l.matches.None() {
+		return nil, nil
+	}
+	if options.Matches = &l.matches; !isRanked && (s.Request.Sort != nil || options.Pinned == nil) {
+		options.FillPage = func(page search.Page) error { return l.fillPage(page, options.Limit) }
+	}
+	return s.Lookup.Search(ctx, options)
+}
+
+// setOptions makes the catalog decide on each proposed hit: it must be the document's
+// current text, readable by the user, and pass the filter.
+func (s *Search) setOptions(options *search.Options, matcher *catalog.Matcher, answer *pb.SearchResponse) {
+	options.Accept = func(ordinal search.Ordinal, textTimestamp uint64) bool {
+		if !matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(textTimestamp)) {
+			return false
+		}
+		isTooRecent := s.MaxWriteTimestamp != 0 && s.Documents.GetDocument(catalog.Ordinal(ordinal)).WriteTimestamp > s.MaxWriteTimestamp
+		answer.OmitsRecentWrites = answer.OmitsRecentWrites || isTooRecent
+		return !isTooRecent
+	}
+	options.Prefetch = func(ordinals []search.Ordinal) { catalog.PrefetchDocuments(s.Documents, ordinals) }
+	options.Grants = matcher
+	if after := s.Request.After; after != nil {
+		options.After = &search.After{Score: after.Score, ID: after.Id, SortKey: after.SortKey, Groups: after.Groups}
+	}
+	if s.Request.GroupBy != "" {
+		computeGroup := newGroupColumn(s.Documents, s.Request.GroupBy).computeCell
+		options.GetGroup = func(ordinal search.Ordinal) uint64 { return computeGroup(catalog.Ordinal(ordinal)) }
+	}
+}
+
+// findMatches sets l.matches to those that options.Accept accepts.
+func (l *matchList) findMatches(ctx context.Context, options search.Options) error {
+	acceptsEach := l.IsIndexStale || l.MaxWriteTimestamp != 0 || l.Filter.CountConditions() > maxColumnConditions ||
+		l.Documents.GetOrdinalCount() < minCachedDocuments
+	if err := l.Lookup.FindMatches(ctx, options, acceptsEach, &l.matches); err != nil || acceptsEach {
+		return err
+	}
+	l.Filter.RetainMatches(&l.matches, l.retainByCondition)
+	l.retainReadable()
+	return l.err
+}
+
+// countMatches sets the total, the facets and the count timestamp of answer.
+func (l *matchList) countMatches(answer *pb.SearchResponse) error {
+	if answer.Total = uint64(l.matches.Count()); l.Request.GroupBy != "" {
+		answer.Total, answer.GroupSample = l.countGroups()
+	}
+	// Only the partitions of a split organization get statistics on the first page.
+	if l.Request.Statistics != nil {
+		answer.CountTimestamp = l.findLastWrite()
+	}
+	for _, name := range l.Request.Facets {
+		facet, err := l.countValues(name)
+		if err != nil {
+			return err
+		}
+		answer.Facets = append(answer.Facets, facet)
+	}
+	for _, facet := range l.Request.RangeFacets {
+		counts, err := l.countRanges(facet)
+		if err != nil {
+			return err
+		}
+		answer.RangeCounts = append(answer.RangeCounts, counts)
+	}
+	return l.err
+}
+
+func (l *matchList) findLastWrite() (timestamp uint64) {
+	for block := range l.readColumn(newWriteTimestampColumn(l.Documents), &l.matches) {
+		timestamp = max(timestamp, block.findMaxCell())
+	}
+	return timestamp
+}
+
+// release returns l to the pool without any reference to the search.
+func (l *matchList) release() {
+	l.Search, l.matcher = nil, nil
+	l.resetReader(nil, nil, nil)
+	if l.table.reset(math.MaxInt); cap(l.table.entries) > 4*maxMemoCount {
+		l.table = hashTable{}
+	}
+	matchListPool.Put(l)
+}

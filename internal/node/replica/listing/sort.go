@@ -1,0 +1,145 @@
+package listing
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+const (
+	// maxKeyPartCount limits the columns of one sort. They cover the first 31 letters of a text.
+	maxKeyPartCount = 8
+	// The keys of up to minSelectedCount documents beyond the page cost less than a further column.
+	minSelectedCount = 16
+	// If a selection does not fill the page, as when its documents are in few groups, the next is selectionGrowth times larger.
+	selectionGrowth = 8
+)
+
+// pageFiller offers a page the matches with the lowest keys. It is a radix selection: each column has a further part of the
+// keys, and is read only for the documents that the earlier parts leave tied.
+type pageFiller struct {
+	*matchList
+	page   search.Page
+	limit  int
+	name   string
+	order  attribute.SortOrder
+	values catalog.AttributeReader
+}
+
+// fillPage is search.Options.FillPage. It overwrites l.matches.
+func (l *matchList) fillPage(page search.Page, limit int) error {
+	sort := l.Request.Sort
+	if sort == nil {
+		page.OfferTies(nil, &l.matches)
+		return nil
+	}
+	f := &pageFiller{l, page, limit, sort.Attribute, attribute.SortOrder{IsDescending: sort.Descending}, l.Documents.NewAttributeReader(sort.Attribute)}
+	f.offerInOrder(&l.matches, 0, l.Request.After.GetSortKey())
+	return l.err
+}
+
+// offerInOrder offers documents until the page is full, and overwrites them. Their keys, and afterKey unless that is nil, are equal before partIndex.
+func (f *pageFiller) offerInOrder(documents *bitset.BitSet, partIndex int, afterKey []byte) {
+	if int(documents.Count()) <= f.limit+minSelectedCount {
+		f.offerEach(documents.AppendTo(nil))
+		return
+	} else if key := f.findCommonKey(documents, partIndex); key != nil {
+		f.page.OfferTies(key, documents)
+		return
+	} else if partIndex == maxKeyPartCount {
+		f.offerEach(documents.AppendTo(nil))
+		return
+	}
+	parts, partOrder, ties := newKeyColumn(f.Documents, f.name, &f.order, partIndex), f.order.GetPartOrder(partIndex), &f.ties[partIndex]
+	if afterKey != nil {
+		f.removeUpTo(parts, partOrder, partOrder.GetRank(f.order.CutKeyPart(afterKey, partIndex)), documents, ties)
+		f.offerInOrder(ties, partIndex+1, afterKey)
+	}
+	for count := f.limit; !f.page.IsFull() && f.err == nil && documents.Any(); count *= selectionGrowth {
+		f.removeUpTo(parts, partOrder, f.selectRank(parts, partOrder, documents, count), documents, ties)
+		f.offerEach(f.undecided.AppendTo(nil))
+		f.offerInOrder(ties, partIndex+1, nil)
+	}
+}
+
+// findCommonKey returns the key of documents, whose keys are equal before partIndex, if it is evident that they all have one.
+func (f *pageFiller) findCommonKey(documents *bitset.BitSet, partIndex int) []byte {
+	if partIndex == 0 {
+		return nil
+	}
+	first, _ := documents.NextSet(0)
+	value := f.values.GetValue(catalog.Ordinal(first))
+	fingerprint, key := uint64(attribute.ComputeFingerprint(value)), f.order.BuildKey(value)
+	if len(key) <= partIndex*attribute.KeyPrefixBytes {
+		return key
+	}
+	for block := range f.readColumn(newFingerprintColumn(f.Documents, f.name), documents) {
+		for i, word := range block.words {
+			if _, equal := compareRanks(attribute.PartOrder{}, fingerprint, block.getCells(i), word); equal != word {
+				return nil
+			}
+		}
+	}
+	return key
+}
+
+func (f *pageFiller) offerEach(ordinals []uint) {
+	for i := 0; i < len(ordinals) && f.err == nil; i++ {
+		f.page.OfferDocument(f.order.BuildKey(f.values.GetValue(catalog.Ordinal(ordinals[i]))), search.Ordinal(ordinals[i]))
+		f.err = f.addWork(workPerComputedCell)
+	}
+}
+
+// selectRank returns the lowest rank that count of documents do not exceed.
+func (f *pageFiller) selectRank(parts column, order attribute.PartOrder, documents *bitset.BitSet, count int) uint64 {
+	var lowest []uint64
+	cutoff := uint64(math.MaxUint64)
+	truncateLowest := func() {
+		slices.Sort(lowest)
+		lowest, cutoff = lowest[:count], lowest[count-1]
+	}
+	for block := range f.readColumn(parts, documents) {
+		for i, word := range block.words {
+			cells := block.getCells(i)
+			for word, _ = compareRanks(order, cutoff, cells, word); word != 0; word &= word - 1 {
+				lowest = append(lowest, order.GetRank(cells[getLowestBit(word)]))
+			}
+			if len(lowest) >= 2*count {
+				truncateLowest()
+			}
+		}
+	}
+	if len(lowest) >= count {
+		truncateLowest()
+	}
+	return cutoff
+}
+
+// removeUpTo moves the documents below rank to f.undecided, and those that have it to ties.
+func (f *pageFiller) removeUpTo(parts column, order attribute.PartOrder, rank uint64, documents, ties *bitset.BitSet) {
+	documents.CopyFull(ties)
+	documents.CopyFull(&f.undecided)
+	for block := range f.readColumn(parts, documents) {
+		below, equal := f.undecided.Words()[block.first/64:], ties.Words()[block.first/64:]
+		for i, word := range block.words {
+			below[i], equal[i] = compareRanks(order, rank, block.getCells(i), word)
+			block.words[i] &^= below[i] | equal[i]
+		}
+	}
+}
+
+// compareRanks returns the documents of word whose cells are below rank, and those whose cells have it.
+func compareRanks(order attribute.PartOrder, rank uint64, cells *[64]uint64, word uint64) (below, equal uint64) {
+	for ; word != 0; word &= word - 1 {
+		difference, isBelow := bits.Sub64(order.GetRank(cells[getLowestBit(word)]), rank, 0)
+		_, isEqual := bits.Sub64(difference, 1, 0)
+		below, equal = below|word&-word&-isBelow, equal|word&-word&-isEqual
+	}
+	return below, equal
+}

@@ -1,0 +1,114 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/testing/reference"
+	"github.com/genswitch/genswitch/internal/testing/reference/lists"
+)
+
+// checkRandomLists compares random filters, sorts, groups and facets on an empty organization with the reference.
+func checkRandomLists(t *testing.T, org *organization) {
+	const documentCount = 900
+	random, attributes := rand.New(rand.NewPCG(1, 2)), map[string]client.Attributes{}
+	for i := range documentCount {
+		attributes[formatID(i)] = lists.DrawAttributes(random)
+	}
+	org.writeRange(0, documentCount, func(i int) client.Operation {
+		put := org.newPut(formatID(i))
+		put.Title, put.Body, put.Attributes = "Ticket", strings.Repeat("vpn ", i%4)+strings.Repeat("token ", i%13), attributes[formatID(i)]
+		return put
+	})
+	org.writeRange(0, documentCount/10, func(i int) client.Operation { return org.newRevocation(formatID(i)) })
+	index, hitCount := org.buildReference(oldGeneration), 0
+	for i := range 60 {
+		request := lists.DrawRequest(random)
+		request.Query = []string{"*", "vpn", "vpn OR token"}[i%3]
+		var matches []lists.Match
+		for _, hit := range index.Search(request.Query, false) {
+			if !org.revoked[hit.ID] {
+				matches = append(matches, lists.Match{Hit: hit, Attributes: attributes[hit.ID]})
+			}
+		}
+		hitCount += checkListPages(t, org, request, lists.ComputeAnswer(&request, matches))
+	}
+	require.Greater(t, hitCount, documentCount)
+}
+
+func checkListPages(t *testing.T, org *organization, request client.SearchRequest, expected lists.Answer) (hitCount int) {
+	for page := 0; page == 0 || page < 4 && request.Cursor != ""; page++ {
+		response := org.searchUntilFresh(org.api, request)
+		var hits []reference.Hit
+		for _, hit := range response.Hits {
+			require.Equal(t, "Ticket", hit.Title)
+			hits = append(hits, reference.Hit{ID: hit.ID, Score: hit.Score})
+		}
+		require.NoError(t, reference.CompareSortedHits(expected.Hits[hitCount:], hits, request.Limit), "page %d of %+v", page, request)
+		hitCount, request.Cursor = hitCount+len(hits), response.NextCursor
+		require.Equal(t, hitCount < len(expected.Hits), request.Cursor != "", "page %d of %+v", page, request)
+		if request.Total {
+			checkListCounts(t, &request, expected, response)
+		}
+	}
+	return hitCount
+}
+
+func checkListCounts(t *testing.T, request *client.SearchRequest, expected lists.Answer, response *client.SearchResponse) {
+	require.Equal(t, len(expected.Hits), int(*response.Total), "%+v", request)
+	require.False(t, response.TotalIsEstimate)
+	for _, name := range request.Facets {
+		counts := map[string]int64{}
+		for _, value := range response.Facets[name].Values {
+			valueJSON, err := json.Marshal(value.Value)
+			require.NoError(t, err)
+			counts[string(valueJSON)] = value.Count
+		}
+		require.Equal(t, expected.FacetCounts[name], counts, "%+v", request)
+	}
+	for name, facet := range request.RangeFacets {
+		counts := map[int64]int64{}
+		for i, counted := range response.RangeFacets[name] {
+			key := int64(i)
+			if facet.Interval != "" {
+				start, err := time.Parse(time.RFC3339, fmt.Sprint(counted.Range.GTE))
+				require.NoError(t, err)
+				key = start.Unix()
+			} else {
+				require.Equal(t, facet.Ranges[i], counted.Range)
+			}
+			if counted.Count > 0 {
+				counts[key] = counted.Count
+			}
+		}
+		require.Equal(t, expected.RangeCounts[name], counts, "%+v", request)
+	}
+}
+
+func checkInvalidLists(t *testing.T, org *organization) {
+	grouped := client.SearchRequest{Query: "*", User: readerUser, GroupBy: "ticket"}
+	buildRequest := func(facet client.RangeFacet) client.SearchRequest {
+		return client.SearchRequest{RangeFacets: map[string]client.RangeFacet{"created": facet}}
+	}
+	for expected, request := range map[string]client.SearchRequest{
+		"range_facets.created must have either ranges or interval":       buildRequest(client.RangeFacet{}),
+		`range_facets.created.interval is "1M", expected hour`:           buildRequest(client.RangeFacet{Interval: "1M"}),
+		`range_facets.created.time_zone is "PST8", expected a name`:      buildRequest(client.RangeFacet{Interval: client.IntervalDay, TimeZone: "PST8"}),
+		"range_facets.created.ranges has 101 elements":                   buildRequest(client.RangeFacet{Ranges: make([]client.Range, 101)}),
+		"range_facets.created.ranges[0] is an empty object, expected gt": buildRequest(client.RangeFacet{Ranges: make([]client.Range, 1)}),
+		"range_facets.created.ranges[0].lt: the bounds of a range":       buildRequest(client.RangeFacet{Ranges: []client.Range{{GT: 1, LT: "now"}}}),
+		"group_by": {Cursor: org.searchUntilFresh(org.api, grouped).NextCursor},
+	} {
+		request.Query, request.User = "*", readerUser
+		_, err := org.api.Search(org.ctx, org.name, request)
+		requireCode(t, err, client.CodeInvalidRequest)
+		require.ErrorContains(t, err, expected)
+	}
+}
