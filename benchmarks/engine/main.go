@@ -24,6 +24,7 @@ import (
 var (
 	dataDirectory       = flag.String("data-dir", "", "directory that keeps the segments and thresholds between runs (required)")
 	schemeJSON          = flag.String("scheme", analysis.BenchmarkSchemeJSON, "scheme")
+	querySchemeJSON     = flag.String("query-scheme", "", "scheme with another scorer, for the queries of a generation that shares the index")
 	orgDocumentCount    = flag.Int("org-documents", 81_000_000, "documents of the organization, from which queries are drawn")
 	documentCount       = flag.Int("documents", 300_000, "documents of the measured partition")
 	sampleDocumentCount = flag.Int("sample-documents", 1_200_000,

@@ -40,14 +40,14 @@ const (
 
 // partition is the first documents of the organization. A document's ordinal is its index, and its timestamp is 1 more.
 type partition struct {
-	scheme    *analysis.Scheme
-	source    corpus.Source
-	layout    history.OrgLayout
-	random    *rand.Rand
-	textBytes int // estimated from every 16th document
-	index     *search.Index
-	documents *catalog.View
-	columns   *listing.ColumnCache
+	scheme, queryScheme *analysis.Scheme
+	source              corpus.Source
+	layout              history.OrgLayout
+	random              *rand.Rand
+	textBytes           int // estimated from every 16th document
+	index               *search.Index
+	documents           *catalog.View
+	columns             *listing.ColumnCache
 }
 
 func openPartition() (_ *partition, err error) {
@@ -55,6 +55,9 @@ func openPartition() (_ *partition, err error) {
 	p := &partition{source: source, layout: history.NewOrgLayout(0, source.GetOrgs()[0]), random: rand.New(rand.NewPCG(seed, 0))}
 	p.columns = listing.NewColumnCache(columnCacheBytes)
 	if p.scheme, err = analysis.ParseScheme([]byte(*schemeJSON)); err != nil {
+		return nil, err
+	}
+	if p.queryScheme, err = analysis.ParseScheme([]byte(cmp.Or(*querySchemeJSON, *schemeJSON))); err != nil {
 		return nil, err
 	}
 	for i := 0; i < *documentCount; i += 16 {

@@ -60,7 +60,7 @@ func (p *partition) drawQueries(stream uint64, count int) []query {
 }
 
 func (p *partition) parseQuery(q *query) *search.Query {
-	return search.ParseQuery(p.scheme, q.Query, q.Operator == client.OperatorOr)
+	return search.ParseQuery(p.queryScheme, q.Query, q.Operator == client.OperatorOr)
 }
 
 // runQuery does what a node does for a query, except reading titles and snippets.
@@ -91,7 +91,7 @@ func (p *partition) prepareSearch(q *query, lookup *search.Lookup) (s *listing.S
 // setThresholds gives each ranked query the minimum score that a router would estimate from other partitions.
 func (p *partition) setThresholds(ctx context.Context, queries []query) error {
 	compute := func() ([]byte, error) { return p.computeBestScores(ctx, queries) }
-	path, err := ensureFile(compute, "scores", *mixName, *queryCount, *sampleDocumentCount)
+	path, err := ensureFile(compute, "scores", *querySchemeJSON, *mixName, *queryCount, *sampleDocumentCount)
 	if err != nil {
 		return err
 	}

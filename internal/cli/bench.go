@@ -21,7 +21,7 @@ import (
 func newBenchCommand() *cobra.Command {
 	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchLatenciesCommand(), newBenchWritesCommand(), newBenchGrowCommand(),
 		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchScriptCommand(), newBenchResizeCommand(), newBenchCoordinationCommand(),
-		newBenchCostsCommand(), newBenchGeneratorCommand(), newBenchMonitorCommand())
+		newBenchCostsCommand(), newBenchSharingCommand(), newBenchGeneratorCommand(), newBenchMonitorCommand())
 }
 
 // registerRunFlags adds the flags that bench and demo share.

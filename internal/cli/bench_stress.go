@@ -59,6 +59,13 @@ func newBenchBacklogCommand() *cobra.Command {
 	return command
 }
 
+func newBenchSharingCommand() *cobra.Command {
+	command := &cobra.Command{Use: "sharing", Short: "Compare a full rebuild with a change of the scorer and with an override, under live traffic"}
+	var f benchFlags
+	f.attachRun(command, "small", func(ctx context.Context) (benchResult, error) { return bench.RunSharing(ctx, f.config) })
+	return command
+}
+
 func newBenchFaultsCommand() *cobra.Command {
 	var schedulePath string
 	command := &cobra.Command{

@@ -25,7 +25,7 @@ func newGeneration(id uint64, defaultSize int, sizes map[string]int) *pb.Generat
 	return &pb.Generation{Id: id, Uuid: make([]byte, 16), Scheme: fmt.Appendf(nil, format, defaultSize, id, strings.Join(overrides, ","))}
 }
 
-func formatKey(use *pb.IndexUse) string { return fmt.Sprint(use.Id, use.Uuid) }
+func formatKey(use *pb.IndexUse) string { return fmt.Sprintf("%d-%x", use.Id, use.Uuid) }
 
 func TestOrgSharesExactlyTheReadyIndexesWithItsAnalysis(t *testing.T) {
 	for seed := range uint64(60) {

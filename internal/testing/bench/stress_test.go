@@ -38,6 +38,14 @@ func TestBacklogCatchesUpAndCutsOver(t *testing.T) {
 	}
 }
 
+func TestSchemeChangesIndexOnlyTheirText(t *testing.T) {
+	var result bench.SharingResult
+	runStress(t, "sharing", &result, &result.StressResult)
+	if full, scorer, override := result.Changes[0], result.Changes[1], result.Changes[2]; scorer.TextBytes != 0 || override.TextBytes == 0 || override.TextBytes >= full.TextBytes/2 {
+		t.Errorf("unexpected changes: %+v", result.Changes)
+	}
+}
+
 func TestFaultRunFollowsItsSchedule(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "schedule")
 	if err := os.WriteFile(path, []byte("20s fault 21s none\n20s build\n20s cutover\n20s rollback\n"), 0o600); err != nil {
