@@ -29,6 +29,8 @@ const (
 	unstemmedFlag = 1 << 30
 	// expansionFlag marks an index in Analyzer.expansions.
 	expansionFlag = 1 << 31
+	// emptyExpansion is the value of a piece without a token.
+	emptyExpansion = expansionFlag
 )
 
 var windowPadding = slices.Repeat([]byte{' '}, 2*blockBytes)
@@ -44,6 +46,7 @@ type Analyzer struct {
 	vocabulary vocabulary
 
 	runMode        runMode
+	plainWordMode  plainWordMode
 	keepsUnstemmed bool
 
 	pieces     keyTable
@@ -66,7 +69,9 @@ const (
 	entryToken entryKind = iota
 	entryVariant
 	entryGap
-	entryTerminator
+	entryEmpty
+	// lastEntryFlag marks the end of an expansion.
+	lastEntryFlag entryKind = 1 << 7
 )
 
 // window is a part of a text, followed by padding, and its pieces.
@@ -93,9 +98,13 @@ func (w *window) probeTable(t *keyTable) {
 }
 
 type scratchBuffers struct {
-	window, runTokens, runBigrams window
-	pipeline, tail                pipeline
-	variants                      []locatedTerm[TermID] // of one token
+	window, runTokens, runBigrams    window
+	pipeline, tail                   pipeline
+	variants                         []locatedTerm[TermID] // of one token
+	flaggedIndexes, unstemmedIndexes []uint32
+	missed                           []missedPiece
+	pieceField                       Field
+	word                             []byte
 }
 
 // NewAnalyzer returns an Analyzer that occupies about 16 KiB. Its caches grow on demand.
@@ -105,6 +114,11 @@ func NewAnalyzer(scheme *Scheme) *Analyzer {
 	for firstStemmer > 0 && chain[firstStemmer-1].isStemmer {
 		firstStemmer--
 	}
+	names := scheme.Analyzer.Filters[:firstStemmer]
+	keepsUnstemmed := firstStemmer > 0 && names[firstStemmer-1] == filterKeepUnstemmed
+	if keepsUnstemmed {
+		names = names[:firstStemmer-1]
+	}
 	return &Analyzer{
 		scheme:         scheme,
 		cutter:         newPieceCutter(scheme.Analyzer),
@@ -112,7 +126,9 @@ func NewAnalyzer(scheme *Scheme) *Analyzer {
 		filters:        chain[:firstStemmer],
 		vocabulary:     newVocabulary(scheme.Analyzer.Filters[firstStemmer:]),
 		runMode:        getRunMode(scheme.Analyzer),
-		keepsUnstemmed: firstStemmer > 0 && scheme.Analyzer.Filters[firstStemmer-1] == filterKeepUnstemmed,
+		plainWordMode:  getPlainWordMode(names),
+		keepsUnstemmed: keepsUnstemmed,
+		expansions:     []expansionEntry{{kind: entryEmpty | lastEntryFlag}},
 		pieces:         newKeyTable(),
 	}
 }
@@ -175,8 +191,7 @@ func (a *Analyzer) IterateTokens(field *Field) iter.Seq[Token] {
 }
 
 func (a *Analyzer) analyzePlainText(text []byte, field *Field) {
-	field.setTokenCount(0)
-	field.Variants, field.gaps = field.Variants[:0], field.gaps[:0]
+	field.removeTokens()
 	w := &a.scratch.window
 	for start := 0; start < len(text); {
 		start = a.cutter.loadWindow(w, text, start)
@@ -196,23 +211,32 @@ func (a *Analyzer) analyzeWindow(w *window, field *Field) {
 	if a.pieces.isFull() || len(a.expansions) >= maxExpansionCount {
 		// Eviction must precede the probe, whose results are indexes in a.expansions.
 		a.pieces.removeAllKeys()
-		a.expansions = a.expansions[:0]
+		a.expansions = a.expansions[:1]
 	}
 	w.probeTable(&a.pieces)
+	a.scratch.flaggedIndexes = appendFlaggedIndexes(a.scratch.flaggedIndexes[:0], w.values)
+	a.resolveMisses(w, a.scratch.flaggedIndexes)
 	first := 0
-	for next := countWholePieces(w.values); next < len(w.values); next = first + countWholePieces(w.values[first:]) {
-		a.appendWholePieces(w, first, next, field)
-		switch piece := w.getPiece(next); {
-		case w.values[next] != absentValue:
-			a.appendExpansion(w.values[next], w.starts[next], field)
-		case a.runMode != runsAsPieces && mayHaveNonASCII(piece):
-			a.appendPieceWithRuns(piece, w.starts[next], field)
-		default:
-			a.appendPiece(piece, w.starts[next], field)
+	for _, index := range a.scratch.flaggedIndexes {
+		if w.values[index] < expansionFlag {
+			continue
 		}
-		first = next + 1
+		a.appendWholePieces(w, first, int(index), field)
+		switch piece := w.getPiece(int(index)); {
+		case w.values[index] != absentValue:
+			a.appendExpansion(w.values[index], w.starts[index], field)
+		case a.mayHaveRuns(piece):
+			a.appendPieceWithRuns(piece, w.starts[index], field)
+		default:
+			a.appendUncachedPiece(piece, w.starts[index], field)
+		}
+		first = int(index) + 1
 	}
 	a.appendWholePieces(w, first, len(w.values), field)
+}
+
+func (a *Analyzer) mayHaveRuns(piece []byte) bool {
+	return a.runMode != runsAsPieces && mayHaveNonASCII(piece)
 }
 
 // mayHaveNonASCII reports whether piece, a part of a window, or the bytes just after it have a byte outside ASCII.
@@ -224,16 +248,22 @@ func mayHaveNonASCII(piece []byte) bool {
 	return union&0x8080808080808080 != 0
 }
 
-// countWholePieces returns the number of leading values without expansionFlag.
-func countWholePieces(values []TermID) int {
-	rest := values
-	for len(rest) > 8 && rest[0]|rest[1]|rest[2]|rest[3]|rest[4]|rest[5]|rest[6]|rest[7] < expansionFlag {
-		rest = rest[8:]
+// appendFlaggedIndexes appends the indexes of the values with expansionFlag.
+func appendFlaggedIndexes(indexes []uint32, values []TermID) []uint32 {
+	indexes = resizeSlice(indexes, len(values)+kernelSlack)
+	return indexes[:listIndexesWithBit(values, indexes, expansionFlag)]
+}
+
+// kernelSlack is the number of elements past its result that a kernel may overwrite.
+const kernelSlack = 16
+
+// listIndexesWithBitPortable writes the indexes of the values that have bit to indexes, and returns their number.
+func listIndexesWithBitPortable(values []TermID, indexes []uint32, bit TermID) (count int) {
+	for i, value := range values {
+		indexes[count] = uint32(i)
+		count += int(-int64(value&bit) >> 63 & 1) // A branch would often be mispredicted.
 	}
-	for len(rest) > 0 && rest[0] < expansionFlag {
-		rest = rest[1:]
-	}
-	return len(values) - len(rest)
+	return count
 }
 
 // appendWholePieces appends the pieces of w from first to end, each of which is one token.
@@ -250,65 +280,34 @@ func (a *Analyzer) appendWholePieces(w *window, first, end int, field *Field) {
 
 // resolveUnstemmed replaces each term with unstemmedFlag, from firstToken on, by its stem and a variant.
 func (a *Analyzer) resolveUnstemmed(field *Field, firstToken int) {
-	terms, firstVariant := field.Terms, len(field.Variants)
-	variants, count := resizeSlice(field.Variants, firstVariant+len(terms)-firstToken), firstVariant
-	for i := firstToken; i < len(terms); i++ {
-		variants[count].TokenIndex = uint32(i)
-		count += int(terms[i] / unstemmedFlag) // A branch would be mispredicted for a quarter of the tokens.
+	terms, starts, ends, stems := field.Terms[firstToken:], field.Starts[firstToken:], field.Ends[firstToken:], a.vocabulary.stems
+	a.scratch.unstemmedIndexes = resizeSlice(a.scratch.unstemmedIndexes[:0], len(terms)+kernelSlack)
+	indexes := a.scratch.unstemmedIndexes[:listIndexesWithBit(terms, a.scratch.unstemmedIndexes, unstemmedFlag)]
+	field.Variants = resizeSlice(field.Variants, len(field.Variants)+len(indexes))
+	variants := field.Variants[len(field.Variants)-len(indexes):]
+	for i, index := range indexes {
+		term := terms[index] - unstemmedFlag
+		terms[index], variants[i] = ^stems[term], FieldVariant{term, uint32(firstToken) + index, starts[index], ends[index]}
 	}
-	for i := firstVariant; i < count; i++ {
-		token := variants[i].TokenIndex
-		term := terms[token] - unstemmedFlag
-		terms[token], variants[i] = a.vocabulary.stems[term], FieldVariant{term, token, field.Starts[token], field.Ends[token]}
-	}
-	field.Variants = variants[:count]
 }
 
 func (a *Analyzer) appendExpansion(value TermID, offset uint32, field *Field) {
 	for _, entry := range a.expansions[value-expansionFlag:] {
-		if entry.kind == entryTerminator {
+		field.appendEntry(entry.kind&^lastEntryFlag, entry.term, offset+uint32(entry.start), offset+uint32(entry.end))
+		if entry.kind >= lastEntryFlag {
 			return
 		}
-		field.appendEntry(entry.kind, entry.term, offset+uint32(entry.start), offset+uint32(entry.end))
 	}
 }
 
 // appendPiece appends the tokens of piece, which is at offset in the text, from the cache if possible.
 func (a *Analyzer) appendPiece(piece []byte, offset uint32, field *Field) {
-	if len(piece) > maxCachedPieceBytes || isHexadecimalNumber(piece) || len(a.expansions) >= maxExpansionCount {
+	if !a.isCacheable(piece) {
 		a.appendUncachedPiece(piece, offset, field)
-		return
-	}
-	key := a.pieces.encodeKey(piece)
-	switch value, empty := a.pieces.getValue(piece, key); {
-	case value == absentValue:
-		a.pieces.addKey(piece, key, empty, a.learnPiece(piece, offset, field))
-	case value >= expansionFlag:
+	} else if value := a.resolvePiece(piece); value >= expansionFlag {
 		a.appendExpansion(value, offset, field)
-	default:
-		if field.appendEntry(entryToken, value, offset, offset+uint32(len(piece))); value >= unstemmedFlag {
-			a.resolveUnstemmed(field, len(field.Terms)-1)
-		}
-	}
-}
-
-// learnPiece appends the tokens of a piece that is not cached, and returns its value for a.pieces.
-func (a *Analyzer) learnPiece(piece []byte, offset uint32, field *Field) TermID {
-	firstEntry := len(a.expansions)
-	a.runPipeline(&a.scratch.pipeline, piece)
-	a.appendPipelineTokens(offset, field, true)
-	entries, tokens := a.expansions[firstEntry:], a.scratch.pipeline.tokens
-	switch isWhole := len(entries) > 0 && entries[0].kind == entryToken && int(entries[0].end-entries[0].start) == len(piece); {
-	case isWhole && len(entries) == 1:
-		a.expansions = a.expansions[:firstEntry]
-		return entries[0].term
-	case isWhole && a.keepsUnstemmed && len(tokens) == 2 && tokens[1].kind == kindUnstemmed && tokens[1].termRange == tokens[0].termRange:
-		a.expansions, a.vocabulary.stems = a.expansions[:firstEntry], resizeSlice(a.vocabulary.stems, a.GetTermCount())
-		a.vocabulary.stems[entries[1].term] = entries[0].term
-		return entries[1].term + unstemmedFlag
-	default:
-		a.expansions = append(a.expansions, expansionEntry{kind: entryTerminator})
-		return TermID(firstEntry) + expansionFlag
+	} else if field.appendEntry(entryToken, value, offset, offset+uint32(len(piece))); value >= unstemmedFlag {
+		a.resolveUnstemmed(field, len(field.Terms)-1)
 	}
 }
 

@@ -28,9 +28,14 @@ func (f *Field) appendEntry(kind entryKind, term TermID, start, end uint32) {
 		f.Terms[count], f.Starts[count], f.Ends[count] = term, start, end
 	case entryVariant:
 		f.Variants = append(reserveSlice(f.Variants, 1), FieldVariant{term, uint32(count - 1), start, end})
-	default:
+	case entryGap:
 		f.gaps = append(f.gaps, uint32(count))
 	}
+}
+
+func (f *Field) removeTokens() {
+	f.setTokenCount(0)
+	f.Variants, f.gaps = f.Variants[:0], f.gaps[:0]
 }
 
 func (f *Field) setTokenCount(count int) {

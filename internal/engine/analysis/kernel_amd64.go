@@ -1,9 +1,15 @@
 package analysis
 
-import "golang.org/x/sys/cpu"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
 
 // usesAVX2 selects the kernels of kernel_amd64.s. GODEBUG=cpu.avx2=off selects the portable ones.
 var usesAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT
+
+var usesAVX512 = usesAVX2 && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI2
 
 //go:noescape
 func classifyBlocksAVX2(bitmaps *[laneCount][16]byte, text []byte, masks []blockMasks)
@@ -39,4 +45,18 @@ func (t *keyTable) probeBuckets(text []byte, base uint32, starts, ends []uint32,
 	} else {
 		t.probeBucketsPortable(text, base, starts, ends, values, keys)
 	}
+}
+
+//go:noescape
+func prefetchLines(address unsafe.Pointer)
+
+//go:noescape
+func listIndexesWithBitAVX512(values []TermID, indexes []uint32, bit TermID) (count int)
+
+// listIndexesWithBit requires kernelSlack more indexes than values.
+func listIndexesWithBit(values []TermID, indexes []uint32, bit TermID) int {
+	if usesAVX512 {
+		return listIndexesWithBitAVX512(values, indexes[:len(values)+kernelSlack], bit)
+	}
+	return listIndexesWithBitPortable(values, indexes, bit)
 }

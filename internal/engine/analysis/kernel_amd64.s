@@ -183,3 +183,56 @@ check:
 	JGE  loop
 	VZEROUPPER
 	RET
+
+// func prefetchLines(address unsafe.Pointer)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-8
+	MOVQ       address+0(FP), AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 64(AX)
+	RET
+
+// byteIndexes holds 0 to 63.
+DATA byteIndexes<>+0(SB)/8, $0x0706050403020100
+DATA byteIndexes<>+8(SB)/8, $0x0f0e0d0c0b0a0908
+DATA byteIndexes<>+16(SB)/8, $0x1716151413121110
+DATA byteIndexes<>+24(SB)/8, $0x1f1e1d1c1b1a1918
+DATA byteIndexes<>+32(SB)/8, $0x2726252423222120
+DATA byteIndexes<>+40(SB)/8, $0x2f2e2d2c2b2a2928
+DATA byteIndexes<>+48(SB)/8, $0x3736353433323130
+DATA byteIndexes<>+56(SB)/8, $0x3f3e3d3c3b3a3938
+GLOBL byteIndexes<>(SB), RODATA|NOPTR, $64
+
+// func listIndexesWithBitAVX512(values []TermID, indexes []uint32, bit TermID) (count int)
+TEXT ·listIndexesWithBitAVX512(SB), NOSPLIT, $0-64
+	MOVQ         values_base+0(FP), SI
+	MOVQ         values_len+8(FP), CX
+	MOVQ         indexes_base+24(FP), DI
+	MOVL         bit+48(FP), AX
+	VPBROADCASTD AX, Z1
+	VPMOVZXBD    byteIndexes<>(SB), Z2
+	MOVL         $16, AX
+	VPBROADCASTD AX, Z3
+	KXNORW       K1, K1, K1
+	XORL         DX, DX
+
+loop:
+	CMPQ  CX, $16
+	JGE   compress
+	MOVL  $-1, AX
+	BZHIL CX, AX, AX
+	KMOVW AX, K1
+
+compress:
+	VPTESTMD      (SI), Z1, K1, K2
+	VPCOMPRESSD.Z Z2, K2, Z0
+	VMOVDQU32     Z0, (DI)(DX*4)
+	KMOVW         K2, AX
+	POPCNTL       AX, AX
+	ADDQ          AX, DX
+	VPADDD        Z3, Z2, Z2
+	ADDQ          $64, SI
+	SUBQ          $16, CX
+	JGT           loop
+	MOVQ          DX, count+56(FP)
+	VZEROUPPER
+	RET

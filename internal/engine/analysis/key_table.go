@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"unsafe"
 )
 
 const (
@@ -88,6 +89,16 @@ func (t *keyTable) encodeKey(key []byte) (encoded slot) {
 	encoded.value = t.getHomeIndex(t.hashInlineKey(encoded.head, encoded.tail))
 	return encoded
 }
+
+// prefetchKey is encodeKey, and starts loading the slots that a probe usually reads.
+func (t *keyTable) prefetchKey(key []byte) slot {
+	encoded := t.encodeKey(key)
+	prefetchAddress(&t.slots[encoded.value])
+	return encoded
+}
+
+// prefetchAddress starts loading the cache line of value, and the next.
+func prefetchAddress[T any](value *T) { prefetchLines(unsafe.Pointer(value)) }
 
 // findSlot returns the index of the slot that holds key, or else of the empty slot for it.
 func (t *keyTable) findSlot(key []byte, encoded slot) uint32 {

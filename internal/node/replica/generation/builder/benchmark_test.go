@@ -15,17 +15,16 @@ import (
 
 var corpusPath = flag.String("corpus", "", "NDJSON file for the real-text case of BenchmarkWorker")
 
-const (
-	benchmarkUnitCount = 16
-	unitBytes          = 16 << 20
-)
+var benchmarkUnitCount = flag.Int("units", 16, "number of units of 16 MiB that BenchmarkWorker builds")
+
+const unitBytes = 16 << 20
 
 type orgText struct {
 	org  string
 	text Text
 }
 
-// BenchmarkWorker measures the CPU time of a new worker process for its first 256 MiB, including its start.
+// BenchmarkWorker measures the CPU time of a new worker process for its first units, including its start.
 func BenchmarkWorker(b *testing.B) {
 	for _, kind := range []struct {
 		name   string
@@ -55,8 +54,8 @@ func BenchmarkWorker(b *testing.B) {
 }
 
 func encodeUnits(source corpus.Source) (units [][]orgText, textBytes int) {
-	units = make([][]orgText, benchmarkUnitCount)
-	for i := 0; textBytes < benchmarkUnitCount*unitBytes; i++ {
+	units = make([][]orgText, *benchmarkUnitCount)
+	for i := 0; textBytes < *benchmarkUnitCount*unitBytes; i++ {
 		generated, unit := source.GetDocument(i, 0), &units[textBytes/unitBytes]
 		content := document.EncodeContent([]byte(generated.Title), []byte(generated.Body), nil)
 		*unit = append(*unit, orgText{generated.Org, Text{ID: generated.ID, KeyHash: 1, Timestamp: 1, Encoded: content.Text}})
