@@ -105,7 +105,7 @@ TEXT ·encodeKeysAVX2(SB), NOSPLIT, $0-108
 	MOVQ keys_base+80(FP), DI
 	LEAQ ·inlineKeyMasks(SB), R11
 	MOVQ $0x2020202020202020, R12
-	MOVQ $0x9e3779b97f4a7c15, R13
+	MOVQ $const_hashMultiplier, R13
 	MOVL $(const_inlineKeyBytes+1), R14
 	XORL CX, CX
 	JMP  check
@@ -125,10 +125,15 @@ loop:
 	ANDL       slot_tail(R11)(BX*1), AX
 	MOVQ       DX, slot_head(DI)
 	MOVL       AX, slot_tail(DI)
-	XORQ       keyTable_headSeed(R8), DX
-	XORQ       keyTable_tailSeed(R8), AX
-	MULXQ      AX, AX, DX
-	XORQ       DX, AX
+	IMULQ      keyTable_headSeed(R8), DX
+	IMULQ      keyTable_tailSeed(R8), AX
+	MOVQ       DX, BX
+	SHRQ       $32, BX
+	XORQ       BX, DX
+	MOVQ       AX, BX
+	SHRQ       $32, BX
+	XORQ       BX, AX
+	ADDQ       DX, AX
 	IMULQ      R13, AX
 	MOVQ       keyTable_hashShift(R8), DX
 	SHRXQ      DX, AX, AX
@@ -234,5 +239,175 @@ compress:
 	SUBQ          $16, CX
 	JGT           loop
 	MOVQ          DX, count+56(FP)
+	VZEROUPPER
+	RET
+
+// func listBitIndexesAVX512(masks []uint64, indexes []uint32, base uint32) (count int)
+TEXT ·listBitIndexesAVX512(SB), NOSPLIT, $0-64
+	MOVQ      masks_base+0(FP), SI
+	MOVQ      masks_len+8(FP), CX
+	MOVQ      indexes_base+24(FP), DI
+	MOVL      base+48(FP), DX
+	VMOVDQU64 byteIndexes<>(SB), Z2
+	XORL      R8, R8
+	JMP       check
+
+loop:
+	KMOVQ         (SI), K1
+	POPCNTQ       (SI), R9
+	VPCOMPRESSB.Z Z2, K1, Z0
+	VPBROADCASTD  DX, Z3
+	LEAQ          (DI)(R8*4), R10
+	ADDQ          R9, R8
+
+group:
+	VPMOVZXBD X0, Z1
+	VPADDD    Z3, Z1, Z1
+	VMOVDQU32 Z1, (R10)
+	VALIGND   $4, Z0, Z0, Z0
+	ADDQ      $64, R10
+	SUBQ      $16, R9
+	JGT       group
+	ADDQ      $8, SI
+	ADDL      $64, DX
+
+check:
+	DECQ CX
+	JGE  loop
+	MOVQ R8, count+56(FP)
+	VZEROUPPER
+	RET
+
+#define INSERT_KEY(lane) \
+	MOVL         (4*lane)(R9)(CX*4), AX \
+	VINSERTI32X4 $lane, (SI)(AX*1), Z0, Z0
+
+// func encodeKeysAVX512(t *keyTable, text []byte, starts, ends []uint32, keys []slot, base uint32)
+// The number of keys is a positive multiple of 4. Each has one lane of 128 bits.
+TEXT ·encodeKeysAVX512(SB), NOSPLIT, $0-108
+	MOVQ            t+0(FP), R8
+	MOVQ            text_base+8(FP), SI
+	MOVL            base+104(FP), AX
+	SUBQ            AX, SI
+	MOVQ            starts_base+32(FP), R9
+	MOVQ            ends_base+56(FP), R10
+	MOVQ            keys_base+80(FP), DI
+	VBROADCASTI32X4 byteIndexes<>(SB), Z8
+	VPXORD          byteIndexes<>(SB), Z8, Z9
+	VPSRLW          $2, Z9, Z9                // Each byte of lane i is 4*i.
+	MOVL            $0x20, AX
+	VPBROADCASTB    AX, Z10
+	MOVL            $const_inlineKeyBytes, AX
+	VPBROADCASTD    AX, X11
+	VBROADCASTI32X4 keyTable_headSeed(R8), Z12 // and tailSeed
+	MOVQ            $const_hashMultiplier, AX
+	VPBROADCASTQ    AX, Z13
+	VPBROADCASTQ    keyTable_hashShift(R8), Z14
+	MOVL            $-const_bucketSlotCount, AX
+	VPBROADCASTD    AX, Z7
+	MOVL            $0x8888, AX
+	KMOVW           AX, K3
+	XORL            CX, CX
+
+loop:
+	MOVL    (R9)(CX*4), AX
+	VMOVDQU (SI)(AX*1), X0
+	INSERT_KEY(1)
+	INSERT_KEY(2)
+	INSERT_KEY(3)
+
+	// A long key keeps none of its bytes.
+	VMOVDQU     (R10)(CX*4), X1
+	VPSUBD      (R9)(CX*4), X1, X1
+	VPCMPUD     $2, X11, X1, K1
+	VMOVDQA32.Z X1, K1, X1
+	VPERMB      Z1, Z9, Z1
+	VPCMPGTB    Z8, Z1, K2
+	VPXORD      Z10, Z0, Z0
+	VMOVDQU8.Z  Z0, K2, Z0
+
+	VPMULLQ   Z12, Z0, Z1
+	VPSRLQ    $32, Z1, Z2
+	VPXORQ    Z2, Z1, Z1
+	VPSHUFD   $0x4e, Z1, Z2
+	VPADDQ    Z2, Z1, Z1
+	VPMULLQ   Z13, Z1, Z1
+	VPSRLVQ   Z14, Z1, Z1
+	VPANDD    Z7, Z1, Z1
+	VPSHUFD   $0, Z1, K3, Z0
+	VMOVDQU32 Z0, (DI)
+	ADDQ      $64, DI
+	ADDQ      $4, CX
+	CMPQ      CX, keys_len+88(FP)
+	JLT       loop
+	VZEROUPPER
+	RET
+
+#define PREFETCH_DISTANCE (48*slot__size)
+
+#define PREFETCH_BUCKET(key) \
+	MOVL       (key*slot__size+slot_value)(DX), AX \
+	ADDQ       AX, AX                              \
+	PREFETCHT0 (R8)(AX*8)
+
+// COMPARE_BUCKET leaves each slot's value, and the differences of its three words of key.
+#define COMPARE_BUCKET(key, result) \
+	MOVL              (key*slot__size+slot_value)(SI), AX \
+	ADDQ              AX, AX                              \
+	VBROADCASTI32X4.Z (key*slot__size)(SI), K3, result    \
+	VPXORD            (R8)(AX*8), result, result
+
+// func matchKeysAVX512(slots, keys []slot, values []TermID)
+// The number of keys is a positive multiple of 4.
+TEXT ·matchKeysAVX512(SB), NOSPLIT, $0-72
+	MOVQ  slots_base+0(FP), R8
+	MOVQ  keys_base+24(FP), SI
+	MOVQ  keys_len+32(FP), CX
+	SHLQ  $4, CX
+	ADDQ  SI, CX
+	MOVQ  values_base+48(FP), DI
+	MOVQ  SI, DX
+	LEAQ  PREFETCH_DISTANCE(SI), BX
+	MOVL  $0x7777, AX
+	KMOVW AX, K3
+
+loop:
+	CMPQ DX, CX
+	JAE  compare
+	PREFETCH_BUCKET(0)
+	PREFETCH_BUCKET(1)
+	PREFETCH_BUCKET(2)
+	PREFETCH_BUCKET(3)
+	ADDQ $64, DX
+	CMPQ DX, BX
+	JB   loop
+
+compare:
+	COMPARE_BUCKET(0, Z0)
+	COMPARE_BUCKET(1, Z1)
+	COMPARE_BUCKET(2, Z2)
+	COMPARE_BUCKET(3, Z3)
+
+	// After this transposition, element k of lane s belongs to key k and slot s. Z3 has the values.
+	VPUNPCKLDQ    Z1, Z0, Z4
+	VPUNPCKHDQ    Z1, Z0, Z5
+	VPUNPCKLDQ    Z3, Z2, Z6
+	VPUNPCKHDQ    Z3, Z2, Z7
+	VPUNPCKLQDQ   Z6, Z4, Z0
+	VPUNPCKHQDQ   Z6, Z4, Z1
+	VPUNPCKLQDQ   Z7, Z5, Z2
+	VPUNPCKHQDQ   Z7, Z5, Z3
+	VPTERNLOGD    $0xfe, Z2, Z1, Z0
+	VPTESTNMD     Z0, Z0, K1
+	VMOVDQA32.Z   Z3, K1, Z0
+	VEXTRACTI64X4 $1, Z0, Y1
+	VPOR          Y1, Y0, Y0
+	VEXTRACTI128  $1, Y0, X1
+	VPTERNLOGD    $0x01, X1, X1, X0
+	VMOVDQU       X0, (DI)
+	ADDQ          $16, DI
+	ADDQ          $64, SI
+	CMPQ          SI, CX
+	JB            loop
 	VZEROUPPER
 	RET

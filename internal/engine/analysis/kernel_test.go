@@ -43,6 +43,22 @@ func TestListBitIndexesEqualsPortable(t *testing.T) {
 	}
 }
 
+func TestListIndexesWithBitEqualsPortable(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for range 2000 {
+		values, bit := make([]TermID, 100), TermID(1)<<random.IntN(32)
+		for i := range values {
+			values[i] = TermID(random.Uint32())
+		}
+		values = values[:random.IntN(70)]
+		actual, expected := make([]uint32, len(values)+kernelSlack), make([]uint32, len(values))
+		actual, expected = actual[:listIndexesWithBit(values, actual, bit)], expected[:listIndexesWithBitPortable(values, expected, bit)]
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("values=%x, bit=%x: indexes=%v, expected %v", values, bit, actual, expected)
+		}
+	}
+}
+
 func TestProbeBucketsEqualsPortable(t *testing.T) {
 	random, table, w := rand.New(rand.NewPCG(3, 3)), newKeyTable(), window{offset: 1000}
 	values := map[string]TermID{}

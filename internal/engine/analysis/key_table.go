@@ -17,7 +17,8 @@ const (
 	maxCachedKeyCount     = 750_000
 	maxCachedLongKeyBytes = 4 << 20
 	// absentValue is the one value that a keyTable cannot hold.
-	absentValue = math.MaxUint32
+	absentValue    = math.MaxUint32
+	hashMultiplier = 0x9e3779b97f4a7c15
 )
 
 // A slot holds a key of up to inlineKeyBytes in head and tail. Each byte is XORed with a space, which no key
@@ -42,7 +43,7 @@ type keyTable struct {
 }
 
 func newKeyTable() keyTable {
-	t := keyTable{headSeed: rand.Uint64(), tailSeed: rand.Uint64(), longKeySeed: maphash.MakeSeed()}
+	t := keyTable{headSeed: rand.Uint64() | 1, tailSeed: rand.Uint64() | 1, longKeySeed: maphash.MakeSeed()}
 	t.resizeSlots(initialSlotCount)
 	return t
 }
@@ -62,9 +63,9 @@ func encodeInlineKey(padded *[inlineKeyBytes]byte, length int) (head uint64, tai
 }
 
 func (t *keyTable) hashInlineKey(head uint64, tail uint32) uint64 {
-	high, low := bits.Mul64(head^t.headSeed, uint64(tail)^t.tailSeed)
-	// The second multiplication removes the dependence of the collision rate on the seed.
-	return (high ^ low) * 0x9e3779b97f4a7c15
+	head, wideTail := head*t.headSeed, uint64(tail)*t.tailSeed
+	// The second multiplication removes the dependence of the collision rate on the seeds.
+	return ((head ^ head>>32) + (wideTail ^ wideTail>>32)) * hashMultiplier
 }
 
 // getHomeIndex returns the index of the first slot of the bucket for hash.
@@ -141,7 +142,7 @@ func (t *keyTable) addKey(key []byte, encoded slot, s *slot, value TermID) {
 }
 
 // probeBucketsPortable sets values[i] to the value of the key text[starts[i]-base:ends[i]-base] if that key is inline
-// and in its bucket, and to absentValue otherwise. text must extend inlineKeyBytes past the start of each key.
+// and in its bucket, and to absentValue otherwise. text must extend 16 bytes past the start of each key.
 // keys is scratch space of the same length as values.
 func (t *keyTable) probeBucketsPortable(text []byte, base uint32, starts, ends []uint32, values []TermID, keys []slot) {
 	starts, ends, values = starts[:len(keys)], ends[:len(keys)], values[:len(keys)]
