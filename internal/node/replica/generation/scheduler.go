@@ -40,9 +40,9 @@ const (
 // much memory, if all terms are distinct.
 const taskBytesPerCore = 4 << 20
 
-// scanBytesPerWorker is the text for which scans get one more worker. A new worker's page faults and
-// cold analysis cache cost as much CPU time as indexing about 20 MiB.
-const scanBytesPerWorker = 64 << 20
+// scanBytesPerWorker is the text for which scans get one more worker. A new worker's page faults and cold analysis cache cost
+// as much CPU time as indexing about that much, but the core would be idle.
+const scanBytesPerWorker = 16 << 20
 
 type job struct {
 	class jobClass

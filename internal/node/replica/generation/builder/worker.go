@@ -41,6 +41,11 @@ const (
 	maxNice         = 19
 )
 
+const heapBallastBytes = 64 << 20
+
+// heapBallast is never touched, so it takes no memory. It spares a new worker the collections of a heap that grows from 4 MiB in steps of 20%.
+var heapBallast []byte //nolint:unused // Only the garbage collector reads it.
+
 // canStartWorkers is false in a program that would run its own main function in place of a worker's.
 var canStartWorkers bool
 
@@ -60,6 +65,7 @@ func RunIfWorker() {
 	// The heap is mostly reused buffers, which the default of 100 would double.
 	debug.SetGCPercent(20)
 	raiseOutOfMemoryScore()
+	heapBallast = make([]byte, heapBallastBytes)
 	requestHugePages()
 	if err := Serve(os.Stdin, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "build worker failed:", err)
