@@ -34,7 +34,7 @@ func waitUntilReady(ctx context.Context, call clientCall, generation *client.Gen
 		if generation.State == client.StateReady || generation.State == client.StateActive {
 			return generation, nil
 		}
-		if !ctxtime.TrySleep(ctx, buildPollInterval) {
+		if !ctxtime.TrySleep(ctx, client.GetPollInterval(generation, buildPollInterval)) {
 			return nil, fmt.Errorf("stopped waiting (%w); the build of %s continues, and the same command reattaches to it", ctx.Err(), generation.Name)
 		}
 		// A build takes hours, and the wait outlasts an unavailable cluster.

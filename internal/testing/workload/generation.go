@@ -205,7 +205,7 @@ func (w *Workload) WaitUntilReady(ctx context.Context, name string, onProgress f
 			w.setLive(name, true)
 			return *generation, nil
 		}
-		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, client.GetPollInterval(generation, pollInterval)); err != nil {
 			return *generation, errors.Join(errors.New("generation "+name+" is still "+state), err)
 		}
 	}
