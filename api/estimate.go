@@ -5,6 +5,8 @@ import "encoding/json"
 // EstimateRequest asks what a build under Scheme would need.
 type EstimateRequest struct {
 	Scheme json.RawMessage `json:"scheme"`
+	// Full is as in CreateGenerationRequest.
+	Full bool `json:"full,omitzero"`
 }
 
 // Estimate predicts a build from a sample of each reachable node's documents.

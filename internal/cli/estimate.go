@@ -10,8 +10,8 @@ import (
 )
 
 // reportEstimate is rebuild --estimate.
-func reportEstimate(ctx context.Context, call clientCall, scheme *analysis.Scheme) error {
-	estimate, err := call.client.EstimateBuild(ctx, client.EstimateRequest{Scheme: scheme.EncodeJSON()})
+func reportEstimate(ctx context.Context, call clientCall, scheme *analysis.Scheme, isFull bool) error {
+	estimate, err := call.client.EstimateBuild(ctx, client.EstimateRequest{Scheme: scheme.EncodeJSON(), Full: isFull})
 	if err != nil {
 		return err
 	}

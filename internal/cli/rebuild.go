@@ -74,7 +74,7 @@ has this scheme, so the command is safe to repeat. To build an existing scheme a
 			return err
 		}
 		if onlyEstimates {
-			return reportEstimate(ctx, call, scheme)
+			return reportEstimate(ctx, call, scheme, isFull)
 		}
 		if files.queriesPath != "" && files.judgmentsPath == "" {
 			return newUsageError("--queries requires --judgments")

@@ -16,7 +16,7 @@ func (s *server) handleEstimate(ctx context.Context, x *exchange) (response, err
 	if err != nil {
 		return response{}, err
 	}
-	reply, err := callControl(ctx, s, pb.ControlClient.EstimateBuild, &pb.EstimateBuildRequest{Scheme: scheme.EncodeJSON()})
+	reply, err := callControl(ctx, s, pb.ControlClient.EstimateBuild, &pb.EstimateBuildRequest{Scheme: scheme.EncodeJSON(), IsFull: body.Full})
 	estimate := &api.Estimate{Fits: true}
 	for _, node := range reply.GetNodes() {
 		estimate.Nodes = append(estimate.Nodes, api.NodeEstimate{

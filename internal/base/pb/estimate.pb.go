@@ -22,8 +22,14 @@ const (
 )
 
 type EstimateBuildRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Scheme        []byte                 `protobuf:"bytes,1,opt,name=scheme,proto3" json:"scheme,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Scheme []byte                 `protobuf:"bytes,1,opt,name=scheme,proto3" json:"scheme,omitempty"`
+	// As in CreateGenerationRequest.
+	IsFull bool `protobuf:"varint,2,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// The controller sets the remaining fields for the nodes. generation has the planned indexes.
+	Generation *Generation `protobuf:"bytes,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A smaller sample suffices, and seconds is not needed.
+	IsDiskOnly    bool `protobuf:"varint,4,opt,name=is_disk_only,json=isDiskOnly,proto3" json:"is_disk_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +71,27 @@ func (x *EstimateBuildRequest) GetScheme() []byte {
 	return nil
 }
 
+func (x *EstimateBuildRequest) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
+func (x *EstimateBuildRequest) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+func (x *EstimateBuildRequest) GetIsDiskOnly() bool {
+	if x != nil {
+		return x.IsDiskOnly
+	}
+	return false
+}
+
 // What one node needs for its part of a build. api.NodeEstimate describes the fields.
 type NodeEstimate struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -74,8 +101,12 @@ type NodeEstimate struct {
 	DiskBytes          uint64                 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	AvailableDiskBytes uint64                 `protobuf:"varint,5,opt,name=available_disk_bytes,json=availableDiskBytes,proto3" json:"available_disk_bytes,omitempty"`
 	MemoryBytes        uint64                 `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Nodes with an equal core_set run on the same cores of one machine, of which idle_cores were unused.
+	CoreSet       string  `protobuf:"bytes,7,opt,name=core_set,json=coreSet,proto3" json:"core_set,omitempty"`
+	IdleCores     float64 `protobuf:"fixed64,8,opt,name=idle_cores,json=idleCores,proto3" json:"idle_cores,omitempty"`
+	CpuSeconds    float64 `protobuf:"fixed64,9,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeEstimate) Reset() {
@@ -150,6 +181,27 @@ func (x *NodeEstimate) GetMemoryBytes() uint64 {
 	return 0
 }
 
+func (x *NodeEstimate) GetCoreSet() string {
+	if x != nil {
+		return x.CoreSet
+	}
+	return ""
+}
+
+func (x *NodeEstimate) GetIdleCores() float64 {
+	if x != nil {
+		return x.IdleCores
+	}
+	return 0
+}
+
+func (x *NodeEstimate) GetCpuSeconds() float64 {
+	if x != nil {
+		return x.CpuSeconds
+	}
+	return 0
+}
+
 type BuildEstimate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*NodeEstimate        `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -198,9 +250,15 @@ var File_estimate_proto protoreflect.FileDescriptor
 
 const file_estimate_proto_rawDesc = "" +
 	"\n" +
-	"\x0eestimate.proto\x12\fgenswitch.v1\".\n" +
+	"\x0eestimate.proto\x12\fgenswitch.v1\x1a\frecord.proto\"\xa3\x01\n" +
 	"\x14EstimateBuildRequest\x12\x16\n" +
-	"\x06scheme\x18\x01 \x01(\fR\x06scheme\"\xd5\x01\n" +
+	"\x06scheme\x18\x01 \x01(\fR\x06scheme\x12\x17\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\x128\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\v2\x18.genswitch.v1.GenerationR\n" +
+	"generation\x12 \n" +
+	"\fis_disk_only\x18\x04 \x01(\bR\n" +
+	"isDiskOnly\"\xb0\x02\n" +
 	"\fNodeEstimate\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -209,7 +267,12 @@ const file_estimate_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x120\n" +
 	"\x14available_disk_bytes\x18\x05 \x01(\x04R\x12availableDiskBytes\x12!\n" +
-	"\fmemory_bytes\x18\x06 \x01(\x04R\vmemoryBytes\"A\n" +
+	"\fmemory_bytes\x18\x06 \x01(\x04R\vmemoryBytes\x12\x19\n" +
+	"\bcore_set\x18\a \x01(\tR\acoreSet\x12\x1d\n" +
+	"\n" +
+	"idle_cores\x18\b \x01(\x01R\tidleCores\x12\x1f\n" +
+	"\vcpu_seconds\x18\t \x01(\x01R\n" +
+	"cpuSeconds\"A\n" +
 	"\rBuildEstimate\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.genswitch.v1.NodeEstimateR\x05nodesB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
@@ -230,14 +293,16 @@ var file_estimate_proto_goTypes = []any{
 	(*EstimateBuildRequest)(nil), // 0: genswitch.v1.EstimateBuildRequest
 	(*NodeEstimate)(nil),         // 1: genswitch.v1.NodeEstimate
 	(*BuildEstimate)(nil),        // 2: genswitch.v1.BuildEstimate
+	(*Generation)(nil),           // 3: genswitch.v1.Generation
 }
 var file_estimate_proto_depIdxs = []int32{
-	1, // 0: genswitch.v1.BuildEstimate.nodes:type_name -> genswitch.v1.NodeEstimate
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: genswitch.v1.EstimateBuildRequest.generation:type_name -> genswitch.v1.Generation
+	1, // 1: genswitch.v1.BuildEstimate.nodes:type_name -> genswitch.v1.NodeEstimate
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_estimate_proto_init() }
@@ -245,6 +310,7 @@ func file_estimate_proto_init() {
 	if File_estimate_proto != nil {
 		return
 	}
+	file_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

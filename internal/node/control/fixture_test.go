@@ -68,6 +68,8 @@ type fakeWorld struct {
 	lagSeconds      float64
 	diskBuildBytes  uint64
 	statusCallCount int
+	// sampledDiskBytes is the result of EstimateBuild, which fails if it is 0.
+	sampledDiskBytes uint64
 	// deadDocumentCounts holds the dead documents of every replica by generation ID.
 	deadDocumentCounts map[uint64]uint64
 	// verifyErrors holds the error of Verify by node ID.
@@ -79,6 +81,7 @@ type fakeWorld struct {
 type fakeNode struct {
 	pb.UnimplementedDataServer
 	pb.UnimplementedNodeServer
+	pb.UnimplementedSegmentsServer
 	id uint64
 	f  *fixture
 }
@@ -189,6 +192,7 @@ func startFixtureWithPartitions(t *testing.T, partitionCount int) *fixture {
 		nodes = append(nodes, &pb.NodeInfo{Id: id, Address: network.StartServer(func(server grpc.ServiceRegistrar) {
 			pb.RegisterDataServer(server, node)
 			pb.RegisterNodeServer(server, node)
+			pb.RegisterSegmentsServer(server, node)
 			pb.RegisterBatchServer(server, NewBatchServer(node))
 		})})
 	}

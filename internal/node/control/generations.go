@@ -29,8 +29,6 @@ const (
 const (
 	maxNameBytes = 256
 	uuidBytes    = 16
-	// indexBytesPerTextByte estimates the disk space of one generation.
-	indexBytesPerTextByte = 0.5
 	// changeDeliveryTimeout is short because the caller's dispatcher repeats the call until
 	// dispatch.CallTimeout, and the last repetition must still end within the API's 10 s.
 	changeDeliveryTimeout = 1500 * time.Millisecond
@@ -145,10 +143,14 @@ func (s *Service) CreateGeneration(ctx context.Context, request *pb.CreateGenera
 	}
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.CreateGenerationResponse, error) {
 		statuses := c.surveyNodes(ctx)
+		spaceErr := c.checkDiskSpace(ctx, request, statuses)
 		apply := func(next *pb.ClusterMap, record *pb.CommandRecord) (err error) {
 			record.GenerationName = request.Name
-			record.GenerationId, err = addGeneration(next.Configuration, &pb.Generation{Name: request.Name, Scheme: scheme.EncodeJSON(), Paused: request.Paused}, request.IsFull, statuses)
-			return err
+			added := &pb.Generation{Name: request.Name, Scheme: scheme.EncodeJSON(), Paused: request.Paused}
+			if record.GenerationId, err = addGeneration(next.Configuration, added, request.IsFull, statuses); err != nil || record.GenerationId != added.Id {
+				return err
+			}
+			return spaceErr
 		}
 		updated, record, err := c.commitCommand(ctx, command{request.Identity, apply, hasSameTarget})
 		if err != nil {
@@ -173,32 +175,33 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, i
 		}
 		return existing.Id, nil
 	}
-	generation.Id, generation.Uuid = chooseGenerationID(configuration.LastGenerationId), make([]byte, uuidBytes)
-	_, _ = rand.Read(generation.Uuid) // It never fails.
-	sources := configuration
-	if isFull {
-		sources = nil
-	}
-	if err := sharing.PlanIndexes(generation, sources); err != nil {
-		return 0, apierror.New(apierror.InvalidRequest, "%v", err)
+	if err := planGeneration(generation, configuration, isFull); err != nil {
+		return 0, err
 	}
 	// Any timestamp is correct, since every partition closes it. One past all clocks also assigns
 	// every acknowledged write to the scan, which is faster than replay.
 	generation.SnapshotTimestamp = uint64(fault.GetWallTime().UnixNano())
-	for id, node := range statuses.Nodes {
-		var textBytes uint64
+	for _, node := range statuses.Nodes {
 		for _, replica := range node.Replicas {
-			textBytes += replica.TextBytes
 			generation.SnapshotTimestamp = max(generation.SnapshotTimestamp, replica.Clock)
-		}
-		if requiredBytes := uint64(float64(textBytes) * indexBytesPerTextByte); requiredBytes > node.DiskBuildBytes && sharing.ListUses(generation)[0].Id == generation.Id {
-			return 0, apierror.New(apierror.InsufficientDisk, "node %s needs about %d bytes for the generation, but has %d available for builds",
-				statuses.clusterMap.GetNodeName(id), requiredBytes, node.DiskBuildBytes)
 		}
 	}
 	configuration.LastGenerationId = generation.Id
 	configuration.Generations = append(configuration.Generations, generation)
 	return generation.Id, nil
+}
+
+// planGeneration assigns the ID and the indexes that generation would get in configuration.
+func planGeneration(generation *pb.Generation, configuration *pb.Configuration, isFull bool) error {
+	generation.Id, generation.Uuid = chooseGenerationID(configuration.LastGenerationId), make([]byte, uuidBytes)
+	_, _ = rand.Read(generation.Uuid) // It never fails.
+	if isFull {
+		configuration = nil
+	}
+	if err := sharing.PlanIndexes(generation, configuration); err != nil {
+		return apierror.New(apierror.InvalidRequest, "%v", err)
+	}
+	return nil
 }
 
 // chooseGenerationID returns an ID above lastID that depends on the time. Restored disks would repeat a counter,

@@ -94,7 +94,7 @@ func (s *Service) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRe
 			catalogs, replicaCount = append(catalogs, current.catalog), max(replicaCount, len(voters))
 		}
 	}
-	return s.indexer.EstimateBuild(ctx, request.Scheme, catalogs, replicaCount)
+	return s.indexer.EstimateBuild(ctx, request, catalogs, replicaCount)
 }
 
 // SendSegments is the transport.DownloadHandler of SegmentProtocol.

@@ -8,10 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/sharing"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
@@ -19,16 +17,20 @@ import (
 )
 
 const (
-	// An estimate indexes samples of up to maxSampleBytes, until it has maxSampledBytes, maxSampleCount or as much as the node holds.
-	maxSampleBytes  = 8 << 20
-	maxSampledBytes = 64 << 20
-	maxSampleCount  = 512
-	// storeSecondsPerIndexByte is a replica's CPU time to copy, verify and write a file (journal/faster-rebuild.md).
-	storeSecondsPerIndexByte = 4e-9
+	// An estimate indexes about maxSampledBytes, in minSampleCount to maxSampleCount samples for each new index.
+	maxSampledBytes         = 64 << 20
+	maxDiskOnlySampledBytes = 32 << 20
+	minSampleCount          = 8
+	maxSampleCount          = 512
+	// These are a node's CPU times beside its workers: to copy, verify and write the files, and to plan, attach and audit the documents.
+	nodeSecondsPerIndexByte = 4e-9
+	nodeSecondsPerDocument  = 2e-6
+	// contentionFactor is the CPU time of work on busy cores, over that of a sample. journal/build-estimate.md has the calibration.
+	contentionFactor = 1.2
 	// minBuildCores is what a build gets on a saturated node.
 	minBuildCores = 0.25
-	// The load of requests is measured for loadMeasurementDuration, before the samples add to it.
-	loadMeasurementDuration = 500 * time.Millisecond
+	// The load is measured for loadMeasurementDuration, before the samples add to it.
+	loadMeasurementDuration = time.Second
 )
 
 // sampledOrg is an organization's part of one partition.
@@ -37,62 +39,89 @@ type sampledOrg struct {
 	view *catalog.View
 }
 
+// sampledIndex is a node's part of an index that a build would create.
+type sampledIndex struct {
+	scheme []byte
+	orgs   []sampledOrg
+	size   catalog.Size
+}
+
 // sample is one segment that a worker has built for an estimate. cost is that of its texts.
-type sample struct{ cost, indexBytes, seconds float64 }
+type sample struct{ cost, indexBytes, cpuSeconds float64 }
 
-// EstimateBuild indexes samples of catalogs under scheme, and predicts this node's part of a build that replicaCount replicas share.
-func (x *Indexer) EstimateBuild(ctx context.Context, scheme []byte, catalogs []*catalog.Catalog, replicaCount int) (*pb.NodeEstimate, error) {
-	var orgs []sampledOrg
-	var total catalog.Size
-	for _, documents := range catalogs {
-		for _, org := range documents.GetOrgs() {
-			orgs = append(orgs, sampledOrg{org, org.GetView()})
-			total.Add(orgs[len(orgs)-1].view.Size)
-		}
+// EstimateBuild indexes samples of catalogs, and predicts this node's part of a build that replicaCount replicas share.
+func (x *Indexer) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRequest, catalogs []*catalog.Catalog, replicaCount int,
+) (*pb.NodeEstimate, error) {
+	indexes, total, err := listNewIndexes(cmp.Or(request.Generation, &pb.Generation{Scheme: request.Scheme}), catalogs)
+	if err != nil || len(indexes) == 0 {
+		return &pb.NodeEstimate{}, err
 	}
-	totalCost := getTotalCost(total)
-	if totalCost == 0 {
-		return &pb.NodeEstimate{}, nil
-	}
-	var samples []sample
-	var err error
-	servingCores := measureProcessCores(ctx)
-	queueErr := x.scheduler.runJob(ctx, job{class: overdueClass, run: func() { samples, err = x.buildSamples(ctx, scheme, orgs, totalCost) }})
-	if err = cmp.Or(queueErr, err); err != nil {
-		return nil, err
-	}
-
-	var diskBytes, workerSeconds float64
-	for _, built := range samples {
-		diskBytes += float64(totalCost) * built.indexBytes / built.cost / float64(len(samples))
-	}
-	// The first samples fill the worker's caches.
-	warm := samples[len(samples)/2:]
-	for _, built := range warm {
-		workerSeconds += float64(totalCost) / float64(replicaCount) * built.seconds / built.cost / float64(len(warm))
+	totalCost, sampledBytes := getTotalCost(total), float64(maxDiskOnlySampledBytes)
+	var load coreLoad
+	if !request.IsDiskOnly {
+		load, sampledBytes = measureCoreLoad(ctx, loadMeasurementDuration), maxSampledBytes
 	}
 	workerCount := min(max(x.Pressure.GetWorkerLimit(), 1), getScanWorkerCount(totalCost/int64(replicaCount)))
-	freeCores := max(float64(pressure.GetCoreCount())-servingCores, minBuildCores)
+	var diskBytes, secondsPerWorker float64
+	for _, index := range indexes {
+		var samples []sample
+		cost := float64(getTotalCost(index.size))
+		queueErr := x.scheduler.runJob(ctx, job{class: overdueClass, run: func() {
+			samples, err = x.buildSamples(ctx, index, min(cost, sampledBytes*cost/float64(totalCost)), sampledBytes/minSampleCount)
+		}})
+		if err = cmp.Or(queueErr, err); err != nil {
+			return nil, err
+		}
+		for _, built := range samples {
+			diskBytes += cost * built.indexBytes / built.cost / float64(len(samples))
+		}
+		secondsPerWorker += extrapolateSeconds(samples, cost/float64(replicaCount*workerCount))
+	}
+	cpuSeconds := contentionFactor * (secondsPerWorker*float64(workerCount) + diskBytes*nodeSecondsPerIndexByte + float64(total.DocumentCount)*nodeSecondsPerDocument)
 	return &pb.NodeEstimate{
 		TextBytes: uint64(total.TextBytes), DiskBytes: uint64(diskBytes), MemoryBytes: uint64(int64(workerCount) * pressure.GetWorkerBytes()),
-		Seconds: max(workerSeconds/float64(workerCount), (workerSeconds+diskBytes*storeSecondsPerIndexByte)/freeCores),
+		Seconds:    max(secondsPerWorker, cpuSeconds/max(float64(pressure.GetCoreCount())-load.processCores, minBuildCores)),
+		CpuSeconds: cpuSeconds, CoreSet: load.coreSet, IdleCores: load.idleCores,
 	}, nil
 }
 
-func measureProcessCores(ctx context.Context) float64 {
-	start, startSeconds := time.Now(), getProcessCPUSeconds()
-	ctxtime.TrySleep(ctx, loadMeasurementDuration)
-	return (getProcessCPUSeconds() - startSeconds) / time.Since(start).Seconds()
+// listNewIndexes returns the indexes of planned that it does not share and that have documents in catalogs, and their total size.
+func listNewIndexes(planned *pb.Generation, catalogs []*catalog.Catalog) (indexes []sampledIndex, total catalog.Size, _ error) {
+	layout, err := sharing.ParseLayout(planned)
+	if err != nil {
+		return nil, total, err
+	}
+	for position := range layout.Uses {
+		indexes = append(indexes, sampledIndex{scheme: layout.EncodeIndexScheme(position)})
+	}
+	for _, documents := range catalogs {
+		for _, org := range documents.GetOrgs() {
+			if position, view := layout.FindUse(org.Name), org.GetView(); layout.Uses[position].Id == planned.Id {
+				indexes[position].orgs = append(indexes[position].orgs, sampledOrg{org, view})
+				indexes[position].size.Add(view.Size)
+				total.Add(view.Size)
+			}
+		}
+	}
+	return slices.DeleteFunc(indexes, func(index sampledIndex) bool { return index.size.DocumentCount == 0 }), total, nil
 }
 
-func getProcessCPUSeconds() float64 {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+// extrapolateSeconds returns the CPU time of a new worker for cost. Beyond samples it continues at the rate of their second half,
+// since the first fills its caches.
+func extrapolateSeconds(samples []sample, cost float64) (seconds float64) {
+	var warm sample
+	for i, built := range samples {
+		seconds, cost = seconds+built.cpuSeconds*min(cost/built.cost, 1), max(cost-built.cost, 0)
+		if i >= len(samples)/2 {
+			warm.cost, warm.cpuSeconds = warm.cost+built.cost, warm.cpuSeconds+built.cpuSeconds
+		}
+	}
+	return seconds + cost*warm.cpuSeconds/max(warm.cost, 1)
 }
 
-// buildSamples chooses organizations in proportion to their cost, so each sample stands for an equal share of totalCost.
-func (x *Indexer) buildSamples(ctx context.Context, scheme []byte, orgs []sampledOrg, totalCost int64) (samples []sample, _ error) {
+// buildSamples chooses organizations in proportion to their cost, so each sample stands for an equal share of source.
+func (x *Indexer) buildSamples(ctx context.Context, source sampledIndex, maxTotalCost, maxSampleCost float64) (samples []sample, _ error) {
+	orgs, totalCost := source.orgs, getTotalCost(source.size)
 	worker, err := builder.StartWorker(builder.LowPriority)
 	if err != nil {
 		return nil, err
@@ -104,13 +133,13 @@ func (x *Indexer) buildSamples(ctx context.Context, scheme []byte, orgs []sample
 		end += getTotalCost(listed.view.Size)
 		ends[i] = end
 	}
-	for i, sampledCost := 0, 0.0; i < maxSampleCount && sampledCost < float64(min(totalCost, maxSampledBytes)); i++ {
+	for i, sampledCost := 0, 0.0; i < maxSampleCount && sampledCost < maxTotalCost; i++ {
 		// Multiples of the golden ratio cover the range evenly for any number of samples.
 		_, fraction := math.Modf(float64(i+1) * math.Phi)
 		offset := int64(fraction * float64(totalCost))
 		index, _ := slices.BinarySearch(ends, offset+1)
 		chosen := orgs[index]
-		built, err := x.buildSample(ctx, worker, scheme, chosen, float64(ends[index]-offset)/float64(getTotalCost(chosen.view.Size)))
+		built, err := x.buildSample(ctx, worker, source.scheme, chosen, maxSampleCost, float64(ends[index]-offset)/float64(getTotalCost(chosen.view.Size)))
 		if err != nil {
 			return nil, err
 		}
@@ -122,10 +151,11 @@ func (x *Indexer) buildSamples(ctx context.Context, scheme []byte, orgs []sample
 }
 
 // buildSample indexes consecutive documents, from startFraction of the organization's ordinals on.
-func (x *Indexer) buildSample(ctx context.Context, worker *builder.Worker, scheme []byte, source sampledOrg, startFraction float64) (built sample, _ error) {
-	start, count := time.Now(), source.view.GetOrdinalCount()
+func (x *Indexer) buildSample(ctx context.Context, worker *builder.Worker, scheme []byte, source sampledOrg, maxCost, startFraction float64,
+) (built sample, _ error) {
+	startSeconds, count := worker.GetCPUSeconds(), source.view.GetOrdinalCount()
 	entries, err := worker.BuildSegments(ctx, scheme, func(addText func(string, builder.Text) error) error {
-		for i := catalog.Ordinal(0); i < count && built.cost < maxSampleBytes; i++ {
+		for i := catalog.Ordinal(0); i < count && built.cost < maxCost; i++ {
 			entry := source.view.GetDocument((catalog.Ordinal(startFraction*float64(count)) + i) % count).Entry
 			if entry.TextTimestamp == 0 {
 				continue
@@ -143,6 +173,6 @@ func (x *Indexer) buildSample(ctx context.Context, worker *builder.Worker, schem
 	for _, entry := range entries {
 		built.indexBytes += float64(entry.Segment.GetSize())
 	}
-	built.seconds = time.Since(start).Seconds()
+	built.cpuSeconds = worker.GetCPUSeconds() - startSeconds
 	return built, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -23,11 +24,34 @@ func TestEstimateIsNearTheSizeOfTheBuiltGeneration(t *testing.T) {
 			f.applyOperation(storetest.NewPut(fmt.Sprint("org", random.IntN(1+random.IntN(30))), fmt.Sprint(document), 1, body.String(), nil))
 		}
 		f.reopenGeneration(true)
-		estimate, err := f.indexer.EstimateBuild(t.Context(), f.generation.GetSettings().Scheme, []*catalog.Catalog{f.generation.catalog}, 1)
+		estimate, err := f.indexer.EstimateBuild(t.Context(), &pb.EstimateBuildRequest{Scheme: f.generation.GetSettings().Scheme, IsDiskOnly: true},
+			[]*catalog.Catalog{f.generation.catalog}, 1)
 		require.NoError(t, err)
 		require.Zero(t, f.generation.files.getTotalBytes())
 		buildOnReplicas(false, f)
 		require.InEpsilon(t, f.generation.files.getTotalBytes(), estimate.DiskBytes, 0.1, "vocabularySize=%d", vocabularySize)
 		require.Positive(t, estimate.Seconds)
+	}
+}
+
+func TestEstimateLeavesOutSharedIndexes(t *testing.T) {
+	f := newReplicaSet(t, 1, 40).replicas[0]
+	planned := &pb.Generation{Id: 2, Scheme: f.generation.GetSettings().Scheme, Indexes: []*pb.IndexUse{{Id: 1}, {Id: 2, Orgs: []string{"small4"}}}}
+	request := &pb.EstimateBuildRequest{Generation: planned, IsDiskOnly: true}
+	estimate, err := f.indexer.EstimateBuild(t.Context(), request, []*catalog.Catalog{f.catalog}, 1)
+	require.NoError(t, err)
+	require.EqualValues(t, f.catalog.GetView("small4").Size.TextBytes, estimate.TextBytes)
+	require.Positive(t, estimate.DiskBytes)
+	require.Less(t, estimate.DiskBytes, estimate.TextBytes)
+	planned.Indexes = planned.Indexes[:1]
+	estimate, err = f.indexer.EstimateBuild(t.Context(), request, []*catalog.Catalog{f.catalog}, 1)
+	require.NoError(t, err)
+	require.Zero(t, estimate.DiskBytes)
+}
+
+func TestEachWorkerPaysForItsColdStartOnce(t *testing.T) {
+	samples := []sample{{cost: 10, cpuSeconds: 4}, {cost: 10, cpuSeconds: 1}}
+	for cost, expected := range map[float64]float64{5: 2, 20: 5, 120: 15} {
+		require.InDelta(t, expected, extrapolateSeconds(samples, cost), 1e-9, "cost=%v", cost)
 	}
 }

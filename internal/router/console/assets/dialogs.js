@@ -2,7 +2,7 @@
 // which its dialog opened. So it is refused if someone else has made a conflicting change since.
 
 import {ApiError, callApi, getViewSequence, readSequence} from "./api.js";
-import {createBadge, createElement, createNote, findElement, formatDuration, runAction} from "./dom.js";
+import {clearOutput, createBadge, createElement, createNote, findElement, formatDuration, runAction} from "./dom.js";
 import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
 import {trackRequest} from "./interruption.js";
 
@@ -105,10 +105,11 @@ function openDialog(title, tone, confirmText, sequence, body, action) {
 
 /**
  * @param {object} scheme
+ * @param {boolean} isFull
  * @returns {Promise<Node[]>}
  */
-async function estimateBuild(scheme) {
-  const {seconds, disk_bytes: diskBytes, fits, nodes} = await callApi("POST", ["estimate"], {scheme});
+async function estimateBuild(scheme, isFull) {
+  const {seconds, disk_bytes: diskBytes, fits, nodes} = await callApi("POST", ["estimate"], {scheme, full: isFull});
   /** @type {(byteCount: number) => string} */
   const formatSize = (byteCount) => `${Math.ceil(byteCount / 1e6).toLocaleString("en")} MB`;
   const memoryBytes = Math.max(...nodes.map((/** @type {{memory_bytes: number}} */ node) => node.memory_bytes));
@@ -135,9 +136,9 @@ export function openCreateDialog(existingNames, sequence) {
   const estimateButton = createElement("button", {id: "run-estimate", type: "button"}, "Estimate");
   estimateButton.onclick = () => {
     clearFieldErrors(findElement("dialog"));
-    runAction(estimateButton, estimate, async () => estimateBuild(readJsonObject(scheme, "scheme")));
+    runAction(estimateButton, estimate, async () => estimateBuild(readJsonObject(scheme, "scheme"), full.checked));
   };
-  preset.oninput = scheme.oninput = () => clearOutput(estimate);
+  preset.oninput = scheme.oninput = full.oninput = () => clearOutput(estimate);
   openDialog("New generation", "primary", "Start the build", sequence, [
     createElement("label", {}, "Name", name),
     presetError ? createElement("p", {className: "error"}, presetError) : createElement("label", {}, "Preset", preset),

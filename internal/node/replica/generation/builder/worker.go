@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -82,6 +83,7 @@ type Worker struct {
 	pipes       [2]io.Closer
 	reapProcess context.CancelFunc
 	priority    Priority
+	startTime   time.Time
 }
 
 // StartWorker starts a worker process.
@@ -105,7 +107,7 @@ func StartWorker(priority Priority) (*Worker, error) {
 	growPipe(output)
 	// The segment of a single document can exceed the default limit of a frame.
 	replies := frame.NewReaderWithLimit(output, math.MaxInt32)
-	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), replies, [2]io.Closer{input, output}, stop, priority}, nil
+	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), replies, [2]io.Closer{input, output}, stop, priority, time.Now()}, nil
 }
 
 // startChild starts process, and reaps it once stopped has ended. Linux sends the parent-death signal when the thread
@@ -182,12 +184,25 @@ func (w *Worker) sendLastCommand(ctx context.Context, end *pb.BuilderCommand) (*
 
 // GetResidentBytes returns the worker's memory, or 0 where the system does not report it.
 func (w *Worker) GetResidentBytes() int {
+	status, _ := w.readStatus() // It is zero after an error.
+	return status.ResidentMemory()
+}
+
+// GetCPUSeconds returns the worker's CPU time, or its age where the system does not report that.
+func (w *Worker) GetCPUSeconds() float64 {
+	status, err := w.readStatus()
+	if err != nil {
+		return time.Since(w.startTime).Seconds()
+	}
+	return status.CPUTime()
+}
+
+func (w *Worker) readStatus() (procfs.ProcStat, error) {
 	process, err := procfs.NewProc(w.process.Process.Pid)
 	if err != nil {
-		return 0
+		return procfs.ProcStat{}, err
 	}
-	status, _ := process.Stat() // It is zero after an error.
-	return status.ResidentMemory()
+	return process.Stat()
 }
 
 // killProcess also closes the pipes, which ends a running call before a starved process has exited.
