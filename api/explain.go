@@ -5,6 +5,7 @@ type ExplainRequest struct {
 	Query      string `json:"query"`
 	User       string `json:"user"`
 	Syntax     string `json:"syntax,omitempty"`
+	Typos      string `json:"typos,omitempty"`
 	Operator   string `json:"operator,omitempty"`
 	Generation string `json:"generation,omitempty"`
 }
@@ -13,13 +14,17 @@ type ExplainRequest struct {
 type Explanation struct {
 	Generation string `json:"generation"`
 	// Stale means that the statistics may lack recent writes.
-	Stale   bool             `json:"stale"`
-	ID      string           `json:"id"`
-	Version int64            `json:"version"`
-	Scorer  string           `json:"scorer"`
-	Matches bool             `json:"matches"`
-	Score   float64          `json:"score"`
-	Title   FieldExplanation `json:"title"`
+	Stale   bool   `json:"stale"`
+	ID      string `json:"id"`
+	Version int64  `json:"version"`
+	Scorer  string `json:"scorer"`
+	Matches bool   `json:"matches"`
+	// MatchesID means that the query is the document's ID, which ranks it first.
+	MatchesID bool `json:"matches_id,omitzero"`
+	// Factor, at most 1, is what the scorer's boosts multiply the sum of the terms' scores by.
+	Factor float64          `json:"factor"`
+	Score  float64          `json:"score"`
+	Title  FieldExplanation `json:"title"`
 	// Chunk is the best of ChunkCount chunks: the bytes ChunkStart to ChunkEnd of the body.
 	Chunk      FieldExplanation `json:"chunk"`
 	ChunkIndex int              `json:"chunk_index"`

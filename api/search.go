@@ -18,6 +18,13 @@ const (
 	SyntaxPlain = "plain"
 )
 
+// The values of SearchRequest.Typos.
+const (
+	TyposOff = "off"
+	// TyposAuto also finds the words that are one or two edits from a rare word of the query.
+	TyposAuto = "auto"
+)
+
 // Range is a value of SearchRequest.Filter. Its bounds are all numbers or all strings.
 type Range struct {
 	GT  any `json:"gt,omitempty"`
@@ -46,6 +53,10 @@ type SearchRequest struct {
 	Syntax string `json:"syntax,omitempty"`
 	// Operator defaults to OperatorAnd, and with SyntaxPlain to OperatorOr.
 	Operator string `json:"operator,omitempty"`
+	// Typos defaults to TyposOff.
+	Typos string `json:"typos,omitempty"`
+	// Passages is the number of Hit.Passages, up to 20.
+	Passages int `json:"passages,omitempty"`
 	// Limit defaults to 10.
 	Limit int `json:"limit,omitempty"`
 	// Snippets defaults to true.
@@ -102,10 +113,22 @@ type Hit struct {
 	Snippet string  `json:"snippet,omitempty"`
 	// Highlights are byte ranges in Snippet, with exclusive ends.
 	Highlights [][2]int `json:"highlights,omitzero"`
+	// Passages are the best chunks of the body, by descending score.
+	Passages []Passage `json:"passages,omitzero"`
 	// TitleHighlights are byte ranges in Title.
 	TitleHighlights [][2]int `json:"title_highlights,omitzero"`
 	// Attributes holds those of SearchRequest.Attributes that the document has.
 	Attributes Attributes `json:"attributes,omitzero"`
+}
+
+// Passage is a whole chunk of a body.
+type Passage struct {
+	// Text has no markup.
+	Text string `json:"text"`
+	// Start and End are byte offsets in the body, and End is exclusive.
+	Start int     `json:"start"`
+	End   int     `json:"end"`
+	Score float64 `json:"score"`
 }
 
 // Facet counts the matches that have each value of an attribute.
@@ -139,6 +162,8 @@ type SearchResponse struct {
 	Generation string `json:"generation"`
 	// Stale means that recently written documents may be missing.
 	Stale bool `json:"stale"`
+	// CorrectedQuery is set on the first page if TyposAuto has found a likelier spelling.
+	CorrectedQuery string `json:"corrected_query,omitempty"`
 	// NextCursor is empty on the last page.
 	NextCursor string `json:"next_cursor,omitempty"`
 	// Total, if it was requested, counts the readable matches that pass the filter, on all pages.

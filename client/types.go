@@ -51,6 +51,7 @@ type (
 	OrgPartitions           = api.OrgPartitions
 	Partition               = api.Partition
 	PartitionProfile        = api.PartitionProfile
+	Passage                 = api.Passage
 	Progress                = api.Progress
 	QueryChange             = api.QueryChange
 	Range                   = api.Range
@@ -93,6 +94,9 @@ const (
 	OpResetContent  = api.OpResetContent
 	OpResetACL      = api.OpResetACL
 	OpResetMember   = api.OpResetMember
+
+	TyposAuto   = api.TyposAuto
+	SyntaxPlain = api.SyntaxPlain
 
 	ContentTypePlain = api.ContentTypePlain
 	ContentTypeHTML  = api.ContentTypeHTML

@@ -26,12 +26,13 @@ func newExplainCommand() *cobra.Command {
 	command.Flags().StringVar(&id, "id", "", "`ID` of the document (default the first hit)")
 	command.Flags().StringVar(&request.Operator, "operator", "", "and (default) or or")
 	command.Flags().StringVar(&request.Generation, "generation", "", "`NAME` of the generation (default the organization's active one)")
+	command.Flags().StringVar(&request.Typos, "typos", "", "off (default) or auto")
 	markFlagsRequired(command, "org", "user")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
 		request.Query = call.arguments[0]
 		if id == "" {
 			found, err := call.client.Search(ctx, org, client.SearchRequest{
-				Query: request.Query, User: request.User, Operator: request.Operator, Generation: request.Generation, Limit: 1,
+				Query: request.Query, User: request.User, Operator: request.Operator, Typos: request.Typos, Generation: request.Generation, Limit: 1,
 			})
 			if err != nil {
 				return err
@@ -51,7 +52,11 @@ func newExplainCommand() *cobra.Command {
 
 func formatExplanation(e *client.Explanation) table {
 	verdict := fmt.Sprintf("scores %.4f = %.4f (title) + %.4f (best chunk)", e.Score, e.Title.Score, e.Chunk.Score)
-	if !e.Matches {
+	if e.MatchesID {
+		verdict = fmt.Sprintf("scores %.4f, above every other hit, since the query is its ID", e.Score)
+	} else if e.Factor > 0 && e.Factor < 0.99995 {
+		verdict += fmt.Sprintf(", times %.4f (boosts)", e.Factor)
+	} else if !e.Matches {
 		verdict = "does not match: it lacks a required term or phrase, or has an excluded one"
 	}
 	rows := table{{fmt.Sprintf("%s version %d in %s (%s) %s", formatCell(e.ID), e.Version, e.Generation, e.Scorer, verdict)}}

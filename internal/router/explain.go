@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -35,7 +36,7 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 		return response{}, err
 	}
 	query, err := buildSearch(x.org, &searchRequestJSON{
-		SearchRequest: api.SearchRequest{User: body.User, Syntax: body.Syntax}, Query: body.Query, Operator: body.Operator, Generation: body.Generation,
+		SearchRequest: api.SearchRequest{User: body.User, Syntax: body.Syntax, Typos: body.Typos}, Query: body.Query, Operator: body.Operator, Generation: body.Generation,
 	})
 	if err != nil {
 		return response{}, err
@@ -52,13 +53,15 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	if err != nil {
 		return response{}, err
 	}
-	explanation, err := search.ParseRequest(scheme, query).Explain(ctx, text, search.DecodeStatistics(reply.Statistics))
+	query.Statistics = reply.Statistics
+	recency := attribute.FindUnixTime(getValue(put.Attributes), scheme.Scorer.Recency.Attribute)
+	explanation, err := search.ParseRequest(scheme, query, search.Environment{}).Explain(ctx, text, recency, search.DecodeStatistics(reply.Statistics))
 	if err != nil {
 		return response{}, err
 	}
 	return response{body: &api.Explanation{
 		Generation: reply.GenerationName, Stale: reply.Stale, ID: x.id, Version: int64(put.Version), Scorer: scheme.Scorer.Type,
-		Matches: explanation.Matches, Score: explanation.Score,
+		Matches: explanation.Matches, Score: explanation.Score, Factor: explanation.Factor, MatchesID: explanation.MatchesID,
 		Title: formatFieldExplanation(explanation.Title), Chunk: formatFieldExplanation(explanation.Chunk),
 		ChunkIndex: explanation.ChunkIndex, ChunkCount: explanation.ChunkCount,
 		ChunkStart: int(explanation.ChunkStart), ChunkEnd: int(explanation.ChunkEnd),

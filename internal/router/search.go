@@ -84,6 +84,9 @@ func formatSearchReply(s *server, x *exchange, query *pb.SearchRequest, reply *p
 		return nil, err
 	}
 	result.Generation, result.Stale = reply.GenerationName, reply.Stale
+	if query.After == nil {
+		result.CorrectedQuery = search.FormatCorrectedQuery(query, reply.Statistics.GetExpansion())
+	}
 	if query.CountTotal {
 		result.Total, result.TotalIsEstimate = new(int64(reply.Total)), reply.IsTotalEstimated
 	}
@@ -113,7 +116,7 @@ func (s *server) parseSearch(x *exchange) (query *pb.SearchRequest, isGeneration
 	if err != nil {
 		return nil, false, err
 	}
-	x.returnsProfile = body.Profile
+	x.returnsProfile, query.AttributeScope = body.Profile, x.claims.Attributes
 	return query, isGenerationNamed, cmp.Or(x.authorizeAttributes(query), authorizeProfile(x))
 }
 
@@ -143,7 +146,7 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 	}
 	query := &pb.SearchRequest{Org: org, Query: *body.Query, User: body.User, IsPlain: isPlain, MatchAny: operator == "or",
 		Limit: uint32(limit), Snippets: body.Snippets == nil || *body.Snippets, GenerationName: getValue(body.Generation)}
-	if err := cmp.Or(body.setListOptions(query), setRangeFacets(query, body.RangeFacets, now)); err != nil {
+	if err := cmp.Or(body.setListOptions(query), setRangeFacets(query, body.RangeFacets, now), setTextOptions(query, &body.SearchRequest)); err != nil {
 		return nil, err
 	}
 	if query.Sort, err = body.Sort.buildSort(); err != nil {
@@ -152,7 +155,7 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 	if filter != nil {
 		query.Filter = body.Filter
 	}
-	if filter.IsRelative() {
+	if filter.IsRelative() || !isPlain && search.HasRelativeTime(query.Query) {
 		query.FilterTime = now.UnixMilli()
 	}
 	if body.Filter.Kind() == '{' && strings.TrimSpace(query.Query) == "" {
@@ -173,6 +176,9 @@ func formatHits(query *pb.SearchRequest, hits []*pb.Hit) (_ []hitJSON, err error
 		formatted[i].Hit = api.Hit{ID: hit.Id, Version: hit.Version, Score: hit.Score, Title: text.GetTitle()}
 		if query.Snippets {
 			formatted[i].Snippet, formatted[i].Highlights = new(text.GetSnippet()), formatHighlights(text.GetHighlights())
+		}
+		if query.PassageCount > 0 {
+			formatted[i].Passages = formatPassages(text.GetPassages())
 		}
 		if query.TitleHighlights {
 			formatted[i].TitleHighlights = formatHighlights(text.GetTitleHighlights())

@@ -31,8 +31,10 @@ type Statistics struct {
 	// One for each scoring term of the query, in an order fixed by the query and the scheme.
 	TitleFrequencies []uint64 `protobuf:"varint,5,rep,packed,name=title_frequencies,json=titleFrequencies,proto3" json:"title_frequencies,omitempty"`
 	ChunkFrequencies []uint64 `protobuf:"varint,6,rep,packed,name=chunk_frequencies,json=chunkFrequencies,proto3" json:"chunk_frequencies,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the query whose terms were counted. Unset if it is empty.
+	Expansion     *Expansion `protobuf:"bytes,120,opt,name=expansion,proto3" json:"expansion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Statistics) Reset() {
@@ -103,6 +105,13 @@ func (x *Statistics) GetTitleFrequencies() []uint64 {
 func (x *Statistics) GetChunkFrequencies() []uint64 {
 	if x != nil {
 		return x.ChunkFrequencies
+	}
+	return nil
+}
+
+func (x *Statistics) GetExpansion() *Expansion {
+	if x != nil {
+		return x.Expansion
 	}
 	return nil
 }
@@ -243,7 +252,13 @@ type SearchRequest struct {
 	// The operator is "or".
 	MatchAny bool `protobuf:"varint,6,opt,name=match_any,json=matchAny,proto3" json:"match_any,omitempty"`
 	// query has only words, and no operators.
-	IsPlain bool `protobuf:"varint,95,opt,name=is_plain,json=isPlain,proto3" json:"is_plain,omitempty"`
+	IsPlain       bool   `protobuf:"varint,95,opt,name=is_plain,json=isPlain,proto3" json:"is_plain,omitempty"`
+	CorrectsTypos bool   `protobuf:"varint,120,opt,name=corrects_typos,json=correctsTypos,proto3" json:"corrects_typos,omitempty"`
+	PassageCount  uint32 `protobuf:"varint,121,opt,name=passage_count,json=passageCount,proto3" json:"passage_count,omitempty"`
+	// Unless this or statistics is set, each partition expands the query by its own state. To this one, it adds only attribute names.
+	Expansion *Expansion `protobuf:"bytes,122,opt,name=expansion,proto3" json:"expansion,omitempty"`
+	// If any, the only attributes that query may test.
+	AttributeScope []string `protobuf:"bytes,123,rep,name=attribute_scope,json=attributeScope,proto3" json:"attribute_scope,omitempty"`
 	// JSON that attribute.ParseFilter accepts, or empty.
 	Filter   []byte `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	Limit    uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -358,6 +373,34 @@ func (x *SearchRequest) GetIsPlain() bool {
 		return x.IsPlain
 	}
 	return false
+}
+
+func (x *SearchRequest) GetCorrectsTypos() bool {
+	if x != nil {
+		return x.CorrectsTypos
+	}
+	return false
+}
+
+func (x *SearchRequest) GetPassageCount() uint32 {
+	if x != nil {
+		return x.PassageCount
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetExpansion() *Expansion {
+	if x != nil {
+		return x.Expansion
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetAttributeScope() []string {
+	if x != nil {
+		return x.AttributeScope
+	}
+	return nil
 }
 
 func (x *SearchRequest) GetFilter() []byte {
@@ -582,7 +625,8 @@ type HitText struct {
 	// For a reference with an attributes_timestamp, unless is_superseded.
 	Attributes []byte `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The document has been written since attributes_timestamp.
-	IsSuperseded  bool `protobuf:"varint,6,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	IsSuperseded  bool       `protobuf:"varint,6,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	Passages      []*Passage `protobuf:"bytes,120,rep,name=passages,proto3" json:"passages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +701,13 @@ func (x *HitText) GetIsSuperseded() bool {
 		return x.IsSuperseded
 	}
 	return false
+}
+
+func (x *HitText) GetPassages() []*Passage {
+	if x != nil {
+		return x.Passages
+	}
+	return nil
 }
 
 type Hit struct {
@@ -1207,8 +1258,10 @@ type StatisticsRequest struct {
 	Search *SearchRequest `protobuf:"bytes,3,opt,name=search,proto3" json:"search,omitempty"`
 	// Unless search has a generation_id, the generation of every partition except the home partition.
 	GuessedGenerationId uint64 `protobuf:"varint,4,opt,name=guessed_generation_id,json=guessedGenerationId,proto3" json:"guessed_generation_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If set, the answers have corrections and no statistics.
+	Candidates    *CandidateRequest `protobuf:"bytes,120,opt,name=candidates,proto3" json:"candidates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatisticsRequest) Reset() {
@@ -1269,6 +1322,13 @@ func (x *StatisticsRequest) GetGuessedGenerationId() uint64 {
 	return 0
 }
 
+func (x *StatisticsRequest) GetCandidates() *CandidateRequest {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
 type PartitionStatistics struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1287,8 +1347,11 @@ type PartitionStatistics struct {
 	Principals *Principals `protobuf:"bytes,8,opt,name=principals,proto3" json:"principals,omitempty"`
 	// Set by the home partition: a random value that changes whenever a replica loads or splits its catalog. Two answers with
 	// an equal catalog_id are from one history, so their timestamps can be compared even across a recovery.
-	CatalogId      uint64 `protobuf:"fixed64,9,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
-	GenerationUuid []byte `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
+	CatalogId uint64 `protobuf:"fixed64,9,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	// One for each word of a CandidateRequest. Without one, and while the expansion of a search that corrects typos is open,
+	// the home partition lists the words that are rare in it.
+	Corrections    []*Correction `protobuf:"bytes,120,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	GenerationUuid []byte        `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1391,6 +1454,13 @@ func (x *PartitionStatistics) GetCatalogId() uint64 {
 		return x.CatalogId
 	}
 	return 0
+}
+
+func (x *PartitionStatistics) GetCorrections() []*Correction {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
 }
 
 func (x *PartitionStatistics) GetGenerationUuid() []byte {
@@ -1832,7 +1902,7 @@ var File_query_proto protoreflect.FileDescriptor
 const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\fgenswitch.v1\x1a\n" +
-	"data.proto\x1a\rlisting.proto\x1a\frecord.proto\x1a\rtimings.proto\"\x86\x02\n" +
+	"data.proto\x1a\x0fexpansion.proto\x1a\rlisting.proto\x1a\frecord.proto\x1a\rtimings.proto\"\xbd\x02\n" +
 	"\n" +
 	"Statistics\x12%\n" +
 	"\x0edocument_count\x18\x01 \x01(\x04R\rdocumentCount\x12*\n" +
@@ -1841,7 +1911,8 @@ const file_query_proto_rawDesc = "" +
 	"chunkCount\x12*\n" +
 	"\x11chunk_token_count\x18\x04 \x01(\x04R\x0fchunkTokenCount\x12+\n" +
 	"\x11title_frequencies\x18\x05 \x03(\x04R\x10titleFrequencies\x12+\n" +
-	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\"f\n" +
+	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\x125\n" +
+	"\texpansion\x18x \x01(\v2\x17.genswitch.v1.ExpansionR\texpansion\"f\n" +
 	"\vSearchAfter\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x01R\x05score\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x19\n" +
@@ -1851,7 +1922,7 @@ const file_query_proto_rawDesc = "" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\x89\a\n" +
+	"descending\"\xb5\b\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -1859,7 +1930,11 @@ const file_query_proto_rawDesc = "" +
 	"\x0fgeneration_name\x18\x04 \x01(\tR\x0egenerationName\x12\x14\n" +
 	"\x05query\x18\x05 \x01(\tR\x05query\x12\x1b\n" +
 	"\tmatch_any\x18\x06 \x01(\bR\bmatchAny\x12\x19\n" +
-	"\bis_plain\x18_ \x01(\bR\aisPlain\x12\x16\n" +
+	"\bis_plain\x18_ \x01(\bR\aisPlain\x12%\n" +
+	"\x0ecorrects_typos\x18x \x01(\bR\rcorrectsTypos\x12#\n" +
+	"\rpassage_count\x18y \x01(\rR\fpassageCount\x125\n" +
+	"\texpansion\x18z \x01(\v2\x17.genswitch.v1.ExpansionR\texpansion\x12'\n" +
+	"\x0fattribute_scope\x18{ \x03(\tR\x0eattributeScope\x12\x16\n" +
 	"\x06filter\x18\a \x01(\fR\x06filter\x12\x14\n" +
 	"\x05limit\x18\b \x01(\rR\x05limit\x12\x1a\n" +
 	"\bsnippets\x18\t \x01(\bR\bsnippets\x12\x12\n" +
@@ -1893,7 +1968,7 @@ const file_query_proto_rawDesc = "" +
 	"\vmatch_start\x18\x03 \x01(\rR\n" +
 	"matchStart\x12\x1b\n" +
 	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\x121\n" +
-	"\x14attributes_timestamp\x18\x05 \x01(\x06R\x13attributesTimestamp\"\xc9\x01\n" +
+	"\x14attributes_timestamp\x18\x05 \x01(\x06R\x13attributesTimestamp\"\xfc\x01\n" +
 	"\aHitText\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x12\x18\n" +
 	"\asnippet\x18\x02 \x01(\tR\asnippet\x12\x1e\n" +
@@ -1904,7 +1979,8 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x05 \x01(\fR\n" +
 	"attributes\x12#\n" +
-	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\"\xa5\x02\n" +
+	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\x121\n" +
+	"\bpassages\x18x \x03(\v2\x15.genswitch.v1.PassageR\bpassages\"\xa5\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
@@ -1957,14 +2033,17 @@ const file_query_proto_rawDesc = "" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\x12.\n" +
-	"\x13max_write_timestamp\x18\x03 \x01(\x06R\x11maxWriteTimestamp\"\xd4\x01\n" +
+	"\x13max_write_timestamp\x18\x03 \x01(\x06R\x11maxWriteTimestamp\"\x94\x02\n" +
 	"\x11StatisticsRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
 	"partitions\x12\x19\n" +
 	"\bis_hedge\x18\x02 \x01(\bR\aisHedge\x123\n" +
 	"\x06search\x18\x03 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\x122\n" +
-	"\x15guessed_generation_id\x18\x04 \x01(\x04R\x13guessedGenerationId\"\xce\x03\n" +
+	"\x15guessed_generation_id\x18\x04 \x01(\x04R\x13guessedGenerationId\x12>\n" +
+	"\n" +
+	"candidates\x18x \x01(\v2\x1e.genswitch.v1.CandidateRequestR\n" +
+	"candidates\"\x8a\x04\n" +
 	"\x13PartitionStatistics\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1981,7 +2060,8 @@ const file_query_proto_rawDesc = "" +
 	"principals\x18\b \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
 	"principals\x12\x1d\n" +
 	"\n" +
-	"catalog_id\x18\t \x01(\x06R\tcatalogId\x12'\n" +
+	"catalog_id\x18\t \x01(\x06R\tcatalogId\x12:\n" +
+	"\vcorrections\x18x \x03(\v2\x18.genswitch.v1.CorrectionR\vcorrections\x12'\n" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\"\x7f\n" +
 	"\x12StatisticsResponse\x12;\n" +
 	"\aanswers\x18\x01 \x03(\v2!.genswitch.v1.PartitionStatisticsR\aanswers\x12,\n" +
@@ -2064,60 +2144,69 @@ var file_query_proto_goTypes = []any{
 	(*FetchTextsRequest)(nil),   // 17: genswitch.v1.FetchTextsRequest
 	(*PartitionTexts)(nil),      // 18: genswitch.v1.PartitionTexts
 	(*FetchTextsResponse)(nil),  // 19: genswitch.v1.FetchTextsResponse
-	(*RangeFacet)(nil),          // 20: genswitch.v1.RangeFacet
-	(*CallTimings)(nil),         // 21: genswitch.v1.CallTimings
-	(*KeyRange)(nil),            // 22: genswitch.v1.KeyRange
-	(*RangeCounts)(nil),         // 23: genswitch.v1.RangeCounts
-	(*GroupSample)(nil),         // 24: genswitch.v1.GroupSample
-	(*Principals)(nil),          // 25: genswitch.v1.Principals
+	(*Expansion)(nil),           // 20: genswitch.v1.Expansion
+	(*RangeFacet)(nil),          // 21: genswitch.v1.RangeFacet
+	(*Passage)(nil),             // 22: genswitch.v1.Passage
+	(*CallTimings)(nil),         // 23: genswitch.v1.CallTimings
+	(*KeyRange)(nil),            // 24: genswitch.v1.KeyRange
+	(*RangeCounts)(nil),         // 25: genswitch.v1.RangeCounts
+	(*GroupSample)(nil),         // 26: genswitch.v1.GroupSample
+	(*CandidateRequest)(nil),    // 27: genswitch.v1.CandidateRequest
+	(*Principals)(nil),          // 28: genswitch.v1.Principals
+	(*Correction)(nil),          // 29: genswitch.v1.Correction
 }
 var file_query_proto_depIdxs = []int32{
-	0,  // 0: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
-	1,  // 1: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
-	2,  // 2: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
-	20, // 3: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
-	4,  // 4: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
-	5,  // 5: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
-	21, // 6: genswitch.v1.NodeReport.timings:type_name -> genswitch.v1.CallTimings
-	22, // 7: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
-	6,  // 8: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
-	0,  // 9: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	8,  // 10: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
-	7,  // 11: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
-	23, // 12: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
-	24, // 13: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
-	10, // 14: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 15: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
-	22, // 16: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	0,  // 17: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	25, // 18: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	12, // 19: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	8,  // 20: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	10, // 21: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 22: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	25, // 23: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	9,  // 24: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	8,  // 25: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	4,  // 26: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	16, // 27: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	3,  // 28: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	5,  // 29: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	25, // 30: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	18, // 31: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	8,  // 32: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	3,  // 33: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	11, // 34: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	14, // 35: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	17, // 36: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	9,  // 37: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	13, // 38: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	15, // 39: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	19, // 40: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	37, // [37:41] is the sub-list for method output_type
-	33, // [33:37] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	20, // 0: genswitch.v1.Statistics.expansion:type_name -> genswitch.v1.Expansion
+	20, // 1: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
+	0,  // 2: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
+	1,  // 3: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
+	2,  // 4: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
+	21, // 5: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
+	22, // 6: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
+	4,  // 7: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
+	5,  // 8: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
+	23, // 9: genswitch.v1.NodeReport.timings:type_name -> genswitch.v1.CallTimings
+	24, // 10: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	6,  // 11: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
+	0,  // 12: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
+	8,  // 13: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
+	7,  // 14: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
+	25, // 15: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
+	26, // 16: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
+	10, // 17: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 18: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
+	27, // 19: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
+	24, // 20: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	0,  // 21: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	28, // 22: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	29, // 23: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
+	12, // 24: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	8,  // 25: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	10, // 26: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 27: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	28, // 28: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	9,  // 29: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	8,  // 30: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	4,  // 31: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	16, // 32: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	3,  // 33: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	5,  // 34: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	28, // 35: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	18, // 36: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	8,  // 37: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	3,  // 38: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	11, // 39: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	14, // 40: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	17, // 41: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	9,  // 42: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	13, // 43: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	15, // 44: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	19, // 45: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	42, // [42:46] is the sub-list for method output_type
+	38, // [38:42] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -2126,6 +2215,7 @@ func file_query_proto_init() {
 		return
 	}
 	file_data_proto_init()
+	file_expansion_proto_init()
 	file_listing_proto_init()
 	file_record_proto_init()
 	file_timings_proto_init()

@@ -30,6 +30,7 @@ func (m *Statistics) CloneVT() *Statistics {
 	r.TitleTokenCount = m.TitleTokenCount
 	r.ChunkCount = m.ChunkCount
 	r.ChunkTokenCount = m.ChunkTokenCount
+	r.Expansion = m.Expansion.CloneVT()
 	if rhs := m.TitleFrequencies; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -109,6 +110,9 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.Query = m.Query
 	r.MatchAny = m.MatchAny
 	r.IsPlain = m.IsPlain
+	r.CorrectsTypos = m.CorrectsTypos
+	r.PassageCount = m.PassageCount
+	r.Expansion = m.Expansion.CloneVT()
 	r.Limit = m.Limit
 	r.Snippets = m.Snippets
 	r.User = m.User
@@ -124,6 +128,11 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.FilterTime = m.FilterTime
 	r.GroupBy = m.GroupBy
 	r.MaxSampledGroups = m.MaxSampledGroups
+	if rhs := m.AttributeScope; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AttributeScope = tmpContainer
+	}
 	if rhs := m.Filter; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -200,6 +209,13 @@ func (m *HitText) CloneVT() *HitText {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Attributes = tmpBytes
+	}
+	if rhs := m.Passages; rhs != nil {
+		tmpContainer := make([]*Passage, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Passages = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -386,6 +402,7 @@ func (m *StatisticsRequest) CloneVT() *StatisticsRequest {
 	r.IsHedge = m.IsHedge
 	r.Search = m.Search.CloneVT()
 	r.GuessedGenerationId = m.GuessedGenerationId
+	r.Candidates = m.Candidates.CloneVT()
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionRead, len(rhs))
 		for k, v := range rhs {
@@ -419,6 +436,13 @@ func (m *PartitionStatistics) CloneVT() *PartitionStatistics {
 	r.HasNoMatch = m.HasNoMatch
 	r.Principals = m.Principals.CloneVT()
 	r.CatalogId = m.CatalogId
+	if rhs := m.Corrections; rhs != nil {
+		tmpContainer := make([]*Correction, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Corrections = tmpContainer
+	}
 	if rhs := m.GenerationUuid; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -649,6 +673,9 @@ func (this *Statistics) EqualVT(that *Statistics) bool {
 			return false
 		}
 	}
+	if !this.Expansion.EqualVT(that.Expansion) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -825,6 +852,24 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 	if this.MaxSampledGroups != that.MaxSampledGroups {
 		return false
 	}
+	if this.CorrectsTypos != that.CorrectsTypos {
+		return false
+	}
+	if this.PassageCount != that.PassageCount {
+		return false
+	}
+	if !this.Expansion.EqualVT(that.Expansion) {
+		return false
+	}
+	if len(this.AttributeScope) != len(that.AttributeScope) {
+		return false
+	}
+	for i, vx := range this.AttributeScope {
+		vy := that.AttributeScope[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -901,6 +946,23 @@ func (this *HitText) EqualVT(that *HitText) bool {
 	}
 	if this.IsSuperseded != that.IsSuperseded {
 		return false
+	}
+	if len(this.Passages) != len(that.Passages) {
+		return false
+	}
+	for i, vx := range this.Passages {
+		vy := that.Passages[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Passage{}
+			}
+			if q == nil {
+				q = &Passage{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1201,6 +1263,9 @@ func (this *StatisticsRequest) EqualVT(that *StatisticsRequest) bool {
 	if this.GuessedGenerationId != that.GuessedGenerationId {
 		return false
 	}
+	if !this.Candidates.EqualVT(that.Candidates) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1249,6 +1314,23 @@ func (this *PartitionStatistics) EqualVT(that *PartitionStatistics) bool {
 	}
 	if this.LagMilliseconds != that.LagMilliseconds {
 		return false
+	}
+	if len(this.Corrections) != len(that.Corrections) {
+		return false
+	}
+	for i, vx := range this.Corrections {
+		vy := that.Corrections[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Correction{}
+			}
+			if q == nil {
+				q = &Correction{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1563,6 +1645,18 @@ func (m *Statistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Expansion != nil {
+		size, err := m.Expansion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.ChunkFrequencies) > 0 {
 		var pksize2 int
 		for _, num := range m.ChunkFrequencies {
@@ -1769,6 +1863,48 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AttributeScope) > 0 {
+		for iNdEx := len(m.AttributeScope) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AttributeScope[iNdEx])
+			copy(dAtA[i:], m.AttributeScope[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AttributeScope[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if m.Expansion != nil {
+		size, err := m.Expansion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.PassageCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassageCount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.CorrectsTypos {
+		i--
+		if m.CorrectsTypos {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.MaxSampledGroups != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSampledGroups))
@@ -2094,6 +2230,20 @@ func (m *HitText) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Passages) > 0 {
+		for iNdEx := len(m.Passages) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Passages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.IsSuperseded {
 		i--
@@ -2716,6 +2866,18 @@ func (m *StatisticsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Candidates != nil {
+		size, err := m.Candidates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.GuessedGenerationId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuessedGenerationId))
 		i--
@@ -2785,6 +2947,20 @@ func (m *PartitionStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Corrections) > 0 {
+		for iNdEx := len(m.Corrections) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Corrections[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.LagMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMilliseconds))
@@ -3344,6 +3520,10 @@ func (m *Statistics) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Expansion != nil {
+		l = m.Expansion.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3491,6 +3671,22 @@ func (m *SearchRequest) SizeVT() (n int) {
 	if m.MaxSampledGroups != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxSampledGroups))
 	}
+	if m.CorrectsTypos {
+		n += 3
+	}
+	if m.PassageCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassageCount))
+	}
+	if m.Expansion != nil {
+		l = m.Expansion.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.AttributeScope) > 0 {
+		for _, s := range m.AttributeScope {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3554,6 +3750,12 @@ func (m *HitText) SizeVT() (n int) {
 	}
 	if m.IsSuperseded {
 		n += 2
+	}
+	if len(m.Passages) > 0 {
+		for _, e := range m.Passages {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3782,6 +3984,10 @@ func (m *StatisticsRequest) SizeVT() (n int) {
 	if m.GuessedGenerationId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GuessedGenerationId))
 	}
+	if m.Candidates != nil {
+		l = m.Candidates.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3829,6 +4035,12 @@ func (m *PartitionStatistics) SizeVT() (n int) {
 	}
 	if m.LagMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMilliseconds))
+	}
+	if len(m.Corrections) > 0 {
+		for _, e := range m.Corrections {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4253,6 +4465,42 @@ func (m *Statistics) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChunkFrequencies", wireType)
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Expansion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Expansion == nil {
+				m.Expansion = &Expansion{}
+			}
+			if err := m.Expansion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5260,6 +5508,113 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorrectsTypos", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CorrectsTypos = bool(v != 0)
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassageCount", wireType)
+			}
+			m.PassageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassageCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 122:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Expansion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Expansion == nil {
+				m.Expansion = &Expansion{}
+			}
+			if err := m.Expansion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 123:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeScope", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributeScope = append(m.AttributeScope, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5700,6 +6055,40 @@ func (m *HitText) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuperseded = bool(v != 0)
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Passages", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Passages = append(m.Passages, &Passage{})
+			if err := m.Passages[len(m.Passages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7111,6 +7500,42 @@ func (m *StatisticsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Candidates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Candidates == nil {
+				m.Candidates = &CandidateRequest{}
+			}
+			if err := m.Candidates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7434,6 +7859,40 @@ func (m *PartitionStatistics) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Corrections", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Corrections = append(m.Corrections, &Correction{})
+			if err := m.Corrections[len(m.Corrections)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,8 +52,9 @@ type Analyzer struct {
 	pieces     keyTable
 	expansions []expansionEntry
 
-	scratch scratchBuffers
-	visible VisibleText
+	scratch   scratchBuffers
+	visible   VisibleText
+	respeller fieldRespeller
 }
 
 // expansionEntry is an element of an expansion, the cached analysis of a piece. Offsets are relative to the piece.
@@ -122,7 +123,8 @@ func NewAnalyzer(scheme *Scheme) *Analyzer {
 	return &Analyzer{
 		scheme:         scheme,
 		cutter:         newPieceCutter(scheme.Analyzer),
-		tokenize:       tokenizers[scheme.Analyzer.Tokenizer],
+		tokenize:       scheme.getTokenizer(),
+		respeller:      fieldRespeller{respeller: respeller{rules: scheme.Analyzer.getRespellingRules()}},
 		filters:        chain[:firstStemmer],
 		vocabulary:     newVocabulary(scheme.Analyzer.Filters[firstStemmer:]),
 		runMode:        getRunMode(scheme.Analyzer),
@@ -191,6 +193,15 @@ func (a *Analyzer) IterateTokens(field *Field) iter.Seq[Token] {
 }
 
 func (a *Analyzer) analyzePlainText(text []byte, field *Field) {
+	if a.analyzeTokens(text, field); a.respeller.rules != (respellingRules{}) {
+		a.addRespellings(text, field)
+	}
+	field.computePositions()
+	field.Chunks = a.scheme.Chunker.appendChunks(field.Chunks[:0], text, field.Starts)
+}
+
+// analyzeTokens sets the tokens and the variants of field, without respellings.
+func (a *Analyzer) analyzeTokens(text []byte, field *Field) {
 	field.removeTokens()
 	w := &a.scratch.window
 	for start := 0; start < len(text); {
@@ -200,8 +211,6 @@ func (a *Analyzer) analyzePlainText(text []byte, field *Field) {
 	if a.scheme.mayHaveEmoji(text) {
 		field.attachEmoji(text)
 	}
-	field.computePositions()
-	field.Chunks = a.scheme.Chunker.appendChunks(field.Chunks[:0], text, field.Starts)
 	if cap(w.text) > maxRetainedWindowBytes {
 		a.scratch = scratchBuffers{}
 	}

@@ -21,7 +21,7 @@ var fragments = []string{
 	"कि", "ก", "\u0e31", "東", "京", "〇", "の", "カ", "ガ", "ー", "ｶ", "\uff9e", "\u3099", "한", "\u1112", "\u1161", "Ａ", "𠮷",
 	"\u0301", "\u00ad", "\u200d", "\u200e", "\ufe0f", "\ufeff", "\u00a0", "\u202f", "\u3000", "\u2028", "\u0085",
 	"’", "·", "‿", "。", "，", "😀", "🇩", "\ufffd", "\xff", "\xe3\x81", "\x80", "\xf0",
-	"+", "++", "#", "ʼ", "\u0e33", "\u200b", "ک", "ﷺ", "½", "\u2f47", "\u093c",
+	"007", "202-555", "0143", "🔥", "✅", "ü", "+", "++", "#", "ʼ", "\u0e33", "\u200b", "ک", "ﷺ", "½", "\u2f47", "\u093c",
 }
 
 func generateText(random *rand.Rand, fragmentCount int) []byte {
@@ -47,7 +47,7 @@ func generateText(random *rand.Rand, fragmentCount int) []byte {
 func generateScheme(random *rand.Rand) *Scheme {
 	tokenizerNames := []string{tokenizerSimple, tokenizerWhitespace, tokenizerUnicode, tokenizerUnicode, tokenizerWords, tokenizerWords}
 	commonFilters := []string{filterSplitIdentifiers, "lowercase", "fold_accents", "cjk_bigrams", "stop_english", "stem_english",
-		filterIdentifierParts, "fold_unicode", "keep_unstemmed"}
+		filterIdentifierParts, "fold_unicode", "keep_unstemmed", filterJoinWords, filterNumberVariants, filterKeepEmoji}
 	chunkers := []ChunkerConfig{{Type: ChunkerDocument}, {Type: ChunkerParagraph}, {Type: ChunkerWindow, Size: 5, Overlap: 2}}
 	scheme := &Scheme{Chunker: chunkers[random.IntN(len(chunkers))]}
 	scheme.Analyzer.Tokenizer = tokenizerNames[random.IntN(len(tokenizerNames))]

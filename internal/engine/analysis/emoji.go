@@ -3,19 +3,65 @@ package analysis
 import (
 	"bytes"
 	"cmp"
+	"slices"
+	"unicode"
+	"unicode/utf8"
 )
 
 // An emoji is a token of the words tokenizer, so that a query can find it. A phrase must skip it like any other symbol,
 // so every emoji but a text's first token then becomes a variant of the token before it.
 
+func (s *Scheme) keepsPictographs() bool {
+	return s.Analyzer.Tokenizer == tokenizerWords && slices.Contains(s.Analyzer.Filters, filterKeepEmoji)
+}
+
+func (s *Scheme) getTokenizer() tokenizer {
+	if s.keepsPictographs() {
+		return func(p *pipeline, start, end int) { splitWords(p, start, end, measurePictograph) }
+	}
+	return tokenizers[s.Analyzer.Tokenizer]
+}
+
+// measurePictograph is measureSymbol under keep_emoji, where an emoji needs no presentation selector.
+func measurePictograph(text []byte) (size int, isEmoji bool) {
+	if size, isEmoji = measureSymbol(text); isEmoji {
+		return size, true
+	}
+	first, _ := utf8.DecodeRune(text)
+	if second, secondSize := utf8.DecodeRune(text[size:]); unicode.Is(unicode.Regional_Indicator, first) && unicode.Is(unicode.Regional_Indicator, second) {
+		return size + secondSize, true // A flag.
+	}
+	return size, isPictograph(first)
+}
+
+// isPictograph reports whether r is a symbol of the Unicode blocks that hold emoji. Skin tones are not.
+func isPictograph(r rune) bool {
+	return (0x1f1e6 <= r && r <= 0x1f1ff || 0x1f300 <= r && r <= 0x1faff || 0x2600 <= r && r <= 0x27bf || 0x2b00 <= r && r <= 0x2b55 ||
+		0x23e9 <= r && r <= 0x23fa || r == '⌚' || r == '⌛') && !unicode.In(r, unicode.Sk, unicode.P, unicode.N, unicode.Sm)
+}
+
 // mayHaveEmoji reports whether s can find an emoji in text.
 func (s *Scheme) mayHaveEmoji(text []byte) bool {
 	const selectorPrefix, keycap = "\xef\xb8", "\u20e3"
-	return s.Analyzer.Tokenizer == tokenizerWords && (bytes.Contains(text, []byte(selectorPrefix)) || bytes.Contains(text, []byte(keycap)))
+	if s.Analyzer.Tokenizer != tokenizerWords {
+		return false
+	}
+	return bytes.Contains(text, []byte(selectorPrefix)) || bytes.Contains(text, []byte(keycap)) ||
+		(hasPictograph(text, 0xf0) || hasPictograph(text, 0xe2)) && s.keepsPictographs()
+}
+
+func hasPictograph(text []byte, firstByte byte) bool {
+	for index := bytes.IndexByte(text, firstByte); index >= 0; index = bytes.IndexByte(text, firstByte) {
+		if r, _ := utf8.DecodeRune(text[index:]); isPictograph(r) {
+			return true
+		}
+		text = text[index+1:]
+	}
+	return false
 }
 
 func isEmoji(tokenText []byte) bool {
-	size, isEmoji := measureSymbol(tokenText)
+	size, isEmoji := measurePictograph(tokenText)
 	return isEmoji && size == len(tokenText)
 }
 
@@ -80,7 +126,7 @@ func (s *Scheme) closeEmojiGaps(p *pipeline) {
 	for _, group := range p.iteratePositions {
 		if t := group[0]; t.termStart == t.termEnd {
 			wordSize, _ := measureWord(text[t.start:])
-			if _, isEmoji := measureSymbol(text[t.start:]); isEmoji && wordSize == 0 {
+			if _, isEmoji := measurePictograph(text[t.start:]); isEmoji && wordSize == 0 {
 				continue
 			}
 		}
@@ -95,7 +141,7 @@ func (a *queryAnalysis) removeEmoji(text string) string {
 	if !a.scheme.mayHaveEmoji(result) {
 		return text
 	}
-	a.pipeline.tokenizeText(tokenizeWords, result)
+	a.pipeline.tokenizeText(a.scheme.getTokenizer(), result)
 	var firstEmoji string
 	for _, t := range a.pipeline.tokens {
 		if tokenText := result[t.start:t.end]; isEmoji(tokenText) {

@@ -7,13 +7,18 @@ import (
 )
 
 const (
-	filterSplitIdentifiers    = "split_identifiers"
-	filterCJKBigrams          = "cjk_bigrams"
-	filterFoldUnicode         = "fold_unicode"
-	filterKeepUnstemmed       = "keep_unstemmed"
-	filterStopEnglish         = "stop_english"
-	filterOptionalStopEnglish = "optional_stop_english"
-	filterIdentifierParts     = "identifier_parts"
+	filterSplitIdentifiers     = "split_identifiers"
+	filterCJKBigrams           = "cjk_bigrams"
+	filterFoldUnicode          = "fold_unicode"
+	filterKeepUnstemmed        = "keep_unstemmed"
+	filterStopEnglish          = "stop_english"
+	filterOptionalStopEnglish  = "optional_stop_english"
+	filterIdentifierParts      = "identifier_parts"
+	filterJoinWords            = "join_words"
+	filterNumberVariants       = "number_variants"
+	filterTransliterateUmlauts = "transliterate_umlauts"
+	filterEnglishCompounds     = "english_compounds"
+	filterKeepEmoji            = "keep_emoji"
 )
 
 // A filter transforms p.tokens. Only tokens that touch in the text may affect each other: Analyzer depends on it.
@@ -36,6 +41,10 @@ func buildFilterTable() map[string]filter {
 		filterIdentifierParts:     {apply: addIdentifierParts},
 		filterKeepUnstemmed:       {apply: keepUnstemmed},
 		filterOptionalStopEnglish: {apply: func(*pipeline) {}}, // AnalyzeQuery implements it.
+	}
+	// These act outside the chain of filters.
+	for _, name := range []string{filterJoinWords, filterNumberVariants, filterTransliterateUmlauts, filterEnglishCompounds, filterKeepEmoji} {
+		table[name] = filter{apply: func(*pipeline) {}}
 	}
 	for language, stem := range stemmers {
 		table["stem_"+language] = filter{apply: func(p *pipeline) { stemTokens(p, stem) }, isStemmer: true}

@@ -235,6 +235,11 @@ func (v *VisibleText) FindOffset(sourceOffset uint32) uint32 {
 	}
 }
 
+// FindSourceRange returns the range of the source that a nonempty range of Text comes from.
+func (v *VisibleText) FindSourceRange(start, end uint32) (sourceStart, sourceEnd uint32) {
+	return (&sourceMapper{v.runs}).mapLaterRange(start, end)
+}
+
 // sourceMapper converts ranges of a VisibleText, whose starts must not decrease, to ranges of its source.
 type sourceMapper struct{ runs []textRun }
 

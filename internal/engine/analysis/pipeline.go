@@ -36,8 +36,15 @@ func (s *Scheme) AnalyzeWithMarkers(text []byte) []Token {
 	if s.Analyzer.StripHTML {
 		return s.analyzeHTML(text)
 	}
+	tokens := s.analyzeTokens(text)
+	s.addRespellings(text, tokens)
+	return tokens
+}
+
+// analyzeTokens is AnalyzeWithMarkers for plain text, without respellings.
+func (s *Scheme) analyzeTokens(text []byte) []Token {
 	var p pipeline
-	p.tokenizeText(tokenizers[s.Analyzer.Tokenizer], text)
+	p.tokenizeText(s.getTokenizer(), text)
 	p.applyFilters(getFilters(s.Analyzer.Filters))
 	s.closeEmojiGaps(&p)
 	tokens := make([]Token, 0, len(p.tokens))

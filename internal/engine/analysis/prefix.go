@@ -1,6 +1,10 @@
 package analysis
 
-import "strings"
+import (
+	"bytes"
+	"slices"
+	"strings"
+)
 
 // maxRewrittenBytes is the longest ending that the English stemmer substitutes, as in "dying" -> "die".
 // Substituted endings consist of rewrittenLetters.
@@ -14,6 +18,9 @@ const (
 func (s *Scheme) GetSourcePrefix(term []byte) (prefix []byte, isKnown bool) {
 	if name := s.Analyzer.Tokenizer; s.HasPartMarkers() && (name == tokenizerUnicode || name == tokenizerWhitespace) {
 		return nil, false // A pair of parts omits the punctuation between them.
+	}
+	if bytes.ContainsAny(term, "0123456789") && slices.Contains(s.Analyzer.Filters, filterNumberVariants) {
+		return nil, false
 	}
 	for i, name := range s.Analyzer.Filters {
 		if !filters[name].isStemmer {

@@ -7,16 +7,23 @@ type Preset struct {
 	SchemeJSON string
 }
 
+// spellingFilters make the usual ways to write a word or a number find each other.
+const spellingFilters = `"keep_emoji","join_words","number_variants","transliterate_umlauts"`
+
+const presetScorer = `"scorer":{"type":"bm25","title_boost":2,"exact_word_boost":0.2,"adjacency_boost":0.2}`
+
 // Presets lists the presets. A generation stores its scheme in full, so changing one affects no index.
 var Presets = []Preset{
 	{"simple", "lowercase words, whole documents, TF-IDF: the scheme of a new cluster", InitialSchemeJSON},
 	{"english", "English prose: stems, optional stop words, paragraphs, BM25",
-		`{"analyzer":{"tokenizer":"words","filters":["fold_unicode","optional_stop_english","keep_unstemmed","stem_english"]},` +
-			`"chunker":{"type":"paragraph"},"scorer":{"type":"bm25","title_boost":2}}`},
+		`{"analyzer":{"tokenizer":"words","filters":[` + spellingFilters + `,"english_compounds",` +
+			`"fold_unicode","optional_stop_english","keep_unstemmed","stem_english"]},` +
+			`"chunker":{"type":"paragraph"},` + presetScorer + `}`},
 	{"technical", "English with code and logs: stems, parts of identifiers, windows of 200 tokens, BM25",
-		`{"analyzer":{"tokenizer":"words","filters":["identifier_parts","fold_unicode","keep_unstemmed","stem_english"]},` +
-			`"chunker":{"type":"window","size":200,"overlap":40},"scorer":{"type":"bm25","title_boost":2}}`},
+		`{"analyzer":{"tokenizer":"words","filters":[` + spellingFilters + `,"english_compounds",` +
+			`"identifier_parts","fold_unicode","keep_unstemmed","stem_english"]},` +
+			`"chunker":{"type":"window","size":200,"overlap":40},` + presetScorer + `}`},
 	{"multilingual", "any language: no stems, folded accents and digits, windows of 200 tokens, BM25",
-		`{"analyzer":{"tokenizer":"words","filters":["fold_unicode"]},` +
-			`"chunker":{"type":"window","size":200,"overlap":40},"scorer":{"type":"bm25","title_boost":2}}`},
+		`{"analyzer":{"tokenizer":"words","filters":[` + spellingFilters + `,"fold_unicode"]},` +
+			`"chunker":{"type":"window","size":200,"overlap":40},` + presetScorer + `}`},
 }

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 	"strings"
@@ -38,6 +39,8 @@ type QueryText struct {
 	Alternatives []Sequence
 	// IsOptional marks a stop word, which a conjunction of bare words omits unless it has nothing else to find.
 	IsOptional bool
+	// Unstemmed is the variant that keep_unstemmed gives a text of one token, unless that equals the token's term.
+	Unstemmed string
 }
 
 // AnalyzeQuery analyzes one word or one phrase of a query, never as HTML. isPrefix means that a '*' followed text.
@@ -49,6 +52,8 @@ func (s *Scheme) AnalyzeQuery(text string, isPrefix bool) QueryText {
 	}
 	text = a.removeEmoji(text)
 	a.addAlternative(a.analyzeSequence(text, isPrefix))
+	a.findUnstemmed()
+	a.addRespellings(text)
 	if s.Analyzer.Tokenizer == tokenizerWords {
 		a.addWordSpellings(text)
 	}
@@ -80,9 +85,22 @@ func (a *queryAnalysis) addAlternative(sequence Sequence) {
 	}
 }
 
+// findUnstemmed sets a.result.Unstemmed from the pipeline.
+func (a *queryAnalysis) findUnstemmed() {
+	tokens := a.pipeline.tokens
+	for i, t := range tokens {
+		if term := cutTerm(a.pipeline.getTerm(t)); t.kind == kindToken && i > 0 {
+			a.result.Unstemmed = ""
+			return
+		} else if t.kind == kindUnstemmed && t.textRange == tokens[0].textRange && !bytes.Equal(term, cutTerm(a.pipeline.getTerm(tokens[0]))) {
+			a.result.Unstemmed = string(term)
+		}
+	}
+}
+
 // runPipeline analyzes text. If isPartial, it skips the filters that apply to complete words only.
 func (a *queryAnalysis) runPipeline(text string, isPartial bool) {
-	a.pipeline.tokenizeText(tokenizers[a.scheme.Analyzer.Tokenizer], []byte(text))
+	a.pipeline.tokenizeText(a.scheme.getTokenizer(), []byte(text))
 	for i, name := range a.scheme.Analyzer.Filters {
 		if f := getFilter(a.scheme.Analyzer.Filters, i); !isPartial || !f.isStemmer && name != filterStopEnglish {
 			f.apply(a.pipeline)

@@ -6,6 +6,7 @@ package analysis
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -76,6 +77,7 @@ type ScorerConfig struct {
 	K1         float64 `json:"k1"`
 	B          float64 `json:"b"`
 	TitleBoost float64 `json:"title_boost"`
+	Boosts
 }
 
 // schemeJSON is the wire form of a Scheme. A nil pointer is an absent field.
@@ -103,6 +105,7 @@ type scorerJSON struct {
 	K1         *float64 `json:"k1,omitzero"`
 	B          *float64 `json:"b,omitzero"`
 	TitleBoost *float64 `json:"title_boost"`
+	boostsJSON
 }
 
 // ParseScheme decodes and validates a scheme and fills in its defaults. Errors name the offending field.
@@ -152,7 +155,7 @@ func (s *Scheme) encodeSections() schemeJSON {
 	wire := schemeJSON{
 		Analyzer: analyzerJSON{Tokenizer: s.Analyzer.Tokenizer, Filters: append([]string{}, s.Analyzer.Filters...), StripHTML: s.Analyzer.StripHTML},
 		Chunker:  &chunkerJSON{Type: s.Chunker.Type},
-		Scorer:   &scorerJSON{Type: s.Scorer.Type, TitleBoost: &s.Scorer.TitleBoost},
+		Scorer:   &scorerJSON{Type: s.Scorer.Type, TitleBoost: &s.Scorer.TitleBoost, boostsJSON: formatBoosts(s.Scorer.Boosts)},
 	}
 	if s.Chunker.Type == ChunkerWindow {
 		wire.Chunker.Size, wire.Chunker.Overlap = &s.Chunker.Size, &s.Chunker.Overlap
@@ -247,11 +250,12 @@ func parseScorer(wire scorerJSON) (ScorerConfig, error) {
 		return config, err
 	}
 	titleBoost := getOrDefault(wire.TitleBoost, 1)
-	if err := checkRange("scorer.title_boost", titleBoost, 0, maxTitleBoost); err != nil {
+	boosts, err := parseBoosts(wire.boostsJSON)
+	if err := cmp.Or(checkRange("scorer.title_boost", titleBoost, 0, maxTitleBoost), err); err != nil {
 		return config, err
 	}
 	// The calls to max turn negative zero, which has its own JSON encoding, into zero.
-	config = ScorerConfig{Type: wire.Type, TitleBoost: max(titleBoost, 0)}
+	config = ScorerConfig{Type: wire.Type, TitleBoost: max(titleBoost, 0), Boosts: boosts}
 	if wire.Type != ScorerBM25 {
 		if wire.K1 != nil || wire.B != nil {
 			return config, fmt.Errorf("scheme.scorer.k1 and scheme.scorer.b do not apply to type %q", wire.Type)

@@ -14,7 +14,10 @@ const (
 
 // tokenizeWords is the words tokenizer. It breaks wherever the simple tokenizer does and never depends on letter case,
 // so a word has the same tokens in a query as in any document in which the simple tokenizer finds it.
-func tokenizeWords(p *pipeline, start, end int) {
+func tokenizeWords(p *pipeline, start, end int) { splitWords(p, start, end, measureSymbol) }
+
+// splitWords is tokenizeWords with the given definition of an emoji.
+func splitWords(p *pipeline, start, end int, measureSymbol func([]byte) (size int, isEmoji bool)) {
 	text := p.termBytes[:end]
 	for offset, joinedEnd := start, start; offset < end; {
 		size, classes := measureWord(text[offset:])

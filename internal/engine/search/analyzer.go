@@ -27,18 +27,21 @@ type textAnalyzer struct {
 	analyzer  *analysis.Analyzer
 	field     analysis.Field
 	tokens    []textToken
-	matches   []byteRange
+	matches   []textMatch
 	finder    occurrenceFinder
 	positions []uint32
 	// folded and selected have the length of the text that is being analyzed.
 	folded, selected []byte
 }
 
-// analyzerPools maps the hash of an analysis.AnalyzerConfig to a *sync.Pool of *textAnalyzer.
+// analyzerPools maps the hash of an analyzer's and a chunker's configuration to a *sync.Pool of *textAnalyzer.
 var analyzerPools sync.Map
 
-func getAnalyzerPool(config analysis.AnalyzerConfig) *sync.Pool {
-	names := append(strconv.AppendBool(make([]byte, 0, 128), config.StripHTML), config.Tokenizer...)
+// getAnalyzerPool returns the same pool for all schemes with the analyzer and the chunker of q.
+func (q *Query) getAnalyzerPool() *sync.Pool {
+	config, chunker := &q.scheme.Analyzer, &q.scheme.Chunker
+	names := append(appendVarints(make([]byte, 0, 256), chunker.Size, chunker.Overlap), chunker.Type...)
+	names = append(strconv.AppendBool(names, config.StripHTML), config.Tokenizer...)
 	for _, filter := range config.Filters {
 		names = append(append(names, ' '), filter...)
 	}
@@ -46,15 +49,17 @@ func getAnalyzerPool(config analysis.AnalyzerConfig) *sync.Pool {
 	found, exists := analyzerPools.Load(key)
 	if !exists {
 		pool := new(sync.Pool)
-		unchunked := &analysis.Scheme{Analyzer: config, Chunker: analysis.ChunkerConfig{Type: analysis.ChunkerDocument}}
-		pool.New = func() any { return &textAnalyzer{pool: pool, analyzer: analysis.NewAnalyzer(unchunked)} }
+		scheme := &analysis.Scheme{Analyzer: *config, Chunker: *chunker}
+		pool.New = func() any { return &textAnalyzer{pool: pool, analyzer: analysis.NewAnalyzer(scheme)} }
 		found, _ = analyzerPools.LoadOrStore(key, pool)
 	}
 	return found.(*sync.Pool)
 }
 
-func acquireAnalyzer(pool *sync.Pool, checkpoint func() error) *textAnalyzer {
-	a := pool.Get().(*textAnalyzer)
+func (q *Query) acquireAnalyzer(checkpoint func() error) *textAnalyzer {
+	h := &q.highlighter
+	h.prepareOnce.Do(func() { h.analyzerPool, h.sourcePrefixes = q.getAnalyzerPool(), q.buildSourcePrefixes() })
+	a := h.analyzerPool.Get().(*textAnalyzer)
 	a.workMeter = workMeter{Checkpoint: checkpoint, ctx: context.Background()}
 	return a
 }
@@ -88,7 +93,7 @@ func (q *Query) buildSourcePrefixes() [][]byte {
 		}
 		terms[i], _ = foldCase(nil, prefix)
 	}
-	return terms
+	return append(terms, q.scheme.GetASCIIJoiners()...)
 }
 
 // Each has the same value in all its bytes.

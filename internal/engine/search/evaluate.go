@@ -167,6 +167,7 @@ func (e *evaluator) addAllTerms(threshold float64) {
 		}
 		e.remaining = kept
 	}
+	e.applyBoosts(threshold)
 }
 
 func (e *evaluator) addTerm(next *evaluation, term *termScorer, positions []uint32) {

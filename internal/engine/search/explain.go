@@ -9,14 +9,16 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// Explanation takes the score of one document apart. If Matches, Title.Score + Chunk.Score is Score
-// up to rounding.
+// Explanation takes the score of one document apart. If Matches, Score is Factor times the sum of
+// Title.Score and Chunk.Score.
 type Explanation struct {
 	// Matches means that the query finds the document. Otherwise Score is 0, and the fields show
 	// which terms are missing.
-	Matches      bool
-	Score        float64
-	Title, Chunk FieldExplanation
+	Matches bool
+	// MatchesID means that the query is the document's ID. Score is then above that of any other document.
+	MatchesID     bool
+	Score, Factor float64
+	Title, Chunk  FieldExplanation
 	// Chunk describes the best of ChunkCount chunks, which is the bytes ChunkStart to ChunkEnd of the body.
 	ChunkIndex, ChunkCount int
 	ChunkStart, ChunkEnd   uint32
@@ -41,7 +43,7 @@ func (f *FieldExplanation) addTerm(part TermExplanation) {
 
 // addPrefix adds the best completion of prefix in the only document of s. Its chunk may be another than e.Chunk.
 func (e *Explanation) addPrefix(prefix queryPrefix, s *segment.Segment, weight *termWeight) {
-	title := TermExplanation{Term: prefix.text + "*", IDF: 1}
+	title := TermExplanation{Term: prefix.text + "*", IDF: weight.chunk.factor}
 	chunk := title
 	var completion segment.Postings
 	var layout segment.Layout
@@ -68,14 +70,16 @@ type TermExplanation struct {
 }
 
 // Explain scores one document under statistics. Matches and Score come from the same code as a
-// search, on an index of that document alone. The parts are counted from its tokens.
-func (q *Query) Explain(ctx context.Context, text segment.Document, statistics Statistics) (*Explanation, error) {
+// search, on an index of that document alone. The parts are counted from its tokens. recency is as for Lookup.GetTime.
+func (q *Query) Explain(ctx context.Context, text segment.Document, recency float64, statistics Statistics) (*Explanation, error) {
 	builder, index := segment.NewBuilder(q.scheme), NewIndex()
 	text.TextTimestamp = 1
 	builder.Add(text)
 	source := builder.Finish()
 	index.Add(source, []Ordinal{0})
-	hits, err := index.GetView().NewLookup(q).Search(ctx, Options{Statistics: statistics, Limit: 1})
+	lookup := index.GetView().NewLookup(q)
+	lookup.GetTime = func(Ordinal) float64 { return recency }
+	hits, err := lookup.Search(ctx, Options{Statistics: statistics, Limit: 1})
 	if err != nil {
 		return nil, err
 	}
@@ -86,11 +90,11 @@ func (q *Query) Explain(ctx context.Context, text segment.Document, statistics S
 
 	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme),
 		frequencies: make([]uint32, q.scoredCount)}
-	titles := fieldStatistics{scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
+	titles := fieldStatistics{q, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
 	counter.analyzeField(text.Title, analysis.GetTitleType(text.ContentType))
 	result.Title = titles.explainField(&counter, analysis.Chunk{EndToken: len(counter.field.Terms)})
 
-	chunks := fieldStatistics{scorer, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
+	chunks := fieldStatistics{q, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
 	counter.analyzeField(text.Body, text.ContentType)
 	field := &counter.field
 	var bestChunk analysis.Chunk
@@ -107,9 +111,16 @@ func (q *Query) Explain(ctx context.Context, text segment.Document, statistics S
 		}
 	}
 	result.Chunk, result.ChunkCount = chunks.explainField(&counter, bestChunk), len(field.Chunks)
-	prefixWeight := newPrefixWeight(scorer, &statistics)
-	for _, prefix := range q.prefixes[:q.scoredPrefixCount] {
-		result.addPrefix(prefix, source, &prefixWeight)
+	for i, prefix := range q.prefixes[:q.scoredPrefixCount] {
+		weight := newPrefixWeight(scorer, &statistics)
+		weight.title.factor, weight.chunk.factor = q.prefixWeights[i]*weight.title.factor, q.prefixWeights[i]
+		result.addPrefix(prefix, source, &weight)
+	}
+	if result.Factor = 1; result.Score > 0 && scorer.Boosts != (analysis.Boosts{}) {
+		result.Factor = min(result.Score/(result.Title.Score+result.Chunk.Score), 1)
+	}
+	if result.MatchesID = text.ID != "" && text.ID == q.GetDocumentID(); result.MatchesID {
+		result.Matches, result.Score = true, q.ComputeIDScore(&statistics)
 	}
 	return result, nil
 }
@@ -129,8 +140,8 @@ type termCounter struct {
 func (c *termCounter) analyzeField(text []byte, contentType document.ContentType) {
 	c.analyzer.AnalyzeContent(text, contentType, &c.field)
 	for id := len(c.queryTerms); id < c.analyzer.GetTermCount(); id++ {
-		index, found := c.query.termIndexes[string(c.analyzer.GetTerm(analysis.TermID(id)))]
-		if !found || index >= c.query.scoredCount {
+		index := findTerm(c.query, c.analyzer.GetTerm(analysis.TermID(id)))
+		if index >= c.query.scoredCount {
 			index = -1
 		}
 		c.queryTerms = append(c.queryTerms, index)
@@ -165,17 +176,21 @@ func (c *termCounter) countTerm(id analysis.TermID) {
 
 // fieldStatistics is the half of Statistics that concerns titles, or chunks.
 type fieldStatistics struct {
-	scorer                *analysis.ScorerConfig
+	query                 *Query
 	boost                 float64
 	unitCount, tokenCount uint64
 	documentFrequencies   []uint64
+}
+
+func (f *fieldStatistics) weighTerm(term int, boost float64) fieldWeight {
+	return f.query.weighField(term, boost, f.unitCount, f.tokenCount, f.documentFrequencies)
 }
 
 func (f *fieldStatistics) computeScore(term int, frequency uint32, length int) float64 {
 	if frequency == 0 {
 		return 0
 	}
-	weight := newFieldWeight(f.scorer, f.boost, f.unitCount, f.tokenCount, f.documentFrequencies[term])
+	weight := f.weighTerm(term, f.boost)
 	return weight.computeWeight(frequency, uint32(length))
 }
 
@@ -188,7 +203,7 @@ func (f *fieldStatistics) explainField(counter *termCounter, chunk analysis.Chun
 	for term, frequency := range counter.frequencies {
 		part := TermExplanation{
 			Term: string(counter.query.terms[term].text), Frequency: frequency, DocumentFrequency: f.documentFrequencies[term],
-			IDF:   newFieldWeight(f.scorer, 1, f.unitCount, f.tokenCount, f.documentFrequencies[term]).factor,
+			IDF:   f.weighTerm(term, 1).factor,
 			Score: f.computeScore(term, frequency, result.Length),
 		}
 		result.addTerm(part)

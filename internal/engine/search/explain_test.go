@@ -36,14 +36,14 @@ func TestExplanationSumsToScoreOfSearch(t *testing.T) {
 				scores[hit.ID] = hit.Score
 			}
 			for _, document := range documents {
-				explanation, err := query.Explain(t.Context(), segment.Document{Title: []byte(document.Title), Body: []byte(document.Body)}, statistics)
+				explanation, err := query.Explain(t.Context(), segment.Document{Title: []byte(document.Title), Body: []byte(document.Body)}, 0, statistics)
 				require.NoError(t, err)
 				sum := 0.0
 				for _, term := range append(explanation.Title.Terms, explanation.Chunk.Terms...) {
 					sum += term.Score
 				}
 				expected, matches := scores[document.ID]
-				if explanation.Matches != matches || explanation.Score != expected || matches && math.Abs(sum-expected) > 1e-9*expected {
+				if explanation.Matches != matches || explanation.Score != expected || matches && math.Abs(explanation.Factor*sum-expected) > 1e-9*expected {
 					t.Fatalf("seed %d, query %q: %+v sums to %v, expected %v (matches=%v)", seed, text, explanation, sum, expected, matches)
 				}
 				if matches {

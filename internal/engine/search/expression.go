@@ -32,6 +32,8 @@ type expression struct {
 	isNegated bool
 
 	// The remaining fields are those of a leaf.
+	item                              *queryItem
+	index                             int // among the leaves of the query, including omitted stop words
 	text                              analysis.QueryText
 	isQuoted, isTitleOnly, isStopWord bool
 	// isStar marks "*", which is the negation of absentTerm.
@@ -39,6 +41,9 @@ type expression struct {
 	// splitsWord makes each token of the word an alternative of its own.
 	splitsWord   bool
 	alternatives []sequence // set by Query.addLeaf
+	// weight scales the scores of the terms of text.
+	weight   float64
+	variants []variant
 }
 
 // joinOperands returns nil if there are no operands.
@@ -88,13 +93,23 @@ type expressionParser struct {
 	isTitleOnly, isExcluded bool
 	// startsFromAll means that the query has "*" or NOT, and hasIncludedText that it has another word or phrase to find.
 	startsFromAll, hasIncludedText bool
+	hasConditions                  bool
+	leafCount                      int
+	// words are the last bare words that stand side by side.
+	words               []*expression
+	synonyms, compounds synonymMatcher
 }
 
 // parseExpression returns nil for a query without a term. canMatch is false if the query has no hits whatever its
 // expression is: it names nothing to find, and does not ask for all documents.
-func parseExpression(scheme *analysis.Scheme, items []queryItem, matchAny bool) (root *expression, canMatch bool) {
-	p := expressionParser{scheme: scheme, matchAny: matchAny, items: items}
-	if root = p.parseList(); root != nil && root.matchesAll() {
+func (q *Query) parseExpression(items []queryItem, matchAny bool) (root *expression, canMatch bool) {
+	p := expressionParser{scheme: q.scheme, matchAny: matchAny, items: items}
+	p.synonyms, p.compounds = q.newSynonymMatchers()
+	if root = p.parseList(); p.hasConditions {
+		root = q.extractConditions(root)
+	}
+	p.expandWords()
+	if p.synonyms.recordSets(&q.expander); root != nil && root.matchesAll() {
 		root = nil
 	}
 	return root, p.startsFromAll && !p.hasIncludedText || root != nil && root.hasIncludedLeaf()
@@ -139,6 +154,7 @@ func (p *expressionParser) skipKeyword(keyword string) bool {
 		return false
 	}
 	p.items = p.items[1:]
+	p.expandWords()
 	return true
 }
 
@@ -148,15 +164,28 @@ func (p *expressionParser) parseOperand() (operand *expression) {
 	for p.skipKeyword(notKeyword) {
 		isNegated, p.startsFromAll = !isNegated, true
 	}
-	item, outer := &p.items[0], *p
+	item, rest, wasTitleOnly, wasExcluded := &p.items[0], p.items[1:], p.isTitleOnly, p.isExcluded
 	isNegated = isNegated != item.isExcluded
 	p.items, p.isTitleOnly, p.isExcluded = item.members, p.isTitleOnly || item.isTitleOnly, p.isExcluded != isNegated
+	// The words of a plain group continue a run, as in (202) 555-0143.
+	endsRun := isNegated || item.isTitleOnly
+	if endsRun {
+		p.expandWords()
+	}
 	if item.isGroup {
 		operand = p.parseList()
-	} else {
-		operand = p.parseLeaf(item)
+	} else if operand = p.parseLeaf(item); operand != nil {
+		operand.item, operand.index, operand.weight = item, p.leafCount, 1
+		if p.leafCount++; operand.isBareWord() {
+			p.words = append(p.words, operand)
+		} else {
+			endsRun = true
+		}
 	}
-	p.items, p.isTitleOnly, p.isExcluded = outer.items[1:], outer.isTitleOnly, outer.isExcluded
+	if endsRun {
+		p.expandWords()
+	}
+	p.items, p.isTitleOnly, p.isExcluded = rest, wasTitleOnly, wasExcluded
 	if operand != nil && isNegated {
 		operand.isNegated, operand.isStopWord = !operand.isNegated, false
 	}
@@ -164,6 +193,10 @@ func (p *expressionParser) parseOperand() (operand *expression) {
 }
 
 func (p *expressionParser) parseLeaf(item *queryItem) *expression {
+	if item.condition != nil {
+		p.startsFromAll, p.hasConditions = true, true
+		return &expression{operator: noOperator}
+	}
 	isStar := item.isPrefix && item.text == "" && !p.isTitleOnly
 	switch {
 	case p.isExcluded:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -17,6 +18,10 @@ type highlighter struct {
 	withPrefix  []*sequence
 	bodyPhrases []*sequence // without a prefix
 	maxOffset   uint32      // bounds the distance between two tokens of one occurrence
+
+	// prepareOnce guards the remaining fields, which only a query that reads texts needs.
+	prepareOnce  sync.Once
+	analyzerPool *sync.Pool
 	// sourcePrefixes is the result of buildSourcePrefixes.
 	sourcePrefixes [][]byte
 }
@@ -27,6 +32,12 @@ type textToken struct {
 	id                   analysis.TermID
 	term                 int32 // index in Query.terms, or -1 for a completion that is none of them
 	isMatch              bool
+}
+
+// textMatch is a textToken that belongs to an occurrence of a sequence.
+type textMatch struct {
+	byteRange
+	term int32
 }
 
 // prepareHighlighter takes the words and phrases that are not excluded.
@@ -54,20 +65,16 @@ func (q *Query) prepareHighlighter(included []clause) {
 // HighlightTitle returns the increasing, disjoint byte ranges of what q matches in title, whose document has a body of
 // bodyType. checkpoint is as in a Lookup.
 func (q *Query) HighlightTitle(title []byte, bodyType document.ContentType, checkpoint func() error) ([][2]int, error) {
-	pool := q.analyzerPool
-	if q.scheme.HasMarkup(analysis.GetTitleType(bodyType)) {
-		pool = getAnalyzerPool(q.scheme.Analyzer)
-	}
-	a := acquireAnalyzer(pool, checkpoint)
+	a := q.acquireAnalyzer(checkpoint)
 	defer a.release()
 	whole := byteRange{0, len(title)}
-	a.collectTokens(q, title)
+	a.collectTokens(q, title, analysis.GetTitleType(bodyType))
 	return buildHighlights(a.findMatches(q, title, whole, true), whole), a.checkpointError
 }
 
 // findMatches returns those of a.tokens, which are from the given part of a title or body, that belong to an
 // occurrence of one of the query's sequences, by increasing start. Some are missing once a checkpoint has failed.
-func (a *textAnalyzer) findMatches(q *Query, field []byte, part byteRange, isTitle bool) []byteRange {
+func (a *textAnalyzer) findMatches(q *Query, field []byte, part byteRange, isTitle bool) []textMatch {
 	for _, s := range q.highlighter.sequences {
 		if (isTitle || !s.isTitleOnly) && a.markOccurrences(q, s) != nil {
 			return nil
@@ -76,27 +83,25 @@ func (a *textAnalyzer) findMatches(q *Query, field []byte, part byteRange, isTit
 	a.matches = a.matches[:0]
 	for _, token := range a.tokens {
 		if start := part.start + int(token.start); token.isMatch {
-			a.matches = append(a.matches, byteRange{start, min(part.start+int(token.end), alignToRune(field, start+maxMatchBytes))})
+			a.matches = append(a.matches, textMatch{byteRange{start, min(part.start+int(token.end), alignToRune(field, start+maxMatchBytes))}, token.term})
 		}
 	}
-	slices.SortFunc(a.matches, func(left, right byteRange) int { return cmp.Compare(left.start, right.start) })
+	slices.SortFunc(a.matches, func(left, right textMatch) int { return cmp.Compare(left.start, right.start) })
 	return a.matches
 }
 
 // collectTokens sets a.tokens to the query's terms and the completions in text, with their markers, grouped by term.
-func (a *textAnalyzer) collectTokens(q *Query, text []byte) {
+func (a *textAnalyzer) collectTokens(q *Query, text []byte, contentType document.ContentType) {
 	f := &a.field
-	a.analyzer.AnalyzeField(text, f)
+	a.analyzer.AnalyzeContent(text, contentType, f)
 	a.tokens = a.tokens[:0]
 	addToken := func(id analysis.TermID, position, start, end uint32) {
 		if a.addWork(q.scoredPrefixCount) != nil {
 			return
 		}
 		term := a.analyzer.GetTerm(id)
-		index, exists := q.termIndexes[string(term)]
-		if !exists {
-			index = -1
-		}
+		index := findTerm(q, term)
+		exists := index != noTerm
 		term = bytes.TrimPrefix(term, []byte{byte(analysis.InitialMarker)})
 		if exists || slices.ContainsFunc(q.prefixes[:q.scoredPrefixCount], func(p queryPrefix) bool { return p.matchesTerm(term) }) {
 			a.tokens = append(a.tokens, textToken{start: start, end: end, position: position, id: id, term: int32(index), isMatch: exists && q.terms[index].isStandalone})

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -31,19 +32,58 @@ func (e *evaluator) locateMatch(scored *evaluation) {
 	}
 }
 
-// findMatch returns the position of a phrase, or else of the rarest term, from start to end.
+// findMatch returns the position of a phrase, or else of the best-surrounded term, from start to end.
 func (e *evaluator) findMatch(scored *evaluation, start, end uint32) (position uint32, found bool) {
 	for _, phrase := range e.lookup.query.highlighter.bodyPhrases {
 		if position, found = e.findPhrase(phrase.tokens, phrase, scored, start); found && position < end {
 			return position, true
 		}
 	}
-	for _, term := range e.ranked {
-		if position = findPosition(e.getPositions(scored, term.index), start); term.isStandalone && position < end {
-			return position, true
+	present := make([]chunkTerm, 0, maxShownTerms)
+	for i := 0; i < len(e.ranked) && len(present) < maxShownTerms; i++ {
+		positions := e.getPositions(scored, e.ranked[i].index)
+		if positions = positions[countBelow(positions, start):]; e.ranked[i].isStandalone && len(positions) > 0 && positions[0] < end {
+			present = append(present, chunkTerm{positions[:countBelow(positions, end)], e.ranked[i].chunk.factor})
 		}
 	}
-	return 0, false
+	if len(present) == 0 {
+		return 0, false
+	}
+	return findBestAnchor(present), true
+}
+
+// A snippet shows about positionsBeforeAnchor words before its anchor, and positionsAfterAnchor after it.
+const (
+	positionsBeforeAnchor, positionsAfterAnchor = 7, 18
+	// Anchors are the first maxAnchorPositions of the maxAnchorTerms rarest among the maxShownTerms rarest terms.
+	maxShownTerms, maxAnchorTerms, maxAnchorPositions = 8, 3, 256
+)
+
+// chunkTerm is the occurrences of a term in the part of a body that a snippet is to show.
+type chunkTerm struct {
+	positions []uint32
+	weight    float64
+}
+
+// findBestAnchor returns the position around which the least weight of terms, which start with the rarest, is missing.
+func findBestAnchor(terms []chunkTerm) (best uint32) {
+	minMissingWeight := math.Inf(1)
+	for _, anchors := range terms[:min(len(terms), maxAnchorTerms)] {
+		for _, anchor := range anchors.positions[:min(len(anchors.positions), maxAnchorPositions)] {
+			missingWeight := 0.0
+			for _, term := range terms {
+				if findPosition(term.positions, anchor-min(anchor, positionsBeforeAnchor)) > anchor+positionsAfterAnchor {
+					missingWeight += term.weight
+				}
+			}
+			if missingWeight == 0 {
+				return anchor
+			} else if missingWeight < minMissingWeight {
+				best, minMissingWeight = anchor, missingWeight
+			}
+		}
+	}
+	return best
 }
 
 // locateCompletions sets the match of each hit in s.source that locateMatch has left without one to a sequence with a prefix.

@@ -13,6 +13,8 @@ const maxPairCount = 2048
 // Lookup is a query on a view. It is not safe for concurrent use.
 type Lookup struct {
 	workMeter
+	// GetTime, if set, returns the Unix seconds of the attribute by which the scheme ranks recent documents, or minus infinity.
+	GetTime func(Ordinal) float64
 
 	view  *View
 	query *Query

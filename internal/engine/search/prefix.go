@@ -114,7 +114,7 @@ func (s *searcher) scorePrefixes(minScore float64) error {
 		}
 		for document := range p.best.documents.listDocuments {
 			sum, best := p.sums.getScore(document), p.best.scores[document]
-			p.sums.setScore(document, termScore{sum.score + best.score, cmp.Or(sum.match, best.match)})
+			p.sums.setScore(document, termScore{sum.score + float64(q.prefixWeights[i]*best.score), cmp.Or(sum.match, best.match)})
 		}
 	}
 	return nil

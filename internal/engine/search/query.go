@@ -2,8 +2,8 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -11,15 +11,26 @@ import (
 
 // Query is a parsed query. It is safe for concurrent use.
 type Query struct {
-	scheme *analysis.Scheme
+	scheme   *analysis.Scheme
+	text     string
+	expander expander
+	// conditions are the filters of the items that test attributes.
+	conditions       []any
+	err              error
+	correctsTypos    bool
+	correctableWords []*pb.Correction
+	boosts           queryBoosts
+	recencyTime      int64
+
 	// terms are distinct. The first scoredCount are scored, and are the terms of Statistics. The others
 	// occur only in exclusions, or are completionTerm.
 	terms       []queryTerm
-	termIndexes map[string]int
+	termIndexes map[string]int // nil up to maxScannedTerms terms
 	scoredCount int
 	// prefixes are distinct, and the first scoredPrefixCount are scored.
 	prefixes          []queryPrefix
 	prefixIndexes     map[queryPrefix]int
+	prefixWeights     []float64 // parallel to prefixes, and at most 1
 	scoredPrefixCount int
 	// completionTerm is the element of terms that stands for one completion of a prefix at a time.
 	completionTerm int
@@ -36,8 +47,7 @@ type Query struct {
 	excludedTerms   []int
 	requiresPrefix  bool
 
-	highlighter  highlighter
-	analyzerPool *sync.Pool // of *textAnalyzer
+	highlighter highlighter
 }
 
 type queryTerm struct {
@@ -45,6 +55,10 @@ type queryTerm struct {
 	isRequired bool // every match contains the term
 	// isStandalone means that each occurrence of the term is a match of some sequence.
 	isStandalone bool
+	// weight scales its scores. It is the highest among the leaves and variants that have the term.
+	weight float64
+	// typedTerm is the term itself, or the one for which it is a synonym or a correction. It counts as no rarer than that.
+	typedTerm int
 }
 
 // queryPrefix is the last token of a word with a trailing '*'. Its completions are the terms that start
@@ -93,27 +107,17 @@ func (s sequence) isConstrained() bool { return s.isTitleOnly || s.isPhrase() }
 
 // ParseQuery parses text, which has passed ValidateQuery; docs/api.md has the syntax. matchAny selects the operator "or".
 func ParseQuery(scheme *analysis.Scheme, text string, matchAny bool) *Query {
-	items, _ := splitItems(text)
-	return compileQuery(scheme, items, matchAny)
-}
-
-// ParseRequest parses the query of request, with its syntax, operator and minimum number of words.
-func ParseRequest(scheme *analysis.Scheme, request *pb.SearchRequest) (q *Query) {
-	if request.IsPlain {
-		q = compileQuery(scheme, splitPlainWords(request.Query), request.MatchAny)
-	} else {
-		q = ParseQuery(scheme, request.Query, request.MatchAny)
-	}
-	q.RequireWords(int(request.MinMatchingWords))
+	q := &Query{scheme: scheme, text: text}
+	q.compileText(false, matchAny)
 	return q
 }
 
-func compileQuery(scheme *analysis.Scheme, items []queryItem, matchAny bool) *Query {
-	q := &Query{
-		scheme: scheme, termIndexes: map[string]int{}, prefixIndexes: map[queryPrefix]int{},
-		analyzerPool: getAnalyzerPool(scheme.WithoutHTML().Analyzer),
+func (q *Query) compileText(isPlain, matchAny bool) {
+	if x := &q.expander; q.scheme.Scorer.Recency.Boost > 0 {
+		x.getRecorded().RecencyTime = x.environment.RecencyTime
+		q.recencyTime = cmp.Or(x.fixed, x.recorded).RecencyTime
 	}
-	root, canMatch := parseExpression(scheme, items, matchAny)
+	root, canMatch := q.parseExpression(splitQuery(q.text, isPlain, &q.expander), matchAny)
 	if root == nil || !canMatch {
 		root = &expression{}
 	} else if root.operator != listOperator || root.isNegated {
@@ -124,16 +128,17 @@ func compileQuery(scheme *analysis.Scheme, items []queryItem, matchAny bool) *Qu
 			operand.visitLeaves(false, func(leaf *expression, _ bool) { leaf.splitsWord = true })
 		}
 	}
+	q.correctWords(root, matchAny)
 	q.addLeaves(root)
 	q.clauses, q.words = compileList(root.operands, matchAny, matchAny)
 	q.matchesUnscored = canMatch && !slices.ContainsFunc(q.clauses, func(c clause) bool { return c.needsScoredTerm(true) })
 	q.classifyClauses()
-	return q
 }
 
 // addLeaves adds the terms and prefixes of root to q, the scored ones first.
 func (q *Query) addLeaves(root *expression) {
 	included := make([]clause, 0, len(root.operands))
+	q.terms = make([]queryTerm, 0, len(root.operands))
 	root.visitLeaves(false, func(leaf *expression, isExcluded bool) {
 		if !isExcluded {
 			q.addLeaf(leaf)
@@ -150,6 +155,7 @@ func (q *Query) addLeaves(root *expression) {
 			q.forbidInnerParts(&leaf.alternatives[i])
 		}
 	})
+	q.addBoosts(root)
 	if len(q.prefixes) > 0 {
 		q.completionTerm = q.addTerm("")
 	}
@@ -170,46 +176,107 @@ func (q *Query) RequireWords(minWordCount int) {
 func (q *Query) addLeaf(leaf *expression) {
 	for rank, analyzed := range leaf.text.Alternatives {
 		for ; leaf.splitsWord && rank == 0 && len(analyzed.Terms) > 1; analyzed.Terms = analyzed.Terms[1:] {
-			leaf.alternatives = append(leaf.alternatives, q.buildSequence(analysis.Sequence{Terms: analyzed.Terms[:1]}, leaf.isTitleOnly))
+			leaf.alternatives = append(leaf.alternatives, q.buildSequence(analysis.Sequence{Terms: analyzed.Terms[:1]}, leaf, leaf.weight, noTerm))
 		}
-		leaf.alternatives = append(leaf.alternatives, q.buildSequence(analyzed, leaf.isTitleOnly))
+		leaf.alternatives = append(leaf.alternatives, q.buildSequence(analyzed, leaf, leaf.weight, noTerm))
+	}
+	for _, added := range leaf.variants {
+		typedTerm := noTerm
+		if typed := leaf.text.Alternatives[0]; len(typed.Terms) == 1 && typed.Prefix == "" {
+			typedTerm = q.addTerm(typed.Terms[0].Text)
+		}
+		leaf.alternatives = append(leaf.alternatives, q.buildSequence(added.Sequence, leaf, added.weight, typedTerm))
 	}
 }
 
-func (q *Query) buildSequence(analyzed analysis.Sequence, isTitleOnly bool) sequence {
+// buildSequence adds the terms of an alternative of leaf to q. Unless typedTerm is noTerm, it is that of the new terms.
+func (q *Query) buildSequence(analyzed analysis.Sequence, leaf *expression, weight float64, typedTerm int) sequence {
+	addTerm := func(text string) int {
+		index := q.addOptionalTerm(text)
+		if index < q.scoredCount {
+			return index // There is no term, or an excluded leaf repeats a scored one.
+		}
+		term := &q.terms[index]
+		if typedTerm == noTerm {
+			term.typedTerm = index
+		} else if term.weight == 0 {
+			term.typedTerm = typedTerm
+		}
+		term.weight = max(term.weight, weight)
+		return index
+	}
 	terms := analyzed.Terms
 	first, last := terms[0], terms[len(terms)-1]
-	result := sequence{prefix: noPrefix, lastOffset: last.Offset - first.Offset, isTitleOnly: isTitleOnly}
+	result := sequence{prefix: noPrefix, lastOffset: last.Offset - first.Offset, isTitleOnly: leaf.isTitleOnly}
 	if analyzed.Prefix != "" {
-		result.prefix, terms = q.addPrefix(queryPrefix{analyzed.Prefix, last.Text}), terms[:len(terms)-1]
+		result.prefix, terms = q.addPrefix(queryPrefix{analyzed.Prefix, last.Text}, min(weight, 1)), terms[:len(terms)-1]
 	}
 	for _, part := range analyzed.Parts {
-		result.parts = append(result.parts, sequencePart{q.addOptionalTerm(part.Text), q.addOptionalTerm(part.Pair), noTerm, noTerm, part})
+		result.parts = append(result.parts, sequencePart{addTerm(part.Text), addTerm(part.Pair), noTerm, noTerm, part})
 	}
 	for _, term := range terms {
-		result.tokens = append(result.tokens, sequenceToken{q.addTerm(term.Text), term.Offset - first.Offset})
+		result.tokens = append(result.tokens, sequenceToken{addTerm(term.Text), term.Offset - first.Offset})
 	}
 	return result
 }
 
+// maxScannedTerms is the number of terms up to which comparing all costs less than a map.
+const maxScannedTerms = 8
+
+// findTerm returns the index of term in q.terms, or noTerm.
+func findTerm[Text string | []byte](q *Query, term Text) int {
+	if q.termIndexes != nil {
+		if index, exists := q.termIndexes[string(term)]; exists {
+			return index
+		}
+		return noTerm
+	}
+	for i := range q.terms {
+		if string(q.terms[i].text) == string(term) {
+			return i
+		}
+	}
+	return noTerm
+}
+
 // addTerm returns the index of term in q.terms.
 func (q *Query) addTerm(term string) int {
-	index, exists := q.termIndexes[term]
-	if !exists {
-		index = len(q.terms)
-		q.termIndexes[term], q.terms = index, append(q.terms, queryTerm{text: []byte(term)})
+	if index := findTerm(q, term); index != noTerm {
+		return index
 	}
-	return index
+	if q.terms = append(q.terms, queryTerm{text: []byte(term)}); len(q.terms) == maxScannedTerms+1 {
+		q.termIndexes = make(map[string]int, cap(q.terms))
+	}
+	for i := len(q.termIndexes); q.termIndexes != nil && i < len(q.terms); i++ {
+		q.termIndexes[string(q.terms[i].text)] = i
+	}
+	return len(q.terms) - 1
 }
 
 // addPrefix returns the index of prefix in q.prefixes.
-func (q *Query) addPrefix(prefix queryPrefix) int {
+func (q *Query) addPrefix(prefix queryPrefix, weight float64) int {
 	index, exists := q.prefixIndexes[prefix]
 	if !exists {
-		index = len(q.prefixes)
-		q.prefixIndexes[prefix], q.prefixes = index, append(q.prefixes, prefix)
+		if index = len(q.prefixes); index == 0 {
+			q.prefixIndexes = map[queryPrefix]int{}
+		}
+		q.prefixIndexes[prefix], q.prefixes, q.prefixWeights = index, append(q.prefixes, prefix), append(q.prefixWeights, 0)
 	}
+	q.prefixWeights[index] = max(q.prefixWeights[index], weight)
 	return index
+}
+
+// weighTerm returns the weights of a scored term.
+func (q *Query) weighTerm(index int, s *Statistics) termWeight {
+	return termWeight{
+		title: q.weighField(index, q.scheme.Scorer.TitleBoost, s.DocumentCount, s.TitleTokenCount, s.TitleFrequencies),
+		chunk: q.weighField(index, 1, s.ChunkCount, s.ChunkTokenCount, s.ChunkFrequencies),
+	}
+}
+
+func (q *Query) weighField(index int, boost float64, unitCount, tokenCount uint64, frequencies []uint64) fieldWeight {
+	term := &q.terms[index]
+	return newFieldWeight(&q.scheme.Scorer, term.weight*boost, unitCount, tokenCount, max(frequencies[index], frequencies[term.typedTerm]))
 }
 
 // classifyClauses derives what every match has or lacks.

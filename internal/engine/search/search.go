@@ -220,9 +220,7 @@ func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 		term := &s.terms[i]
 		term.queryTerm, term.index, term.termWeight = &q.terms[i], i, termWeight{}
 		if i < q.scoredCount {
-			term.title = newFieldWeight(scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount,
-				statistics.TitleFrequencies[i])
-			term.chunk = newFieldWeight(scorer, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies[i])
+			term.termWeight = q.weighTerm(i, statistics)
 			s.ranked = append(s.ranked, term)
 		}
 	}

@@ -2,7 +2,10 @@ package search
 
 import (
 	"math"
+	"sort"
 	"unicode/utf8"
+
+	"github.com/genswitch/genswitch/internal/base/document"
 )
 
 const (
@@ -46,7 +49,7 @@ type snippetSource struct {
 // only the title matches. highlights are the increasing, disjoint byte ranges of what q matches in snippet. checkpoint
 // is as in a Lookup.
 func (q *Query) BuildSnippet(hit Hit, readBody BodyReader, checkpoint func() error) (snippet string, highlights [][2]int, err error) {
-	a := acquireAnalyzer(q.analyzerPool, checkpoint)
+	a := q.acquireAnalyzer(checkpoint)
 	defer a.release()
 	excerpt, excerptStart, err := readBody(q.GetSourceRange(hit))
 	if err != nil {
@@ -95,7 +98,7 @@ func (a *textAnalyzer) cutSnippet(q *Query, source snippetSource) (snippet strin
 
 // findBodyMatches returns at least the matches in a part of source. It widens the analyzed text until that holds every
 // sequence that may overlap part, without its outermost tokens, which can be truncated. isExact is false if source is too short.
-func (a *textAnalyzer) findBodyMatches(q *Query, source snippetSource, part byteRange) (_ []byteRange, isExact bool) {
+func (a *textAnalyzer) findBodyMatches(q *Query, source snippetSource, part byteRange) (_ []textMatch, isExact bool) {
 	h := &q.highlighter
 	for margin := min(int(h.maxOffset)*maxWordSearch, maxPhraseMargin); ; margin *= 4 {
 		analyzed := expandToWhitespace(source.text, byteRange{part.start - margin, part.end + margin})
@@ -103,7 +106,7 @@ func (a *textAnalyzer) findBodyMatches(q *Query, source snippetSource, part byte
 		if h.sourcePrefixes != nil {
 			text = a.selectWords(text, h.sourcePrefixes)
 		}
-		a.collectTokens(q, text)
+		a.collectTokens(q, text, document.PlainText)
 		before, after := a.measureContext(byteRange{part.start - analyzed.start, part.end - analyzed.start})
 		lacksBefore, lacksAfter := before <= h.maxOffset, after <= h.maxOffset
 		switch {
@@ -117,18 +120,37 @@ func (a *textAnalyzer) findBodyMatches(q *Query, source snippetSource, part byte
 	}
 }
 
-// selectMatch returns the longest match that starts in target, since long words tend to be rare.
-func selectMatch(matches []byteRange, target byteRange, body []byte) byteRange {
+// selectMatch returns the match that starts in target and whose snippet shows the most different terms. Long words
+// count more, since they tend to be rare.
+func selectMatch(matches []textMatch, target byteRange, body []byte) byteRange {
 	start := alignToRune(body, target.start)
-	best := byteRange{start, start}
+	best, bestBytes := byteRange{start, start}, 0
 	for _, match := range matches {
 		// An emoji follows the token whose variant it is.
-		isNear := match.start < target.end || best.start == best.end && match.start < target.end+leadingBytes
-		if target.start <= match.start && isNear && match.end-match.start > best.end-best.start {
-			best = match
+		if isNear := match.start < target.end || best.start == best.end && match.start < target.end+leadingBytes; !isNear || match.start < target.start {
+			continue
+		}
+		shownBytes := match.end - match.start
+		if len(matches) > 1 {
+			shownBytes = measureShownTerms(matches, selectSnippet(body, match.byteRange))
+		}
+		if shownBytes > bestBytes || shownBytes == bestBytes && match.end-match.start > best.end-best.start {
+			best, bestBytes = match.byteRange, shownBytes
 		}
 	}
 	return best
+}
+
+// measureShownTerms returns the bytes of the first match of each term inside cut.
+func measureShownTerms(matches []textMatch, cut byteRange) (byteCount int) {
+	var shownTerms uint64
+	first := sort.Search(len(matches), func(i int) bool { return matches[i].start >= cut.start })
+	for i := first; i < len(matches) && matches[i].start < cut.end; i++ {
+		if bit := uint64(1) << (uint32(matches[i].term) % 64); matches[i].end <= cut.end && shownTerms&bit == 0 {
+			shownTerms, byteCount = shownTerms|bit, byteCount+matches[i].end-matches[i].start
+		}
+	}
+	return byteCount
 }
 
 // selectSnippet returns a range that contains match, and ends at whitespace where some is near.
@@ -168,7 +190,7 @@ func expandToWhitespace(body []byte, part byteRange) byteRange {
 }
 
 // buildHighlights returns the matches inside cut, relative to it. Overlapping matches are joined.
-func buildHighlights(matches []byteRange, cut byteRange) [][2]int {
+func buildHighlights(matches []textMatch, cut byteRange) [][2]int {
 	var highlights [][2]int
 	for _, match := range matches {
 		if match.start < cut.start || match.end > cut.end {

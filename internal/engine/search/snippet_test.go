@@ -23,11 +23,11 @@ func parseTestQuery(scheme *analysis.Scheme, text string, matchAny bool) testQue
 }
 
 // findExpectedMatches returns what the reference highlights in a title or body, by increasing start.
-func (q testQuery) findExpectedMatches(field string, isTitle bool) (matches []byteRange) {
-	for _, token := range reference.FindMatchedTokens(q.scheme, q.text, q.matchAny, field, isTitle) {
-		matches = append(matches, byteRange{token.Start, min(token.End, alignToRune([]byte(field), token.Start+maxMatchBytes))})
+func (q testQuery) findExpectedMatches(field string, isTitle bool) (matches []textMatch) {
+	for _, token := range reference.FindMatchedTokens(q.scheme, q.buildReferenceRequest(), field, isTitle) {
+		matches = append(matches, textMatch{byteRange: byteRange{token.Start, min(token.End, alignToRune([]byte(field), token.Start+maxMatchBytes))}})
 	}
-	slices.SortFunc(matches, func(left, right byteRange) int { return left.start - right.start })
+	slices.SortFunc(matches, func(left, right textMatch) int { return left.start - right.start })
 	return matches
 }
 

@@ -34,10 +34,13 @@ type queryItem struct {
 	isQuoted, isGroup, isExcluded, isTitleOnly, isPrefix bool
 	// isLiteral means that text is no keyword, however it is spelled.
 	isLiteral bool
+	// offset is that of a bare word in the query.
+	offset    int
+	condition *attributeCondition // replaces text
 }
 
 func (i *queryItem) isPlainWord() bool {
-	return !i.isQuoted && !i.isGroup && !i.isExcluded && !i.isTitleOnly && !i.isPrefix
+	return i.condition == nil && !i.isQuoted && !i.isGroup && !i.isExcluded && !i.isTitleOnly && !i.isPrefix
 }
 
 func isKeyword(word string) bool {
@@ -57,7 +60,7 @@ func ValidateQuery(text string) error {
 	if len(matchParentheses(text)) <= maxGroupDepth {
 		return nil
 	}
-	if _, depth := splitItems(text); depth > maxGroupDepth {
+	if _, depth := splitItems(text, nil); depth > maxGroupDepth {
 		return fmt.Errorf("query nests parentheses more than %d deep", maxGroupDepth)
 	}
 	return nil
@@ -69,6 +72,7 @@ type itemScanner struct {
 	// pairs has the balanced parentheses outside quotes, by the offset of the opening one.
 	pairs    map[int]parenthesisPair
 	maxDepth int
+	expander *expander // nil if no item is a condition
 }
 
 // parenthesisPair has the offsets of the text between two parentheses, and of what follows the closing one.
@@ -76,16 +80,22 @@ type parenthesisPair struct{ contentStart, contentEnd, end int }
 
 // splitItems cuts text at whitespace, quotes and the parentheses of groups. A quote opens a phrase wherever it stands,
 // and an unclosed phrase ends with text. Groups deeper than maxGroupDepth are empty.
-func splitItems(text string) (items []queryItem, depth int) {
-	scanner := itemScanner{query: text, pairs: matchParentheses(text)}
+func splitItems(text string, x *expander) (items []queryItem, depth int) {
+	scanner := itemScanner{query: text, pairs: matchParentheses(text), expander: x}
 	items = scanner.scanItems(0, len(text), 0)
 	return items, scanner.maxDepth
 }
 
-// splitPlainWords is splitItems for text without operators.
-func splitPlainWords(text string) (items []queryItem) {
+// splitQuery is splitItems, or if isPlain returns only words.
+func splitQuery(text string, isPlain bool, x *expander) (items []queryItem) {
+	if !isPlain {
+		items, _ = splitItems(text, x)
+		return items
+	}
+	end := 0
 	for word := range strings.FieldsFuncSeq(text, isItemDelimiter) {
-		items = append(items, queryItem{text: word, isLiteral: true})
+		offset := end + strings.Index(text[end:], word)
+		items, end = append(items, queryItem{text: word, isLiteral: true, offset: offset}), offset+len(word)
 	}
 	return items
 }
@@ -135,10 +145,11 @@ func (s *itemScanner) scanItems(start, end, depth int) (items []queryItem) {
 			})
 		text, item.isTitleOnly = cutOperator(text, titleQualifier, unicode.IsSpace)
 		offset := end - len(text)
-		if first, size := utf8.DecodeRuneInString(text); isQuotationMark(first) {
-			item.text, text = cutBefore(text[size:], isQuotationMark)
-			_, size = utf8.DecodeRuneInString(text)
-			text, item.isQuoted = text[size:], true
+		if first, _ := utf8.DecodeRuneInString(text); isQuotationMark(first) {
+			item.text, text = cutQuoted(text)
+			item.isQuoted = true
+		} else if condition, rest := s.cutCondition(text); condition != nil {
+			item.condition, text = condition, rest
 		} else if rest, isGroup := s.cutGroup(offset, end); isGroup {
 			pair := s.pairs[offset]
 			item.members, item.isGroup, text = s.scanItems(pair.contentStart, pair.contentEnd, depth+1), true, rest
@@ -148,6 +159,7 @@ func (s *itemScanner) scanItems(start, end, depth int) (items []queryItem) {
 			word, _ := cutBefore(text, isItemDelimiter)
 			item.text, item.isPrefix, text = strings.TrimRight(word, "*"), strings.HasSuffix(word, "*"), text[len(word):]
 		}
+		item.offset = offset
 		items = append(items, item)
 	}
 }
@@ -185,6 +197,14 @@ func cutOperator(text, operator string, isLiteral func(next rune) bool) (rest st
 		return text, false
 	}
 	return rest, true
+}
+
+// cutQuoted splits text, which starts with a quotation mark, into what is before the next one and what follows that.
+func cutQuoted(text string) (quoted, rest string) {
+	_, size := utf8.DecodeRuneInString(text)
+	quoted, rest = cutBefore(text[size:], isQuotationMark)
+	_, size = utf8.DecodeRuneInString(rest)
+	return quoted, rest[size:]
 }
 
 func cutBefore(text string, isDelimiter func(rune) bool) (before, rest string) {

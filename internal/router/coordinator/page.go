@@ -110,6 +110,9 @@ func checkPageBytes(page *pb.SearchResponse) error {
 	}
 	for _, hit := range page.Hits {
 		pageBytes += len(hit.Text.GetTitle()) + len(hit.Attributes)
+		for _, passage := range hit.Text.GetPassages() {
+			pageBytes += len(passage.Text)
+		}
 	}
 	return document.CheckPageBytes(int64(pageBytes))
 }

@@ -2,47 +2,131 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/typo"
 )
 
 // CollectStatistics runs the first round. It returns the generation and the principals that the home partition names,
-// with the statistics of all partitions in that generation. A wrong guessedGenerationID costs a second round.
+// with the statistics of all partitions in that generation, and under one expansion of the query. A wrong guessedGenerationID
+// costs a further round, as does an expansion that not every partition derives by itself.
 func (s *Search) CollectStatistics(guessedGenerationID uint64) (*pb.PartitionStatistics, error) {
 	parts := s.parts
-	if s.query.Statistics != nil {
-		// A cursor has fixed the generation and the statistics.
+	if s.query.Statistics != nil || s.query.CorrectsTypos {
+		// A cursor has fixed the generation and the statistics, or corrections may change the terms.
 		parts = parts[:1]
 	}
-	answers, err := s.requestStatistics(parts, &pb.StatisticsRequest{Search: s.query, GuessedGenerationId: guessedGenerationID})
+	for attempt := 1; ; attempt++ {
+		answers, err := s.requestStatistics(parts, &pb.StatisticsRequest{Search: s.query, GuessedGenerationId: guessedGenerationID})
+		if err != nil {
+			return nil, err
+		}
+		home := answers[0]
+		s.generationID, s.generationUUID = home.GenerationId, home.GenerationUuid
+		if err := parts[0].checkPrincipals(home.Principals); err != nil || s.query.Statistics != nil {
+			return home, err
+		}
+		if len(home.Corrections) > 0 && attempt >= minExactRounds && s.cluster.IsOverdue() {
+			home.Corrections, home.Stale = nil, true
+		}
+		corrections, err := typo.FindCorrections(home.Corrections, func(words []*pb.Correction, editCount int) ([]*pb.Correction, error) {
+			return s.countCandidates(home, words, editCount)
+		})
+		if err != nil {
+			return nil, err
+		}
+		plan, err := s.sumStatistics(answers, corrections)
+		// With an equal timestamp, the principals were current while the candidates were counted.
+		if err != nil || len(corrections) == 0 || plan.Principals.MembershipTimestamp == home.Principals.MembershipTimestamp {
+			return plan, err
+		}
+		s.requireBarriers()
+	}
+}
+
+func (s *Search) buildNamedQuery(expansion *pb.Expansion) *pb.SearchRequest {
+	named := s.query.CloneVT()
+	named.GenerationId, named.Expansion = s.generationID, expansion.CloneVT()
+	return named
+}
+
+// countCandidates is a typo.CountFunc for the principals of home, which it marks as stale if a count is.
+func (s *Search) countCandidates(home *pb.PartitionStatistics, words []*pb.Correction, editCount int) ([]*pb.Correction, error) {
+	request := &pb.CandidateRequest{Principals: home.Principals, Words: words, EditCount: uint32(editCount)}
+	answers, err := s.requestStatistics(s.parts, &pb.StatisticsRequest{Search: s.buildNamedQuery(nil), Candidates: request})
 	if err != nil {
 		return nil, err
 	}
-	home, others := answers[0], answers[1:]
-	s.generationID, s.generationUUID = home.GenerationId, home.GenerationUuid
-	if err := parts[0].checkPrincipals(home.Principals); err != nil {
-		return nil, err
-	}
-	for _, answer := range others {
-		if answer.GenerationId != home.GenerationId {
-			named := s.query.CloneVT()
-			named.GenerationId = home.GenerationId
-			if others, err = s.requestStatistics(parts[1:], &pb.StatisticsRequest{Search: named}); err != nil {
-				return nil, err
-			}
-			break
+	for i, answer := range answers {
+		if err := s.checkGeneration(s.parts[i], answer.GenerationId, answer.GenerationUuid); err != nil {
+			return nil, err
+		} else if len(answer.Corrections) != len(words) {
+			return nil, apierror.New(apierror.Unavailable, "partition %d counted %d words, expected %d", s.parts[i].ID, len(answer.Corrections), len(words))
+		}
+		if home.Stale = home.Stale || answer.Stale; i > 0 {
+			typo.AddCounts(answers[0].Corrections, answer.Corrections)
 		}
 	}
+	return answers[0].Corrections, nil
+}
+
+// sumStatistics takes the answers of the first partitions, and returns that of the home partition with the statistics of all.
+func (s *Search) sumStatistics(answers []*pb.PartitionStatistics, corrections []*pb.Correction) (*pb.PartitionStatistics, error) {
+	wasStale := answers[0].Stale
+	answers = append(answers, make([]*pb.PartitionStatistics, len(s.parts)-len(answers))...)
+	if err := s.unifyExpansions(answers, corrections); err != nil {
+		return nil, err
+	}
+	home := answers[0]
 	home.Statistics = cmp.Or(home.Statistics, &pb.Statistics{})
-	for i, answer := range others {
-		home.Stale = home.Stale || answer.Stale
-		err := cmp.Or(s.checkGeneration(parts[1+i], answer.GenerationId, answer.GenerationUuid), addStatistics(home.Statistics, answer.Statistics))
+	for i, answer := range answers {
+		home.Stale = home.Stale || answer.Stale || wasStale
+		err := s.checkGeneration(s.parts[i], answer.GenerationId, answer.GenerationUuid)
+		if err == nil && i > 0 {
+			err = addStatistics(home.Statistics, answer.Statistics)
+		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return home, nil
+	return home, s.parts[0].checkPrincipals(home.Principals)
+}
+
+// unifyExpansions replaces the answers that are nil, from another generation or for another expansion than that of the home
+// partition with corrections and the attribute names of all. Those names only grow, and the query has few.
+func (s *Search) unifyExpansions(answers []*pb.PartitionStatistics, corrections []*pb.Correction) error {
+	expansion, empty := cmp.Or(answers[0].Statistics.GetExpansion().CloneVT(), &pb.Expansion{}), &pb.Expansion{}
+	expansion.Corrections = corrections
+	for requestedNameCount := -1; ; {
+		for _, answer := range answers {
+			expansion.AttributeNames = append(expansion.AttributeNames, answer.GetStatistics().GetExpansion().GetAttributeNames()...)
+		}
+		slices.Sort(expansion.AttributeNames)
+		expansion.AttributeNames = slices.Compact(expansion.AttributeNames)
+		var outdated []*part
+		for i, answer := range answers {
+			if answer == nil || answer.GenerationId != s.generationID || !expansion.EqualVT(cmp.Or(answer.Statistics.GetExpansion(), empty)) {
+				outdated = append(outdated, s.parts[i])
+			}
+		}
+		if len(outdated) == 0 {
+			return nil
+		} else if requestedNameCount == len(expansion.AttributeNames) {
+			return apierror.New(apierror.Unavailable, "partition %d did not answer from generation %d with the requested expansion", outdated[0].ID, s.generationID)
+		} else if outdated[0] == s.parts[0] {
+			outdated[0].token = 0 // Behind a barrier, the home partition resolves the user again.
+		}
+		replacements, err := s.requestStatistics(outdated, &pb.StatisticsRequest{Search: s.buildNamedQuery(expansion)})
+		if err != nil {
+			return err
+		}
+		for i, p := range outdated {
+			answers[slices.Index(s.parts, p)] = replacements[i]
+		}
+		requestedNameCount = len(expansion.AttributeNames)
+	}
 }
 
 func (s *Search) requestStatistics(parts []*part, request *pb.StatisticsRequest) ([]*pb.PartitionStatistics, error) {

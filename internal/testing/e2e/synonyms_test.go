@@ -54,7 +54,7 @@ func TestSynonymsAndContentTypesSurviveSplitsRestartsAndRestores(t *testing.T) {
 		actual, err := callUntilAnswered(f.ctx, func() (*client.Synonyms, error) { return f.api.GetSynonyms(f.ctx, "acme") })
 		require.NoError(t, err)
 		require.Equal(t, expected, *actual)
-		hits := searchUntilFresh(f, "acme", client.SearchRequest{Query: "single title"}).Hits
+		hits := searchUntilFresh(f, "acme", client.SearchRequest{Query: "sso title"}).Hits
 		require.Len(t, hits, 1)
 		require.Equal(t, "Single sign on", hits[0].Snippet)
 		require.Empty(t, searchUntilFresh(f, "acme", client.SearchRequest{Query: "hidden"}).Hits)

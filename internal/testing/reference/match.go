@@ -209,7 +209,7 @@ func (d *analyzedDocument) matchesQuery(q query, minWordCount int) bool {
 }
 
 // FindMatchedTokens returns the tokens and variants of a title or body that a query highlights, by position.
-func FindMatchedTokens(scheme *analysis.Scheme, queryText string, matchAny bool, field string, isTitle bool) []analysis.Token {
+func FindMatchedTokens(scheme *analysis.Scheme, request Request, field string, isTitle bool) []analysis.Token {
 	tokens := scheme.AnalyzeWithMarkers([]byte(field))
 	type termInSequence struct {
 		sequence analysis.Sequence
@@ -217,7 +217,7 @@ func FindMatchedTokens(scheme *analysis.Scheme, queryText string, matchAny bool,
 	}
 	positions, expected := collectPositions(tokens), map[int][]termInSequence{}
 	var matchedParts []positionedTerm
-	for _, s := range parseQuery(scheme, queryText, matchAny).listSequences() {
+	for _, s := range parseQuery(scheme, request).listSequences() {
 		if s.isTitleOnly && !isTitle {
 			continue
 		}

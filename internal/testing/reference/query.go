@@ -12,6 +12,9 @@ import (
 type sequence struct {
 	analysis.Sequence
 	isTitleOnly bool
+	weight      float64
+	// typedTerm, unless empty, is the term for which the sequence is a synonym or a correction.
+	typedTerm string
 }
 
 // A node is a word or a phrase, which matches where any of its sequences does, or else an operation on its children.
@@ -20,6 +23,7 @@ type node struct {
 	children                                []node
 	sequences                               []sequence
 	isNegated, isPhrase, isStopWord, isStar bool
+	word                                    *word // of a word or a phrase
 }
 
 // listOperator joins the items that stand side by side.
@@ -28,27 +32,33 @@ const listOperator = " "
 type query struct {
 	matchAny, matchesNothing bool
 	items                    []node
-	// scoredTerms and scoredPrefixes are distinct. Each prefix is a sequence of one term.
-	scoredTerms    []string
-	scoredPrefixes []analysis.Sequence
+	words                    []*word
+	// scoredTerms and scoredPrefixes are distinct sequences of one term.
+	scoredTerms, scoredPrefixes []sequence
 }
 
 // treeBuilder omits the words and phrases without a term. Each of its methods returns one node or none.
 type treeBuilder struct {
 	scheme                                *analysis.Scheme
 	matchAny, hasStarOrNot, hasTextToFind bool
+	wordCount                             int
+	// runs has the bare words that stand side by side.
+	runs [][]*word
 }
 
 func (b *treeBuilder) buildNode(s syntax, isTitleOnly, isExcluded bool) []node {
 	isTitleOnly, isExcluded = isTitleOnly || s.isTitleOnly, isExcluded != s.isNegated
 	b.hasStarOrNot = b.hasStarOrNot || s.hasNot
 	var nodes []node
+	b.endRunIf(s.isNegated || s.hasNot || s.isTitleOnly)
 	if s.operator == "" {
 		nodes = b.buildLeaf(s, isTitleOnly, isExcluded)
 	}
-	for _, child := range s.children {
+	for i, child := range s.children {
+		b.endRunIf(i > 0 && s.operator != listOperator)
 		nodes = append(nodes, b.buildNode(child, isTitleOnly, isExcluded)...)
 	}
+	b.endRunIf(s.isNegated || s.isTitleOnly)
 	hasOtherItem := slices.ContainsFunc(nodes, func(n node) bool { return !n.isStopWord && n.listSequences(false) != nil })
 	if s.operator == listOperator && !b.matchAny && hasOtherItem {
 		nodes = slices.DeleteFunc(nodes, func(n node) bool { return n.isStopWord })
@@ -74,18 +84,16 @@ func (b *treeBuilder) buildLeaf(s syntax, isTitleOnly, isExcluded bool) []node {
 	b.hasStarOrNot, b.hasTextToFind = b.hasStarOrNot || isStar && !isExcluded, b.hasTextToFind || !isStar && !isExcluded
 	if isStar && !s.hasHyphen {
 		// Every document lacks a term that is not UTF-8.
-		absent := sequence{Sequence: analysis.Sequence{Terms: []analysis.QueryTerm{{Text: "\xfe*"}}}}
-		return []node{{sequences: []sequence{absent}, isStar: true, isNegated: true, isPhrase: true}}
+		absent := analysis.QueryText{Alternatives: []analysis.Sequence{{Terms: []analysis.QueryTerm{{Text: "\xfe*"}}}}}
+		star := b.addWord(&word{QueryText: absent, isQuoted: true})
+		return []node{{word: star, sequences: star.listSequences(), isStar: true, isNegated: true, isPhrase: true}}
 	}
 	analyzed := b.scheme.AnalyzeQuery(text, isPrefix)
-	leaf := node{isPhrase: s.isQuoted, isStopWord: analyzed.IsOptional && !s.isQuoted && !isTitleOnly && !s.hasHyphen}
-	for _, alternative := range analyzed.Alternatives {
-		leaf.sequences = append(leaf.sequences, sequence{alternative, isTitleOnly})
-	}
-	if leaf.sequences == nil {
+	if analyzed.Alternatives == nil {
 		return nil
 	}
-	return []node{leaf}
+	leaf := b.addWord(&word{QueryText: analyzed, text: text, isQuoted: s.isQuoted, isPrefix: isPrefix, isTitleOnly: isTitleOnly, isExcluded: isExcluded})
+	return []node{{word: leaf, sequences: leaf.listSequences(), isPhrase: s.isQuoted, isStopWord: analyzed.IsOptional && !s.isQuoted && !isTitleOnly && !s.hasHyphen}}
 }
 
 func (n node) matchesAll() bool { return n.isStar && n.isNegated }
@@ -103,7 +111,7 @@ func (n *node) splitWords() {
 	if n.sequences != nil {
 		var tokens []sequence
 		for _, token := range splitSequence(n.sequences[0].Sequence) {
-			tokens = append(tokens, sequence{token, n.sequences[0].isTitleOnly})
+			tokens = append(tokens, sequence{token, n.sequences[0].isTitleOnly, n.sequences[0].weight, ""})
 		}
 		n.sequences = append(tokens, n.sequences[1:]...)
 	}
@@ -129,8 +137,9 @@ func splitSequence(whole analysis.Sequence) (parts []analysis.Sequence) {
 	return parts
 }
 
-func parseQuery(scheme *analysis.Scheme, text string, matchAny bool) query {
-	builder := treeBuilder{scheme: scheme, matchAny: matchAny}
+func parseQuery(scheme *analysis.Scheme, request Request) query {
+	text, matchAny := request.Query, request.MatchAny
+	builder := treeBuilder{scheme: scheme, matchAny: matchAny, runs: [][]*word{nil}}
 	q := query{matchAny: matchAny, items: builder.buildNode(parseSyntax(scheme, text), false, false)}
 	if len(q.items) == 1 && q.items[0].operator == listOperator && !q.items[0].isNegated {
 		q.items = q.items[0].children
@@ -142,11 +151,14 @@ func parseQuery(scheme *analysis.Scheme, text string, matchAny bool) query {
 		defer func() { isSeen[key] = true }()
 		return !isSeen[key]
 	}
+	expandWords(scheme, request, builder.runs)
 	for i := range q.items {
+		q.items[i].correctWords(request.Corrections, !matchAny || len(q.items) == 1)
 		if matchAny && q.items[i].isWord() {
 			q.items[i].splitWords()
 		}
 	}
+	q.words = node{children: q.items}.listWords()
 	q.items = slices.DeleteFunc(q.items, func(n node) bool { return matchAny && n.isWord() && !isNew(n.listSequences(false)) })
 	for _, s := range q.listSequences() {
 		for _, part := range s.Parts {
@@ -154,15 +166,27 @@ func parseQuery(scheme *analysis.Scheme, text string, matchAny bool) query {
 		}
 		for _, part := range splitSequence(s.Sequence) {
 			switch {
-			case part.Terms[0].Text+part.Prefix == "" || !isNew(part):
 			case part.Prefix != "":
-				q.scoredPrefixes = append(q.scoredPrefixes, part)
-			default:
-				q.scoredTerms = append(q.scoredTerms, part.Terms[0].Text)
+				q.scoredPrefixes = addScored(q.scoredPrefixes, sequence{Sequence: part, weight: min(s.weight, 1)})
+			case part.Terms[0].Text != "":
+				q.scoredTerms = addScored(q.scoredTerms, sequence{Sequence: part, weight: s.weight, typedTerm: s.typedTerm})
 			}
 		}
 	}
 	return q
+}
+
+// addScored keeps the highest weight of a repeated term, and its first typedTerm unless it has been typed itself.
+func addScored(scored []sequence, added sequence) []sequence {
+	for i, other := range scored {
+		if other.Prefix == added.Prefix && other.Terms[0] == added.Terms[0] {
+			if scored[i].weight = max(other.weight, added.weight); added.typedTerm == "" {
+				scored[i].typedTerm = ""
+			}
+			return scored
+		}
+	}
+	return append(scored, added)
 }
 
 // listSequences returns the sequences that are not excluded.

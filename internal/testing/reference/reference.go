@@ -5,13 +5,28 @@ package reference
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"slices"
+	"strings"
 
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 // Document is the current text of a document.
 type Document struct{ ID, Title, Body string }
+
+// Request is a query with its options.
+type Request struct {
+	Query string
+	// MatchAny selects the operator "or", of whose words a match needs MinWordCount.
+	MatchAny     bool
+	MinWordCount int
+	Synonyms     [][]string
+	Corrections  []*pb.Correction
+	// AgeDaysByID is for a scorer with recency.
+	AgeDaysByID map[string]float64
+}
 
 // Hit is a matching document.
 type Hit struct {
@@ -78,22 +93,42 @@ func (x *Index) Search(queryText string, matchAny bool) []Hit {
 
 // SearchWithMinWords is Search for the documents with at least minWordCount of the words of the operator "or".
 func (x *Index) SearchWithMinWords(queryText string, matchAny bool, minWordCount int) []Hit {
-	q := parseQuery(x.scheme, queryText, matchAny)
+	return x.FindHits(Request{Query: queryText, MatchAny: matchAny, MinWordCount: minWordCount})
+}
+
+// FindHits is Search with all options.
+func (x *Index) FindHits(request Request) []Hit {
+	q, id := parseQuery(x.scheme, request), strings.TrimPrefix(strings.TrimSpace(request.Query), "#")
 	var hits []Hit
 	for i := range x.documents {
-		if document := &x.documents[i]; document.matchesQuery(q, minWordCount) {
+		if document := &x.documents[i]; document.id == id && idPattern.MatchString(id) && q.scoredTerms != nil {
+			hits = append(hits, Hit{ID: id, Score: x.computeIDScore(q)})
+		} else if document.matchesQuery(q, request.MinWordCount) {
 			score := x.scoreTerms(document, q.scoredTerms, true)
 			for _, prefix := range q.scoredPrefixes {
-				score += x.scorePrefix(document, prefix)
+				score += prefix.weight * x.scorePrefix(document, prefix.Sequence)
 			}
-			hits = append(hits, Hit{ID: document.id, Score: score})
+			hits = append(hits, Hit{ID: document.id, Score: score * x.computeBoostFactor(document, q, request.AgeDaysByID[document.id])})
 		}
 	}
 	slices.SortFunc(hits, compareRanks)
 	return hits
 }
 
-func (x *Index) scoreTerms(document *analyzedDocument, terms []string, usesIDF bool) float64 {
+// idPattern matches the IDs by which a query finds a document.
+var idPattern = regexp.MustCompile(`^\S*[-_0-9]\S*$`)
+
+// computeIDScore returns 1 more than the limit of all other scores.
+func (x *Index) computeIDScore(q query) float64 {
+	titleBoost := x.scheme.Scorer.TitleBoost
+	score := 1 + float64(len(q.scoredPrefixes))*(titleBoost+1)
+	for _, term := range q.scoredTerms {
+		score += term.weight * (titleBoost*x.computeIDF(term, x.titles) + x.computeIDF(term, x.chunks))
+	}
+	return score
+}
+
+func (x *Index) scoreTerms(document *analyzedDocument, terms []sequence, usesIDF bool) float64 {
 	chunkScore := 0.0
 	for _, chunk := range document.chunks {
 		chunkScore = max(chunkScore, x.scorePassage(terms, usesIDF, chunk, x.chunks))
@@ -106,7 +141,7 @@ func (x *Index) scorePrefix(document *analyzedDocument, prefix analysis.Sequence
 	for _, positions := range []termPositions{document.titlePositions, document.bodyPositions} {
 		for term := range positions {
 			if matchesTerm(prefix, 0, term) {
-				score = max(score, x.scoreTerms(document, []string{term}, false))
+				score = max(score, x.scoreTerms(document, []sequence{{Sequence: analysis.Sequence{Terms: []analysis.QueryTerm{{Text: term}}}, weight: 1}}, false))
 			}
 		}
 	}
@@ -117,24 +152,30 @@ func compareRanks(a, b Hit) int {
 	return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(a.ID, b.ID))
 }
 
-func (x *Index) scorePassage(terms []string, usesIDF bool, p passage, s statistics) float64 {
-	scorer, n, length := x.scheme.Scorer, float64(s.passageCount), float64(p.tokenCount)
-	averageLength := float64(s.tokenCount) / n
+func (x *Index) computeIDF(term sequence, s statistics) float64 {
+	n, df := float64(s.passageCount), float64(max(s.documentFrequencies[term.Terms[0].Text], s.documentFrequencies[term.typedTerm]))
+	if x.scheme.Scorer.Type == analysis.ScorerBM25 {
+		return math.Log(1 + (n-df+0.5)/(df+0.5))
+	}
+	return 1 + math.Log((n+1)/(df+1))
+}
+
+func (x *Index) scorePassage(terms []sequence, usesIDF bool, p passage, s statistics) float64 {
+	scorer, length, averageLength := x.scheme.Scorer, float64(p.tokenCount), float64(s.tokenCount)/float64(s.passageCount)
 	sum := 0.0
 	for _, term := range terms {
-		tf := float64(p.termFrequencies[term])
+		tf := float64(p.termFrequencies[term.Terms[0].Text])
 		if tf == 0 {
 			continue
 		}
-		df := float64(s.documentFrequencies[term])
-		idf, saturation := 1+math.Log((n+1)/(df+1)), math.Sqrt(tf/length)
+		weight := math.Sqrt(tf / length)
 		if scorer.Type == analysis.ScorerBM25 {
-			idf, saturation = math.Log(1+(n-df+0.5)/(df+0.5)), tf/(tf+scorer.K1*(1-scorer.B+scorer.B*length/averageLength))
+			weight = tf / (tf + scorer.K1*(1-scorer.B+scorer.B*length/averageLength))
 		}
-		if !usesIDF {
-			idf = 1
+		if usesIDF {
+			weight *= x.computeIDF(term, s)
 		}
-		sum += idf * saturation
+		sum += term.weight * weight
 	}
 	return sum
 }

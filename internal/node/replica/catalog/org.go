@@ -51,6 +51,8 @@ type Org struct {
 	grants           *grantIndex // nil until it is needed
 	isBuildingGrants bool
 	subscriptions    []*Subscription
+	// attributeCounts has the number of live documents with each attribute.
+	attributeCounts map[string]int32
 	// groupCounts has the number of ACL entries for each element of groupFilter.
 	groupCounts map[uint32]int32
 	groupFilter roaring.Bitmap
@@ -171,7 +173,7 @@ func (o *Org) setDocument(update store.Update) (added Size, hasNewText bool) {
 	ordinal, wasLive := o.findOrdinalLocked(update.PreviousTextTimestamp)
 	switch {
 	case wasLive:
-	case update.Document.ID == keyspace.SynonymsID:
+	case update.Document.ID == keyspace.SynonymsID && !update.Document.IsLive():
 		o.synonyms = &synonym.Value{Version: update.Document.GetVisibleVersion(), Encoded: bytes.Clone(update.Document.GetVisibleAttributes())}
 		return Size{}, false
 	case !update.Document.IsLive():
@@ -220,6 +222,7 @@ func (o *Org) addPayloadBytesLocked(added int64) {
 // setSlotLocked replaces a document, whose principals it releases.
 func (o *Org) setSlotLocked(ordinal Ordinal, id identity, encoded payload) {
 	_, previous := o.documents.getSlot(uint32(ordinal))
+	o.countAttributesLocked(previous, encoded)
 	o.updateGroupFilterLocked(previous, encoded)
 	o.awaiting.replaceDocument(ordinal, previous, encoded)
 	o.principals.releaseACL(previous)

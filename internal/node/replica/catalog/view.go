@@ -54,6 +54,18 @@ func (v *View) GetIdentity(ordinal Ordinal) (documentHash uint64, textTimestamp 
 	return id.documentHash.getValue(), id.getTextTimestamp()
 }
 
+// FindOrdinal returns that of the document with documentHash. It scans v unless textTimestamp is the document's latest.
+func (v *View) FindOrdinal(documentHash uint64, textTimestamp keyspace.Timestamp) (Ordinal, bool) {
+	ordinal, _, _ := v.org.FindDocument(documentHash, textTimestamp)
+	for next := Ordinal(0); ; ordinal, next = next, next+1 {
+		if hash, timestamp := v.GetIdentity(ordinal); hash == documentHash && timestamp != 0 {
+			return ordinal, true
+		} else if next >= v.GetOrdinalCount() {
+			return 0, false
+		}
+	}
+}
+
 // GetEntries yields the live documents in ordinal order.
 func (v *View) GetEntries() iter.Seq2[Ordinal, Entry] {
 	return func(yield func(Ordinal, Entry) bool) {

@@ -32,6 +32,7 @@ type cacheKey struct {
 	catalogNumber uint64
 	generationKey generation.Key
 	revision      keyspace.Timestamp
+	recencyTime   int64
 	limits        rankLimits
 	// request includes the user or the principals. It is empty if the cache is not to be used.
 	request string
@@ -68,7 +69,7 @@ func (c *call) encodeForCache(kind callKind, request transport.Message) string {
 }
 
 func (v *view) buildCacheKey(request string, limits rankLimits) cacheKey {
-	return cacheKey{v.CatalogNumber, v.generation.GetKey(), v.Catalog.Revision, limits, request}
+	return cacheKey{v.CatalogNumber, v.generation.GetKey(), v.Catalog.Revision, v.recencyTime, limits, request}
 }
 
 // fillCached sets the empty answer from the cache, or else by calling fill.

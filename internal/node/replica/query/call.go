@@ -51,6 +51,8 @@ type worker struct {
 	query  *search.Query
 	// generationID is that of the scheme of query.
 	generationID uint64
+	// statistics are those that the last task has collected.
+	statistics *pb.Statistics
 	// lookupBytes is the size of the term tables of the last task. lookupMemory covers them, unless they are small.
 	lookupBytes  int64
 	lookupMemory *admission.Ticket
@@ -84,15 +86,15 @@ func (w *worker) runRemainingTasks() (err error) {
 }
 
 // acquireSlot must precede any work whose cost depends on the query or the documents. It sets w.query.
-func (w *worker) acquireSlot(g *composite.Generation) (err error) {
+func (w *worker) acquireSlot(g *composite.Generation, environment search.Environment) (err error) {
 	if w.ticket != nil {
 		err = w.yieldIfDue()
 	} else {
 		w.ticket, err = w.scheduler.acquireSlot(w.ctx, w.request.Org)
 	}
 	// The home partition's generation differs from that of the others after a wrong guess.
-	if id := g.GetSettings().Id; err == nil && id != w.generationID {
-		w.query, w.generationID = search.ParseRequest(g.GetScheme(w.request.Org), w.request), id
+	if id := g.GetSettings().Id; err == nil && (id != w.generationID || !w.query.IsValidIn(environment)) {
+		w.query, w.generationID = search.ParseRequest(g.GetScheme(w.request.Org), w.request, environment), id
 	}
 	return err
 }

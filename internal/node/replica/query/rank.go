@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -16,10 +17,10 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/listing"
 )
 
-// collectStatistics takes the value of cacheKey.request.
-func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.PartitionStatistics, error) {
+// collectStatistics takes the value of cacheKey.request. candidates may be nil.
+func (w *worker) collectStatistics(v *view, encodedRequest string, candidates *pb.CandidateRequest) (*pb.PartitionStatistics, error) {
 	answer := &pb.PartitionStatistics{}
-	if v.generation != nil && w.request.Statistics == nil {
+	if v.generation != nil && w.request.Statistics == nil && candidates == nil {
 		err := w.fillCached(v.buildCacheKey(encodedRequest, rankLimits{}), v, answer, func() error {
 			lookup, err := w.startLookup(v)
 			if err != nil {
@@ -28,7 +29,8 @@ func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.Partitio
 			statistics, err := lookup.CollectStatistics()
 			if err == nil {
 				// Only the next round reports awaiting documents, and that must not depend on their words.
-				answer.Statistics, answer.HasNoMatch = statistics.Encode(), !w.query.CanMatch(statistics) && v.Catalog.GetAwaitingCount() == 0
+				answer.Statistics, answer.HasNoMatch = w.encodeStatistics(statistics), !w.query.CanMatch(statistics) && v.Catalog.GetAwaitingCount() == 0 &&
+					!v.mayHaveDocumentID(w.request.Org, w.query)
 			}
 			return err
 		})
@@ -39,9 +41,9 @@ func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.Partitio
 	if answer.Range = v.Keys.Encode(); v.generation == nil {
 		return answer, nil
 	}
+	var err error
 	if v.isHome(w.request.Org) {
 		answer.CatalogId = w.catalogIDOffset + v.CatalogNumber
-		var err error
 		if answer.Principals, err = w.resolvePrincipals(v.Catalog, w.request.User); err != nil {
 			return nil, err
 		}
@@ -51,23 +53,30 @@ func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.Partitio
 	answer.LagMilliseconds = uint64(v.Lag.Milliseconds())
 	// The view can be later than Clock. A replica at Clock would apply its memberships to earlier ACLs.
 	answer.Timestamp = max(uint64(v.Clock), answer.Principals.GetMembershipTimestamp())
-	return answer, nil
+	answer.Corrections, err = w.listCorrections(v, candidates, answer.Principals)
+	return answer, err
 }
 
 func (w *worker) startLookup(v *view) (*search.Lookup, error) {
-	if err := w.acquireSlot(v.generation); err != nil {
+	if err := w.acquireSlot(v.generation, v.getEnvironment()); err != nil {
 		return nil, err
 	}
-	if err := w.chargeLookup(v.Index.EstimateLookupBytes(w.query)); err != nil {
+	if err := cmp.Or(w.query.GetError(), w.chargeLookup(v.Index.EstimateLookupBytes(w.query))); err != nil {
 		return nil, err
 	}
 	lookup := v.Index.NewLookup(w.query)
 	lookup.Checkpoint = w.yieldIfDue
+	v.setRecencySource(lookup, w.query)
 	return lookup, nil
 }
 
 // searchPartition answers a query of the home partition alone.
 func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
+	if w.request.CorrectsTypos {
+		if err := w.correctTypos(v); err != nil {
+			return err
+		}
+	}
 	if err := w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.ResolveUser(w.request.User) }, rankLimits{maxAttributeBytes: math.MaxInt}, answer); err != nil {
 		return err
 	}
@@ -104,14 +113,17 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	if request.Statistics != nil {
 		options.Statistics = search.DecodeStatistics(request.Statistics)
 	} else if options.Statistics, err = lookup.CollectStatistics(); err == nil {
-		answer.Statistics = options.Statistics.Encode()
+		answer.Statistics = w.encodeStatistics(options.Statistics)
 	}
 	if err != nil {
 		return err
 	}
+	if options.Pinned, err = w.findPinnedDocument(v, &options.Statistics); err != nil {
+		return err
+	}
 	subject := getSubject()
 	answer.OmitsAwaitingDocuments = v.Catalog.HasAwaitingDocument(subject)
-	filter, err := parseFilter(request)
+	filter, err := parseFilter(request, w.query)
 	if err != nil {
 		return err
 	}
@@ -148,12 +160,13 @@ func (w *worker) selectAttributes(document catalog.Document) ([]byte, error) {
 	return attributes, w.chargePage(len(attributes))
 }
 
-// parseFilter returns nil if request has no filter.
-func parseFilter(request *pb.SearchRequest) (*attribute.Filter, error) {
-	if len(request.Filter) == 0 || fault.IsInjected(fault.IgnoreFilters) {
-		return nil, nil
+// parseFilter returns nil if request has no filter, and its query no condition.
+func parseFilter(request *pb.SearchRequest, query *search.Query) (*attribute.Filter, error) {
+	filterJSON, err := query.ExtendFilter(request.Filter)
+	if len(filterJSON) == 0 || fault.IsInjected(fault.IgnoreFilters) {
+		return nil, err
 	}
-	filter, err := attribute.ParseFilter(request.Filter, time.UnixMilli(request.FilterTime))
+	filter, err := attribute.ParseFilter(filterJSON, time.UnixMilli(request.FilterTime))
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidRequest, "filter: %v", err)
 	}

@@ -82,7 +82,7 @@ func (w *worker) addTextsUpTo(v *view, hits []*pb.Hit, lastHit *pb.Hit) error {
 	if len(references) == 0 {
 		return nil
 	}
-	if err := w.acquireSlot(v.generation); err != nil {
+	if err := w.acquireSlot(v.generation, v.getEnvironment()); err != nil {
 		return err
 	}
 	texts, err := w.readTexts(v.Documents.GetOrg(w.request.Org), references)

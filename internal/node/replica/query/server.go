@@ -132,9 +132,10 @@ func (s *Server) CollectStatistics(ctx context.Context, request *pb.StatisticsRe
 		// Statistics are the same for all users, filters and pages.
 		encoded := c.encodeForCache(statisticsCall, &pb.SearchRequest{
 			Org: c.request.Org, Query: c.request.Query, IsPlain: c.request.IsPlain, MatchAny: c.request.MatchAny, MinMatchingWords: c.request.MinMatchingWords,
+			Expansion: c.request.Expansion, AttributeScope: c.request.AttributeScope,
 		})
 		return c.runTasks(func(w *worker, i int) (err error) {
-			answers[i], err = w.collectStatistics(&c.views[i], encoded)
+			answers[i], err = w.collectStatistics(&c.views[i], encoded, request.Candidates)
 			return err
 		})
 	})

@@ -50,7 +50,7 @@ func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTe
 	if err != nil || len(read.References) == 0 {
 		return answer, err
 	}
-	if err = w.acquireSlot(g); err == nil {
+	if err = w.acquireSlot(g, search.Environment{}); err == nil {
 		answer.Texts, err = w.readTexts(documents, read.References)
 	}
 	for i := 0; i < len(read.References) && err == nil; i++ {
@@ -104,6 +104,11 @@ func (w *worker) fillText(text *pb.HitText, documents *catalog.Org, reference *p
 			highlights, err := w.query.HighlightTitle(title, document.GetContentType(encoded), w.yieldIfDue)
 			text.TitleHighlights = encodeHighlights(highlights)
 			if err := cmp.Or(err, w.chargePage(binary.MaxVarintLen32*len(text.TitleHighlights))); err != nil {
+				return err
+			}
+		}
+		if w.request.PassageCount > 0 {
+			if text.Passages, err = w.buildPassages(encoded); err != nil {
 				return err
 			}
 		}

@@ -111,7 +111,8 @@ type view struct {
 	State
 	generation.View
 	// generation is nil, and View is unset, after a wrong guess.
-	generation *composite.Generation
+	generation  *composite.Generation
+	recencyTime int64
 }
 
 // pinViews sets c.views. It holds no slot, because it may wait for the indexer.
@@ -122,6 +123,7 @@ func (c *call) pinViews(guessedID uint64) error {
 	for i, replica := range c.replicas {
 		v, org, partitionStart := &c.views[i], c.request.Org, time.Now()
 		replica.RecordSearch(org)
+		v.recencyTime = getRecencyTime(start)
 		err := replica.ReadState(func(current State) (err error) {
 			v.release()
 			v.State = current

@@ -1,0 +1,242 @@
+package search
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/bits"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/engine/typo"
+)
+
+const (
+	// A count decodes about minCountedPositions of a list at first, and twice as many each time up to maxCountedPositions.
+	minCountedPositions, maxCountedPositions = 32, 1024
+	// A word is split in two only where each part has minSplitBytes.
+	minSplitBytes = 3
+)
+
+// candidateCounter counts the accepted documents that have a word or one of its candidates.
+type candidateCounter struct {
+	lookup  *Lookup
+	accept  func(Ordinal, uint64) bool
+	reader  positionReader
+	builder maskBuilder
+	// masks and rejectedCounts are by segment.
+	masks          []documentSet
+	rejectedCounts []int
+	// accepted has the counted documents of the current segment.
+	accepted []uint32
+}
+
+// CountCandidates is a typo.CountFunc for the documents of the view that options.Accept accepts. It also uses options.Grants.
+// With an editCount of 0, it finds no candidates.
+func (l *Lookup) CountCandidates(ctx context.Context, options Options, words []*pb.Correction, editCount int) ([]*pb.Correction, error) {
+	segmentCount := len(l.view.segments)
+	c := &candidateCounter{lookup: l, accept: options.Accept, masks: make([]documentSet, segmentCount), rejectedCounts: make([]int, segmentCount)}
+	c.builder.reset(options.Grants)
+	l.ctx = ctx
+	counted := make([]*pb.Correction, len(words))
+	return counted, l.readSegments(func() error {
+		for i, word := range words {
+			counted[i] = &pb.Correction{Word: word.Word, IsPrefix: word.IsPrefix}
+			if analyzed := l.query.scheme.AnalyzeQuery(word.Word, word.IsPrefix); len(analyzed.Alternatives) > 0 {
+				c.countWord(counted[i], analyzed.Alternatives[0], editCount)
+			}
+		}
+		return l.checkpointError
+	})
+}
+
+// termPair is a term, and one that must be at an offset from it.
+type termPair struct {
+	first, second string
+	offset        uint32
+}
+
+// candidateSearch describes where a candidate occurs.
+type candidateSearch struct {
+	termPair
+	prefix queryPrefix // replaces termPair unless it is empty
+	// sourceIndexes is nil for all segments.
+	sourceIndexes []int
+}
+
+func (c *candidateCounter) countWord(word *pb.Correction, typed analysis.Sequence, editCount int) {
+	term := typed.Terms[0].Text
+	typedSearch := candidateSearch{termPair: termPair{term, term, 0}}
+	if word.IsPrefix {
+		typedSearch.prefix = queryPrefix{typed.Prefix, term}
+	}
+	if word.DocumentCount = c.countDocuments(&typedSearch, typo.CommonDocumentCount); word.DocumentCount == typo.CommonDocumentCount || editCount == 0 {
+		return
+	}
+	searches := c.findNeighbors(word, term, editCount)
+	if !word.IsPrefix && editCount == 1 {
+		c.addSplits(searches, word.Word)
+	}
+	for _, text := range slices.Sorted(maps.Keys(searches)) {
+		next, candidate := searches[text], &pb.Candidate{Text: text}
+		if next.offset > 0 {
+			candidate.Terms = []string{next.first, next.second}
+		} else if !word.IsPrefix {
+			candidate.Terms = []string{next.second}
+		}
+		if text == typed.Prefix || slices.Equal(candidate.Terms, []string{term}) || len(word.Candidates) == typo.MaxCandidateCount {
+			continue
+		}
+		if candidate.DocumentCount = c.countDocuments(next, typo.MaxDocumentCount); candidate.DocumentCount > 0 {
+			word.Candidates = append(word.Candidates, candidate)
+		}
+	}
+}
+
+// analyzeWords returns the first alternative of text, which has no terms if there is none.
+func (c *candidateCounter) analyzeWords(text string, isPrefix bool) analysis.Sequence {
+	if analyzed := c.lookup.query.scheme.AnalyzeQuery(text, isPrefix); len(analyzed.Alternatives) > 0 {
+		return analyzed.Alternatives[0]
+	}
+	return analysis.Sequence{}
+}
+
+// findNeighbors returns the terms or prefixes of the view's dictionaries within editCount edits of word, whose own term is stem.
+func (c *candidateCounter) findNeighbors(word *pb.Correction, stem string, editCount int) map[string]*candidateSearch {
+	keepsUnstemmed := c.lookup.query.scheme.KeepsUnstemmed()
+	searches, forms := map[string]*candidateSearch{}, []string{c.analyzeWords(word.Word, true).Prefix}
+	if !keepsUnstemmed && !word.IsPrefix && stem != forms[0] {
+		forms = append(forms, stem)
+	}
+	for _, form := range forms {
+		if length := utf8.RuneCountInString(form); length <= editCount+1 || length > typo.MaxLength {
+			continue
+		}
+		matcher := segment.NewEditMatcher(form, editCount, word.IsPrefix)
+		for i := 0; i < len(c.lookup.view.sources) && c.lookup.checkpointError == nil; i++ {
+			seekCount := matcher.VisitMatches(c.lookup.view.sources[i], func(text []byte) {
+				if searches[string(text)] == nil {
+					searches[string(text)] = c.newNeighborSearch(string(text), word.IsPrefix, keepsUnstemmed)
+				}
+				if found := searches[string(text)]; !slices.Contains(found.sourceIndexes, i) {
+					found.sourceIndexes = append(found.sourceIndexes, i)
+				}
+			})
+			_ = c.lookup.addWork(positionsPerSeek * seekCount) // The meter keeps its error.
+		}
+	}
+	return searches
+}
+
+func (c *candidateCounter) newNeighborSearch(text string, isPrefix, isUnstemmed bool) *candidateSearch {
+	if isPrefix {
+		return &candidateSearch{prefix: queryPrefix{text: text}}
+	}
+	if terms := c.analyzeWords(text, false).Terms; isUnstemmed && len(terms) == 1 {
+		return &candidateSearch{termPair: termPair{text, terms[0].Text, 0}}
+	}
+	return &candidateSearch{termPair: termPair{text, text, 0}}
+}
+
+// addSplits adds the pairs of words that a missing space would turn into word.
+func (c *candidateCounter) addSplits(searches map[string]*candidateSearch, word string) {
+	for offset := range word {
+		if min(offset, len(word)-offset) < minSplitBytes {
+			continue
+		}
+		text := word[:offset] + " " + word[offset:]
+		if terms := c.analyzeWords(text, false).Terms; len(terms) == 2 {
+			searches[text] = &candidateSearch{termPair: termPair{terms[0].Text, terms[1].Text, 1}}
+		}
+	}
+}
+
+// countDocuments returns the number of accepted documents in which search occurs, up to limit.
+func (c *candidateCounter) countDocuments(search *candidateSearch, limit int) uint32 {
+	var first, second segment.Postings
+	count := 0
+	for i, source := range c.lookup.view.sources {
+		if count == limit || search.sourceIndexes != nil && !slices.Contains(search.sourceIndexes, i) || c.lookup.addWork(0) != nil {
+			continue
+		}
+		if c.accepted = c.accepted[:0]; search.prefix.text != "" {
+			_ = c.reader.visitCompletions(source, search.prefix, 0, &first, func() error { // The meter keeps its error.
+				if c.collectAccepted(i, &first, nil, 0, limit-count); len(c.accepted) == limit-count {
+					return errLimitReached
+				}
+				return c.lookup.addWork(0)
+			})
+		} else if first.Reset(source, source.FindTerm([]byte(search.first))); search.offset == 0 && search.second == search.first {
+			c.collectAccepted(i, &first, nil, 0, limit-count)
+		} else if first.GetCount() > 0 {
+			if second.Reset(source, source.FindTerm([]byte(search.second))); second.GetCount() >= first.GetCount() {
+				c.collectAccepted(i, &first, &second, search.offset, limit-count)
+			} else {
+				c.collectAccepted(i, &second, &first, -search.offset, limit-count)
+			}
+		}
+		count += len(c.accepted)
+	}
+	return uint32(count)
+}
+
+var errLimitReached = errors.New("the count has reached its limit")
+
+// findNext returns the first document of d from start on, or a number above all.
+func (d documentSet) findNext(start uint32) uint32 {
+	for ; int(start/64) < len(d); start = start&^63 + 64 {
+		if word := d[start/64] >> (start % 64); word != 0 {
+			return start + uint32(bits.TrailingZeros64(word))
+		}
+	}
+	return start
+}
+
+// collectAccepted adds the accepted documents of one segment that have list to c.accepted, until that has limit elements.
+// Unless other is nil, it must be offset positions later in the same field, which wraps around for an earlier one.
+func (c *candidateCounter) collectAccepted(sourceIndex int, list, other *segment.Postings, offset uint32, limit int) {
+	r, source := &c.reader, &c.lookup.view.segments[sourceIndex]
+	s, documentCount := source.segment, uint32(len(source.ordinals))
+	for first, end, positionCount := uint32(0), uint32(0), minCountedPositions; list.GetCount() > 0 && len(c.accepted) < limit; first = end {
+		if c.masks[sourceIndex] == nil {
+			c.masks[sourceIndex] = c.builder.buildMask(c.lookup.view, uint32(sourceIndex), c.rejectedCounts[sourceIndex]/minCountedPositions)
+		}
+		mask := c.masks[sourceIndex]
+		if mask != nil {
+			first, positionCount = mask.findNext(first), minCountedPositions
+		}
+		if first >= documentCount || c.lookup.addWork(positionCost*positionCount) != nil {
+			return
+		}
+		end = uint32(min(int(first)+int(documentCount)*positionCount/list.GetCount()+1, int(documentCount)))
+		r.positions, positionCount = list.AppendRange(r.positions[:0], s.GetStart(first), s.GetStart(end)), min(2*positionCount, maxCountedPositions)
+		r.documents = s.FindDocuments(r.documents, r.positions)
+		decided := uint32(segment.NoDocument)
+		for i, document := range r.documents {
+			if document == decided || len(c.accepted) == limit || mask != nil && mask.getBit(document) == 0 ||
+				other != nil && !hasTermInField(s, other, document, r.positions[i], r.positions[i]+offset) {
+				continue
+			}
+			if decided = document; !source.isLive(document) || !c.accept(source.ordinals[document], s.GetTextTimestamp(int(document))) {
+				c.rejectedCounts[sourceIndex]++
+			} else if !slices.Contains(c.accepted, document) {
+				c.accepted = append(c.accepted, document)
+			}
+		}
+	}
+}
+
+// hasTermInField reports whether list has position, in the same title or body of document as neighbor.
+func hasTermInField(s *segment.Segment, list *segment.Postings, document, neighbor, position uint32) bool {
+	if position < s.GetStart(document) || position >= s.GetStart(document+1) || !list.HasPositionIn(position, position+1) {
+		return false
+	} else if position == neighbor {
+		return true
+	}
+	var layout segment.Layout
+	layout.Reset(s, document)
+	return (position < layout.BodyStart) == (neighbor < layout.BodyStart)
+}

@@ -1,0 +1,170 @@
+package segment
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"unicode"
+	"unicode/utf8"
+)
+
+const (
+	maxEditCount = 2
+	// runePageMask selects the 256 code points around a letter, which hold the usual letters of its alphabet.
+	runePageMask = 0xff
+	noRune       = -1
+)
+
+// editState is the state of an EditMatcher after a prefix of a term. Bit i of reached[k] means that k edits turn the
+// first i runes of the word into that prefix. swapping[k] has the bits that the second rune of a transposition will set.
+type editState struct{ reached, swapping [maxEditCount + 1]uint64 }
+
+// EditMatcher finds the terms that a few insertions, deletions, substitutions or transpositions of letters make of a word.
+// It runs the word's Levenshtein automaton over a dictionary, and skips every range that the automaton rejects.
+// It is not safe for concurrent use.
+type EditMatcher struct {
+	editCount int
+	isPrefix  bool
+	// letters are the word's distinct runes in increasing order. Bit i+1 of a letter's mask means that it is rune i.
+	letters  []rune
+	masks    []uint64
+	finalBit uint64
+	// An edit adds only letters from minLetter to maxLetter.
+	minLetter, maxLetter rune
+
+	// states[i] is the state after path[:i], for each rune boundary i.
+	path   []byte
+	states []editState
+	terms  termIterator
+}
+
+// NewEditMatcher takes a word of at most 62 runes, and 1 or 2 as editCount. If isPrefix, it matches the starts of terms.
+func NewEditMatcher(word string, editCount int, isPrefix bool) *EditMatcher {
+	runes := []rune(word)
+	m := &EditMatcher{editCount: editCount, isPrefix: isPrefix, letters: slices.Compact(slices.Sorted(slices.Values(runes))), finalBit: 1 << len(runes)}
+	m.minLetter, m.maxLetter = m.letters[0]&^runePageMask, m.letters[len(m.letters)-1]|runePageMask
+	m.masks, m.states = make([]uint64, len(m.letters)), make([]editState, len(word)+utf8.UTFMax*(editCount+1))
+	for i, r := range runes {
+		m.masks[slices.Index(m.letters, r)] |= 2 << i
+	}
+	for k := range editCount + 1 {
+		m.states[0].reached[k] = 2<<k - 1
+	}
+	return m
+}
+
+func (m *EditMatcher) canAddLetter(r rune) bool {
+	return m.minLetter <= r && r <= m.maxLetter && (unicode.IsLetter(r) || r > runePageMask && unicode.IsMark(r))
+}
+
+// computeNextState sets next to the state after r, and reports whether any term can continue so.
+func (m *EditMatcher) computeNextState(next, state *editState, r rune) bool {
+	var mask uint64
+	if index := slices.Index(m.letters, r); index >= 0 {
+		mask = m.masks[index]
+	} else if !m.canAddLetter(r) {
+		return false
+	}
+	next.reached[0] = state.reached[0] << 1 & mask
+	for k := 1; k <= m.editCount; k++ {
+		fewer := state.reached[k-1]
+		next.reached[k] = (state.reached[k]<<1&mask | state.swapping[k]&(mask<<1) | fewer | fewer<<1 | next.reached[k-1]<<1) & (2*m.finalBit - 1)
+		next.swapping[k] = fewer << 2 & mask
+	}
+	return next.reached[m.editCount] != 0
+}
+
+// findNextRune returns a rune above r, below which state accepts none, or noRune.
+func (m *EditMatcher) findNextRune(state *editState, r rune) rune {
+	if hasEditLeft := state.reached[m.editCount-1] != 0; hasEditLeft && r < m.maxLetter {
+		return max(r+1, m.minLetter, min(m.letters[0], 'A'))
+	}
+	for i, letter := range m.letters {
+		if letter > r && state.reached[m.editCount]<<1&m.masks[i]|state.swapping[m.editCount]&(m.masks[i]<<1) != 0 {
+			return letter
+		}
+	}
+	return noRune
+}
+
+func (m *EditMatcher) isPathAccepted() bool {
+	return m.states[len(m.path)].reached[m.editCount]&m.finalBit != 0
+}
+
+// followTerm makes m.path the longest prefix of term that the automaton allows, or the first accepted one if m.isPrefix.
+func (m *EditMatcher) followTerm(term []byte) {
+	length := countCommonBytes(m.path, term)
+	for length < len(m.path) && !utf8.RuneStart(m.path[length]) {
+		length--
+	}
+	for m.path = m.path[:length]; length < len(term) && (!m.isPrefix || !m.isPathAccepted()); length = len(m.path) {
+		r, size := utf8.DecodeRune(term[length:])
+		if !m.computeNextState(&m.states[min(length+size, len(m.states)-1)], &m.states[length], r) {
+			return
+		}
+		m.path = append(m.path, term[length:length+size]...)
+	}
+}
+
+// appendNextTarget appends a string above term, before which no later term matches, to the empty target. It returns nil if
+// none matches at all. It must follow followTerm.
+func (m *EditMatcher) appendNextTarget(target, term []byte) []byte {
+	rest := term[len(m.path):]
+	rejected, size := utf8.DecodeRune(rest)
+	switch {
+	case m.isPrefix && m.isPathAccepted():
+		rejected = unicode.MaxRune
+	case size == 0:
+		rejected = 0
+	case rejected == utf8.RuneError:
+		return append(append(target, term...), 0)
+	}
+	for {
+		if next := m.findNextRune(&m.states[len(m.path)], rejected); next != noRune {
+			return utf8.AppendRune(append(target, m.path...), next)
+		} else if len(m.path) == 0 {
+			return nil
+		}
+		rejected, size = utf8.DecodeLastRune(m.path)
+		m.path = m.path[:len(m.path)-size]
+	}
+}
+
+// VisitMatches visits the matching terms of s in order, or else the shortest matching prefixes. text is valid until visit returns.
+func (m *EditMatcher) VisitMatches(s *Segment, visit func(text []byte)) (seekCount int) {
+	it := &m.terms
+	it.dictionary, it.offset, it.termCount, it.length = &s.dictionary, 0, 0, 0
+	for target := append(make([]byte, 0, 64), 0); target != nil && it.seekForward(target); seekCount++ {
+		term := it.getTerm()
+		if m.followTerm(term); m.isPathAccepted() && (m.isPrefix || len(m.path) == len(term)) {
+			visit(m.path)
+		}
+		target = m.appendNextTarget(target[:0], term)
+	}
+	return seekCount
+}
+
+// seekForward moves to the first term from target on, which is above the current one, and reports whether there is one.
+func (it *termIterator) seekForward(target []byte) bool {
+	d, prefix := it.dictionary, getSortPrefix(target)
+	if block := (it.termCount + termsPerBlock - 1) / termsPerBlock; block < d.blockCount && getUint64(d.prefixes, block) <= prefix {
+		step := 1
+		for ; block+step < d.blockCount && getUint64(d.prefixes, block+step) < prefix; step *= 2 {
+			block += step
+		}
+		block += sort.Search(min(step, d.blockCount-block), func(i int) bool { return getUint64(d.prefixes, block+i) >= prefix })
+		if block = d.findBlock(target, max(block-1, 0)); block*termsPerBlock >= it.termCount {
+			it.offset, it.termCount = int(getUint32(d.blockOffsets, block)), block*termsPerBlock
+		}
+	}
+	for {
+		if block := it.termCount / termsPerBlock; it.termCount%termsPerBlock == 0 && block < d.blockCount {
+			d.requireBlock(block)
+		}
+		if !it.advance() {
+			return false
+		} else if it.prefix > prefix || it.prefix == prefix && bytes.Compare(it.getTerm(), target) >= 0 {
+			return true
+		}
+	}
+}

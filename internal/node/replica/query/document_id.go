@@ -1,0 +1,28 @@
+package query
+
+import (
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/engine/search"
+)
+
+// mayHaveDocumentID reports whether the text of query may be the ID of a document in the partition of v.
+func (v *view) mayHaveDocumentID(org string, query *search.Query) bool {
+	id := query.GetDocumentID()
+	return id != "" && v.Keys.Contains(keyspace.GetDocumentKey(org, id))
+}
+
+// findPinnedDocument returns the document of v whose ID is the text of w.query, or nil.
+func (w *worker) findPinnedDocument(v *view, statistics *search.Statistics) (*search.Pinned, error) {
+	if !v.mayHaveDocumentID(w.request.Org, w.query) {
+		return nil, nil
+	}
+	stored, err := w.config.Store.GetDocument(w.request.Org, w.query.GetDocumentID())
+	if err != nil || !stored.IsLive() {
+		return nil, err
+	}
+	ordinal, isFound := v.Catalog.FindOrdinal(stored.Key.DocumentHash, keyspace.Timestamp(stored.TextTimestamp))
+	if !isFound {
+		return nil, nil
+	}
+	return &search.Pinned{Ordinal: search.Ordinal(ordinal), Score: w.query.ComputeIDScore(statistics)}, nil
+}

@@ -1,0 +1,30 @@
+package query
+
+import (
+	"cmp"
+
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
+)
+
+// analysisExpansion estimates the memory of analyzing one byte of a body.
+const analysisExpansion = 12
+
+// buildPassages returns the best chunks of an encoded text.
+func (w *worker) buildPassages(encoded []byte) ([]*pb.Passage, error) {
+	builder, err := w.query.NewPassageBuilder(search.DecodeStatistics(cmp.Or(w.request.Statistics, w.statistics)))
+	if err != nil {
+		return nil, err
+	}
+	buffer := excerptPool.Get().(*[]byte)
+	if _, *buffer, err = document.DecodeText(encoded, (*buffer)[:0]); err != nil {
+		return nil, err
+	} else if cap(*buffer) <= maxPooledExcerptBytes {
+		defer excerptPool.Put(buffer)
+	}
+	if err := w.chargeLookup(analysisExpansion * int64(len(*buffer))); err != nil {
+		return nil, err
+	}
+	return builder.BuildPassages(*buffer, document.GetContentType(encoded), int(w.request.PassageCount), w.yieldIfDue, w.chargePage)
+}

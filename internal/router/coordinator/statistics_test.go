@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// revokingCluster changes the user's memberships before each of its first changeCount counts of candidates. Only the outdated
+// principals can read the candidate, as after a removal from a group that then gets a document.
+type revokingCluster struct {
+	busyCluster
+	changeCount int
+}
+
+func (c *revokingCluster) CollectStatistics(request *pb.StatisticsRequest) (answers []*pb.PartitionStatistics, _ error) {
+	word := &pb.Correction{Word: "secert"}
+	if request.Candidates != nil && c.changeCount > 0 {
+		c.clock, c.changeCount = c.clock+1, c.changeCount-1
+		word.Candidates = []*pb.Candidate{{Text: "secret", Terms: []string{"secret"}, DocumentCount: 1}}
+	}
+	statistics := &pb.Statistics{Expansion: request.Search.Expansion}
+	return []*pb.PartitionStatistics{{Timestamp: c.clock, Principals: c.getPrincipals(), Statistics: statistics, Corrections: []*pb.Correction{word}}}, nil
+}
+
+func TestCorrectionsOfOutdatedPrincipalsAreDiscarded(t *testing.T) {
+	for _, changeCount := range []int{1, 1000} {
+		cluster := &revokingCluster{busyCluster{clock: 1, changesMemberships: true, isOverdue: true}, changeCount}
+		plan, err := NewSearch(cluster, []*clustermap.Partition{{}}, &pb.SearchRequest{CorrectsTypos: true}).CollectStatistics(0)
+		require.NoError(t, err)
+		require.Empty(t, plan.Statistics.GetExpansion().GetCorrections())
+		require.Equal(t, changeCount > 1, plan.Stale)
+	}
+}
