@@ -23,6 +23,11 @@ const (
 	gcPercentInterval = 2 * time.Second
 )
 
+// getNodeHeapBytes returns the size of a node's heap from which limitHeapGrowth slows its growth.
+func getNodeHeapBytes() int64 {
+	return 2 * int64(pressure.GetBudgetCoreCount()) * heapGrowthBytesPerCore
+}
+
 // limitHeapGrowth lowers the garbage collector's target as the live heap grows, until ctx ends. A large
 // heap is mostly the catalog, which has few pointers and is cheap to mark, and doubling it would take
 // that memory from the index cache. GOGC overrides it.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"reflect"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -16,9 +17,20 @@ const (
 	// Huge pages keep memory that the runtime has released, so a small heap, or one under a low limit, gets none.
 	minHugeHeapBytes      = 64 << 20
 	minHugeHeapLimitBytes = 4 << 30
+	// reserveHugeHeap covers at most 1/hugeHeapDivisor of the memory limit.
+	hugeHeapDivisor = 4
 	// Reading the mappings takes milliseconds on a node with many segment files.
 	hugeHeapInterval = 10 * time.Second
 )
+
+// reserveHugeHeap makes the next byteCount bytes of the heap get huge pages when they are first touched. Until then they take only address space.
+func reserveHugeHeap(byteCount int64) {
+	if limit := pressure.GetMemoryLimit(); limit >= minHugeHeapLimitBytes {
+		// The runtime never unmaps its heap, so the advice outlasts the allocation. A refusal leaves small pages.
+		_ = unix.Madvise(make([]byte, min(byteCount, limit/hugeHeapDivisor)), unix.MADV_HUGEPAGE)
+		debug.FreeOSMemory()
+	}
+}
 
 // keepHeapInHugePages advises huge pages for each new part of the heap, until ctx ends. The runtime leaves that to the
 // system's setting, which usually requires advice. journal/memory-budget.md has the gain.

@@ -4,4 +4,6 @@ package cli
 
 import "context"
 
+func reserveHugeHeap(int64) {}
+
 func keepHeapInHugePages(context.Context) {}

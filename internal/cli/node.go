@@ -49,6 +49,7 @@ func newNodeCommand() *cobra.Command {
 				return newUsageError("--mark-dir %s must be outside --data-dir %s", markDirectory, dataDirectory)
 			}
 			return flags.runServer(command, func(environment serverEnvironment) error {
+				reserveHugeHeap(getNodeHeapBytes())
 				go limitHeapGrowth(command.Context())
 				go keepHeapInHugePages(command.Context())
 				return node.RunUntilExit(command.Context(), node.Config{

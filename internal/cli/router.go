@@ -26,6 +26,7 @@ func newRouterCommand() *cobra.Command {
 				// A router keeps only a few MiB alive, so the collector would run dozens of times a second.
 				// This raises its target, and is never touched, so it takes no physical memory itself.
 				defer runtime.KeepAlive(make([]byte, routerBallastBytes))
+				reserveHugeHeap(4 * routerBallastBytes)
 				config.Listen, config.Join, config.Credentials = string(flags.listen), flags.join, environment.credentials
 				config.Logger, config.AuditLogger, config.Metrics = environment.logger, environment.auditLogger, environment.metrics
 				err := router.Run(command.Context(), config)
