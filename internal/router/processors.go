@@ -20,6 +20,8 @@ const (
 	// After processorWindowSamples others, it falls to what their mean needs at targetProcessorUtilization.
 	processorWindowSamples     = 10
 	targetProcessorUtilization = 0.7
+	// With several processors, the same requests take multiprocessorOverhead times the CPU time that they take with one.
+	multiprocessorOverhead = 1.5
 	// largeRequestBytes of text take one processor for about 10 ms.
 	largeRequestBytes = 1 << 20
 )
@@ -40,9 +42,11 @@ func (s *processorScaler) computeCount(currentCount int, busyCores float64, runn
 	if s.sampleCount < processorWindowSamples {
 		return currentCount
 	}
-	neededCount := int(math.Ceil(s.busyCoreSum / processorWindowSamples / targetProcessorUtilization))
-	*s = processorScaler{}
-	return min(max(neededCount, 1), currentCount)
+	neededCount := s.busyCoreSum / processorWindowSamples / targetProcessorUtilization
+	if *s = (processorScaler{}); neededCount <= multiprocessorOverhead {
+		return 1
+	}
+	return min(int(math.Ceil(neededCount)), currentCount)
 }
 
 func readProcessCPUTime() time.Duration {

@@ -19,6 +19,8 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 		{12, 0, 4, 16},
 		{12, 0, 100, 16},
 		{1.5, 0, 2 * processorWindowSamples, 3},
+		// One processor would need 0.6 cores for this.
+		{0.9, 0, processorWindowSamples, 1},
 		{0, 0, 2 * processorWindowSamples, 1},
 		// Other processes take most of the only thread's core.
 		{0.3, 50, 2, 4},
