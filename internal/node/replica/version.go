@@ -3,10 +3,7 @@ package replica
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/version"
 )
@@ -39,7 +36,6 @@ func (r *replica) admitRecord(record *pb.Record) error {
 }
 
 // setRecordFormat gives a new record the format of the partition's applied version, which all its replicas support.
-// It refuses a field that this binary does not know, since a replica of a later release would not ignore it.
 func (r *replica) setRecordFormat(record *pb.Record) error {
 	versions, configuration := r.registry.config.Versions, record.Configuration
 	if proposed := version.GetVersion(configuration); proposed > versions.GetRange().Max {
@@ -49,26 +45,5 @@ func (r *replica) setRecordFormat(record *pb.Record) error {
 		configuration = current.configuration
 	}
 	record.FormatVersion = versions.GetDefinition(version.GetVersion(configuration)).RecordFormat
-	return rejectUnknownFields(record.ProtoReflect())
-}
-
-// rejectUnknownFields checks message and every message within it. Records have no map fields.
-func rejectUnknownFields(message protoreflect.Message) (err error) {
-	if unknown := message.GetUnknown(); len(unknown) > 0 {
-		number, _, _ := protowire.ConsumeTag(unknown)
-		return apierror.New(apierror.InvalidRequest, "field %d of %s is unknown to this node's release", number, message.Descriptor().Name())
-	}
-	fields := message.Descriptor().Fields()
-	for i := 0; i < fields.Len() && err == nil; i++ {
-		switch field := fields.Get(i); {
-		case field.Kind() != protoreflect.MessageKind || !message.Has(field):
-		case field.IsList():
-			for j, list := 0, message.Get(field).List(); j < list.Len() && err == nil; j++ {
-				err = rejectUnknownFields(list.Get(j).Message())
-			}
-		default:
-			err = rejectUnknownFields(message.Get(field).Message())
-		}
-	}
-	return err
+	return nil
 }

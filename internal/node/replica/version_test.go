@@ -103,8 +103,10 @@ func TestUnknownFieldsAreNotProposed(t *testing.T) {
 func BenchmarkRejectUnknownFields(b *testing.B) {
 	const putCount = 100
 	record := &pb.Record{Operations: slices.Repeat([]*pb.Operation{newPutOperation()}, putCount)}
+	encoded, err := record.MarshalVT()
+	require.NoError(b, err)
 	for b.Loop() {
-		require.NoError(b, rejectUnknownFields(record.ProtoReflect()))
+		require.NoError(b, getRecordSchema().rejectUnknownFields(encoded))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*putCount), "ns/put")
 }

@@ -188,6 +188,10 @@ func (r *replica) submitRecord(record *pb.Record, propose func(data []byte) (any
 	if err != nil {
 		return nil, fmt.Errorf("encode log record: %w", err)
 	}
+	// A replica of a later release would not ignore a field that this one does not know.
+	if err := getRecordSchema().rejectUnknownFields(data); err != nil {
+		return nil, err
+	}
 	applied, err := propose(data)
 	if err != nil {
 		return nil, err
