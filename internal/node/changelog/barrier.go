@@ -106,6 +106,7 @@ func (b *readBarrier) joinReadRound() (round *readRound, _ error) {
 		if reason = g.findUnreadableReason(); reason != "" {
 			return
 		}
+		g.deferral.endDeferral()
 		round = b.openReadRound()
 		b.readCount++
 	})
