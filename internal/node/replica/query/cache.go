@@ -1,6 +1,9 @@
 package query
 
 import (
+	"hash/maphash"
+	"sync/atomic"
+
 	"github.com/maypok86/otter/v2"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -15,6 +18,9 @@ const (
 	cacheEntryOverheadBytes = 160
 	// maxCachedAnswerBytes keeps one page of long titles from evicting thousands of others.
 	maxCachedAnswerBytes = 1 << 20
+	// An insertion costs about a twentieth of a search. A hit pays for insertionsPerHit answers to be cached at their first request.
+	insertionsPerHit, maxInsertionCredit = 8, 1024
+	recentKeyCount                       = 1 << 16
 )
 
 // callKind separates the cache entries of the calls.
@@ -39,14 +45,34 @@ type cacheKey struct {
 }
 
 // answerCache holds fresh answers. They are encoded, so the garbage collector need not scan them.
-type answerCache = otter.Cache[cacheKey, []byte]
+type answerCache struct {
+	*otter.Cache[cacheKey, []byte]
+	seed maphash.Seed
+	// recentKeys is a direct-mapped table of the hashes of requested keys. Any other key is not looked up.
+	recentKeys [recentKeyCount]atomic.Uint32
+	// Without insertionCredit, an answer is cached at its second request. Racing updates lose a few.
+	insertionCredit atomic.Int64
+}
+
+// recordRequest reports whether the answer for key may be in the cache, and whether to insert it if it is not.
+func (c *answerCache) recordRequest(key cacheKey) (isRepeated, isInserted bool) {
+	if key.request == "" {
+		return false, false
+	}
+	if hash := maphash.Comparable(c.seed, key); c.recentKeys[hash%recentKeyCount].Swap(uint32(hash>>32)) == uint32(hash>>32) {
+		return true, true
+	}
+	return false, c.insertionCredit.Load() > 0 && c.insertionCredit.Add(-1) >= 0
+}
 
 // newAnswerCache returns nil if maxBytes is 0.
 func newAnswerCache(maxBytes uint64) *answerCache {
 	if maxBytes == 0 {
 		return nil
 	}
-	return otter.Must(&otter.Options[cacheKey, []byte]{
+	cache := &answerCache{seed: maphash.MakeSeed()}
+	cache.insertionCredit.Store(maxInsertionCredit)
+	cache.Cache = otter.Must(&otter.Options[cacheKey, []byte]{
 		MaximumWeight: maxBytes,
 		Weigher: func(key cacheKey, answer []byte) uint32 {
 			return uint32(len(key.request) + len(answer) + cacheEntryOverheadBytes)
@@ -54,6 +80,7 @@ func newAnswerCache(maxBytes uint64) *answerCache {
 		// The default starts a goroutine, and so wakes a thread, for nearly every insertion.
 		Executor: func(maintain func()) { maintain() },
 	})
+	return cache
 }
 
 // encodeForCache returns the value of cacheKey.request.
@@ -74,8 +101,10 @@ func (v *view) buildCacheKey(request string, limits rankLimits) cacheKey {
 
 // fillCached sets the empty answer from the cache, or else by calling fill.
 func (c *call) fillCached(key cacheKey, v *view, answer transport.Message, fill func() error) error {
-	if key.request != "" {
+	isRepeated, isInserted := c.cache.recordRequest(key)
+	if isRepeated {
 		if encoded, found := c.cache.GetIfPresent(key); found {
+			c.cache.insertionCredit.Store(min(c.cache.insertionCredit.Load()+insertionsPerHit, maxInsertionCredit))
 			if err := c.reply.GrowTo(c.ctx, c.pageBytes.Load()+c.cachedBytes.Add(int64(len(encoded)))); err != nil {
 				return err
 			}
@@ -85,7 +114,7 @@ func (c *call) fillCached(key cacheKey, v *view, answer transport.Message, fill 
 	if err := fill(); err != nil {
 		return v.reportIndexError(c.request.Org, err)
 	}
-	if key.request == "" || v.IsStale || answer.SizeVT() > maxCachedAnswerBytes {
+	if !isInserted || v.IsStale || answer.SizeVT() > maxCachedAnswerBytes {
 		return nil
 	}
 	encoded, err := answer.MarshalVT()
