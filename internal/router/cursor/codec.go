@@ -9,7 +9,9 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"hash"
 	"slices"
+	"sync"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -55,8 +57,9 @@ type Origin struct {
 // The MAC also covers the organization and the query, because the statistics are theirs. All routers
 // of a cluster derive the same keys.
 type Codec struct {
-	macKey []byte
-	block  cipher.Block
+	// macs holds keyed hash.Hash values.
+	macs  *sync.Pool
+	block cipher.Block
 }
 
 // NewCodec takes two independent keys of 32 bytes.
@@ -65,11 +68,13 @@ func NewCodec(macKey, encryptionKey []byte) Codec {
 	if err != nil {
 		panic(err)
 	}
-	return Codec{macKey, block}
+	return Codec{&sync.Pool{New: func() any { return hmac.New(sha256.New, macKey) }}, block}
 }
 
 func (c Codec) computeMAC(org, query string, fields []byte) []byte {
-	mac := hmac.New(sha256.New, c.macKey)
+	mac := c.macs.Get().(hash.Hash)
+	defer c.macs.Put(mac)
+	mac.Reset()
 	header := binary.AppendUvarint(binary.AppendUvarint([]byte{cursorVersion}, uint64(len(org))), uint64(len(query)))
 	mac.Write(append(append(header, org...), query...))
 	mac.Write(fields)
