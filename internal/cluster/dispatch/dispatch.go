@@ -16,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/workerpool"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
@@ -30,8 +31,9 @@ const (
 
 // Dispatcher tracks the leaders of groups and the load and health of nodes.
 type Dispatcher struct {
-	pool   *transport.Pool
-	getMap func() *clustermap.Map
+	pool    *transport.Pool
+	getMap  func() *clustermap.Map
+	workers *workerpool.Pool
 
 	// peers maps a clustermap.NodeID to its *peer.
 	peers sync.Map
@@ -50,7 +52,7 @@ type Dispatcher struct {
 // New returns a Dispatcher that finds replicas in the result of getMap, which may be nil.
 func New(pool *transport.Pool, getMap func() *clustermap.Map) *Dispatcher {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Dispatcher{pool: pool, getMap: getMap, ctx: ctx, cancel: cancel}
+	return &Dispatcher{pool: pool, getMap: getMap, workers: workerpool.New(ctx), ctx: ctx, cancel: cancel}
 }
 
 // Close ends the Dispatcher's background probes. It does not close the pool.

@@ -187,7 +187,7 @@ func (c *leaderCall[Reply]) findPathToLeader() (callPath, bool) {
 // startAttempt starts an attempt, whose result is dropped once ctx ends.
 func (c *leaderCall[Reply]) startAttempt(ctx context.Context, path callPath) {
 	c.running = append(c.running, path)
-	go func() {
+	c.dispatcher.workers.StartTask(func() {
 		result := pathResult[Reply]{path: path}
 		if path.proxy.ID == 0 {
 			result.attemptResult = runAttempt(ctx, c.dispatcher, path.node, c.traffic, c.call)
@@ -198,7 +198,7 @@ func (c *leaderCall[Reply]) startAttempt(ctx context.Context, path callPath) {
 		case c.results <- result:
 		case <-ctx.Done():
 		}
-	}()
+	})
 }
 
 // runForwardedAttempt reads only immutable fields. It suspects no node, since either hop may have failed.

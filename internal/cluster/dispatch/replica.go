@@ -9,7 +9,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/growstack"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -190,8 +189,7 @@ func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment,
 		c.scheduleWake(state, now.Add(hedgeDelay))
 	}
 	peer.RunningCount.Add(weight)
-	go func() {
-		growstack.GrowStack()
+	d.workers.StartTask(func() {
 		result := runAttempt(ctx, d, assigned.node, transport.InteractiveTraffic, func(ctx context.Context, connection grpc.ClientConnInterface) (Batch[Reply], error) {
 			batch, err := call(ctx, Attempt{connection, assigned.indexes, assigned.isHedge})
 			if err == nil && len(batch.Replies) != len(assigned.indexes) {
@@ -210,7 +208,7 @@ func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment,
 		case results <- batchResult[Reply]{result, assigned.indexes, traceIndex, latency}:
 		case <-ctx.Done():
 		}
-	}()
+	})
 }
 
 // planNextAttempt tries a further replica of one target, or schedules the next round over them.

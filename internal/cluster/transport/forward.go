@@ -87,7 +87,7 @@ func (forwardedConnection) NewStream(
 }
 
 // forwardCall makes a plain call, so no call is forwarded twice.
-func (m *multiplexer) forwardCall(call runningCall) ([]byte, error) {
+func (m *multiplexer) forwardCall(call *runningCall) ([]byte, error) {
 	traffic := Traffic(call.ForwardTraffic)
 	if m.dialNode == nil || traffic != InteractiveTraffic && traffic != BulkTraffic {
 		return nil, apierror.New(apierror.ReplicaNotReady, "the server forwards no traffic of kind %d", traffic)
@@ -100,7 +100,7 @@ func (m *multiplexer) forwardCall(call runningCall) ([]byte, error) {
 		connection = proxied.ClientConnInterface
 	}
 	var response encodedMessage
-	err = connection.Invoke(call.ctx, call.Method, &encodedMessage{call.Request}, &response)
+	err = connection.Invoke(call, call.Method, &encodedMessage{call.Request}, &response)
 	return response.data, err
 }
 

@@ -22,9 +22,12 @@ func TestLargeRepliesNeitherFillNorCloseTheirLink(t *testing.T) {
 			return response, nil
 		}
 		e := (&multiplexer{methods: map[string]unaryMethod{"read": {handler: handler}}}).newExchange(newLink(t.Context()))
+		defer e.calls.cancelAllCalls()
 		defer e.link.Close()
 		for id := range uint64(callCount) {
-			go e.answerCall(e.registerCall(e.link.ctx, &pb.MultiplexedCall{Id: id, Method: "read"}))
+			call := &runningCall{MultiplexedCall: pb.MultiplexedCall{Id: id, Method: "read"}}
+			e.calls.addCall(call)
+			go e.answerCall(call)
 		}
 		synctest.Wait()
 		require.NoError(t, e.link.ctx.Err())

@@ -21,8 +21,9 @@ const (
 	targetFrameBytes = 1 << 20
 	maxFrameBytes    = targetFrameBytes + MaxMessageBytes
 	// maxInlineWriteBytes is the most that a caller of Flush encrypts and writes itself.
-	maxInlineWriteBytes = 64 << 10
-	lengthBytes         = 4
+	maxInlineWriteBytes  = 64 << 10
+	maxReusedQueueLength = 16
+	lengthBytes          = 4
 )
 
 var (
@@ -56,8 +57,10 @@ type Link struct {
 	// received is the reading goroutine's buffer for the argument of a FrameHandler.
 	received [][]byte
 
-	mutex          sync.Mutex
-	queue          []queuedMessage
+	mutex sync.Mutex
+	queue []queuedMessage
+	// previousFrame is the next queue. The only writer has encoded it by then.
+	previousFrame  []queuedMessage
 	queuedBytes    int
 	needsKeepalive bool
 	// isWriting gives one goroutine the right to write. It is also set until the link is connected,
@@ -206,7 +209,10 @@ func (l *Link) takeFrameLocked() (frame []queuedMessage) {
 		frameBytes += l.queue[count].size + queuedOverheadBytes
 	}
 	if l.queuedBytes -= frameBytes; count == len(l.queue) {
-		frame, l.queue = l.queue, nil
+		frame, l.queue, l.previousFrame = l.queue, l.previousFrame[:0], l.queue[:0]
+		if cap(frame) > maxReusedQueueLength {
+			l.previousFrame = nil
+		}
 		return frame
 	}
 	frame, l.queue = l.queue[:count], l.queue[count:]

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/workerpool"
 )
 
 // MaxMessageBytes bounds one request or reply.
@@ -95,8 +96,8 @@ func chainInterceptors(interceptors []grpc.UnaryServerInterceptor) grpc.UnarySer
 // NewServer returns a server that accepts only holders of credentials. A handler's panic fails its
 // request, not the process.
 func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterceptor) *Server {
-	calls := &multiplexer{methods: map[string]unaryMethod{}, interceptor: chainInterceptors(interceptors)}
 	links := newLinkAcceptor(credentials)
+	calls := &multiplexer{methods: map[string]unaryMethod{}, interceptor: chainInterceptors(interceptors), workers: workerpool.New(links.ctx)}
 	links.services[getALPNName(callProtocol)] = newLinkService(calls.serveLink)
 	server := grpc.NewServer(
 		grpc.Creds(links),

@@ -5,13 +5,38 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 )
 
 // socket is a TCP connection whose system calls bypass the Go scheduler; see readDescriptor.
 type socket struct {
 	*net.TCPConn
-	descriptor syscall.RawConn
+	descriptor       syscall.RawConn
+	reading, writing socketTransfer
+}
+
+// socketTransfer holds the arguments and results of one direction's system calls, so that a call allocates nothing.
+type socketTransfer struct {
+	mutex sync.Mutex
+	data  []byte
+	count int
+	err   error
+	// attempt is the argument of the descriptor's Read or Write.
+	attempt func(descriptor uintptr) (isDone bool)
+}
+
+func newSocket(connection *net.TCPConn, descriptor syscall.RawConn) *socket {
+	s := &socket{TCPConn: connection, descriptor: descriptor}
+	s.reading.attempt = func(descriptor uintptr) bool {
+		s.reading.count, s.reading.err = readDescriptor(descriptor, s.reading.data)
+		return !errors.Is(s.reading.err, syscall.EAGAIN)
+	}
+	s.writing.attempt = func(descriptor uintptr) bool {
+		s.writing.count, s.writing.err = writeDescriptor(descriptor, s.writing.data)
+		return true
+	}
+	return s
 }
 
 // configureSocket limits retransmissions: after a partition, a new connection is faster than the kernel's exponential backoff.
@@ -23,7 +48,7 @@ func configureSocket(_, _ string, descriptor syscall.RawConn) error {
 func wrapSocket(connection net.Conn) net.Conn {
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
 		if descriptor, err := tcp.SyscallConn(); err == nil {
-			return &socket{tcp, descriptor}
+			return newSocket(tcp, descriptor)
 		}
 	}
 	return connection
@@ -34,14 +59,12 @@ func (s *socket) Read(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
-	var result struct {
-		count int
-		err   error
-	}
-	err := s.descriptor.Read(func(descriptor uintptr) bool {
-		result.count, result.err = readDescriptor(descriptor, data)
-		return !errors.Is(result.err, syscall.EAGAIN)
-	})
+	result := &s.reading
+	result.mutex.Lock()
+	defer result.mutex.Unlock()
+	result.data = data
+	err := s.descriptor.Read(result.attempt)
+	result.data = nil
 	switch {
 	case err != nil:
 		return 0, err
@@ -65,14 +88,16 @@ func (s *socket) Write(data []byte) (int, error) {
 
 // tryWrite writes a prefix of data without blocking, and returns its length. It leaves errors to Write.
 func (s *socket) tryWrite(data []byte) (count int) {
-	if len(data) > 0 && len(data) <= maxInlineWriteBytes {
-		_ = s.descriptor.Write(func(descriptor uintptr) bool {
-			if written, err := writeDescriptor(descriptor, data); err == nil {
-				count = written
-			}
-			return true
-		})
+	if len(data) == 0 || len(data) > maxInlineWriteBytes {
+		return 0
 	}
+	result := &s.writing
+	result.mutex.Lock()
+	defer result.mutex.Unlock()
+	if result.data = data; s.descriptor.Write(result.attempt) == nil && result.err == nil {
+		count = result.count
+	}
+	result.data = nil
 	return count
 }
 

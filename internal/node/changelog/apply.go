@@ -5,8 +5,6 @@ import (
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/genswitch/genswitch/internal/base/growstack"
 )
 
 // applier passes committed entries and snapshots to the state machine, on a goroutine that exists while it has work.
@@ -57,7 +55,6 @@ func (a *applier) canApply() bool {
 
 func (a *applier) runApplyTasks() {
 	g := a.group
-	growstack.GrowStack()
 	for {
 		task, isPresent := a.takeApplyTask()
 		if !isPresent {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/workerpool"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
 	"github.com/genswitch/genswitch/internal/node/changelog/freshness"
@@ -72,6 +73,7 @@ type Host struct {
 	context    context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	workers    *workerpool.Pool
 	stopOnce   sync.Once
 	// fatalError is set under stopOnce, if an error has stopped the host.
 	fatalError error
@@ -108,6 +110,7 @@ func Open(config Config) (*Host, error) {
 	h.snapshotFiles = snapshotFiles{config: &h.config, writeCount: &h.writeCount}
 	h.compactor.host, h.space.host, h.reachability.host = h, h, h
 	h.context, h.cancel = context.WithCancel(context.Background())
+	h.workers = workerpool.New(h.context)
 	h.backlog.GroupLimit, h.backlog.NodeLimit = h.config.GroupBacklogBytes, h.config.NodeBacklogBytes
 	h.messenger = newMessenger(h)
 	h.restoreSpace = diskspace.NewReservationTracker(h.config.FS, h.config.Directory)
@@ -258,7 +261,11 @@ func (h *Host) startGoroutine(task func()) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.context.Err() == nil {
-		h.goroutines.Go(task)
+		h.goroutines.Add(1)
+		h.workers.StartTask(func() {
+			defer h.goroutines.Done()
+			task()
+		})
 	}
 }
 

@@ -162,8 +162,8 @@ func (m *messenger) flushMessages() {
 		return
 	}
 	m.mutex.Lock()
-	unflushed := m.unflushed
-	m.unflushed = nil
+	unflushed := append(make([]*outgoingLink, 0, 8), m.unflushed...)
+	m.unflushed = slices.Delete(m.unflushed, 0, len(unflushed))
 	for _, outgoing := range unflushed {
 		outgoing.isUnflushed = false
 	}
