@@ -72,7 +72,8 @@ func (d *syncDeferral) takePermission() (isPermitted bool) {
 	return isPermitted
 }
 
-// endDeferral starts the deferred syncs, and sends their acknowledgements. It follows a tick, a read, and any message but an append.
+// endDeferral starts the deferred syncs, and sends their acknowledgements. It follows a tick, a read, and any message
+// except an append or a request for only a bound.
 func (d *syncDeferral) endDeferral() {
 	g := d.group
 	for _, write := range g.pendingWrites {

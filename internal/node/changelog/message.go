@@ -89,7 +89,7 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 			}
 			if body := message.GetProtocol(); raftpb.MessageType(body.GetType()) == raftpb.MsgApp {
 				group.deferral.isPermitted = body.MayDeferSync
-			} else {
+			} else if message.GetBarrierRequest() == nil || message.Digest.GetRequestedIndex() != 0 {
 				group.deferral.endDeferral()
 			}
 			group.digests.receiveDigest(sender, message)
