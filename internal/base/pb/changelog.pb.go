@@ -1169,8 +1169,6 @@ type RaftProtocolMessage struct {
 	HasOnlyPenalty bool `protobuf:"varint,72,opt,name=has_only_penalty,json=hasOnlyPenalty,proto3" json:"has_only_penalty,omitempty"`
 	// The sender's state is redacted, so it takes no entries before a snapshot.
 	NeedsSnapshot bool `protobuf:"varint,61,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
-	// The leader expects to commit the entries of this append without the recipient.
-	MayDeferSync  bool `protobuf:"varint,110,opt,name=may_defer_sync,json=mayDeferSync,proto3" json:"may_defer_sync,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1341,13 +1339,6 @@ func (x *RaftProtocolMessage) GetHasOnlyPenalty() bool {
 func (x *RaftProtocolMessage) GetNeedsSnapshot() bool {
 	if x != nil {
 		return x.NeedsSnapshot
-	}
-	return false
-}
-
-func (x *RaftProtocolMessage) GetMayDeferSync() bool {
-	if x != nil {
-		return x.MayDeferSync
 	}
 	return false
 }
@@ -2770,7 +2761,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x0ecompared_index\x18\x03 \x01(\x04R\rcomparedIndex\x12!\n" +
 	"\fis_different\x18\x04 \x01(\bR\visDifferent\x12'\n" +
 	"\x0frequested_index\x18\x05 \x01(\x04R\x0erequestedIndex\x12'\n" +
-	"\x0fconfirmed_index\x188 \x01(\x04R\x0econfirmedIndex\"\xa1\x06\n" +
+	"\x0fconfirmed_index\x188 \x01(\x04R\x0econfirmedIndex\"\xfb\x05\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2794,8 +2785,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x0fhears_candidate\x18\x17 \x01(\bR\x0ehearsCandidate\x126\n" +
 	"\x17round_trip_milliseconds\x18\x18 \x01(\rR\x15roundTripMilliseconds\x12(\n" +
 	"\x10has_only_penalty\x18H \x01(\bR\x0ehasOnlyPenalty\x12%\n" +
-	"\x0eneeds_snapshot\x18= \x01(\bR\rneedsSnapshot\x12$\n" +
-	"\x0emay_defer_sync\x18n \x01(\bR\fmayDeferSync\"]\n" +
+	"\x0eneeds_snapshot\x18= \x01(\bR\rneedsSnapshot\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

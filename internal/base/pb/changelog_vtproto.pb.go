@@ -421,7 +421,6 @@ func (m *RaftProtocolMessage) CloneVT() *RaftProtocolMessage {
 	r.RoundTripMilliseconds = m.RoundTripMilliseconds
 	r.HasOnlyPenalty = m.HasOnlyPenalty
 	r.NeedsSnapshot = m.NeedsSnapshot
-	r.MayDeferSync = m.MayDeferSync
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -1545,9 +1544,6 @@ func (this *RaftProtocolMessage) EqualVT(that *RaftProtocolMessage) bool {
 		return false
 	}
 	if this.HasOnlyPenalty != that.HasOnlyPenalty {
-		return false
-	}
-	if this.MayDeferSync != that.MayDeferSync {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3248,18 +3244,6 @@ func (m *RaftProtocolMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MayDeferSync {
-		i--
-		if m.MayDeferSync {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.HasOnlyPenalty {
 		i--
@@ -5133,9 +5117,6 @@ func (m *RaftProtocolMessage) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasOnlyPenalty {
-		n += 3
-	}
-	if m.MayDeferSync {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8228,26 +8209,6 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOnlyPenalty = bool(v != 0)
-		case 110:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayDeferSync", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayDeferSync = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

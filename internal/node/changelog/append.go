@@ -23,8 +23,6 @@ type appendFlow struct {
 	throttleEndTick  int64
 	// hasGap means that the link of lowPriority has refused an append, so the peer will reject the later ones.
 	hasGap bool
-	// isSpare means that the last commit did not need this voter.
-	isSpare bool
 	// replicationLag follows the end of the peer's log toward the commit index.
 	replicationLag leadership.LagMeter
 }
@@ -60,7 +58,6 @@ func (m *messageExchange) sendAppend(recipient memberID, message *pb.RaftMessage
 		// The followers that confirm the commit get a request for their digests, and a read learns it from its barrier.
 		isReachable = messenger.deferMessage(recipient.GetNodeID(), message)
 	default:
-		body.MayDeferSync = len(body.Entries) > 0 && g.deferral.permitDeferral(recipient, flow, lastIndex)
 		isReachable = messenger.queueMessage(recipient.GetNodeID(), highPriority, message)
 	}
 	if flow.sentCommitIndex = body.Commit; !isReachable {

@@ -106,7 +106,6 @@ func (b *readBarrier) joinReadRound() (round *readRound, _ error) {
 		if reason = g.findUnreadableReason(); reason != "" {
 			return
 		}
-		g.deferral.endDeferral()
 		round = b.openReadRound()
 		b.readCount++
 	})

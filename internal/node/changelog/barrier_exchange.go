@@ -91,23 +91,18 @@ func (b *readBarrier) receiveReply(reply readround.Reply) {
 
 // scheduleHedge starts the time that the fastest quorum has for the next step of round.
 func (b *readBarrier) scheduleHedge(round *readRound) {
-	round.hedgeTime, round.isHedged = b.startHedgeTimer(), false
-}
-
-// startHedgeTimer returns the time by which the fastest quorum should have answered.
-func (b *readBarrier) startHedgeTimer() time.Time {
 	g := b.group
+	round.hedgeTime, round.isHedged = time.Now().Add(min(max(2*g.quorum.roundTrip, g.timing.HedgeInterval), g.timing.TickInterval)), false
 	if !b.isHedgeScheduled {
 		b.isHedgeScheduled = true
 		g.host.hedges.addGroup(g)
 	}
-	return time.Now().Add(min(max(2*g.quorum.roundTrip, g.timing.HedgeInterval), g.timing.TickInterval))
 }
 
 // hedgeRounds is called by the hedgeLoop, until every round has ended or is hedged.
 func (b *readBarrier) hedgeRounds(now time.Time) {
 	g, isDue := b.group, false
-	b.isHedgeScheduled = g.deferral.hedgeCommit(now)
+	b.isHedgeScheduled = false
 	for _, round := range slices.Concat(b.requested, b.confirming) {
 		if !round.isHedged {
 			round.isHedged = !now.Before(round.hedgeTime)

@@ -62,7 +62,6 @@ type Group struct {
 	proposals  proposalQueue
 	barrier    readBarrier
 	quorum     quorumSelector
-	deferral   syncDeferral
 	applier    applier
 	messages   messageExchange
 	snapshots  snapshotTransfers
@@ -115,7 +114,6 @@ func (g *Group) createComponents() {
 	}
 	g.barrier = readBarrier{group: g, nonce: drawNonzeroBits(64)}
 	g.quorum = quorumSelector{group: g}
-	g.deferral = syncDeferral{group: g}
 	g.applier = applier{group: g}
 	g.messages = messageExchange{group: g}
 	g.snapshots = snapshotTransfers{group: g}
@@ -191,7 +189,6 @@ func (g *Group) newNotReadyError(reason string) error {
 
 func (g *Group) advanceTick() {
 	g.tick++
-	g.deferral.endDeferral()
 	if g.isDetached() {
 		g.recovery.commitDetachedLog()
 		return

@@ -84,11 +84,10 @@ func (l *leadershipDriver) runAction(action leadership.Action) bool {
 	switch successor := action.Successor; {
 	case action.IsResignation:
 		g.logger.Warn("resigning the leadership, since a majority does not answer in time", "successor", successor.GetNodeID())
-		g.messages.deliverMessage(convertToRaftMessage(g.memberID, successor, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgTimeoutNow), Term: g.state.Term}), false)
+		g.messages.deliverMessage(convertToRaftMessage(g.memberID, successor, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgTimeoutNow), Term: g.state.Term}))
 		// Raft has no call to step down, but does so at any response of a later term.
 		g.stepRaft(convertToRaftMessage(successor, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: g.state.Term + 1}))
 	case successor != 0:
-		g.deferral.requestSyncs()
 		g.node.TransferLeader(uint64(successor))
 	}
 	return action.Successor != 0
@@ -175,7 +174,7 @@ func (l *leadershipDriver) reportUnreachableLeader() {
 		return
 	}
 	for _, voter := range raftgroup.SubtractMembers(voters, uint64(g.memberID), uint64(g.leader)) {
-		g.messages.deliverMessage(convertToRaftMessage(g.memberID, memberID(voter), &pb.RaftProtocolMessage{Type: int32(raftpb.MsgPreVote), Term: g.state.Term + 1}), false)
+		g.messages.deliverMessage(convertToRaftMessage(g.memberID, memberID(voter), &pb.RaftProtocolMessage{Type: int32(raftpb.MsgPreVote), Term: g.state.Term + 1}))
 	}
 }
 

@@ -28,8 +28,8 @@ func (m *messageExchange) sendMessage(recipient memberID, message *pb.RaftMessag
 	}
 }
 
-// deliverMessage passes one of Raft's messages to its recipient. isDeferred is that of its pendingWrite.
-func (m *messageExchange) deliverMessage(message *raftpb.Message, isDeferred bool) {
+// deliverMessage passes one of Raft's messages to its recipient.
+func (m *messageExchange) deliverMessage(message *raftpb.Message) {
 	g := m.group
 	recipient, messageType := memberID(message.GetTo()), message.GetType()
 	switch {
@@ -64,14 +64,11 @@ func (m *messageExchange) deliverMessage(message *raftpb.Message, isDeferred boo
 	body.NeedsSnapshot = g.redaction.needsSnapshot(g.state.LastIndex)
 	g.leadership.measureHealth().EncodeInto(body)
 	outgoing := m.addressMessage(recipient, &pb.RaftMessage{Body: &pb.RaftMessage_Protocol{Protocol: body}, Digest: g.digests.describeDigest(recipient, 0)})
-	switch {
-	case messageType == raftpb.MsgApp:
-		m.sendAppend(recipient, outgoing)
-	case isDeferred:
-		g.deferral.hasDeferredResponse = g.host.messenger.deferMessage(recipient.GetNodeID(), outgoing)
-	default:
+	if messageType != raftpb.MsgApp {
 		g.host.messenger.queueMessage(recipient.GetNodeID(), highPriority, outgoing)
+		return
 	}
+	m.sendAppend(recipient, outgoing)
 }
 
 // receiveMessage routes a message from another node.
@@ -86,11 +83,6 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 			// Under the group's mutex, no message of a fenced copy can follow the reply to its successor's proof.
 			if h.incarnations.isFenced(origin) || group.isDetached() || !group.conflicts.admitMessage(message) {
 				return
-			}
-			if body := message.GetProtocol(); raftpb.MessageType(body.GetType()) == raftpb.MsgApp {
-				group.deferral.isPermitted = body.MayDeferSync
-			} else if message.GetBarrierRequest() == nil || message.Digest.GetRequestedIndex() != 0 {
-				group.deferral.endDeferral()
 			}
 			group.digests.receiveDigest(sender, message)
 			switch body := message.Body.(type) {

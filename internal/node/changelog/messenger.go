@@ -134,25 +134,13 @@ func (m *messenger) markUnflushedLocked(outgoing *outgoingLink) {
 func (m *messenger) flushDeferredMessages() {
 	m.mutex.Lock()
 	for _, outgoing := range m.links {
-		m.releaseDeferredLocked(outgoing)
+		if outgoing.hasDeferred {
+			outgoing.hasDeferred = false
+			m.markUnflushedLocked(outgoing)
+		}
 	}
 	m.mutex.Unlock()
 	m.flushMessages()
-}
-
-// releaseDeferredMessages makes the next flushMessages send the deferred messages to one node.
-func (m *messenger) releaseDeferredMessages(nodeID NodeID) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.releaseDeferredLocked(m.links[linkKey{nodeID, highPriority}])
-	m.releaseDeferredLocked(m.links[linkKey{nodeID, reversePriority}])
-}
-
-func (m *messenger) releaseDeferredLocked(outgoing *outgoingLink) {
-	if outgoing != nil && outgoing.hasDeferred {
-		outgoing.hasDeferred = false
-		m.markUnflushedLocked(outgoing)
-	}
 }
 
 // flushMessages sends all queued messages without blocking, with one system call for each link. The

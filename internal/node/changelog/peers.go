@@ -41,7 +41,7 @@ type peerState struct {
 }
 
 func (p *peerState) resetHealth(tick int64) {
-	p.healthySinceTick, p.progressTick, p.absentCount, p.blockedQueryCount, p.isSpare = tick, tick, 0, 0, false
+	p.healthySinceTick, p.progressTick, p.absentCount, p.blockedQueryCount = tick, tick, 0, 0
 }
 
 func (g *Group) getPeer(member memberID) *peerState {

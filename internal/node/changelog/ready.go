@@ -11,8 +11,6 @@ import (
 // pendingWrite is an append to the write-ahead log that is not durable yet.
 type pendingWrite struct {
 	startTick int64
-	// isDeferred means that the write starts no sync, and its responses no frame.
-	isDeferred bool
 	// responses must not be delivered before this write and all earlier ones are durable.
 	responses []*raftpb.Message
 	// snapshot is restored once this write has made its acceptance durable.
@@ -46,7 +44,7 @@ func (g *Group) processReady() {
 			case raftpb.MsgVote:
 				voteRequests = append(voteRequests, message)
 			default:
-				g.messages.deliverMessage(message, false)
+				g.messages.deliverMessage(message)
 			}
 		}
 		// Raft would send these before the candidate's term is durable. An unproven voter relies on the
@@ -93,9 +91,7 @@ func (g *Group) writeAppend(message *raftpb.Message) {
 	}
 	if g.state.CommitIndex > previousCommitIndex && !g.isDetached() {
 		g.log.recordTermJumps(previousCommitIndex)
-		if g.freshness.markCommit(); g.isLeader() {
-			g.deferral.markSpareVoters()
-		}
+		g.freshness.markCommit()
 	}
 	if mustWrite {
 		g.quiescence.wakeReplica()
@@ -112,13 +108,9 @@ func (g *Group) writeState(entries []*raftpb.Entry) *pendingWrite {
 	}
 	g.host.writeCount.Add(1)
 	g.host.incarnations.countStateRecord()
-	write := &pendingWrite{startTick: g.tick, isDeferred: len(entries) > 0 && g.deferral.takePermission()}
+	write := &pendingWrite{startTick: g.tick}
 	g.pendingWrites = append(g.pendingWrites, write)
-	appendRecords := (*wal.Log).Append
-	if write.isDeferred {
-		appendRecords = (*wal.Log).AppendDeferred
-	}
-	appendRecords(g.host.wal, append(records, encodeStateRecord(g.id, g.state)), func(locations []wal.Location) {
+	g.host.wal.Append(append(records, encodeStateRecord(g.id, g.state)), func(locations []wal.Location) {
 		g.updateWithoutFlush(func() { g.finishWrite(entries, locations) })
 	})
 	return write
@@ -135,7 +127,7 @@ func (g *Group) finishWrite(entries []*raftpb.Entry, locations []wal.Location) {
 		g.applier.queueApplyTask(applyTask{snapshot: write.snapshot})
 	}
 	for _, response := range write.responses {
-		g.messages.deliverMessage(response, write.isDeferred)
+		g.messages.deliverMessage(response)
 	}
 }
 
@@ -145,7 +137,7 @@ func (g *Group) deliverWhenDurable(messages []*raftpb.Message) {
 		return
 	}
 	for _, message := range messages {
-		g.messages.deliverMessage(message, false)
+		g.messages.deliverMessage(message)
 	}
 }
 

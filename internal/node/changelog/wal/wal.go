@@ -17,9 +17,6 @@ import (
 // maxQueuedBytes is the queue size above which WaitForCapacity blocks.
 const maxQueuedBytes = 64 << 20
 
-// After a batch of maxDeferredBatchDuration, no append is deferred: whoever came to need it would wait that long.
-const maxDeferredBatchDuration = 3 * time.Millisecond
-
 // Config configures a Log. All fields are required.
 type Config struct {
 	FS        vfs.FS
@@ -44,7 +41,6 @@ type appendRequest struct {
 	onDurable   func([]Location)
 	locations   []Location
 	endsSegment bool
-	isDeferred  bool
 }
 
 // Log is a sequence of records. Its methods are safe for concurrent use.
@@ -60,8 +56,6 @@ type Log struct {
 	queue       []appendRequest
 	queuedBytes int64 // Includes the batch that is being written.
 	isStopped   bool
-	// isBatchDue means that queue has a request that is not deferred.
-	isBatchDue bool
 	// batchStart is zero between batches. lastDurations are those of the last two batches with records.
 	batchStart    time.Time
 	lastDurations [2]time.Duration
@@ -105,25 +99,11 @@ func (l *Log) recoverSegments(visit Visitor) error {
 // Append queues records, which survive a crash all together or not at all. It does not block.
 // Callbacks run in order on the log's goroutine, and never after an error or Close.
 func (l *Log) Append(records []Record, onDurable func([]Location)) {
-	l.queueRequest(appendRequest{records: records, onDurable: onDurable})
-}
-
-// AppendDeferred is Append for records that may wait for the next call of Append or StartBatch.
-func (l *Log) AppendDeferred(records []Record, onDurable func([]Location)) {
-	l.queueRequest(appendRequest{records: records, onDurable: onDurable, isDeferred: true})
-}
-
-// StartBatch ends the wait of all deferred appends.
-func (l *Log) StartBatch() {
-	l.queueMutex.Lock()
-	defer l.queueMutex.Unlock()
-	l.startBatchLocked()
-}
-
-func (l *Log) startBatchLocked() {
-	if l.isBatchDue = len(l.queue) > 0; l.isBatchDue {
-		l.hasRequests.Signal()
+	request := appendRequest{records: records, onDurable: onDurable}
+	for _, record := range records {
+		request.size += int64(recordHeaderBytes + len(record.Prefix) + len(record.Data))
 	}
+	l.queueRequest(request)
 }
 
 // EndSegment is an empty Append after which a new segment begins, before onDurable runs.
@@ -141,17 +121,12 @@ func (l *Log) HasFilesBefore(first Sequence) (bool, error) {
 }
 
 func (l *Log) queueRequest(request appendRequest) {
-	for _, record := range request.records {
-		request.size += int64(recordHeaderBytes + len(record.Prefix) + len(record.Data))
-	}
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
 	if !l.isStopped {
 		l.queue = append(l.queue, request)
 		l.queuedBytes += request.size
-		if !request.isDeferred || slices.Max(l.lastDurations[:]) >= maxDeferredBatchDuration {
-			l.startBatchLocked()
-		}
+		l.hasRequests.Signal()
 	}
 }
 

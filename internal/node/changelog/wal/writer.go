@@ -148,7 +148,7 @@ func (l *Log) takeBatch(previousBytes int64) (batch []appendRequest, batchBytes 
 	l.batchStart = time.Time{}
 	l.queuedBytes -= previousBytes
 	l.hasCapacity.Broadcast()
-	for !l.isBatchDue && !l.isStopped {
+	for len(l.queue) == 0 && !l.isStopped {
 		l.hasRequests.Wait()
 	}
 	for len(batch) < len(l.queue) && batchBytes < maxBatchBytes {
@@ -156,7 +156,7 @@ func (l *Log) takeBatch(previousBytes int64) (batch []appendRequest, batchBytes 
 		batch = append(batch, l.queue[len(batch)])
 	}
 	l.queue = slices.Delete(l.queue, 0, len(batch))
-	l.batchStart, l.isBatchDue = time.Now(), len(l.queue) > 0
+	l.batchStart = time.Now()
 	return batch, batchBytes
 }
 
