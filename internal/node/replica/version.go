@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 
-
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/version"
 )
