@@ -50,10 +50,12 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 	defer cancel(nil)
 	tasks.Go(func() { cancel(m.keepRegistered(ctx)) })
 	tasks.Go(func() { cancel(m.keepTablesVerified(ctx)) })
-	tasks.Go(func() { m.keepMapSaved(ctx) })
+	savedMaps := make(chan *clustermap.Map)
+	tasks.Go(func() { m.keepMapSaved(ctx, savedMaps) })
 	tasks.Go(func() { keepNodesConnected(ctx, m.pool, m.listRemoteLeaders) })
 	tasks.Go(func() { m.deleteDiscardedOnceUnneeded(ctx, m.keepDiscardedRedacted) })
 
+	var saved *clustermap.Map
 	for followedVersion := uint64(0); ctx.Err() == nil; {
 		current, mapChanged := m.watcher.SubscribeToMap()
 		if current.Version != followedVersion {
@@ -77,13 +79,29 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 		for _, group := range m.host.Load().GetGroups() {
 			applyMapToReplica(current, keyspace.PartitionID(group.GetStatus().ID), group)
 		}
+		m.deleteRemovedReplicas(ctx, saved)
 		select {
+		case saved = <-savedMaps:
 		case <-mapChanged:
 		case <-m.host.Load().GetGroupAddedSignal():
 		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// deleteRemovedReplicas takes a map that is on this node's disk, or nil. A recovery could otherwise start from a map that has a
+// partition of which no replica is left.
+func (m *member) deleteRemovedReplicas(ctx context.Context, saved *clustermap.Map) {
+	if saved == nil {
+		return
+	}
+	status, _ := m.replicas.GetStatus(ctx, &pb.GetStatusRequest{}) // The next map repeats a failed call.
+	for _, replica := range status.GetReplicas() {
+		if group := m.getGroup(changelog.GroupID(replica.PartitionId)); group != nil && saved.IsRemoved(replica) {
+			group.RemoveReplica()
+		}
+	}
 }
 
 // placedReplica is the part of changelog.Group that the cluster map controls.
@@ -182,9 +200,9 @@ func (m *member) registerNode(ctx context.Context, current *clustermap.Map) (*pb
 	return dispatch.CallControl(ctx, m.dispatcher, register)
 }
 
-// keepMapSaved stores each new map. A failure, such as a full disk, is not fatal: an older map is
-// still a committed one.
-func (m *member) keepMapSaved(ctx context.Context) {
+// keepMapSaved stores each new map, and then sends it to savedMaps if it has removed partitions. A failure, such as a full
+// disk, is not fatal: an older map is still a committed one.
+func (m *member) keepMapSaved(ctx context.Context, savedMaps chan<- *clustermap.Map) {
 	for savedVersion := uint64(0); ctx.Err() == nil; {
 		current, err := m.watcher.WaitForMap(ctx, savedVersion)
 		if err != nil {
@@ -195,7 +213,12 @@ func (m *member) keepMapSaved(ctx context.Context) {
 			ctxtime.TrySleep(ctx, time.Second)
 			continue
 		}
-		savedVersion = current.Version
+		if savedVersion = current.Version; len(current.Encoded.RemovedPartitionIds) > 0 {
+			select {
+			case savedMaps <- current:
+			case <-ctx.Done():
+			}
+		}
 		ctxtime.TrySleep(ctx, mapSaveInterval)
 	}
 }

@@ -144,7 +144,7 @@ func (p *recoveryPlan) buildRemoval(lostIDs []uint64, number uint64) *pb.RemoveN
 }
 
 // planSplit returns nil unless parent is wider than the map says. The split then cuts off the end of its range: one
-// partition that is recreated from parent, or all adjacent ones whose keys survive elsewhere.
+// partition that is recreated from parent, all adjacent ones whose keys survive elsewhere, or a gap.
 func (p *recoveryPlan) planSplit(parent *groupPlan) (request *pb.SplitPartitionRequest) {
 	state := p.findLatestState(parent.Plan)
 	if parent.isRecreated || state == nil || keyspace.DecodeRange(state.Range) == parent.Range {
@@ -158,6 +158,11 @@ func (p *recoveryPlan) planSplit(parent *groupPlan) (request *pb.SplitPartitionR
 			request = newSplitRequest(uint32(parent.ID), state, child)
 			request.DiscardsChild = discardsChild
 		}
+	}
+	if next := parent.Range.Last.GetNext(); request == nil && keyspace.DecodeRange(state.Range).Contains(next) && p.clusterMap.IsInGap(next) {
+		removed := &clustermap.Partition{ID: keyspace.PartitionID(slices.Max(p.clusterMap.Encoded.RemovedPartitionIds)), Range: keyspace.Range{First: next}}
+		request = newSplitRequest(uint32(parent.ID), state, &groupPlan{Partition: removed})
+		request.DiscardsChild = true
 	}
 	return request
 }

@@ -33,6 +33,9 @@ func (r *documentReader) readDocument(ctx context.Context, org, id, user string)
 }
 
 func (r *documentReader) readDocumentByMap(ctx context.Context, current *clustermap.Map, org, id, user string) (*pb.Operation, error) {
+	if current.IsInGap(keyspace.GetDocumentKey(org, id)) {
+		return nil, nil
+	}
 	home := current.FindPartition(keyspace.GetHomeKey(org)).ID
 	partition := current.FindPartition(keyspace.GetDocumentKey(org, id)).ID
 	read := func(user string, principals *pb.Principals, isRepeated bool) (*pb.GetDocumentResponse, error) {

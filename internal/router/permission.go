@@ -15,11 +15,14 @@ import (
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
-// readAtKey calls any replica of the partition that holds key.
+// readAtKey calls any replica of the partition that holds key. The reply for a key in a gap is empty.
 func readAtKey[Reply any](
 	ctx context.Context, s *server, key keyspace.Key, call func(ctx context.Context, client pb.DataClient, partition uint32) (*Reply, error),
 ) (*Reply, error) {
 	return routing.FollowSplits(ctx, s.routing, keyspace.Range{First: key, Last: key}, func(current *clustermap.Map) (*Reply, error) {
+		if current.IsInGap(key) {
+			return new(Reply), nil
+		}
 		partition := current.FindPartition(key).ID
 		return dispatch.CallAnyReplica(ctx, s.dispatcher, partition, func(ctx context.Context, client pb.DataClient) (*Reply, error) {
 			return call(ctx, client, uint32(partition))

@@ -66,6 +66,9 @@ func (s *server) fetchRegister(ctx context.Context, org string, name *pb.Registe
 	status, err := readAtKey(ctx, s, key, func(ctx context.Context, client pb.DataClient, partition uint32) (*pb.RegisterStatus, error) {
 		return client.GetRegister(ctx, &pb.GetRegisterRequest{PartitionId: partition, Org: org, Name: name})
 	})
+	if err == nil {
+		status.Name = name // The reply for a gap has none.
+	}
 	return formatRegisterStatus(status), err
 }
 

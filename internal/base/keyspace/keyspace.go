@@ -169,6 +169,11 @@ func (r Range) HasWholeOrgs() bool {
 	return r.First.DocumentHash == 0 && r.Last.DocumentHash == math.MaxUint64
 }
 
+// IsInsideOrg reports whether r has keys of exactly one organization, and neither the first nor the last of them.
+func (r Range) IsInsideOrg() bool {
+	return r.First.OrgHash == r.Last.OrgHash && 0 < r.First.DocumentHash && r.First.DocumentHash <= r.Last.DocumentHash && r.Last.DocumentHash < math.MaxUint64
+}
+
 // FindSplitHome returns the home key of the organization that starts in r and continues beyond it, if there is one.
 func (r Range) FindSplitHome() (home Key, found bool) {
 	home = Key{OrgHash: r.Last.OrgHash}

@@ -457,7 +457,7 @@ type ClusterMap struct {
 	Nodes   []*NodeInfo `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Identities that no group counts any more, or that a recovery removed. They never return.
 	RetiredNodeIds []uint64 `protobuf:"fixed64,4,rep,packed,name=retired_node_ids,json=retiredNodeIds,proto3" json:"retired_node_ids,omitempty"`
-	// In key order, covering the key space exactly once.
+	// In key order, covering the key space exactly once, except for the keys of removed_partition_ids.
 	Partitions    []*PartitionInfo `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Control       *Placement       `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
 	ReplicaCount  uint32           `protobuf:"varint,7,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
@@ -494,8 +494,10 @@ type ClusterMap struct {
 	LastRequestVersion uint64 `protobuf:"varint,71,opt,name=last_request_version,json=lastRequestVersion,proto3" json:"last_request_version,omitempty"`
 	// The nonce of the last map that SupersedeMap replaced, or 0. That map showed that the disks have lost changes.
 	SupersededNonce uint64 `protobuf:"fixed64,72,opt,name=superseded_nonce,json=supersededNonce,proto3" json:"superseded_nonce,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The partitions that lay inside erased organizations. Their keys are gaps between those of partitions.
+	RemovedPartitionIds []uint32 `protobuf:"varint,135,rep,packed,name=removed_partition_ids,json=removedPartitionIds,proto3" json:"removed_partition_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -708,6 +710,13 @@ func (x *ClusterMap) GetSupersededNonce() uint64 {
 		return x.SupersededNonce
 	}
 	return 0
+}
+
+func (x *ClusterMap) GetRemovedPartitionIds() []uint32 {
+	if x != nil {
+		return x.RemovedPartitionIds
+	}
+	return nil
 }
 
 // The changes from one cluster map to another.
@@ -3930,7 +3939,7 @@ const file_control_proto_rawDesc = "" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
 	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
-	"\t_if_epoch\"\x82\v\n" +
+	"\t_if_epoch\"\xb7\v\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3962,7 +3971,8 @@ const file_control_proto_rawDesc = "" +
 	"\bcommands\x18< \x01(\v2\x1c.genswitch.v1.CommandHistoryR\bcommands\x123\n" +
 	"\bbranches\x18F \x03(\v2\x17.genswitch.v1.MapBranchR\bbranches\x120\n" +
 	"\x14last_request_version\x18G \x01(\x04R\x12lastRequestVersion\x12)\n" +
-	"\x10superseded_nonce\x18H \x01(\x06R\x0fsupersededNonceJ\x04\b=\x10>\"\x97\x02\n" +
+	"\x10superseded_nonce\x18H \x01(\x06R\x0fsupersededNonce\x123\n" +
+	"\x15removed_partition_ids\x18\x87\x01 \x03(\rR\x13removedPartitionIdsJ\x04\b=\x10>\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
 	"\n" +

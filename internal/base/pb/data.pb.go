@@ -2050,7 +2050,9 @@ type ReplicaStatus struct {
 	// What the last periodic audit has found, if anything.
 	AuditFailure string `protobuf:"bytes,61,opt,name=audit_failure,json=auditFailure,proto3" json:"audit_failure,omitempty"`
 	// The memory of the documents' ACLs and attributes, and the weight of the memberships.
-	PayloadBytes  uint64 `protobuf:"varint,31,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	PayloadBytes uint64 `protobuf:"varint,31,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	// If set, the partition lies inside this erased organization, and will never have a register again.
+	VacatingOrg   string `protobuf:"bytes,135,opt,name=vacating_org,json=vacatingOrg,proto3" json:"vacating_org,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2160,6 +2162,13 @@ func (x *ReplicaStatus) GetPayloadBytes() uint64 {
 		return x.PayloadBytes
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetVacatingOrg() string {
+	if x != nil {
+		return x.VacatingOrg
+	}
+	return ""
 }
 
 type GetStatusResponse struct {
@@ -2504,7 +2513,7 @@ const file_data_proto_rawDesc = "" +
 	"\fis_replaying\x18\t \x01(\bR\visReplaying\x124\n" +
 	"\x16segment_document_count\x18\n" +
 	" \x01(\x04R\x14segmentDocumentCount\x12\"\n" +
-	"\fbytes_shared\x18\x96\x01 \x01(\x04R\vbytesShared\"\xc5\x03\n" +
+	"\fbytes_shared\x18\x96\x01 \x01(\x04R\vbytesShared\"\xe9\x03\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
@@ -2518,7 +2527,8 @@ const file_data_proto_rawDesc = "" +
 	"\vis_diverged\x18\x1e \x01(\bR\n" +
 	"isDiverged\x12#\n" +
 	"\raudit_failure\x18= \x01(\tR\fauditFailure\x12#\n" +
-	"\rpayload_bytes\x18\x1f \x01(\x04R\fpayloadBytes\"\xca\x01\n" +
+	"\rpayload_bytes\x18\x1f \x01(\x04R\fpayloadBytes\x12\"\n" +
+	"\fvacating_org\x18\x87\x01 \x01(\tR\vvacatingOrg\"\xca\x01\n" +
 	"\x11GetStatusResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x12(\n" +
 	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytes\x12-\n" +

@@ -608,6 +608,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.IsDiverged = m.IsDiverged
 	r.AuditFailure = m.AuditFailure
 	r.PayloadBytes = m.PayloadBytes
+	r.VacatingOrg = m.VacatingOrg
 	if rhs := m.Generations; rhs != nil {
 		tmpContainer := make([]*GenerationStatus, len(rhs))
 		for k, v := range rhs {
@@ -1601,6 +1602,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.AuditFailure != that.AuditFailure {
+		return false
+	}
+	if this.VacatingOrg != that.VacatingOrg {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3448,6 +3452,15 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VacatingOrg) > 0 {
+		i -= len(m.VacatingOrg)
+		copy(dAtA[i:], m.VacatingOrg)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VacatingOrg)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xba
+	}
 	if len(m.AuditFailure) > 0 {
 		i -= len(m.AuditFailure)
 		copy(dAtA[i:], m.AuditFailure)
@@ -4395,6 +4408,10 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PayloadBytes))
 	}
 	l = len(m.AuditFailure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.VacatingOrg)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -8793,6 +8810,38 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AuditFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 135:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VacatingOrg", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VacatingOrg = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

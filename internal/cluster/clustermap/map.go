@@ -63,7 +63,7 @@ func (p *Partition) GetLearners() []Node {
 type Map struct {
 	Version uint64
 	Nodes   []Node
-	// Partitions are in key order and cover the key space exactly once.
+	// Partitions are in key order. With the gaps, they cover the key space exactly once.
 	Partitions []*Partition
 	// Control is the control group, which has no range.
 	Control *Partition
@@ -74,6 +74,7 @@ type Map struct {
 
 	nodesByID  map[NodeID]Node
 	groupsByID map[keyspace.PartitionID]*Partition
+	gaps       []keyspace.Range
 }
 
 // Decode validates and indexes encoded, which must not be modified afterward.
@@ -91,7 +92,6 @@ func Decode(encoded *pb.ClusterMap) (*Map, error) {
 	if m.Control, err = m.addGroup(ControlGroupID, encoded.GetControl()); err != nil {
 		return nil, err
 	}
-	var ranges []keyspace.Range
 	for _, info := range encoded.Partitions {
 		partition, err := m.addGroup(keyspace.PartitionID(info.Id), info.Placement)
 		if err != nil {
@@ -99,10 +99,10 @@ func Decode(encoded *pb.ClusterMap) (*Map, error) {
 		}
 		partition.Range = keyspace.DecodeRange(info.Range)
 		m.Partitions = append(m.Partitions, partition)
-		ranges = append(ranges, partition.Range)
 	}
-	if !keyspace.FullRange.IsCoveredBy(ranges) {
-		return nil, fmt.Errorf("cluster map version %d: %d partitions do not cover the key space exactly once", m.Version, len(ranges))
+	var isCovered bool
+	if m.gaps, isCovered = findGaps(m.Partitions); !isCovered || len(m.gaps) > len(encoded.RemovedPartitionIds) {
+		return nil, fmt.Errorf("cluster map version %d: %d partitions do not cover the key space exactly once", m.Version, len(m.Partitions))
 	}
 	return m, nil
 }
@@ -174,7 +174,7 @@ func (m *Map) GetGroup(id keyspace.PartitionID) *Partition { return m.groupsByID
 // GetGroups returns the control group and then all partitions.
 func (m *Map) GetGroups() []*Partition { return append([]*Partition{m.Control}, m.Partitions...) }
 
-// FindPartition returns the partition that holds key.
+// FindPartition returns the partition that holds key, or the next one if key is in a gap.
 func (m *Map) FindPartition(key keyspace.Key) *Partition { return m.Partitions[m.findIndex(key)] }
 
 // FindPartitions returns the partitions that overlap keys, in key order.

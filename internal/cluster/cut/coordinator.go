@@ -118,6 +118,14 @@ func (c Coordinator) markSection(ctx context.Context, current *clustermap.Map, p
 			}
 		}
 	}
+	for _, gap := range current.ListGaps(previous.getKeys()) {
+		empty := next[0].CloneVT()
+		empty.Range, empty.ReadTimestamp, empty.MarkerClock = gap.Encode(), 0, 0
+		index, _ := slices.BinarySearchFunc(next, gap.First, func(part *pb.CutCursor, key keyspace.Key) int {
+			return keyspace.DecodeKey(part.Range.First).Compare(key)
+		})
+		next = slices.Insert(next, index, empty)
+	}
 	return next, next.checkCoverage(previous.getKeys())
 }
 

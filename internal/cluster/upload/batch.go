@@ -79,6 +79,11 @@ func (b *Batch) planRequests(current *clustermap.Map) map[*clustermap.Partition]
 			continue
 		}
 		if line.Kind != pb.OperationKind_OPERATION_KIND_ERASE_ORG {
+			if home := keyspace.GetHomeKey(line.Org); current.IsInGap(keyspace.GetOperationKey(line)) {
+				// The home partition counts a repetition of its erasure in place of the line.
+				keys := keyspace.GetOrgRange(line.Org).Intersect(current.FindPartition(home).Range)
+				line = &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: line.Org, Range: keys.Encode()}
+			}
 			addLine(current.FindPartition(keyspace.GetOperationKey(line)), index, line)
 			continue
 		}

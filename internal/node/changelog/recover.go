@@ -123,6 +123,9 @@ func (g *Group) RemoveObsoleteReplica() {
 	})
 }
 
+// RemoveReplica deletes this replica of a group that no longer exists.
+func (g *Group) RemoveReplica() { g.update(g.removeReplica) }
+
 func (r *replicaRecovery) recoverReplica(number uint64, membership *pb.RaftMembership) {
 	g := r.group
 	if !g.isInitialized() || g.isDetached() {

@@ -35,6 +35,8 @@ type controller struct {
 	termContext context.Context
 	// gateSlot admits one gate at a time.
 	gateSlot chan struct{}
+	// orgSplitCount is the number of running SplitOrg requests.
+	orgSplitCount atomic.Int32
 	// lateSince holds, for each node that failed built or lag in the last gate, when its series of failures began. gateSlot guards it.
 	lateSince map[clustermap.NodeID]time.Time
 	// lastGateTime is when that gate ended.

@@ -25,6 +25,8 @@ func getMaxConcurrentSplits(m *clustermap.Map) int { return max(8, len(m.Nodes)/
 // SplitOrg implements pb.ControlServer.
 func (s *Service) SplitOrg(ctx context.Context, request *pb.SplitOrgRequest) (*pb.SplitOrgResponse, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.SplitOrgResponse, error) {
+		c.orgSplitCount.Add(1)
+		defer c.orgSplitCount.Add(-1)
 		response, keys := &pb.SplitOrgResponse{}, keyspace.GetOrgRange(request.Org)
 		for round, isDone := 0, false; !isDone; round++ {
 			if round >= unthrottledRoundCount && len(c.Watcher.GetMap().FindPartitions(keys)) < int(request.PartitionCount) {

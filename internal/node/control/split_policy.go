@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,12 +49,15 @@ type partitionLoad struct {
 // splitPolicy chooses the partitions that are too large or too busy.
 type splitPolicy map[keyspace.PartitionID]*partitionLoad
 
-// runSplits splits partitions by size and by load, and completes the splits of earlier controllers.
+// runSplits splits partitions by size and by load, completes the splits of earlier controllers, and removes vacant partitions.
 func (c *controller) runSplits(ctx context.Context) {
 	policy := splitPolicy{}
 	for ctxtime.TrySleep(ctx, scaleInterval(splitSurveyInterval, c.Watcher.GetMap())) {
 		s := c.surveyNodes(ctx)
 		c.recordMissingSplits(ctx, s)
+		if err := c.removeVacantPartitions(ctx, s); err != nil && ctx.Err() == nil {
+			c.Logger.Warn("cannot remove vacant partitions", "error", err)
+		}
 		if requests := policy.planSplits(s, time.Now()); len(requests) > 0 {
 			// A request for a range that has changed since the survey does nothing.
 			err := c.runSplitRound(ctx, func(*clustermap.Map) []*pb.SplitPartitionRequest { return requests })
@@ -113,6 +117,7 @@ func isBuilding(replica *pb.ReplicaStatus, configuration *pb.Configuration) bool
 }
 
 func (p splitPolicy) recordLoads(s *survey, now time.Time, maxRequestRate float64) {
+	maps.DeleteFunc(p, func(id keyspace.PartitionID, _ *partitionLoad) bool { return s.clusterMap.GetGroup(id) == nil })
 	counts := map[keyspace.PartitionID]map[clustermap.NodeID]uint64{}
 	for nodeID, node := range s.Nodes {
 		for _, replica := range node.Replicas {

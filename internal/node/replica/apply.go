@@ -91,6 +91,11 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 		}
 		return &applyResult{refusal: refusal}, batch.Commit(r.stored)
 	}
+	if refusal, err := r.checkVacancy(previous, record.Operations); err != nil {
+		return nil, err
+	} else if refusal != nil {
+		return &applyResult{refusal: refusal}, batch.CommitWithScrub(r.stored)
+	}
 	if refusal := r.enforceHolds(record); refusal != nil {
 		return &applyResult{refusal: refusal}, batch.Commit(r.stored)
 	}

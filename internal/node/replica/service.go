@@ -244,6 +244,7 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 			size := current.catalog.GetSize()
 			status.Range, status.Clock, status.ConfigurationRevision = current.keys.Encode(), uint64(current.clock), current.configuration.Revision
 			status.DocumentCount, status.TextBytes = uint64(size.DocumentCount), uint64(size.TextBytes)
+			status.VacatingOrg = r.findVacatingOrg(current)
 			status.PayloadBytes = uint64(current.catalog.GetPayloadBytes())
 			for _, g := range current.generations {
 				status.Generations = append(status.Generations, g.GetStatus())

@@ -79,12 +79,19 @@ func (r *Request) WriteLines(ctx context.Context, lines []*Line) {
 			return
 		}
 		r.failures.initialMap = cmp.Or(r.failures.initialMap, current)
-		if mayDefer {
+		if pending = refuseStepsInGaps(current, pending); mayDefer {
 			pending = r.deferEdits(ctx, current, pending)
 		} else {
 			pending = r.writeByMap(ctx, current, pending)
 		}
 	}
+}
+
+// refuseStepsInGaps returns the other steps. No line relies on a refused one, since all of its organization is erased.
+func refuseStepsInGaps(current *clustermap.Map, steps []step) []step {
+	return slices.DeleteFunc(steps, func(s step) bool {
+		return current.IsInGap(s.key) && s.setResult(0, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED}) != nil
+	})
 }
 
 // markPredecessors marks the operations on which a later line relies. That line can share their record, so only the partition

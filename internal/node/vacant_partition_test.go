@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+const erasedOrg = "erased"
+
+func (c *testCluster) erasePartitions(partitions []*clustermap.Partition) {
+	for _, partition := range partitions {
+		erasure := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: erasedOrg, Version: 1, Range: keyspace.GetOrgRange(erasedOrg).Intersect(partition.Range).Encode()}
+		c.waitUntil(func() error {
+			_, err := dispatch.CallLeader(c.t.Context(), c.dispatcher, partition.ID, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
+				return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(partition.ID), Operations: []*pb.Operation{erasure}})
+			})
+			return err
+		})
+	}
+}
+
+func (c *testCluster) waitForReplicaCount(expected int, nodes ...*testNode) {
+	for _, node := range nodes {
+		c.waitUntil(func() error {
+			status, err := transport.Call(c.t.Context(), c.pool, transport.Target{Address: node.Listen}, dispatch.CallTimeout, pb.NewDataClient,
+				func(ctx context.Context, client pb.DataClient) (*pb.GetStatusResponse, error) {
+					return client.GetStatus(ctx, &pb.GetStatusRequest{})
+				})
+			if err == nil && (len(status.Replicas) != expected || slices.ContainsFunc(status.Replicas, func(replica *pb.ReplicaStatus) bool { return replica.Range == nil })) {
+				err = fmt.Errorf("node %s has the replicas %v, expected %d initialized ones", node.Listen, status.Replicas, expected)
+			}
+			return err
+		})
+	}
+}
+
+func TestOldDiskKeepsNoRemovedPartition(t *testing.T) {
+	for name, isRecovery := range map[string]bool{"disk from before the erasure rejoins": false, "recovery from a disk from before the splits": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3)
+			c.deleteDocuments(2)
+			c.checkReplicas()
+			c.waitForReplicaCount(len(c.watcher.GetMap().Partitions), c.nodes...)
+			restoreDisk, remainingCount := c.copyDisks(c.nodes[0]), len(c.watcher.GetMap().Partitions)+1
+			c.waitUntil(func() error {
+				_, err := dispatch.CallControl(t.Context(), c.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.SplitOrgResponse, error) {
+					return client.SplitOrg(ctx, &pb.SplitOrgRequest{Org: erasedOrg, PartitionCount: 4})
+				})
+				return err
+			})
+			c.waitUntilPartitionCount(remainingCount + 2)
+			if c.waitForReplicaCount(remainingCount+2, c.nodes...); !isRecovery {
+				restoreDisk = c.copyDisks(c.nodes[0])
+			}
+			c.erasePartitions(c.watcher.GetMap().FindPartitions(keyspace.GetOrgRange(erasedOrg)))
+			c.waitUntilPartitionCount(remainingCount)
+			if c.waitForReplicaCount(remainingCount, c.nodes...); isRecovery {
+				stopNodes(c.nodes[1:]...)
+			}
+			if restoreDisk(); isRecovery {
+				c.waitUntil(func() error {
+					current, err := fetchClusterMap(t.Context(), c.pool, c.addresses[:1])
+					if err == nil && len(current.Encoded.RemovedPartitionIds) != 2 {
+						err = fmt.Errorf("the reachable node has map version %d, which lacks the removal", current.Version)
+					}
+					return err
+				})
+				c.recoverWithout(c.nodes[1:]...)
+			}
+			c.waitForReplicaCount(remainingCount, c.nodes[0])
+			require.Len(t, c.watcher.GetMap().ListGaps(keyspace.FullRange), 1)
+			require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_SUPERSEDED}, c.deleteDocuments(1))
+		})
+	}
+}
