@@ -27,6 +27,8 @@ const (
 	CodeInsufficientDisk     = "insufficient_disk"
 	CodeUnknownDescendants   = "unknown_descendants"
 	CodeRestoreConflict      = "restore_conflict"
+	CodeBackupDamaged        = "backup_damaged"
+	CodeStorageFailed        = "storage_failed"
 	CodeRestoring            = "restoring"
 	CodeOverloaded           = "overloaded"
 	CodeUnavailable          = "unavailable"

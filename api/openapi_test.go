@@ -32,6 +32,7 @@ var bodyTypes = map[string]any{
 	"CreateToken": CreateTokenRequest{}, "CreateUserToken": CreateUserTokenRequest{}, "TokenList": TokenList{},
 	"AttributeUpdate": AttributeUpdate{}, "MemberList": MemberList{}, "GroupList": GroupList{},
 	"RestoreList": RestoreList{}, "CreateRestore": CreateRestoreRequest{}, "CommitUpload": CommitUploadRequest{},
+	"BackupList": BackupList{}, "StartBackupTask": BackupTaskRequest{}, "BackupTask": BackupTask{}, "BackupSchedule": BackupSchedule{}, "BackupScheduleList": BackupScheduleList{},
 	"BeginCut": BeginCutRequest{}, "Cut": Cut{}, "AdvanceCut": AdvanceCutRequest{}, "CutPage": CutPage{},
 	"BeginRepair": BeginRepairRequest{}, "CompleteRepair": CompleteRepairRequest{}, "RepairList": RepairList{},
 	"UpgradeStatus": UpgradeStatus{}, "FinalizeUpgrade": FinalizeUpgradeRequest{},

@@ -44,12 +44,34 @@ type Restore struct {
 	UploadProgress *UploadProgress `json:"upload_progress,omitzero"`
 	// ErasedOrgCount counts the organizations that the cluster had erased before. They stay erased.
 	ErasedOrgCount int64 `json:"erased_org_count,omitzero"`
+	// Source is set if the cluster reads a repository. Backup is then the number of its last complete backup, which has every
+	// write that was acknowledged before BackupStartedAt.
+	Source          *RestoreSource `json:"source,omitzero"`
+	Backup          int64          `json:"backup,omitzero"`
+	BackupStartedAt time.Time      `json:"backup_started_at,omitzero"`
 	// Failure says why the cluster has abandoned the work of the last request.
 	Failure string `json:"failure,omitzero"`
 }
 
-// IsBusy reports whether the cluster will leave the state by itself.
+// RestoreSource is a repository from which the nodes read the backups of a restore.
+type RestoreSource struct {
+	URL string `json:"url"`
+	// Org is the name of the restored organization in the backups. It defaults to Restore.Org.
+	Org string `json:"org,omitzero"`
+	// Backup is the number of the backup to restore. It defaults to the latest.
+	Backup int64 `json:"backup,omitzero"`
+	// Follow makes the target a standby, which loads every new backup until it is activated.
+	Follow bool `json:"follow,omitzero"`
+	// Activate opens the target once it has the backup.
+	Activate bool `json:"activate,omitzero"`
+}
+
+// IsBusy reports whether the cluster is still working on the last request. A standby that follows a repository is not, once it has a backup.
 func (r *Restore) IsBusy() bool {
+	if source := r.Source; source != nil && r.State != RestoreActivating && r.State != RestoreCanceling && !r.HasEnded() {
+		isLoading := source.Activate || r.Backup < max(source.Backup, 1) || !source.Follow && r.State == RestoreApplying
+		return isLoading && r.Failure == "" || source.Follow && source.Activate
+	}
 	return r.State == RestorePreparing || r.State == RestoreApplying || r.State == RestoreActivating || r.State == RestoreCanceling
 }
 
@@ -65,6 +87,8 @@ type RestoreList struct {
 type CreateRestoreRequest struct {
 	// Org is empty for the whole cluster.
 	Org string `json:"org,omitzero"`
+	// Without Source, the client uploads export files.
+	Source *RestoreSource `json:"source,omitzero"`
 }
 
 // RestoreUpload is the transfer of one backup to a restore.
@@ -84,6 +108,8 @@ type RestoreUpload struct {
 // UploadProgress is what the partitions have of an upload.
 type UploadProgress struct {
 	LineCount int64 `json:"line_count"`
+	// TotalLineCount is set for a restore of the cluster from a repository.
+	TotalLineCount int64 `json:"total_line_count,omitzero"`
 	// StreamOffsets has the offset from which each stream can be resumed.
 	StreamOffsets []int64 `json:"stream_offsets"`
 }

@@ -12,6 +12,7 @@ import (
 // The types of restores. Package api has the values of Restore.State.
 type (
 	Restore             = api.Restore
+	RestoreSource       = api.RestoreSource
 	RestoreUpload       = api.RestoreUpload
 	CommitUploadRequest = api.CommitUploadRequest
 )
@@ -27,6 +28,12 @@ func formatRestorePath(id string) string { return "/v1/restores/" + escapeSegmen
 // A target that has data is CodeRestoreConflict. Follow this and every other change with WaitForRestore.
 func (c *Client) CreateRestore(ctx context.Context, id, org string) (*Restore, error) {
 	return callJSON[Restore](ctx, c, http.MethodPut, formatRestorePath(id), api.CreateRestoreRequest{Org: org})
+}
+
+// CreateRestoreFromSource is CreateRestore for backups that the nodes read from a repository. Called again with the same id, it resumes
+// after a failure, or selects another backup.
+func (c *Client) CreateRestoreFromSource(ctx context.Context, id, org string, source RestoreSource) (*Restore, error) {
+	return callJSON[Restore](ctx, c, http.MethodPut, formatRestorePath(id), api.CreateRestoreRequest{Org: org, Source: &source})
 }
 
 // ListRestores returns the latest restores that have ended, and then the others.

@@ -133,6 +133,8 @@ const (
 	CodeInsufficientDisk     = api.CodeInsufficientDisk
 	CodeUnknownDescendants   = api.CodeUnknownDescendants
 	CodeRestoreConflict      = api.CodeRestoreConflict
+	CodeBackupDamaged        = api.CodeBackupDamaged
+	CodeStorageFailed        = api.CodeStorageFailed
 	CodeRestoring            = api.CodeRestoring
 	CodeOverloaded           = api.CodeOverloaded
 	CodeUnavailable          = api.CodeUnavailable

@@ -39,7 +39,7 @@ func checkQueryHasValue(address, expression string) error {
 }
 
 func TestEveryDashboardQueryHasValueInPrometheus(t *testing.T) {
-	prometheus := findTool(t, "prometheus")
+	prometheus := testcluster.FindTool(t, "prometheus")
 	testcluster.RunInParallel(t)
 	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 1, EnableMetrics: true})
 	address := reserveAddress(t)

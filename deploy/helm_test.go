@@ -16,7 +16,7 @@ import (
 )
 
 func renderChart(t *testing.T, values string) (string, error) {
-	return runProgram(t, "", findTool(t, "helm"), "template", "search", "helm/genswitch", "--kube-version=1.35.0", "--namespace=default",
+	return runProgram(t, "", testcluster.FindTool(t, "helm"), "template", "search", "helm/genswitch", "--kube-version=1.35.0", "--namespace=default",
 		"--set=image=genswitch:test,credentialsSecret=credentials"+values)
 }
 
@@ -26,19 +26,19 @@ func TestChartRefusesPlainHTTPByDefault(t *testing.T) {
 }
 
 func TestKubernetesAcceptsChartUnderRestrictedPolicy(t *testing.T) {
-	etcd := findTool(t, "etcd")
+	etcd := testcluster.FindTool(t, "etcd")
 	testcluster.RunInParallel(t)
 	directory, etcdURL, address := t.TempDir(), "http://"+reserveAddress(t), reserveAddress(t)
 	_, err := runProgram(t, "", testcluster.GetBinary(t), "credentials", "create", directory+"/keys")
 	require.NoError(t, err)
 	startServer(t, etcd, "--data-dir="+directory+"/etcd", "--listen-client-urls="+etcdURL, "--advertise-client-urls="+etcdURL, "--listen-peer-urls=http://"+reserveAddress(t))
 	host, port, _ := strings.Cut(address, ":")
-	startServer(t, findTool(t, "kube-apiserver"), "--etcd-servers="+etcdURL, "--cert-dir="+directory, "--bind-address="+host, "--secure-port="+port,
+	startServer(t, testcluster.FindTool(t, "kube-apiserver"), "--etcd-servers="+etcdURL, "--cert-dir="+directory, "--bind-address="+host, "--secure-port="+port,
 		"--advertise-address="+host, "--endpoint-reconciler-type=none", "--service-cluster-ip-range=192.0.2.0/24",
 		"--token-auth-file="+writeFile(t, "secret,admin,1,system:masters"), "--service-account-issuer=https://"+address,
 		"--service-account-key-file="+directory+"/keys/certificate.pem", "--service-account-signing-key-file="+directory+"/keys/key.pem")
 	runKubectl := func(input, arguments string) (string, error) {
-		return runProgram(t, input, findTool(t, "kubectl"), append(strings.Fields(arguments), "--kubeconfig=/dev/null", "--cache-dir="+directory,
+		return runProgram(t, input, testcluster.FindTool(t, "kubectl"), append(strings.Fields(arguments), "--kubeconfig=/dev/null", "--cache-dir="+directory,
 			"--server=https://"+address, "--token=secret", "--certificate-authority="+directory+"/apiserver.crt", "--warnings-as-errors")...)
 	}
 	waitUntilSuccess(t, func() error {

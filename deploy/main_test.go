@@ -19,15 +19,6 @@ import (
 
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
 
-// findTool skips the test unless GENSWITCH_TEST_TOOLS names the prefix into which .ci/install_tools has installed.
-func findTool(t *testing.T, name string) string {
-	prefix := os.Getenv("GENSWITCH_TEST_TOOLS")
-	if prefix == "" {
-		t.Skip("GENSWITCH_TEST_TOOLS is not set")
-	}
-	return filepath.Join(prefix, "bin", name)
-}
-
 func reserveAddress(t *testing.T) string {
 	ports, err := localcluster.ReservePorts(1)
 	require.NoError(t, err)

@@ -20,6 +20,7 @@ func newNodeCommand() *cobra.Command {
 	var logRetentionMiB, snapshotMiBPerSecond int
 	var resultCacheMiB uint32
 	var auditInterval time.Duration
+	var backupRootURLs []string
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one data node",
@@ -48,6 +49,10 @@ func newNodeCommand() *cobra.Command {
 			if markDirectory != "" && isInsideDirectory(markDirectory, dataDirectory) {
 				return newUsageError("--mark-dir %s must be outside --data-dir %s", markDirectory, dataDirectory)
 			}
+			backupRoots, err := parseRepositoryURLs("--backup-root", backupRootURLs...)
+			if err != nil {
+				return err
+			}
 			return flags.runServer(command, func(environment serverEnvironment) error {
 				reserveHugeHeap(getNodeHeapBytes())
 				go limitHeapGrowth(command.Context())
@@ -63,6 +68,7 @@ func newNodeCommand() *cobra.Command {
 					Metrics:       environment.metrics,
 					Zone:          zone,
 					AuditInterval: auditInterval,
+					BackupRoots:   backupRoots,
 
 					SnapshotBytesPerSecond: int64(snapshotMiBPerSecond) << 20,
 					LogRetentionBytes:      int64(logRetentionMiB) << 20,
@@ -80,6 +86,7 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&zone, "zone", "", "`NAME` of the node's failure domain; the replicas of a partition go to different ones")
 	command.Flags().IntVar(&snapshotMiBPerSecond, "snapshot-mib-per-second", 0, "limit on the snapshots that the node sends to new replicas (default 128)")
 	command.Flags().DurationVar(&auditInterval, "audit-interval", replica.DefaultAuditInterval, "time between two comparisons of the replicas of each partition that the node leads")
+	command.Flags().StringSliceVar(&backupRootURLs, "backup-root", nil, backupRootUsage)
 	markFlagsRequired(command, "data-dir")
 	command.AddCommand(newNodeDrainCommand(), newNodeCheckCommand())
 	return command

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
 )
 
@@ -18,21 +20,40 @@ const restoreProgressInterval = 200 * time.Millisecond
 func newRestoreCommand() *cobra.Command {
 	var options transfer.RestoreOptions
 	var compression string
+	var source client.RestoreSource
+	var newName string
 	command := &cobra.Command{
-		Use:   "restore FULL [INCREMENT...]",
+		Use:   "restore {URL | FULL [INCREMENT...]}",
 		Short: "Restore backups into an empty cluster or an absent organization, or keep a standby current",
-		Long: `Verify the backups and install them. The target serves no reads and takes no writes until the restore is activated.
-Until then it is a standby, which takes the next increment of its chain. The file - is standard input.
+		Long: `Install the backups of a repository (file:///DIRECTORY or s3://BUCKET/PREFIX), or export files. The file - is standard input.
+The target serves no reads and takes no writes until the restore is activated. Until then it is a standby, which takes later backups.
 After an interruption, the same command continues where the last one stopped.`,
-		Example: "  genswitch restore full.ndjson.zst monday.ndjson.zst --activate\n" +
-			"  genswitch restore full.ndjson.zst --org acme --activate",
+		Example: "  genswitch restore s3://backups/search --activate\n" +
+			"  genswitch restore s3://backups/search --org shop --as shop-copy --activate\n" +
+			"  genswitch restore s3://backups/search --follow\n" +
+			"  genswitch restore full.ndjson.zst monday.ndjson.zst --activate",
 		Args: cobra.MinimumNArgs(1),
 	}
 	command.Flags().BoolVar(&options.Activates, "activate", false, "open the target after the last backup, instead of leaving a standby")
 	command.Flags().StringVar(&compression, "compression", "", compressionUsage)
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 8, "requests in flight")
+	command.Flags().StringVar(&newName, "as", "", "with URL and --org: restore the organization under this `NAME`")
+	command.Flags().Int64Var(&source.Backup, "backup", 0, "with URL: the `NUMBER` of the backup (default the latest)")
+	command.Flags().BoolVar(&source.Follow, "follow", false, "with URL: keep loading new backups, until \"genswitch restore activate\"")
+	command.MarkFlagsMutuallyExclusive("follow", "activate")
+	command.MarkFlagsMutuallyExclusive("follow", "backup")
 	command.AddCommand(newRestoreStatusCommand(), newRestoreActivateCommand(), newRestoreCancelCommand())
 	return configureRestoreCommand(command, func(ctx context.Context, call clientCall, org string) (err error) {
+		isRepository, err := checkRestoreArguments(command, call.arguments)
+		switch {
+		case err != nil:
+			return err
+		case command.Flags().Changed("as") && (newName == "" || org == ""):
+			return newUsageError("--as requires a name and --org")
+		case isRepository:
+			source.URL, source.Org, source.Activate = call.arguments[0], org, options.Activates
+			return runRepositoryRestore(ctx, call, cmp.Or(newName, org), source)
+		}
 		if err := checkConcurrency(options.Concurrency); err != nil {
 			return err
 		}
@@ -48,6 +69,39 @@ After an interruption, the same command continues where the last one stopped.`,
 		options.Org = org
 		return runRestore(ctx, call, inputs, options)
 	})
+}
+
+// checkRestoreArguments refuses the flags that belong to the other kind of backups.
+func checkRestoreArguments(command *cobra.Command, arguments []string) (isRepository bool, err error) {
+	otherFlags, otherKind := []string{"as", "backup", "follow"}, "a URL"
+	if isRepository = slices.ContainsFunc(arguments, repository.IsURL); isRepository {
+		otherFlags, otherKind = []string{"compression", "concurrency"}, "export files"
+		if _, err = parseRepositoryURLs("restore", arguments[0]); len(arguments) > 1 {
+			err = newUsageError("a URL must be the only argument")
+		}
+	}
+	if index := slices.IndexFunc(otherFlags, command.Flags().Changed); index >= 0 {
+		return false, newUsageError("--%s applies only to %s", otherFlags[index], otherKind)
+	}
+	return isRepository, err
+}
+
+func runRepositoryRestore(ctx context.Context, call clientCall, org string, source client.RestoreSource) error {
+	display := newTransferDisplay(call.command.ErrOrStderr())
+	restore, err := transfer.RestoreRepository(ctx, call.client, org, source, func(restore *client.Restore) {
+		line := restore.State
+		if progress := restore.UploadProgress; progress != nil && progress.TotalLineCount > 0 {
+			share := min(float64(progress.LineCount)/float64(progress.TotalLineCount), 1)
+			line = fmt.Sprintf("%s %3d%%  %d of %d lines", formatBar(share), int(100*share), progress.LineCount, progress.TotalLineCount)
+		} else if progress != nil {
+			line = fmt.Sprintf("%d lines", progress.LineCount)
+		}
+		display.showLine(line, "", time.Now())
+	})
+	if display.endLine(); restore == nil {
+		return err
+	}
+	return reportRestore(call, *restore, restore, err)
 }
 
 // configureRestoreCommand is configureClientCommand with the flag --org.
@@ -80,41 +134,56 @@ func runRestore(ctx context.Context, call clientCall, inputs []transfer.RestoreI
 	}
 	summary, err := transfer.Restore(ctx, call.client, inputs, options)
 	display.endLine()
+	return reportRestore(call, summary.Restore, summary, err)
+}
+
+// reportRestore prints result, or explains the state in which err has left the target.
+func reportRestore(call clientCall, restore client.Restore, result any, err error) error {
 	var orgFlag string
-	if summary.Org != "" {
-		orgFlag = " --org " + strconv.Quote(summary.Org)
+	if restore.Org != "" {
+		orgFlag = " --org " + strconv.Quote(restore.Org)
 	}
-	if err != nil && summary.ID != "" && !summary.HasEnded() {
+	if err != nil && restore.ID != "" && !restore.HasEnded() {
 		return fmt.Errorf("%w\nThe target stays closed, and its last complete backup is: %s. A repeated command resumes; `genswitch restore cancel%s` empties the target",
-			err, cmp.Or(summary.Position, "none"), orgFlag)
+			err, cmp.Or(formatPosition(restore), "none"), orgFlag)
 	} else if err != nil {
 		return err
 	}
-	if summary.LineCount == 0 {
+	if restore.LineCount == 0 {
 		call.command.PrintErrln("Warning: the backups have nothing for this target. Organization names are case-sensitive.")
 	}
-	if summary.ErasedOrgCount > 0 {
-		call.command.PrintErrf("Warning: this cluster had erased %d organizations before. They stay erased, whatever the backups have.\n", summary.ErasedOrgCount)
+	if restore.ErasedOrgCount > 0 {
+		call.command.PrintErrf("Warning: this cluster had erased %d organizations before. They stay erased, whatever the backups have.\n", restore.ErasedOrgCount)
 	}
-	if !summary.HasEnded() {
+	if !restore.HasEnded() {
 		call.command.PrintErrf("The target is a standby. It serves nothing until `genswitch restore activate%s`.\n", orgFlag)
 	}
-	return call.printResult(summary, formatRestores(summary.Restore))
+	return call.printResult(result, formatRestores(restore))
+}
+
+// formatPosition names the last complete backup, or returns "".
+func formatPosition(restore client.Restore) string {
+	if restore.Backup == 0 {
+		return restore.Position
+	}
+	return fmt.Sprintf("backup %d of %s", restore.Backup, restore.BackupStartedAt.Format(time.RFC3339))
 }
 
 func formatRestores(restores ...client.Restore) table {
 	rows := table{{"ID", "TARGET", "STATE", "BACKUPS", "LINES", "POSITION", "RECEIVED", "DETAIL"}}
 	for _, restore := range restores {
-		received, detail := "-", cmp.Or(restore.Failure, "-")
+		received, detail := "-", "-"
 		if !restore.CommittedAt.IsZero() {
 			received = restore.CommittedAt.Format(time.RFC3339)
 		}
-		if progress := restore.UploadProgress; progress != nil {
+		if restore.Backup > 0 && restore.Source.Follow && !restore.HasEnded() {
+			detail = fmt.Sprintf("%.1f s behind", time.Since(restore.BackupStartedAt).Seconds())
+		} else if progress := restore.UploadProgress; progress != nil {
 			detail = fmt.Sprintf("%d lines of an unfinished upload", progress.LineCount)
 		}
 		rows = append(rows, []string{
 			restore.ID, cmp.Or(restore.Org, "(cluster)"), restore.State, strconv.FormatInt(restore.BackupCount, 10), strconv.FormatInt(restore.LineCount, 10),
-			cmp.Or(restore.Position, "-"), received, detail,
+			cmp.Or(formatPosition(restore), "-"), received, cmp.Or(restore.Failure, detail),
 		})
 	}
 	return rows

@@ -64,6 +64,7 @@ func newRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newImportCommand(),
 		newExportCommand(),
+		newBackupCommand(),
 		newRestoreCommand(),
 		newRecoverCommand(),
 		newCheckCommand(),

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,7 @@ func newUpCommand() *cobra.Command {
 	config := localcluster.Config{CopyBinary: true}
 	var partitioning partitioningFlags
 	var output *printer
+	var backupRootURLs []string
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start a whole cluster on loopback, or restart the one in --data-dir",
@@ -30,6 +32,10 @@ cluster.json. SIGINT or SIGTERM stops the processes. One that dies is reported, 
 			}
 			config.PartitionCount, config.SplitOrgs = partitioning.partitionCount, partitioning.splitOrgs
 			config.InitArguments = formatSplitLimits(command)
+			if _, err := parseRepositoryURLs("--backup-root", backupRootURLs...); err != nil {
+				return err
+			}
+			config.NodeArguments = []string{"--backup-root", strings.Join(backupRootURLs, ",")}
 			return runCluster(output, config)
 		},
 	}
@@ -38,6 +44,7 @@ cluster.json. SIGINT or SIGTERM stops the processes. One that dies is reported, 
 	command.Flags().IntVar(&config.NodeCount, "nodes", localcluster.DefaultNodeCount, "number of data nodes")
 	command.Flags().IntVar(&config.RouterCount, "routers", localcluster.DefaultRouterCount, "number of routers")
 	command.Flags().IntVar(&config.BasePort, "base-port", defaultBasePort, "first of the consecutive ports, routers first; 0 chooses free ports")
+	command.Flags().StringSliceVar(&backupRootURLs, "backup-root", []string{"file:///"}, backupRootUsage)
 	markFlagsRequired(command, "data-dir")
 	output = registerJSONFlag(command)
 	return command

@@ -12,11 +12,13 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/routerspeed"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/chunks"
 	"github.com/genswitch/genswitch/internal/node/control"
 	"github.com/genswitch/genswitch/internal/node/replica"
 )
@@ -104,13 +106,17 @@ func (p *process) runMember(parent context.Context) (err error) {
 	m.replicas, m.startTime = replicas, time.Now()
 	m.host.Store(host)
 
+	repositories := repository.NewOpener(p.BackupRoots)
 	m.control = control.NewService(control.Config{
-		GetLog: m.getControlLog, State: controlState,
+		GetLog: m.getControlLog, State: controlState, Repositories: repositories,
 		Watcher: p.watcher, Pool: p.pool, Dispatcher: p.dispatcher, Logger: p.Logger,
 	})
 	if p.Metrics != nil {
 		collector := &stateCollector{member: m, replicas: replicas, control: m.control}
 		defer collector.registerCollector(p.Metrics)()
+		backupCollector := m.control.NewBackupCollector()
+		p.Metrics.MustRegister(backupCollector)
+		defer p.Metrics.Unregister(backupCollector)
 	}
 	var requests requestTracker
 	server := transport.NewServer(p.Credentials, p.countFailures, requests.interceptRequest)
@@ -127,6 +133,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	pb.RegisterSegmentsServer(server, replicas)
 	server.RegisterDownloadService(replica.SegmentProtocol, replicas.SendSegments)
 	pb.RegisterPeerStoreServer(server, replicas)
+	pb.RegisterChunksServer(server, &chunks.Service{Opener: repositories, Replicas: replicas, Watcher: p.watcher, Dispatcher: p.dispatcher, Pressure: m.pressure})
 	pb.RegisterControlServer(server, m.control)
 	pb.RegisterNodeServer(server, m)
 

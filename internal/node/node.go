@@ -17,6 +17,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
@@ -51,6 +52,8 @@ type Config struct {
 	SnapshotBytesPerSecond int64
 	// AuditInterval separates the periodic audits of a partition. 0 means replica.DefaultAuditInterval.
 	AuditInterval time.Duration
+	// BackupRoots contain every repository that the node may read or write.
+	BackupRoots []repository.Location
 	// Zone names the node's failure domain, or is empty.
 	Zone string
 	// Listen is a TCP address. Without a host, it is on loopback.

@@ -62,6 +62,8 @@ var statusByCode = map[apierror.Code]int{
 	apierror.InsufficientDisk:     http.StatusConflict,
 	apierror.UnknownDescendants:   http.StatusConflict,
 	apierror.RestoreConflict:      http.StatusConflict,
+	apierror.BackupDamaged:        http.StatusFailedDependency,
+	apierror.StorageFailed:        http.StatusFailedDependency,
 	apierror.Restoring:            http.StatusServiceUnavailable,
 	apierror.Overloaded:           http.StatusTooManyRequests,
 	apierror.Unavailable:          http.StatusServiceUnavailable,

@@ -50,7 +50,8 @@ func changeRestore(ctx context.Context, s *server, request *pb.ChangeRestoreRequ
 func handleCreateRestore(s *server, ctx context.Context, x *exchange) (response, error) {
 	// An empty name must not select the whole cluster.
 	var body struct {
-		Org *string `json:"org"`
+		Org    *string            `json:"org"`
+		Source *api.RestoreSource `json:"source"`
 	}
 	err := decodeOptionalJSON(x.body, &body)
 	if err == nil && body.Org != nil {
@@ -60,6 +61,11 @@ func handleCreateRestore(s *server, ctx context.Context, x *exchange) (response,
 		return response{}, err
 	}
 	creation := &pb.RestoreCreation{Org: getValue(body.Org)}
+	if creation.Source, err = restore.ParseSource(creation.Org, body.Source); err != nil {
+		return response{}, err
+	} else if source := creation.Source; source != nil {
+		x.auditFields = []any{"url", redactURL(source.Url), "source_org", source.Org, "target_org", creation.Org}
+	}
 	return changeRestore(ctx, s, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Creation{Creation: creation}})
 }
 

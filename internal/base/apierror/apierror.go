@@ -37,6 +37,8 @@ const (
 	InsufficientDisk     Code = "insufficient_disk"
 	UnknownDescendants   Code = "unknown_descendants"
 	RestoreConflict      Code = "restore_conflict"
+	BackupDamaged        Code = "backup_damaged"
+	StorageFailed        Code = "storage_failed"
 	Restoring            Code = "restoring"
 	Overloaded           Code = "overloaded"
 	Unavailable          Code = "unavailable"

@@ -216,6 +216,8 @@ type BackupManifest struct {
 	// The cost, in bytes, of reading the full copy and the increments of which the backup's state consists.
 	FullCost      uint64 `protobuf:"varint,14,opt,name=full_cost,json=fullCost,proto3" json:"full_cost,omitempty"`
 	IncrementCost uint64 `protobuf:"varint,15,opt,name=increment_cost,json=incrementCost,proto3" json:"increment_cost,omitempty"`
+	// The counts of the base, if this backup is the first to start from it.
+	NewBase       *ChunkInfo `protobuf:"bytes,16,opt,name=new_base,json=newBase,proto3" json:"new_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *BackupManifest) GetIncrementCost() uint64 {
 		return x.IncrementCost
 	}
 	return 0
+}
+
+func (x *BackupManifest) GetNewBase() *ChunkInfo {
+	if x != nil {
+		return x.NewBase
+	}
+	return nil
 }
 
 type ChunkInfo struct {
@@ -590,7 +599,7 @@ const file_backup_proto_rawDesc = "" +
 	"\rrepository_id\x18\x01 \x01(\x06R\frepositoryId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12!\n" +
-	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\"\xd8\x04\n" +
+	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\"\x8c\x05\n" +
 	"\x0eBackupManifest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.genswitch.v1.ManifestKindR\x04kind\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -611,7 +620,8 @@ const file_backup_proto_rawDesc = "" +
 	"start_time\x18\f \x01(\x03R\tstartTime\x12A\n" +
 	"\rconfiguration\x18\r \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12\x1b\n" +
 	"\tfull_cost\x18\x0e \x01(\x04R\bfullCost\x12%\n" +
-	"\x0eincrement_cost\x18\x0f \x01(\x04R\rincrementCost\"\x87\x01\n" +
+	"\x0eincrement_cost\x18\x0f \x01(\x04R\rincrementCost\x122\n" +
+	"\bnew_base\x18\x10 \x01(\v2\x17.genswitch.v1.ChunkInfoR\anewBase\"\x87\x01\n" +
 	"\tChunkInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1d\n" +
@@ -665,13 +675,14 @@ var file_backup_proto_depIdxs = []int32{
 	4,  // 1: genswitch.v1.BackupManifest.chunks:type_name -> genswitch.v1.ChunkInfo
 	8,  // 2: genswitch.v1.BackupManifest.draft_cursors:type_name -> genswitch.v1.CutCursor
 	9,  // 3: genswitch.v1.BackupManifest.configuration:type_name -> genswitch.v1.Configuration
-	10, // 4: genswitch.v1.ChunkInfo.range:type_name -> genswitch.v1.KeyRange
-	11, // 5: genswitch.v1.BackupChunk.lines:type_name -> genswitch.v1.Operation
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	4,  // 4: genswitch.v1.BackupManifest.new_base:type_name -> genswitch.v1.ChunkInfo
+	10, // 5: genswitch.v1.ChunkInfo.range:type_name -> genswitch.v1.KeyRange
+	11, // 6: genswitch.v1.BackupChunk.lines:type_name -> genswitch.v1.Operation
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

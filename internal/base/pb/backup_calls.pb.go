@@ -28,6 +28,7 @@ const (
 	BackupAction_BACKUP_ACTION_CREATE      BackupAction = 1
 	BackupAction_BACKUP_ACTION_VERIFY      BackupAction = 2
 	BackupAction_BACKUP_ACTION_PRUNE       BackupAction = 3
+	BackupAction_BACKUP_ACTION_ERASE       BackupAction = 4
 )
 
 // Enum value maps for BackupAction.
@@ -37,12 +38,14 @@ var (
 		1: "BACKUP_ACTION_CREATE",
 		2: "BACKUP_ACTION_VERIFY",
 		3: "BACKUP_ACTION_PRUNE",
+		4: "BACKUP_ACTION_ERASE",
 	}
 	BackupAction_value = map[string]int32{
 		"BACKUP_ACTION_UNSPECIFIED": 0,
 		"BACKUP_ACTION_CREATE":      1,
 		"BACKUP_ACTION_VERIFY":      2,
 		"BACKUP_ACTION_PRUNE":       3,
+		"BACKUP_ACTION_ERASE":       4,
 	}
 )
 
@@ -500,9 +503,10 @@ func (*ScanChunkResponse) Descriptor() ([]byte, []int) {
 }
 
 type BackupSummary struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The backup needs no earlier one.
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	FirstSequence uint64                 `protobuf:"varint,8,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// The backup has no parent, or is the first to start from a base.
 	IsFull    bool  `protobuf:"varint,2,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	StartTime int64 `protobuf:"varint,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// With the base, for the first backup that uses one.
@@ -548,6 +552,13 @@ func (*BackupSummary) Descriptor() ([]byte, []int) {
 func (x *BackupSummary) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *BackupSummary) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
 	}
 	return 0
 }
@@ -735,7 +746,9 @@ type BackupTaskRequest struct {
 	// For VERIFY: the only backup to verify, or 0.
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// For PRUNE.
-	KeepSeconds   uint64 `protobuf:"varint,6,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
+	KeepSeconds uint64 `protobuf:"varint,6,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
+	// For ERASE.
+	Org           string `protobuf:"bytes,7,opt,name=org,proto3" json:"org,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,12 +825,20 @@ func (x *BackupTaskRequest) GetKeepSeconds() uint64 {
 	return 0
 }
 
+func (x *BackupTaskRequest) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
 type BackupTask struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Request *BackupTaskRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	IsDone  bool                   `protobuf:"varint,2,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
-	Step    string                 `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
-	Failure string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Request     *BackupTaskRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	IsDone      bool                   `protobuf:"varint,2,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
+	Step        string                 `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
+	Failure     string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	FailureCode string                 `protobuf:"bytes,10,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
 	// Of the chunks that the task has written or read.
 	LineCount uint64 `protobuf:"varint,5,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
 	ByteCount uint64 `protobuf:"varint,6,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
@@ -885,6 +906,13 @@ func (x *BackupTask) GetStep() string {
 func (x *BackupTask) GetFailure() string {
 	if x != nil {
 		return x.Failure
+	}
+	return ""
+}
+
+func (x *BackupTask) GetFailureCode() string {
+	if x != nil {
+		return x.FailureCode
 	}
 	return ""
 }
@@ -1112,9 +1140,10 @@ const file_backup_calls_proto_rawDesc = "" +
 	"\blocation\x18\x01 \x01(\v2\x1b.genswitch.v1.ChunkLocationR\blocation\x12\x1f\n" +
 	"\verased_orgs\x18\x02 \x03(\tR\n" +
 	"erasedOrgs\"\x13\n" +
-	"\x11ScanChunkResponse\"\xe8\x01\n" +
+	"\x11ScanChunkResponse\"\x8f\x02\n" +
 	"\rBackupSummary\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
+	"\x0efirst_sequence\x18\b \x01(\x04R\rfirstSequence\x12\x17\n" +
 	"\ais_full\x18\x02 \x01(\bR\x06isFull\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x03 \x01(\x03R\tstartTime\x12\x1d\n" +
@@ -1133,20 +1162,23 @@ const file_backup_calls_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
 	"\abackups\x18\x02 \x03(\v2\x1b.genswitch.v1.BackupSummaryR\abackups\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x122\n" +
-	"\x15pending_erasure_count\x18\x04 \x01(\x04R\x13pendingErasureCount\"\xc1\x01\n" +
+	"\x15pending_erasure_count\x18\x04 \x01(\x04R\x13pendingErasureCount\"\xd3\x01\n" +
 	"\x11BackupTaskRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1a.genswitch.v1.BackupActionR\x06action\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x17\n" +
 	"\ais_full\x18\x04 \x01(\bR\x06isFull\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12!\n" +
-	"\fkeep_seconds\x18\x06 \x01(\x04R\vkeepSeconds\"\xc0\x02\n" +
+	"\fkeep_seconds\x18\x06 \x01(\x04R\vkeepSeconds\x12\x10\n" +
+	"\x03org\x18\a \x01(\tR\x03org\"\xe3\x02\n" +
 	"\n" +
 	"BackupTask\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.genswitch.v1.BackupTaskRequestR\arequest\x12\x17\n" +
 	"\ais_done\x18\x02 \x01(\bR\x06isDone\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\tR\x04step\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\x12\x1d\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\x12!\n" +
+	"\ffailure_code\x18\n" +
+	" \x01(\tR\vfailureCode\x12\x1d\n" +
 	"\n" +
 	"line_count\x18\x05 \x01(\x04R\tlineCount\x12\x1d\n" +
 	"\n" +
@@ -1162,12 +1194,13 @@ const file_backup_calls_proto_rawDesc = "" +
 	"lastBackup\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\"V\n" +
 	"\x12BackupScheduleList\x12@\n" +
-	"\tschedules\x18\x01 \x03(\v2\".genswitch.v1.BackupScheduleStatusR\tschedules*z\n" +
+	"\tschedules\x18\x01 \x03(\v2\".genswitch.v1.BackupScheduleStatusR\tschedules*\x93\x01\n" +
 	"\fBackupAction\x12\x1d\n" +
 	"\x19BACKUP_ACTION_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14BACKUP_ACTION_CREATE\x10\x01\x12\x18\n" +
 	"\x14BACKUP_ACTION_VERIFY\x10\x02\x12\x17\n" +
-	"\x13BACKUP_ACTION_PRUNE\x10\x032\xf5\x01\n" +
+	"\x13BACKUP_ACTION_PRUNE\x10\x03\x12\x17\n" +
+	"\x13BACKUP_ACTION_ERASE\x10\x042\xf5\x01\n" +
 	"\x06Chunks\x12O\n" +
 	"\n" +
 	"WriteChunk\x12\x1f.genswitch.v1.WriteChunkRequest\x1a .genswitch.v1.WriteChunkResponse\x12L\n" +

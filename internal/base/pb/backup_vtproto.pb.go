@@ -77,6 +77,7 @@ func (m *BackupManifest) CloneVT() *BackupManifest {
 	r.Configuration = m.Configuration.CloneVT()
 	r.FullCost = m.FullCost
 	r.IncrementCost = m.IncrementCost
+	r.NewBase = m.NewBase.CloneVT()
 	if rhs := m.Chunks; rhs != nil {
 		tmpContainer := make([]*ChunkInfo, len(rhs))
 		for k, v := range rhs {
@@ -333,6 +334,9 @@ func (this *BackupManifest) EqualVT(that *BackupManifest) bool {
 	if this.IncrementCost != that.IncrementCost {
 		return false
 	}
+	if !this.NewBase.EqualVT(that.NewBase) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -580,6 +584,18 @@ func (m *BackupManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewBase != nil {
+		size, err := m.NewBase.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.IncrementCost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncrementCost))
@@ -988,6 +1004,10 @@ func (m *BackupManifest) SizeVT() (n int) {
 	}
 	if m.IncrementCost != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncrementCost))
+	}
+	if m.NewBase != nil {
+		l = m.NewBase.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1648,6 +1668,42 @@ func (m *BackupManifest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewBase", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NewBase == nil {
+				m.NewBase = &ChunkInfo{}
+			}
+			if err := m.NewBase.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

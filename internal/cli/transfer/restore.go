@@ -3,12 +3,10 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/client"
@@ -140,7 +138,7 @@ func (r *restorer) openRestore(ctx context.Context, first backup.Header, manifes
 		return newRestoreConflict("the backup is an increment, but %s is no standby here: name the full backup and all its increments, in order, for a target without data",
 			backup.DescribeScope(r.Org))
 	}
-	id := strings.ToLower(rand.Text())
+	id := newRequestID()
 	return r.setRestore(changeRestoreTo(ctx, r.api, api.RestoreEmpty, func(ctx context.Context) (*client.Restore, error) { return r.api.CreateRestore(ctx, id, r.Org) }))
 }
 

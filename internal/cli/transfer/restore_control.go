@@ -53,7 +53,12 @@ func changeRestoreTo(ctx context.Context, apiClient *client.Client, expectedStat
 }
 
 // changeRestore sends change, and waits until the restore is not busy. Unlike Client.WaitForRestore, it outlasts a restart of the cluster.
-func changeRestore(ctx context.Context, apiClient *client.Client, change func(context.Context) (*client.Restore, error)) (restore *client.Restore, err error) {
+func changeRestore(ctx context.Context, apiClient *client.Client, change func(context.Context) (*client.Restore, error)) (*client.Restore, error) {
+	return watchRestore(ctx, apiClient, func(*client.Restore) {}, change)
+}
+
+// watchRestore is changeRestore that passes each busy state to onProgress.
+func watchRestore(ctx context.Context, apiClient *client.Client, onProgress func(*client.Restore), change func(context.Context) (*client.Restore, error)) (restore *client.Restore, err error) {
 	for interval := 2 * time.Millisecond; err == nil; interval = min(2*interval, maxRestorePollInterval) {
 		err = retryTransientErrors(ctx, func(ctx context.Context) error {
 			latest, err := change(ctx)
@@ -63,6 +68,7 @@ func changeRestore(ctx context.Context, apiClient *client.Client, change func(co
 		if err != nil || !restore.IsBusy() {
 			break
 		}
+		onProgress(restore)
 		change = func(ctx context.Context) (*client.Restore, error) { return apiClient.GetRestore(ctx, restore.ID) }
 		err = ctxtime.Sleep(ctx, interval)
 	}

@@ -3,11 +3,13 @@ package upload
 
 import (
 	"context"
-	"slices"
-	"sync"
+	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -21,18 +23,15 @@ const (
 	maxRecordBytes     = 512 << 10
 
 	maxConcurrentPartitions = 32
+	retryDelay              = 100 * time.Millisecond
 )
 
 // Batch is consecutive lines of one stream of an upload.
 type Batch struct {
 	// Record has no LineIndexes. Its CompleteIndex is the index of the first line in the stream.
 	Record *pb.RestoreRecord
-	// A nil line only takes an index.
+	// A nil line only takes an index. Install replaces each INSTALL that has arrived by nil.
 	Lines []*pb.Operation
-
-	mutex sync.Mutex
-	// completeRanges have all their lines of the batch. mutex guards it.
-	completeRanges []keyspace.Range
 }
 
 // Install sends each partition of current its lines in order, and stops at that partition's first error. After a split, call it
@@ -49,22 +48,31 @@ func (b *Batch) Install(ctx context.Context, dispatcher *dispatch.Dispatcher, cu
 				if err != nil {
 					return err
 				}
+				for i, index := range request.Record.LineIndexes {
+					if request.Operations[i].Kind != pb.OperationKind_OPERATION_KIND_ERASE_ORG {
+						b.Lines[index-b.Record.CompleteIndex] = nil
+					}
+				}
 			}
-			b.mutex.Lock()
-			defer b.mutex.Unlock()
-			b.completeRanges = append(b.completeRanges, partition.Range)
 			return nil
 		})
 	}
 	return calls.Wait()
 }
 
+// InstallWithRetries repeats Install while partitions split or are overloaded.
+func (b *Batch) InstallWithRetries(ctx context.Context, dispatcher *dispatch.Dispatcher, watcher *clustermap.Watcher) error {
+	for {
+		err := b.Install(ctx, dispatcher, watcher.GetMap())
+		if !apierror.HasCode(err, apierror.WrongRange) && !apierror.HasCode(err, apierror.Overloaded) || !ctxtime.TrySleep(ctx, retryDelay/2+rand.N(retryDelay)) {
+			return err
+		}
+	}
+}
+
 func (b *Batch) planRequests(current *clustermap.Map) map[*clustermap.Partition][]*pb.InstallLinesRequest {
 	requests, lastRequestBytes := map[*clustermap.Partition][]*pb.InstallLinesRequest{}, map[*clustermap.Partition]int{}
 	addLine := func(partition *clustermap.Partition, index int, line *pb.Operation) {
-		if slices.Contains(b.completeRanges, partition.Range) {
-			return
-		}
 		list := requests[partition]
 		if len(list) == 0 || len(list[len(list)-1].Operations) == maxRecordLineCount || lastRequestBytes[partition] >= maxRecordBytes {
 			list = append(list, &pb.InstallLinesRequest{PartitionId: uint32(partition.ID), Record: b.Record.CloneVT()})

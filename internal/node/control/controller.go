@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/access"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/control/backup"
 )
 
 const (
@@ -33,6 +34,8 @@ type controller struct {
 	startTime time.Time
 	// termContext ends soon after the term.
 	termContext context.Context
+	// backups also drives the restores.
+	backups *backup.Coordinator
 	// gateSlot admits one gate at a time.
 	gateSlot chan struct{}
 	// orgSplitCount is the number of running SplitOrg requests.

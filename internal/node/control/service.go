@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
@@ -39,6 +40,8 @@ type Config struct {
 	Pool       *transport.Pool
 	Dispatcher *dispatch.Dispatcher
 	Logger     *slog.Logger
+	// Repositories opens the backups that this node may use.
+	Repositories *repository.Opener
 }
 
 // Service implements pb.ControlServer. It refuses every call unless the node leads the control group.
@@ -99,7 +102,9 @@ func (s *Service) leadTerm(ctx context.Context, log Log, term uint64) {
 	tasks.Go(func() { c.runSplits(ctx) })
 	tasks.Go(func() { c.runDeliveryRecorder(ctx) })
 	tasks.Go(func() { c.runReadiness(ctx) })
-	tasks.Go(func() { newRestoreCoordinator(c).Run(ctx) })
+	c.backups = newBackupCoordinator(c)
+	tasks.Go(func() { c.backups.Restores.Run(ctx) })
+	tasks.Go(c.backups.Run)
 	s.current.Store(c)
 	<-ctx.Done()
 	s.current.Store(nil)

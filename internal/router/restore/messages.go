@@ -1,4 +1,4 @@
-// Package restore converts the requests and responses of restores.
+// Package restore converts the requests and responses of backups and restores.
 package restore
 
 import (
@@ -56,6 +56,18 @@ func FormatRestore(restore *pb.Restore, progress *pb.UploadProgress) api.Restore
 		formatted.UploadProgress = &api.UploadProgress{LineCount: int64(progress.LineCount)}
 		for _, index := range progress.CompleteIndexes {
 			formatted.UploadProgress.StreamOffsets = append(formatted.UploadProgress.StreamOffsets, int64(index))
+		}
+	}
+	if source := restore.Source; source != nil {
+		formatted.Source = &api.RestoreSource{URL: source.Url, Org: source.Org, Backup: int64(source.Sequence), Follow: source.Follows, Activate: source.Activates}
+		if formatted.Failure = cmp.Or(restore.Failure, source.Failure); restore.LastBackup != nil {
+			formatted.Backup, formatted.BackupStartedAt = int64(restore.LastBackup.Sequence), time.Unix(0, restore.LastBackup.StartTime).UTC()
+		}
+		if progress != nil {
+			// The indexes of the controller's streams are no offsets.
+			if formatted.UploadProgress.StreamOffsets = nil; restore.Org == "" {
+				formatted.UploadProgress.TotalLineCount = int64(restore.Upload.MaxLineCount)
+			}
 		}
 	}
 	return formatted

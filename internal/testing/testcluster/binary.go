@@ -69,3 +69,12 @@ func isRaceDetectorEnabled() bool {
 	info, ok := debug.ReadBuildInfo()
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
+
+// FindTool skips the test unless GENSWITCH_TEST_TOOLS names the prefix into which .ci/install_tools has installed.
+func FindTool(t testing.TB, name string) string {
+	prefix := os.Getenv("GENSWITCH_TEST_TOOLS")
+	if prefix == "" {
+		t.Skip("GENSWITCH_TEST_TOOLS is not set")
+	}
+	return filepath.Join(prefix, "bin", name)
+}

@@ -55,7 +55,7 @@ func (c *Coordinator) planChange(ctx context.Context, request *pb.ChangeRestoreR
 	case *pb.ChangeRestoreRequest_Creation:
 		erasedOrgCount, err := c.checkScopeIsEmpty(ctx, request.Id, change.Creation.Org)
 		return func(next *pb.ClusterMap) error {
-			return addRestore(next, request.Id, change.Creation.Org, erasedOrgCount)
+			return addRestore(next, request.Id, change.Creation, erasedOrgCount)
 		}, err
 	case *pb.ChangeRestoreRequest_UploadStart:
 		modify = func(restore *pb.Restore) error { return startUpload(restore, change.UploadStart) }

@@ -23,7 +23,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	for {
 		current, mapChanged := c.Watcher.SubscribeToMap()
 		for _, restore := range current.Configuration.Restores {
-			if !hasWork(restore) || isRunning[restore.Id] || len(isRunning) == maxRunningCount {
+			if !HasWork(restore) || isRunning[restore.Id] || len(isRunning) == maxRunningCount {
 				continue
 			}
 			isRunning[restore.Id] = true

@@ -71,17 +71,38 @@ func checkScopeIsFree(m *pb.ClusterMap, org string) error {
 	return nil
 }
 
-func addRestore(next *pb.ClusterMap, id, org string, erasedOrgCount int) error {
+func addRestore(next *pb.ClusterMap, id string, creation *pb.RestoreCreation, erasedOrgCount int) error {
 	if existing, err := findRestore(next, id); err == nil {
-		if existing.Org != org {
-			return newConflict("restore %q covers %s, expected %s", id, backup.DescribeScope(existing.Org), backup.DescribeScope(org))
-		}
-		return nil
+		return replaceSource(existing, creation)
 	}
-	if err := checkScopeIsFree(next, org); err != nil {
+	if err := checkScopeIsFree(next, creation.Org); err != nil {
 		return err
 	}
-	next.Configuration.Restores = append(next.Configuration.Restores, &pb.Restore{Id: id, Org: org, Phase: phasePreparing, ErasedOrgCount: uint64(erasedOrgCount)})
+	next.Configuration.Restores = append(next.Configuration.Restores,
+		&pb.Restore{Id: id, Org: creation.Org, Source: creation.Source, Phase: phasePreparing, ErasedOrgCount: uint64(erasedOrgCount)})
+	return nil
+}
+
+func describeSource(source *pb.RestoreSource) string {
+	if source == nil {
+		return "export files"
+	}
+	return fmt.Sprintf("%s from %s", backup.DescribeScope(source.Org), source.Url)
+}
+
+// replaceSource lets a repeated creation resume a restore after a failure, or choose another backup of its repository.
+func replaceSource(restore *pb.Restore, creation *pb.RestoreCreation) error {
+	switch source := creation.Source; {
+	case restore.Org != creation.Org:
+		return newConflict("restore %q covers %s, expected %s", restore.Id, backup.DescribeScope(restore.Org), backup.DescribeScope(creation.Org))
+	case describeSource(restore.Source) != describeSource(source):
+		return newConflict("restore %q reads %s, expected %s: cancel it first", restore.Id, describeSource(restore.Source), describeSource(source))
+	case source == nil || checkTakesUploads(restore) != nil || restore.Source.Follows && restore.Source.Activates:
+	case !source.Follows && source.Sequence < restore.LastBackup.GetSequence():
+		return newConflict("restore %q has backup %d already, which is later than %d: cancel it first", restore.Id, restore.LastBackup.Sequence, source.Sequence)
+	default:
+		restore.Source = source
+	}
 	return nil
 }
 
@@ -140,6 +161,8 @@ func startUpload(restore *pb.Restore, start *pb.RestoreUploadStart) error {
 	switch err := checkTakesUploads(restore); {
 	case err != nil:
 		return err
+	case restore.Source != nil && start.Upload.Sequence == 0:
+		return newConflict("restore %q reads %s, and takes no export file: cancel it first", restore.Id, describeSource(restore.Source))
 	case start.UploadNumber == restore.UploadNumber && start.Upload.EqualVT(restore.Upload):
 		return nil
 	case start.UploadNumber != restore.UploadNumber+1:
@@ -200,8 +223,8 @@ func requestCancellation(restore *pb.Restore) error {
 	return nil
 }
 
-// hasWork reports whether the controller ends the phase of restore.
-func hasWork(restore *pb.Restore) bool {
+// HasWork reports whether the controller ends the phase of restore.
+func HasWork(restore *pb.Restore) bool {
 	return restore.Phase != phaseReceiving && restore.Phase != phaseIdle
 }
 

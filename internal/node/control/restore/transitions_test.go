@@ -24,7 +24,7 @@ func newReplies(appliedLineCounts ...uint64) (replies []*pb.AdvanceRestoreRespon
 // newReceivingRestore returns a restore of the cluster that receives its full backup as upload 1.
 func newReceivingRestore(t *testing.T) (*pb.ClusterMap, *pb.Restore) {
 	m := &pb.ClusterMap{Configuration: &pb.Configuration{}}
-	require.NoError(t, addRestore(m, "r", "", 0))
+	require.NoError(t, addRestore(m, "r", &pb.RestoreCreation{Org: ""}, 0))
 	restore := m.Configuration.Restores[0]
 	require.NoError(t, startUpload(restore, newUpload(1, "", "")))
 	finishPhase(m, restore, newReplies(0, 0))
@@ -81,7 +81,7 @@ func TestActivationWaitsForTheCommittedIncrement(t *testing.T) {
 	m.DeliveredConfiguration = &pb.Configuration{Revision: 1}
 	require.Equal(t, phaseActive, reportRestore(m, restore).Phase)
 
-	require.NoError(t, addRestore(m, "r", "", 0))
+	require.NoError(t, addRestore(m, "r", &pb.RestoreCreation{Org: ""}, 0))
 	require.NoError(t, requestActivation(restore))
 	require.ErrorContains(t, requestCancellation(restore), "is active")
 	require.ErrorContains(t, startUpload(restore, newUpload(3, "", "next.c")), "has been activated")
@@ -101,7 +101,7 @@ func TestActivationFailsIfPartitionsHaveLostLines(t *testing.T) {
 
 func TestRestoreCancelsItselfIfAWritePrecedesTheClosing(t *testing.T) {
 	m := &pb.ClusterMap{Configuration: &pb.Configuration{}}
-	require.NoError(t, addRestore(m, "r", "acme", 0))
+	require.NoError(t, addRestore(m, "r", &pb.RestoreCreation{Org: "acme"}, 0))
 	restore := m.Configuration.Restores[0]
 	finishPhase(m, restore, append(newReplies(0), &pb.AdvanceRestoreResponse{}))
 	require.Equal(t, phaseCanceling, restore.Phase)
@@ -111,18 +111,18 @@ func TestRestoreCancelsItselfIfAWritePrecedesTheClosing(t *testing.T) {
 func TestRestoresAreDisjointAndBounded(t *testing.T) {
 	m := &pb.ClusterMap{Configuration: &pb.Configuration{}}
 	for i := range maxRunningCount {
-		require.NoError(t, addRestore(m, fmt.Sprint(i), fmt.Sprint("org", i), 0))
+		require.NoError(t, addRestore(m, fmt.Sprint(i), &pb.RestoreCreation{Org: fmt.Sprint("org", i)}, 0))
 	}
-	require.ErrorContains(t, addRestore(m, "new", "", 0), "has not ended")
-	require.ErrorContains(t, addRestore(m, "new", "org3", 0), "has not ended")
-	require.ErrorContains(t, addRestore(m, "new", "other", 0), "the limit is")
+	require.ErrorContains(t, addRestore(m, "new", &pb.RestoreCreation{Org: ""}, 0), "has not ended")
+	require.ErrorContains(t, addRestore(m, "new", &pb.RestoreCreation{Org: "org3"}, 0), "has not ended")
+	require.ErrorContains(t, addRestore(m, "new", &pb.RestoreCreation{Org: "other"}, 0), "the limit is")
 	for i := range 2 * maxEndedCount {
 		endRestore(m, m.Configuration.Restores[0], phaseCanceled)
 		require.Len(t, m.Configuration.EndedRestoreIds, 1+i%2)
 		if i%2 == 1 {
 			m.DeliveredConfiguration = m.Configuration.CloneVT()
 		}
-		require.NoError(t, addRestore(m, fmt.Sprint("later", i), fmt.Sprint("later", i), 0))
+		require.NoError(t, addRestore(m, fmt.Sprint("later", i), &pb.RestoreCreation{Org: fmt.Sprint("later", i)}, 0))
 	}
 	require.Len(t, m.EndedRestores, maxEndedCount)
 }

@@ -1,0 +1,24 @@
+package repository
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+// requestTimeout bounds one request to a bucket, with its retries.
+const requestTimeout = 45 * time.Second
+
+// bucket stores objects under names with slashes. Every write is atomic and durable.
+type bucket interface {
+	// readObject returns fs.ErrNotExist if there is no such object.
+	readObject(ctx context.Context, name string) ([]byte, error)
+	// writeObject returns fs.ErrExist if isExclusive is set and the object exists.
+	writeObject(ctx context.Context, name string, content []byte, isExclusive bool) error
+	// updateObject replaces an existing object by the result of modify, unless that is nil. It undoes no concurrent update.
+	updateObject(ctx context.Context, name string, modify func([]byte) ([]byte, error)) error
+	// listObjects yields the names in directory and below it, in ascending order. The top directory is ".".
+	listObjects(ctx context.Context, directory string) iter.Seq2[string, error]
+	// deleteObjects ignores absent objects.
+	deleteObjects(ctx context.Context, names []string) error
+}

@@ -1,0 +1,95 @@
+package repository
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strconv"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const chunksDirectory = "chunks"
+
+func formatChunkDirectory(kind pb.ManifestKind, sequence uint64) string {
+	return fmt.Sprintf("%s/%s/%012d", chunksDirectory, directoryByKind[kind], sequence)
+}
+
+func formatChunkName(kind pb.ManifestKind, sequence, id uint64) string {
+	return fmt.Sprintf("%s/%016x", formatChunkDirectory(kind, sequence), id)
+}
+
+// LocateChunk returns how a node finds a chunk of manifest. chunk is nil for a new one.
+func (r *Repository) LocateChunk(manifest *pb.BackupManifest, chunk *pb.ChunkInfo) *pb.ChunkLocation {
+	return &pb.ChunkLocation{Url: r.URL, RepositoryId: r.Descriptor.RepositoryId, Kind: manifest.Kind, Sequence: manifest.Sequence, Chunk: chunk}
+}
+
+// WriteChunk stores lines, whose keys are in keys, under a new ID.
+func (r *Repository) WriteChunk(ctx context.Context, location *pb.ChunkLocation, keys *pb.KeyRange, lines []*pb.Operation) (*pb.ChunkInfo, error) {
+	id := rand.Uint64()
+	byteCount, err := r.writeMessage(ctx, formatChunkName(location.Kind, location.Sequence, id), &pb.BackupChunk{Lines: lines}, false)
+	return &pb.ChunkInfo{Id: id, Range: keys, LineCount: uint64(len(lines)), ByteCount: uint64(byteCount)}, err
+}
+
+// ReadChunk returns the verified lines of a chunk.
+func (r *Repository) ReadChunk(ctx context.Context, location *pb.ChunkLocation) ([]*pb.Operation, error) {
+	chunk := &pb.BackupChunk{}
+	err := r.readMessage(ctx, formatChunkName(location.Kind, location.Sequence, location.Chunk.GetId()), chunk)
+	return chunk.Lines, err
+}
+
+// RedactChunk empties the lines of orgs, so that every other line keeps its index. It succeeds for a missing chunk.
+func (r *Repository) RedactChunk(ctx context.Context, location *pb.ChunkLocation, orgs []string) error {
+	chunk := &pb.BackupChunk{}
+	err := r.updateMessage(ctx, formatChunkName(location.Kind, location.Sequence, location.Chunk.GetId()), chunk, func() (isChanged bool) {
+		for _, line := range chunk.Lines {
+			if slices.Contains(orgs, line.Org) {
+				line.Reset()
+				isChanged = true
+			}
+		}
+		return isChanged
+	})
+	if IsMissing(err) {
+		return nil
+	}
+	return err
+}
+
+// ListChunks returns what is stored for a manifest that is unfinished or damaged. Only the IDs are known.
+func (r *Repository) ListChunks(ctx context.Context, kind pb.ManifestKind, sequence uint64) (chunks []*pb.ChunkInfo, _ error) {
+	for name, err := range r.listObjects(ctx, formatChunkDirectory(kind, sequence)) {
+		if err != nil {
+			return nil, err
+		}
+		if id, err := strconv.ParseUint(path.Base(name), 16, 64); err == nil {
+			chunks = append(chunks, &pb.ChunkInfo{Id: id, Range: keyspace.FullRange.Encode()})
+		}
+	}
+	return chunks, nil
+}
+
+// ListBaseDirectories returns the sequences of the bases that have chunks, including unfinished ones.
+func (r *Repository) ListBaseDirectories(ctx context.Context) (sequences []uint64, _ error) {
+	for name, err := range r.listObjects(ctx, path.Dir(formatChunkDirectory(KindBase, 0))) {
+		if err != nil {
+			return nil, err
+		}
+		if sequence, err := strconv.ParseUint(path.Base(path.Dir(name)), 10, 64); err == nil && !slices.Contains(sequences, sequence) {
+			sequences = append(sequences, sequence)
+		}
+	}
+	return sequences, nil
+}
+
+// DeleteUnlistedChunks deletes what failed attempts have left beside the chunks of a committed manifest.
+func (r *Repository) DeleteUnlistedChunks(ctx context.Context, manifest *pb.BackupManifest) error {
+	isListed := map[string]bool{}
+	for _, chunk := range manifest.Chunks {
+		isListed[formatChunkName(manifest.Kind, manifest.Sequence, chunk.Id)] = true
+	}
+	return r.deleteSelected(ctx, formatChunkDirectory(manifest.Kind, manifest.Sequence), func(name string) (isDeleted, isLast bool) { return !isListed[name], false })
+}

@@ -1,0 +1,142 @@
+package repository
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/statefile"
+)
+
+const (
+	objectMagic statefile.Magic = "GSBR"
+	// maxObjectBytes, before and after compression, has room for the manifest of a million chunks.
+	maxObjectBytes = 256 << 20
+	// temporarySuffix ends the name of a file that is being written, or whose writer has crashed.
+	temporarySuffix = ".tmp"
+	// maxDeletionCount is the limit of one S3 request.
+	maxDeletionCount = 1000
+)
+
+var (
+	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
+		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(256<<10))
+	})
+	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) { return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxObjectBytes)) })
+)
+
+func encodeObject(name string, message statefile.Message) ([]byte, error) {
+	payload, err := message.MarshalVT()
+	encoder, encoderErr := getEncoder()
+	if err := errors.Join(err, encoderErr); err != nil {
+		return nil, err
+	}
+	return statefile.Encode(objectMagic, &pb.RepositoryObject{Name: name, CompressedMessage: encoder.EncodeAll(payload, make([]byte, 0, encoder.MaxEncodedSize(len(payload))))})
+}
+
+func decodeObject(name string, content []byte, message statefile.Message) error {
+	object := &pb.RepositoryObject{}
+	decoder, err := getDecoder()
+	if err := errors.Join(err, statefile.DecodeContent(content, objectMagic, object)); err != nil {
+		return err
+	} else if object.Name != name {
+		return fmt.Errorf("%w: it was written as %.200q", statefile.ErrCorrupt, object.Name)
+	}
+	payload, err := decoder.DecodeAll(object.CompressedMessage, nil)
+	if err == nil {
+		err = message.UnmarshalVT(payload)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", statefile.ErrCorrupt, err)
+	}
+	return nil
+}
+
+// missingObjectError is an apierror.Error that also matches fs.ErrNotExist.
+type missingObjectError struct{ error }
+
+func (e missingObjectError) Unwrap() []error { return []error{e.error, fs.ErrNotExist} }
+
+// IsMissing reports whether err says that an object does not exist.
+func IsMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) }
+
+// IsDamaged reports whether err says that an object does not exist or is corrupt.
+func IsDamaged(err error) bool { return apierror.HasCode(err, apierror.BackupDamaged) }
+
+// convertError returns BackupDamaged, StorageFailed or nil.
+func (r *Repository) convertError(name string, err error) error {
+	url := strings.TrimSuffix(r.URL+"/"+name, "/.")
+	switch {
+	case err == nil:
+		return nil
+	case IsMissing(err):
+		return missingObjectError{apierror.New(apierror.BackupDamaged, "%s is missing", url)}
+	case errors.Is(err, statefile.ErrCorrupt):
+		return apierror.New(apierror.BackupDamaged, "%s is damaged%s", url, strings.TrimPrefix(err.Error(), statefile.ErrCorrupt.Error()))
+	}
+	return apierror.New(apierror.StorageFailed, "%s: %.500v", url, err)
+}
+
+func (r *Repository) readMessage(ctx context.Context, name string, message statefile.Message) error {
+	content, err := r.bucket.readObject(ctx, name)
+	if err == nil {
+		err = decodeObject(name, content, message)
+	}
+	return r.convertError(name, err)
+}
+
+func (r *Repository) writeMessage(ctx context.Context, name string, message statefile.Message, isExclusive bool) (byteCount int, _ error) {
+	content, err := encodeObject(name, message)
+	if err == nil {
+		err = r.bucket.writeObject(ctx, name, content, isExclusive)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		// The response to an earlier attempt of the request may have been lost.
+		if existing, readErr := r.bucket.readObject(ctx, name); readErr == nil && bytes.Equal(existing, content) {
+			err = nil
+		}
+	}
+	return len(content), r.convertError(name, err)
+}
+
+// updateMessage reads an object into message, and writes it back if modify reports a change.
+func (r *Repository) updateMessage(ctx context.Context, name string, message interface {
+	statefile.Message
+	Reset()
+}, modify func() bool,
+) error {
+	return r.convertError(name, r.bucket.updateObject(ctx, name, func(content []byte) ([]byte, error) {
+		message.Reset()
+		if err := decodeObject(name, content, message); err != nil || !modify() {
+			return nil, err
+		}
+		return encodeObject(name, message)
+	}))
+}
+
+// listObjects includes temporary files. It ends with its first error.
+func (r *Repository) listObjects(ctx context.Context, directory string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for name, err := range r.bucket.listObjects(ctx, directory) {
+			if !yield(name, r.convertError(directory, err)) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (r *Repository) deleteObjects(ctx context.Context, names ...string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	return r.convertError(names[0], r.bucket.deleteObjects(ctx, names))
+}

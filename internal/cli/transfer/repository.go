@@ -1,0 +1,47 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/client"
+)
+
+func newRequestID() string { return strings.ToLower(rand.Text()) }
+
+// RunBackupTask returns a task that is done, and that may have failed. It outlasts a change of the controller and a restart of the cluster.
+func RunBackupTask(ctx context.Context, apiClient *client.Client, request client.BackupTaskRequest, onProgress func(*client.BackupTask)) (task *client.BackupTask, _ error) {
+	for id := newRequestID(); ; onProgress(task) {
+		err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {
+			if task, err = apiClient.GetBackupTask(ctx, id); client.HasCode(err, client.CodeNotFound) {
+				task, err = apiClient.StartBackupTask(ctx, id, request)
+			}
+			return err
+		})
+		if err != nil || task.Done {
+			return task, err
+		}
+	}
+}
+
+// RestoreRepository makes the cluster load the backups of source into org, or into all of it if org is empty, and waits for that.
+// It continues the target's restore if one is running. The result is nil only if no restore has started.
+func RestoreRepository(ctx context.Context, apiClient *client.Client, org string, source client.RestoreSource, onProgress func(*client.Restore)) (*client.Restore, error) {
+	id := newRequestID()
+	if existing, err := FindRestore(ctx, apiClient, org); err == nil && !existing.HasEnded() {
+		id = existing.ID
+	} else if err != nil && !client.HasCode(err, client.CodeNotFound) {
+		return nil, err
+	}
+	restore, err := watchRestore(ctx, apiClient, onProgress, func(ctx context.Context) (*client.Restore, error) {
+		return apiClient.CreateRestoreFromSource(ctx, id, org, source)
+	})
+	if err == nil && (restore.Failure != "" || restore.State == api.RestoreCanceled) {
+		err = errors.New(cmp.Or(restore.Failure, "another request has canceled the restore"))
+	}
+	return restore, err
+}

@@ -1,0 +1,94 @@
+// Package backup is the controller's part of backups to a repository, and of restores from one. The controller writes the
+// manifests, and the nodes move the chunks. docs/development/architecture.md describes the protocol.
+package backup
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/node/control/restore"
+)
+
+// Config connects a Coordinator to the controller.
+type Config struct {
+	// Restores also gives access to the cluster map and the partitions.
+	Restores *restore.Coordinator
+	Opener   *repository.Opener
+	Pool     *transport.Pool
+	// MirrorGenerations takes next a step toward the generations and the route of source, and reports whether it has them.
+	MirrorGenerations func(next *pb.ClusterMap, source *pb.Configuration) (isComplete bool, err error)
+}
+
+// Coordinator lasts for one term of the controller. Its successor continues from the cluster map and the repositories.
+type Coordinator struct {
+	Config
+	// termContext ends with the term.
+	termContext context.Context
+	startTime   time.Time
+	tasks       taskSet
+	// writers maps the URL of each repository that this term has used to its *writerState.
+	writers sync.Map
+}
+
+// NewCoordinator returns a Coordinator whose work ends with termContext.
+func NewCoordinator(termContext context.Context, config Config) *Coordinator {
+	return &Coordinator{Config: config, termContext: termContext, startTime: time.Now()}
+}
+
+// Run keeps one worker for each schedule and each restore with a source. It returns once the term and all work have ended.
+func (c *Coordinator) Run() {
+	defer c.tasks.waitForAll()
+	stopByKey := map[string]func(){}
+	for {
+		current, mapChanged := c.Restores.Watcher.SubscribeToMap()
+		isEnded, workers := c.termContext.Err() != nil, c.listWorkers(current.Encoded)
+		for key, stopWorker := range stopByKey {
+			if isEnded || workers[key] == nil {
+				stopWorker()
+				delete(stopByKey, key)
+			}
+		}
+		if isEnded {
+			return
+		}
+		for key, run := range workers {
+			if stopByKey[key] == nil {
+				stopByKey[key] = startWorker(c.termContext, run)
+			}
+		}
+		select {
+		case <-mapChanged:
+		case <-c.termContext.Done():
+		}
+	}
+}
+
+// listWorkers gives a worker a new key, and so a restart, whenever its settings change.
+func (c *Coordinator) listWorkers(current *pb.ClusterMap) map[string]func(context.Context) {
+	workers := map[string]func(context.Context){}
+	for _, schedule := range listActiveSchedules(current) {
+		workers[schedule.String()] = func(ctx context.Context) { c.runSchedule(ctx, schedule) }
+	}
+	for _, running := range current.Configuration.Restores {
+		if source := running.Source; source != nil && (source.Failure == "" || source.Follows) {
+			workers[fmt.Sprintln(running.Id, source.Sequence, source.Follows, source.Activates)] = func(ctx context.Context) { c.runLoader(ctx, running.Id) }
+		}
+	}
+	return workers
+}
+
+// startWorker returns a function that cancels run and waits for it.
+func startWorker(ctx context.Context, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var worker sync.WaitGroup
+	worker.Go(func() { run(ctx) })
+	return func() {
+		cancel()
+		worker.Wait()
+	}
+}

@@ -1,0 +1,227 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/backup"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
+	"github.com/genswitch/genswitch/internal/cluster/cut"
+)
+
+const (
+	// objectCost is the bytes that a reader could transfer in the time of one request.
+	objectCost = 64 << 10
+	// minBaseCost keeps a small cluster from taking a base after every few increments.
+	minBaseCost = 64 << 20
+)
+
+func computeCost(manifest *pb.BackupManifest) uint64 {
+	return summarizeManifest(manifest).ByteCount + objectCost*uint64(len(manifest.Chunks)+1)
+}
+
+// needsBase keeps a restore from reading much more than twice the data.
+func needsBase(latest *pb.BackupManifest) bool {
+	return latest.IncrementCost > max(latest.FullCost, minBaseCost)
+}
+
+// chainEnd is what the next manifest continues.
+type chainEnd struct {
+	sequence, baseSequence uint64
+	// latest is nil if there is no backup, or if its manifest is damaged.
+	latest *pb.BackupManifest
+	// unusedBase is a complete base that the next backup may start from, or nil.
+	unusedBase *pb.BackupManifest
+}
+
+func (j *job) readChainEnd(ctx context.Context) (end chainEnd, err error) {
+	if end.sequence, err = j.repository.FindLatestSequence(ctx, repository.KindBackup); err != nil || end.sequence == 0 {
+		end.sequence = j.repository.Descriptor.MinSequence - 1
+		return end, err
+	}
+	if end.latest, err = j.repository.ReadManifest(ctx, repository.KindBackup, end.sequence); err == nil {
+		j.getWriterState(j.repository.URL).lastBackup.CompareAndSwap(nil, summarizeManifest(end.latest))
+		end.baseSequence, err = j.repository.FindLatestSequence(ctx, repository.KindBase)
+	}
+	if err == nil && end.baseSequence > end.latest.FirstSequence {
+		// A base from before a recovery may have writes that the cluster has lost.
+		if end.unusedBase, err = j.repository.ReadManifest(ctx, repository.KindBase, end.baseSequence); end.unusedBase.GetHistoryId() != j.Restores.Watcher.GetMap().FormatHistoryID() {
+			end.unusedBase = nil
+		}
+	}
+	if repository.IsDamaged(err) {
+		j.Restores.Logger.Error("the next backup will not use a damaged manifest", "error", err)
+		return end, nil
+	}
+	return end, err
+}
+
+// fillManifest calls fill with a new manifest, or with the checkpoint of one from minSequence to sequence and its cursors.
+// It starts again if a restore has closed an organization meanwhile, or if the partitions have lost the markers of the checkpoint.
+func (j *job) fillManifest(ctx context.Context, kind pb.ManifestKind, minSequence, sequence uint64, resumes bool, fill func(*cutCopy, cut.Section) error) (*pb.BackupManifest, error) {
+	for {
+		current := j.Restores.Watcher.GetMap()
+		manifest := &pb.BackupManifest{Kind: kind, Sequence: sequence, HistoryId: current.FormatHistoryID(), StartTime: time.Now().UnixNano()}
+		if resumes {
+			checkpoint, err := j.repository.ReadCheckpoint(ctx, kind)
+			if err != nil {
+				return nil, err
+			} else if checkpoint.GetHistoryId() == manifest.HistoryId && checkpoint.Sequence >= minSequence && checkpoint.Sequence <= sequence {
+				manifest = checkpoint
+			}
+		}
+		for _, running := range current.Configuration.Restores {
+			if running.Org == "" {
+				return nil, apierror.NewRestoring("")
+			}
+			manifest.OmittedOrgs = mergeNames(manifest.OmittedOrgs, []string{running.Org})
+		}
+		resumed := manifest.DraftCursors
+		manifest.DraftCursors = nil
+		switch err := fill(j.newCutCopy(manifest), resumed); {
+		case apierror.HasCode(err, apierror.InvalidRequest) && resumed != nil:
+			resumes = false
+		case !apierror.HasCode(err, apierror.Restoring) || !ctxtime.TrySleep(ctx, retryDelay):
+			return manifest, err
+		}
+	}
+}
+
+// takeBackup appends one backup to the chain.
+func (j *job) takeBackup(ctx context.Context) (manifest *pb.BackupManifest, err error) {
+	err = j.runStep(ctx, stepBackup, func() error {
+		startTime := time.Now()
+		end, err := j.readChainEnd(ctx)
+		if err != nil {
+			return err
+		}
+		// The changes since a recent backup need no draft.
+		needsDraft := time.Since(time.Unix(0, end.latest.GetStartTime())) > backup.MaxDraftAge
+		manifest, err = j.fillManifest(ctx, repository.KindBackup, end.sequence+1, end.sequence+1, needsDraft, func(c *cutCopy, resumed cut.Section) error {
+			return c.copyBackup(ctx, end.latest, resumed, needsDraft)
+		})
+		if err != nil {
+			return err
+		}
+		manifest.StartTime = startTime.UnixNano()
+		return j.commitBackup(ctx, manifest, end)
+	})
+	return manifest, err
+}
+
+// copyBackup takes the cut. parent may be nil, and parts is nil unless the backup resumes.
+func (c *cutCopy) copyBackup(ctx context.Context, parent *pb.BackupManifest, parts cut.Section, needsDraft bool) (err error) {
+	if parts == nil {
+		if parts, err = c.beginBackup(ctx, parent); err != nil {
+			return err
+		}
+	}
+	c.manifest.DraftCutId = parts[0].CutId
+	copier := c.newCopier(parts, time.Unix(0, c.manifest.StartTime))
+	if needsDraft || c.manifest.ParentCutId == 0 {
+		if err := c.copyDrafts(ctx, copier); err != nil {
+			return err
+		}
+	}
+	// A deposed controller can finish the same draft. If both sealed one cut ID, the next increment could start at the wrong clocks.
+	c.manifest.CutId = cut.NewID()
+	return copier.FinishSections(ctx)
+}
+
+// beginBackup starts an increment of parent, or a full backup if parent is nil or the partitions lack its cut.
+func (c *cutCopy) beginBackup(ctx context.Context, parent *pb.BackupManifest) (cut.Section, error) {
+	if parent == nil {
+		return c.beginCut(ctx, "", 0)
+	}
+	c.cuts.ObsoleteCutIDs = []uint64{parent.ParentCutId, parent.DraftCutId}
+	parts, err := c.beginCut(ctx, "", parent.CutId)
+	if apierror.HasCode(err, apierror.InvalidRequest) {
+		c.Restores.Logger.Warn("taking a full backup, because the cluster has lost the cut of the previous one", "url", c.repository.URL, "error", err)
+		return c.beginCut(ctx, "", 0)
+	}
+	c.manifest.ParentCutId = parent.CutId
+	for _, org := range parent.OmittedOrgs {
+		if err == nil && !slices.Contains(c.manifest.OmittedOrgs, org) {
+			err = c.copyRestoredOrg(ctx, org)
+		}
+	}
+	return parts, err
+}
+
+// copyRestoredOrg adds the lines of org that earlier backups have omitted. Like a base, the copy is completed by the cut that follows it.
+func (c *cutCopy) copyRestoredOrg(ctx context.Context, org string) error {
+	parts, err := c.beginCut(ctx, org, 0)
+	if err != nil {
+		return err
+	}
+	return c.newCopier(parts, time.Now()).CopyDrafts(ctx)
+}
+
+func (j *job) commitBackup(ctx context.Context, manifest *pb.BackupManifest, end chainEnd) error {
+	current, err := j.Restores.ReadMap(ctx)
+	if err != nil {
+		return err
+	}
+	configuration := current.Configuration
+	manifest.Configuration = &pb.Configuration{Generations: configuration.Generations, Route: configuration.Route, ClusterVersion: configuration.ClusterVersion}
+	switch cost := computeCost(manifest); {
+	case manifest.ParentCutId == 0:
+		manifest.FirstSequence, manifest.FullCost = manifest.Sequence, cost
+	case end.unusedBase != nil:
+		manifest.FirstSequence, manifest.FullCost, manifest.IncrementCost = end.unusedBase.Sequence, computeCost(end.unusedBase), cost
+		base := summarizeManifest(end.unusedBase)
+		manifest.NewBase = &pb.ChunkInfo{LineCount: base.LineCount, ByteCount: base.ByteCount}
+	default:
+		manifest.FirstSequence, manifest.FullCost, manifest.IncrementCost = end.latest.FirstSequence, end.latest.FullCost, end.latest.IncrementCost+cost
+	}
+	if len(manifest.ErasedOrgs) > 0 {
+		if err := j.repository.RecordErasures(ctx, manifest.Sequence, manifest.ErasedOrgs); err != nil {
+			return err
+		}
+	}
+	if err := j.repository.CreateManifest(ctx, manifest); err != nil {
+		return err
+	}
+	j.getWriterState(j.repository.URL).lastBackup.Store(summarizeManifest(manifest))
+	return nil
+}
+
+// takeBase gives the next backup a base to start from, if isForced is set or the increments have outgrown the last one.
+// Backups may run meanwhile.
+func (j *job) takeBase(ctx context.Context, isForced bool) error {
+	isDue := func(end chainEnd) bool {
+		return end.latest != nil && end.unusedBase == nil && (isForced || needsBase(end.latest))
+	}
+	if end, err := j.readChainEnd(ctx); err != nil || !isDue(end) {
+		return err
+	}
+	return j.runStep(ctx, stepBase, func() error {
+		end, err := j.readChainEnd(ctx)
+		if err != nil || !isDue(end) {
+			return err
+		}
+		if end.baseSequence > end.sequence {
+			// An unusable base has the next sequence.
+			if end.latest, err = j.takeBackup(ctx); err != nil {
+				return err
+			}
+		}
+		manifest, err := j.fillManifest(ctx, repository.KindBase, max(end.latest.FirstSequence, end.baseSequence)+1, end.latest.Sequence+1, true,
+			func(c *cutCopy, parts cut.Section) (err error) {
+				if parts == nil {
+					if parts, err = c.beginCut(ctx, "", 0); err != nil {
+						return err
+					}
+				}
+				return c.copyDrafts(ctx, c.newCopier(parts, time.Now()))
+			})
+		if err != nil {
+			return err
+		}
+		return j.repository.CreateManifest(ctx, manifest)
+	})
+}

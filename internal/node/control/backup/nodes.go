@@ -1,0 +1,131 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+const (
+	// maxCallsPerNode bounds the chunks that a node holds in memory for one job.
+	maxCallsPerNode = 3
+	// retryTimeout outlasts an election or a restart.
+	retryTimeout = time.Minute
+	retryDelay   = 100 * time.Millisecond
+	// chunkTimeout is long, because chunks yield to requests. A probe ends the call to a silent node much sooner.
+	chunkTimeout  = 5 * time.Minute
+	probeInterval = 500 * time.Millisecond
+	// avoidanceDuration is how long a node is the last choice after a failed call.
+	avoidanceDuration = 10 * time.Second
+)
+
+var transientCodes = []apierror.Code{apierror.Unavailable, apierror.Overloaded, apierror.ReplicaNotReady, apierror.NotLeader, apierror.WrongRange, apierror.StorageFailed}
+
+// retryTransientErrors repeats attempt until it has failed for retryTimeout.
+func retryTransientErrors(ctx context.Context, attempt func() error) error {
+	err := attempt()
+	for deadline := time.Now().Add(retryTimeout); err != nil && slices.Contains(transientCodes, apierror.Convert(err).Code) &&
+		time.Now().Before(deadline) && ctxtime.TrySleep(ctx, retryDelay+rand.N(retryDelay)); {
+		err = attempt()
+	}
+	return err
+}
+
+// nodeCaller spreads the calls of one job over the nodes.
+type nodeCaller struct {
+	watcher *clustermap.Watcher
+	pool    *transport.Pool
+
+	// mutex guards loads, and the fields of each.
+	mutex sync.Mutex
+	loads map[clustermap.NodeID]*nodeLoad
+}
+
+type nodeLoad struct {
+	slots *semaphore.Weighted
+	// callCount includes the calls that wait for a slot.
+	callCount   int
+	failureTime time.Time
+}
+
+func newNodeCaller(watcher *clustermap.Watcher, pool *transport.Pool) *nodeCaller {
+	return &nodeCaller{watcher: watcher, pool: pool, loads: map[clustermap.NodeID]*nodeLoad{}}
+}
+
+// callReplica calls method on a node that holds key, with the request for that key's partition, and retries on the others.
+func callReplica[Request, Reply any](ctx context.Context, n *nodeCaller, key keyspace.Key,
+	method func(pb.ChunksClient, context.Context, Request, ...grpc.CallOption) (Reply, error), buildRequest func(keyspace.PartitionID) Request,
+) (reply Reply, err error) {
+	err = retryTransientErrors(ctx, func() error {
+		partition := n.watcher.GetMap().FindPartition(key)
+		return n.callLeastLoaded(ctx, partition.Replicas, func(ctx context.Context, client pb.ChunksClient) (err error) {
+			reply, err = method(client, ctx, buildRequest(partition.ID))
+			return err
+		})
+	})
+	return reply, err
+}
+
+func (n *nodeCaller) chooseNode(candidates []clustermap.Node) (clustermap.Node, *nodeLoad) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, node := range candidates {
+		if n.loads[node.ID] == nil {
+			n.loads[node.ID] = &nodeLoad{slots: semaphore.NewWeighted(maxCallsPerNode)}
+		}
+	}
+	getPenalty := func(node clustermap.Node) time.Duration {
+		return avoidanceDuration - min(time.Since(n.loads[node.ID].failureTime), avoidanceDuration)
+	}
+	chosen := slices.MinFunc(candidates, func(a, b clustermap.Node) int {
+		return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)), cmp.Compare(n.loads[a.ID].callCount, n.loads[b.ID].callCount))
+	})
+	n.loads[chosen.ID].callCount++
+	return chosen, n.loads[chosen.ID]
+}
+
+func (n *nodeCaller) callLeastLoaded(ctx context.Context, candidates []clustermap.Node, call func(context.Context, pb.ChunksClient) error) (err error) {
+	node, load := n.chooseNode(candidates)
+	defer func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		if load.callCount--; err != nil {
+			failure := apierror.Convert(err)
+			if load.failureTime = time.Now(); failure.Code != apierror.BackupDamaged {
+				err = apierror.New(failure.Code, "node %s: %s", node.Address, failure.Detail)
+			}
+		}
+	}()
+	connection, err := n.pool.Dial(node.GetTarget())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer startWorker(ctx, func(ctx context.Context) {
+		for interval := probeInterval; ctxtime.TrySleep(ctx, interval) && node.IsReachable(ctx, n.pool, nil); {
+			interval = min(interval+probeInterval, avoidanceDuration)
+		}
+		cancel()
+	})()
+	if err := load.slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer load.slots.Release(1)
+	ctx, cancelCall := context.WithTimeout(ctx, chunkTimeout)
+	defer cancelCall()
+	return call(ctx, pb.NewChunksClient(connection))
+}

@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
+)
+
+const (
+	maxScheduleCount = 8
+	// scheduleRetryDelay follows a failed attempt.
+	scheduleRetryDelay = time.Second
+	// maxMaintenanceInterval bounds the time between prunings while backups are taken.
+	maxMaintenanceInterval = time.Minute
+)
+
+func findSchedule(current *pb.ClusterMap, url string) int {
+	return slices.IndexFunc(current.BackupSchedules, func(schedule *pb.BackupSchedule) bool { return schedule.Url == url })
+}
+
+// listActiveSchedules returns none for a standby, whose schedules start with its promotion.
+func listActiveSchedules(current *pb.ClusterMap) []*pb.BackupSchedule {
+	if slices.ContainsFunc(current.Configuration.Restores, func(running *pb.Restore) bool { return running.Org == "" }) {
+		return nil
+	}
+	return current.BackupSchedules
+}
+
+// ChangeBackupSchedules implements the call of pb.ControlServer.
+func (c *Coordinator) ChangeBackupSchedules(ctx context.Context, request *pb.ChangeBackupSchedulesRequest) (*pb.BackupScheduleList, error) {
+	if request.Schedule != nil {
+		if err := c.setSchedule(ctx, request.Schedule); err != nil {
+			return nil, err
+		}
+	}
+	current, err := c.Restores.ReadMap(ctx)
+	list := &pb.BackupScheduleList{}
+	for _, schedule := range current.GetBackupSchedules() {
+		state := c.getWriterState(schedule.Url)
+		failures := state.getFailures()
+		list.Schedules = append(list.Schedules, &pb.BackupScheduleStatus{
+			Schedule: schedule, LastBackup: state.lastBackup.Load(), Failure: cmp.Or(failures[stepBackup], failures[stepErase], failures[stepBase], failures[stepPrune]),
+		})
+	}
+	return list, err
+}
+
+func (c *Coordinator) setSchedule(ctx context.Context, schedule *pb.BackupSchedule) error {
+	location, err := repository.ParseLocation(schedule.Url)
+	if schedule.Url = location.String(); err == nil && schedule.IntervalSeconds > 0 {
+		_, err = c.openJob(ctx, schedule.Url, true)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = c.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error {
+		if index := findSchedule(next, schedule.Url); index >= 0 {
+			next.BackupSchedules = slices.Delete(next.BackupSchedules, index, index+1)
+		}
+		if schedule.IntervalSeconds > 0 {
+			next.BackupSchedules = append(next.BackupSchedules, schedule)
+		}
+		if len(next.BackupSchedules) > maxScheduleCount {
+			return apierror.New(apierror.InvalidRequest, "the limit is %d backup schedules: stop one first", maxScheduleCount)
+		}
+		return nil
+	})
+	if state, found := c.writers.Load(schedule.Url); found && err == nil && schedule.IntervalSeconds == 0 {
+		state.(*writerState).clearFailures()
+	}
+	return err
+}
+
+// runSchedule takes the backups. Maintenance runs beside them, since a base can take hours.
+func (c *Coordinator) runSchedule(ctx context.Context, schedule *pb.BackupSchedule) {
+	interval, keep := time.Duration(schedule.IntervalSeconds)*time.Second, time.Duration(schedule.KeepSeconds)*time.Second
+	maintenanceDue := make(chan struct{}, 1)
+	defer startWorker(ctx, func(ctx context.Context) {
+		for {
+			select {
+			case <-maintenanceDue:
+				for c.maintainRepository(ctx, schedule.Url, keep) != nil && ctxtime.TrySleep(ctx, min(interval, maxMaintenanceInterval)) {
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	})()
+	for maintenanceTime := (time.Time{}); ctx.Err() == nil; {
+		manifest, delay := c.takeDueBackup(ctx, schedule.Url, interval)
+		isUrgent := manifest != nil && (len(manifest.ErasedOrgs) > 0 || needsBase(manifest))
+		if hasBackup := c.getWriterState(schedule.Url).lastBackup.Load() != nil; isUrgent || hasBackup && time.Since(maintenanceTime) > min(cmp.Or(keep, maxMaintenanceInterval), maxMaintenanceInterval) {
+			select {
+			case maintenanceDue <- struct{}{}:
+				maintenanceTime = time.Now()
+			default:
+			}
+		}
+		ctxtime.TrySleep(ctx, delay)
+	}
+}
+
+// takeDueBackup returns the new manifest or nil, and the time until the next call.
+func (c *Coordinator) takeDueBackup(ctx context.Context, url string, interval time.Duration) (manifest *pb.BackupManifest, delay time.Duration) {
+	state := c.getWriterState(url)
+	getDelay := func() time.Duration {
+		// A backup from the future, by a wrong clock, postpones none.
+		if age := time.Since(time.Unix(0, state.lastBackup.Load().GetStartTime())); age >= 0 {
+			return interval - age
+		}
+		return 0
+	}
+	j, err := c.openJob(ctx, url, true)
+	if err == nil && state.lastBackup.Load() == nil {
+		_, err = j.readChainEnd(ctx)
+	}
+	if err == nil && getDelay() <= 0 {
+		manifest, err = j.takeBackup(ctx)
+	}
+	if c.recordOutcome(ctx, url, stepBackup, err); err != nil {
+		return nil, scheduleRetryDelay
+	}
+	return manifest, getDelay()
+}
+
+func (c *Coordinator) maintainRepository(ctx context.Context, url string, keep time.Duration) error {
+	j, err := c.openJob(ctx, url, true)
+	if err != nil {
+		return err
+	}
+	// The steps are independent, so each runs even if another has failed.
+	if err = cmp.Or(j.removeErasedLines(ctx), j.takeBase(ctx, false)); keep == 0 {
+		return err
+	}
+	_, pruneErr := j.pruneBackups(ctx, keep)
+	return cmp.Or(err, pruneErr)
+}

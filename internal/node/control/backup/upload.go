@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/upload"
+)
+
+// lineCountBits divides the index of a chunk's first line: the number of earlier chunks in its stream is above it, and the number of their
+// lines that were sent below. Partitions store that index, so it is all that a successor needs to resume.
+const lineCountBits = 40
+
+// runUpload resumes or starts the upload of plan, and commits it.
+func (l *loader) runUpload(ctx context.Context, current *pb.Restore, plan *uploadPlan) (err error) {
+	if !plan.upload.EqualVT(current.Upload) {
+		if current, err = l.startUpload(ctx, current, plan); err != nil {
+			return err
+		}
+	}
+	received, err := l.measureUpload(ctx, current)
+	if err != nil {
+		return err
+	}
+	var sentCount atomic.Uint64
+	streams, streamContext := errgroup.WithContext(ctx)
+	for index, stream := range plan.streams {
+		streams.Go(func() error {
+			lineCount, err := l.loadStream(streamContext, current, uint32(index), stream, received.CompleteIndexes[index])
+			sentCount.Add(lineCount)
+			return err
+		})
+	}
+	if err := streams.Wait(); err != nil {
+		return err
+	}
+	erasureCount, err := l.sendErasures(ctx, current, plan, received.CompleteIndexes[len(plan.streams)])
+	if err == nil {
+		received, err = l.measureUpload(ctx, current)
+	}
+	if err != nil {
+		return err
+	}
+	// The partitions have more if an earlier attempt has sent the erasures, or lines that have since been removed from their chunk.
+	if expectedCount := sentCount.Load() + erasureCount; received.LineCount < expectedCount {
+		l.Restores.Logger.Error("repeating an upload of which the partitions have lost lines", "restore", l.restoreID, "line_count", received.LineCount, "expected_count", expectedCount)
+		_, err = l.startUpload(ctx, current, plan)
+		return err
+	}
+	commit := &pb.RestoreCommit{UploadNumber: current.UploadNumber, LineCount: received.LineCount, Position: plan.position}
+	return retryTransientErrors(ctx, func() error {
+		_, err := l.Restores.ChangeRestore(ctx, &pb.ChangeRestoreRequest{Id: l.restoreID, Change: &pb.ChangeRestoreRequest_Commit{Commit: commit}})
+		return err
+	})
+}
+
+func (l *loader) startUpload(ctx context.Context, current *pb.Restore, plan *uploadPlan) (*pb.Restore, error) {
+	start := &pb.RestoreUploadStart{UploadNumber: current.UploadNumber + 1, Upload: plan.upload}
+	if _, err := l.Restores.ChangeRestore(ctx, &pb.ChangeRestoreRequest{Id: l.restoreID, Change: &pb.ChangeRestoreRequest_UploadStart{UploadStart: start}}); err != nil {
+		return nil, err
+	}
+	started, err := l.waitForRestore(ctx)
+	if err == nil && !started.Upload.EqualVT(plan.upload) {
+		return nil, newReplacedUploadError(started)
+	}
+	return started, err
+}
+
+func newReplacedUploadError(current *pb.Restore) error {
+	return apierror.New(apierror.RestoreConflict, "%s", cmp.Or(current.Failure, "another request has ended the upload"))
+}
+
+func (l *loader) measureUpload(ctx context.Context, current *pb.Restore) (received *pb.UploadProgress, err error) {
+	err = retryTransientErrors(ctx, func() error {
+		listed, err := l.Restores.ListRestores(ctx, l.restoreID)
+		if received = listed.GetUploadProgress(); err == nil && (received == nil || listed.Restores[0].UploadNumber != current.UploadNumber) {
+			return newReplacedUploadError(listed.Restores[0])
+		}
+		return err
+	})
+	return received, err
+}
+
+// loadStream continues at the chunk whose first line has resumeIndex. It returns the number of lines that the whole stream has sent.
+func (l *loader) loadStream(ctx context.Context, current *pb.Restore, streamIndex uint32, stream chunkStream, resumeIndex uint64) (lineCount uint64, _ error) {
+	targetKey := stream.keys.First
+	if current.Org != "" {
+		targetKey.OrgHash = keyspace.HashName(current.Org)
+	}
+	lineCount = resumeIndex % (1 << lineCountBits)
+	for chunkIndex := resumeIndex >> lineCountBits; chunkIndex < uint64(len(stream.chunks)); chunkIndex++ {
+		reply, err := callReplica(ctx, l.nodes, targetKey, pb.ChunksClient.LoadChunk, func(keyspace.PartitionID) *pb.LoadChunkRequest {
+			return &pb.LoadChunkRequest{
+				Location: stream.chunks[chunkIndex], Range: stream.keys.Encode(), SourceOrg: current.Source.Org, TargetOrg: current.Org,
+				Record: &pb.RestoreRecord{RestoreId: l.restoreID, UploadNumber: current.UploadNumber, Stream: streamIndex, CompleteIndex: chunkIndex<<lineCountBits | lineCount},
+			}
+		})
+		if err != nil {
+			return 0, err
+		}
+		lineCount += reply.LineCount
+	}
+	return lineCount, nil
+}
+
+// sendErasures must follow the last chunk: it then includes every organization of which a line was missing.
+// Each attempt uses new indexes, since the list can grow.
+func (l *loader) sendErasures(ctx context.Context, current *pb.Restore, plan *uploadPlan, previousIndex uint64) (lineCount uint64, _ error) {
+	recorded, err := l.repository.ReadErasures(ctx, plan.firstSequence)
+	if err != nil {
+		return 0, err
+	}
+	batch := upload.Batch{Record: &pb.RestoreRecord{RestoreId: l.restoreID, UploadNumber: current.UploadNumber, Stream: uint32(len(plan.streams)), CompleteIndex: previousIndex + 1<<lineCountBits}}
+	for _, org := range mergeNames(plan.erasedOrgs, recorded.Orgs) {
+		if current.Org == "" || org == current.Source.Org {
+			batch.Lines = append(batch.Lines, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: cmp.Or(current.Org, org)})
+		}
+	}
+	return uint64(len(batch.Lines)), retryTransientErrors(ctx, func() error { return batch.InstallWithRetries(ctx, l.Restores.Dispatcher, l.Restores.Watcher) })
+}

@@ -1,0 +1,142 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
+)
+
+const maxListedProblemCount = 100
+
+type manifestName struct {
+	kind     pb.ManifestKind
+	sequence uint64
+}
+
+// verification reads every object of some backups.
+type verification struct {
+	*job
+
+	// mutex guards the fields below.
+	mutex        sync.Mutex
+	problems     []string
+	problemCount int
+	// intact has, without their chunks, the manifests whose objects are all intact.
+	intact map[manifestName]*pb.BackupManifest
+}
+
+// verifyBackups checks what a restore of the backup with sequence would read, or of any backup if that is 0.
+func (j *job) verifyBackups(ctx context.Context, sequence uint64, result *pb.BackupTask) error {
+	j.progress.step.Store(stepVerify)
+	first, last, err := j.findBackups(ctx, sequence)
+	if err != nil {
+		return err
+	}
+	v := &verification{job: j, intact: map[manifestName]*pb.BackupManifest{}}
+	if err := v.verifyObjects(ctx, first, last); err != nil {
+		return err
+	}
+	restorable := v.listRestorable(first, max(first, sequence), last)
+	if result.BackupCount, result.Problems = uint64(len(restorable)), slices.Sorted(slices.Values(v.problems)); len(restorable) > 0 {
+		result.Backup, err = j.summarizeBackup(ctx, restorable[len(restorable)-1])
+	}
+	if v.problemCount > 0 {
+		err = apierror.New(apierror.BackupDamaged, "missing or damaged objects: %d; backups that can be restored: %d of %d; `genswitch backup create --full` takes one that needs none of those objects",
+			v.problemCount, len(restorable), last+1-max(first, sequence))
+	}
+	j.recordOutcome(ctx, j.repository.URL, stepVerify, err)
+	return err
+}
+
+// findBackups returns the range of sequences that the backup with sequence consists of, or that of all backups if it is 0.
+func (j *job) findBackups(ctx context.Context, sequence uint64) (first, last uint64, err error) {
+	if sequence == 0 {
+		last, err = j.findLatestBackup(ctx)
+		return j.repository.Descriptor.MinSequence, last, err
+	}
+	manifest, err := j.readBackup(ctx, sequence)
+	return manifest.GetFirstSequence(), sequence, err
+}
+
+func (v *verification) verifyObjects(ctx context.Context, first, last uint64) error {
+	if _, err := v.repository.ReadErasures(ctx, first); v.recordDamage(err) != nil {
+		return err
+	}
+	if err := v.verifyManifests(ctx, repository.KindBackup, listSequences(first, last)); err != nil {
+		return err
+	}
+	var bases []uint64
+	for _, manifest := range v.intact {
+		if sequence := manifest.FirstSequence; v.intact[manifestName{repository.KindBackup, sequence}].GetParentCutId() != 0 && !slices.Contains(bases, sequence) {
+			bases = append(bases, sequence)
+		}
+	}
+	return v.verifyManifests(ctx, repository.KindBase, bases)
+}
+
+func listSequences(first, last uint64) (sequences []uint64) {
+	for sequence := first; sequence <= last; sequence++ {
+		sequences = append(sequences, sequence)
+	}
+	return sequences
+}
+
+func (v *verification) verifyManifests(ctx context.Context, kind pb.ManifestKind, sequences []uint64) error {
+	manifests, ctx := errgroup.WithContext(ctx)
+	manifests.SetLimit(maxConcurrentManifests)
+	for _, sequence := range sequences {
+		manifests.Go(func() error { return v.verifyManifest(ctx, manifestName{kind, sequence}) })
+	}
+	return manifests.Wait()
+}
+
+func (v *verification) verifyManifest(ctx context.Context, name manifestName) error {
+	manifest, err := v.repository.ReadManifest(ctx, name.kind, name.sequence)
+	if err != nil {
+		return v.recordDamage(err)
+	}
+	v.mutex.Lock()
+	v.intact[name] = &pb.BackupManifest{CutId: manifest.CutId, ParentCutId: manifest.ParentCutId, FirstSequence: manifest.FirstSequence}
+	v.mutex.Unlock()
+	return visitChunks(manifest, func(chunk *pb.ChunkInfo) error { return v.recordDamage(v.scanChunk(ctx, manifest, chunk, nil), name) })
+}
+
+// recordDamage returns err unless it is about a missing or damaged object.
+func (v *verification) recordDamage(err error, affected ...manifestName) error {
+	if !repository.IsDamaged(err) {
+		return err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.problemCount++; v.problemCount <= maxListedProblemCount {
+		v.problems = append(v.problems, describeFailure(err))
+	}
+	for _, name := range affected {
+		delete(v.intact, name)
+	}
+	return nil
+}
+
+// listRestorable returns the backups from minSequence to last whose chains are intact.
+func (v *verification) listRestorable(first, minSequence, last uint64) (sequences []uint64) {
+	// The backups from chainStart on are intact, and each continues the previous one.
+	for sequence, chainStart := first, first; sequence <= last; sequence++ {
+		manifest := v.intact[manifestName{repository.KindBackup, sequence}]
+		if manifest == nil {
+			continue
+		} else if previous := v.intact[manifestName{repository.KindBackup, sequence - 1}]; previous == nil || previous.CutId != manifest.ParentCutId {
+			chainStart = sequence
+		}
+		start := manifest.FirstSequence
+		if sequence >= minSequence && start >= chainStart && (v.intact[manifestName{repository.KindBackup, start}].ParentCutId == 0 || v.intact[manifestName{repository.KindBase, start}] != nil) {
+			sequences = append(sequences, sequence)
+		}
+	}
+	return sequences
+}

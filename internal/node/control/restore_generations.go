@@ -1,0 +1,57 @@
+package control
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
+
+// mirrorGenerations takes a cluster that a restore has closed a step toward the generations and the route of source. It adds
+// the missing generations at once. Once those of the route are ready, it switches the route and drops all others.
+func mirrorGenerations(next *pb.ClusterMap, source *pb.Configuration) (isComplete bool, err error) {
+	configuration, localIDs := next.Configuration, map[uint64]uint64{}
+	for _, generation := range source.Generations {
+		if localIDs[generation.Id], err = mirrorGeneration(configuration, generation); err != nil {
+			return false, fmt.Errorf("restore generation %q: %w", generation.Name, err)
+		}
+	}
+	route := source.Route.CloneVT()
+	routedIDs := []*uint64{&route.ActiveGenerationId, &route.PreviousGenerationId}
+	if route.Rollout != nil {
+		routedIDs = append(routedIDs, &route.Rollout.GenerationId)
+	}
+	for _, id := range routedIDs {
+		if *id = localIDs[*id]; *id != 0 && !isReadyEverywhere(next, *id) {
+			return false, nil
+		}
+	}
+	if route.Epoch, route.WithdrawnGenerationId = configuration.Route.Epoch, localIDs[route.WithdrawnGenerationId]; !route.EqualVT(configuration.Route) {
+		switchRoute(next, route, &pb.RouteChange{})
+	}
+	configuration.Generations = slices.DeleteFunc(configuration.Generations, func(local *pb.Generation) bool {
+		_, err := findGeneration(source, local.Name)
+		return err != nil
+	})
+	return true, nil
+}
+
+// mirrorGeneration returns the ID of the generation of configuration that has the name and the scheme of source.
+func mirrorGeneration(configuration *pb.Configuration, source *pb.Generation) (uint64, error) {
+	scheme, err := analysis.ParseScheme(source.Scheme)
+	if err != nil {
+		return 0, err
+	}
+	if local, err := findGeneration(configuration, source.Name); err == nil && !bytes.Equal(local.Scheme, scheme.EncodeJSON()) {
+		// It may be active, and then stays until its successor is ready.
+		local.Name = fmt.Sprint("replaced-", local.Id)
+	}
+	id, err := addGeneration(configuration, &pb.Generation{Name: source.Name, Scheme: scheme.EncodeJSON()}, false, &survey{Survey: clustermap.NewSurvey(nil)})
+	if local := findGenerationByID(configuration, id); err == nil && checkUnused(configuration.Route, local, false) == nil {
+		local.Paused, local.Ready = source.Paused, local.Ready && !source.Paused
+	}
+	return id, err
+}

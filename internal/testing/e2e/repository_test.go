@@ -1,0 +1,116 @@
+package e2e
+
+import (
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+)
+
+func TestRepositoryRestoresDataGenerationsAndErasures(t *testing.T) {
+	directory := t.TempDir()
+	url := "file://" + directory
+	source := startParallelFixture(t, allowBackups(localcluster.Config{RouterCount: 1, PartitionCount: 2}, url))
+	target := startFixture(t, allowBackups(localcluster.Config{NodeCount: 4, RouterCount: 1, PartitionCount: 3}, url))
+	shop, erased := source.newOrganization("shop"), source.newOrganization("erased")
+	shop.loadDocuments(60)
+	erased.loadDocuments(20)
+	require.Equal(t, []any{true, int64(80)}, describeBackup(source.runBackupCommand(0, "create", url)))
+	earlier := *shop
+	earlier.documents, earlier.deleted, earlier.revoked = maps.Clone(shop.documents), nil, nil
+
+	shop.splitInto(2)
+	shop.writeRange(0, 20, shop.newChange)
+	source.buildNewGeneration()
+	source.cutOver()
+	token, _ := source.createToken(client.CreateTokenRequest{Role: client.RoleAdmin})
+	require.Equal(t, []any{false, int64(20)}, describeBackup(source.runBackupCommand(0, "create", url)))
+	require.Equal(t, true, describeBackup(source.runBackupCommand(0, "create", url, "--full"))[0])
+
+	// Backup 4 omits both copies, and backup 5 adds the one that has been activated.
+	for _, name := range []string{"shop-copy", "canceled"} {
+		source.runClientCommand(0, "", "restore", url, "--org", "shop", "--as", name, "--backup", "1")
+	}
+	erased.eraseOrg()
+	require.Contains(t, source.runClientCommand(3, "", "restore", url, "--org", "erased", "--as", "other"), client.CodeOrgErased)
+	chunks, err := filepath.Glob(filepath.Join(directory, "chunks", "backups", "*1", "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Link(chunks[0], chunks[0]+".1.tmp"))
+	require.Equal(t, 40, countStoredLines(t, url)["erased"])
+	require.Equal(t, []any{false, int64(0)}, describeBackup(source.runBackupCommand(0, "create", url)))
+	require.Zero(t, countStoredLines(t, url)["erased"])
+	require.NoFileExists(t, chunks[0]+".1.tmp")
+	source.runClientCommand(0, "", "restore", "activate", "--org", "shop-copy")
+	source.runClientCommand(0, "", "restore", "cancel", "--org", "canceled")
+	earlier.requireRestored(source, "shop-copy", newGeneration)
+	shop.requireRestored(source, "shop", newGeneration)
+	source.runBackupCommand(0, "create", url)
+
+	// Backup 1 precedes the erasure and the cutover.
+	require.Contains(t, target.runClientCommand(0, "", "restore", url, "--backup", "1"), " 61 ")
+	target.requireClosed("shop")
+	target.runClientCommand(0, "", "restore", "cancel")
+	target.newOrganization("erased").requireErased()
+	require.Zero(t, source.runBackupCommand(0, "prune", url, "--keep", "1h").BackupCount)
+	require.EqualValues(t, 2, source.runBackupCommand(0, "prune", url, "--keep", "0").BackupCount)
+	require.NoDirExists(t, filepath.Dir(chunks[0]))
+	require.Contains(t, target.runClientCommand(3, "", "restore", url, "--backup", "2"), "pruned")
+	require.EqualValues(t, 3, target.runBackupCommand(0, "verify", url).BackupCount)
+
+	// The target has another scheme under the name of the source's active generation.
+	require.NoError(t, discardResult(target.api.CreateGeneration(target.ctx, client.CreateGenerationRequest{Name: newGeneration, Scheme: json.RawMessage(schemeByGeneration[oldGeneration])})))
+	target.runClientCommand(0, "", "restore", url, "--activate")
+	requireEqualRegisters(source, target)
+	shop.requireRestored(target, "shop", newGeneration)
+	target.rollBack()
+	shop.requireRestored(target, "shop", oldGeneration)
+	requireCode(t, discardResult(target.connectWithToken(token, target.GetRouterURLs()...).GetRoute(target.ctx)), client.CodeUnauthenticated)
+
+	// The target changes the source's repository only to bring its own erasures there.
+	require.Contains(t, target.runClientCommand(3, "", "backup", "create", url), "its own URL")
+	require.Contains(t, target.runClientCommand(3, "", "backup", "prune", url, "--keep", "0"), "its own URL")
+	require.Contains(t, target.runClientCommand(3, "", "backup", "erase", url, "--org", "shop"), "has not been erased")
+	target.newOrganization("shop").eraseOrg()
+	target.runBackupCommand(0, "erase", url, "--org", "shop")
+	require.ElementsMatch(t, []string{"", "shop-copy"}, slices.Collect(maps.Keys(countStoredLines(t, url))))
+}
+
+func describeBackup(task client.BackupTask) []any {
+	return []any{task.Backup.Full, task.Backup.LineCount}
+}
+
+func TestBackupRefusesMistakenURLs(t *testing.T) {
+	root := t.TempDir()
+	f := startParallelFixture(t, allowBackups(localcluster.Config{RouterCount: 1, PartitionCount: 1}, "file://"+root+"/allowed"))
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "allowed", "used"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "allowed", "used", "notes"), []byte("text"), 0o600))
+	for url, expected := range map[string]string{"/allowed-not": "--backup-root", "": "--backup-root", "/allowed/used": "neither empty nor a repository"} {
+		require.Contains(t, f.runClientCommand(3, "", "backup", "create", "file://"+root+url), expected)
+		require.Contains(t, f.runClientCommand(3, "", "backup", "schedule", "file://"+root+url, "--every", "1h"), expected)
+	}
+	url := "file://" + root + "/allowed/new"
+	for _, arguments := range [][]string{{"restore", url}, {"backup", "list", url}, {"backup", "verify", url}} {
+		require.Contains(t, f.runClientCommand(3, "", arguments...), "has no backups")
+	}
+	for _, arguments := range [][]string{
+		{"backup", "create", root}, {"backup", "prune", url}, {"backup", "schedule", url}, {"backup", "schedule", url, "--every", "1500ms"},
+		{"restore", url, "--as", "copy"}, {"restore", url, url}, {"restore", "full.ndjson", "--follow"}, {"restore", url, "--follow", "--activate"},
+	} {
+		f.runClientCommand(2, "", arguments...)
+	}
+	for _, request := range []client.BackupTaskRequest{{URL: url}, {Action: "prune", URL: url}, {Action: "verify", URL: url, Full: true}, {Action: "create", URL: url + "/../.."}} {
+		requireCode(t, discardResult(f.api.StartBackupTask(f.ctx, "task", request)), client.CodeInvalidRequest)
+	}
+	_, orgAdmin := f.createToken(client.CreateTokenRequest{Role: client.RoleAdmin, Orgs: []string{"shop"}})
+	requireCode(t, discardResult(orgAdmin.StartBackupTask(f.ctx, "task", client.BackupTaskRequest{Action: "create", URL: url})), client.CodeForbidden)
+	// No refusal has created a file or closed the cluster.
+	require.Len(t, listFiles(root), 1)
+	f.newOrganization("shop").loadDocuments(1)
+}
