@@ -54,6 +54,7 @@ func newRootCommand() *cobra.Command {
 		newRebuildCommand(),
 		newSchemeCommand(),
 		newAnalyzeCommand(),
+		newSearchCommand(),
 		newExplainCommand(),
 		newGenerationCommand(),
 		newRollbackCommand(),

@@ -89,6 +89,14 @@ func (f *operatorFixture) checkSearchAndComparison() {
 	f.waitForText("#results .hits:last-child", "Top 10 of 24")
 	f.waitUntil(`[...document.querySelectorAll(".hit strong")].every((title) =>
 		title.scrollWidth <= title.clientWidth && title.lastChild.matches(":dir(rtl)"))`)
+	for selector, text := range map[string]string{"#sort": "number", "#group-by": "number", "#facets": "number,", "#range-facets": `{"number": {"ranges": [{"lt": 4}]}}`} {
+		f.typeText(selector, text)
+	}
+	f.clickElement("#search button")
+	for _, text := range []string{"sorted by number · grouped by number", "20 of 24 values", "< 4"} {
+		f.waitForText("#results .hits:last-child", text)
+	}
+	f.saveScreenshot("facets")
 
 	sampled := client.New(f.cluster.GetRouterURLs()[:1], f.cluster.Token)
 	defer sampled.Close()

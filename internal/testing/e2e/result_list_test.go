@@ -44,6 +44,7 @@ func TestResultLists(t *testing.T) {
 		org.writeRange(0, 10, func(i int) client.Operation { return org.newRevocation(formatID(i)) })
 		t.Log("organization", org.name)
 		checkFacetsAndAttributes(t, org)
+		checkSearchCommand(t, org)
 		checkAttributeScope(t, org)
 
 		request := client.SearchRequest{Query: "printer jam mail", Operator: client.OperatorOr, MinMatchingWords: 2, Limit: 100}
@@ -145,4 +146,16 @@ func checkAttributeScope(t *testing.T, org *organization) {
 	if require.NoError(t, err); !reflect.DeepEqual(document.Attributes, client.Attributes{"status": "open"}) {
 		t.Errorf("attributes = %v, expected only the status", document.Attributes)
 	}
+}
+
+func checkSearchCommand(t *testing.T, org *organization) {
+	runSearch := func(expectedExitCode int, arguments ...string) string {
+		return org.runClientCommand(expectedExitCode, "", append([]string{"search", "*", "--org", org.name, "--user", readerUser}, arguments...)...)
+	}
+	output := runSearch(0, "--group-by", "account", "--sort", "account", "--descending", "--attribute", "account", "--limit", "1", "--facet", "status",
+		"--filter", `{"status": "closed"}`, "--range-facets", `{"account": {"ranges": [{"gt": 1152921504606846976}]}}`)
+	for _, pattern := range []string{formatID(11) + ` +0.0000 +1152921504606846977 +Re: Printer`, `closed +14\n`, `> 1152921504606846976 +8\n`, `1 of 2, one for each account`} {
+		require.Regexp(t, pattern, output)
+	}
+	runSearch(2, "--range-facets", `{"created": {"intervall": "day"}}`)
 }

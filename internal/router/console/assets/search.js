@@ -2,12 +2,13 @@
 
 import {callApi, parseJson} from "./api.js";
 import {clearOutput, createBadge, createElement, createErrorReport, createNote, createTable, createWrappingText, findElement, formatShare, runAction} from "./dom.js";
+import {createFacetTables, readListOptions, showListOptions} from "./facets.js";
 import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
 
 /**
- * @typedef {{org: string, user: string, query: string, syntax?: string, operator?: string, filter?: object, sort?: {attribute: string}, min_matching_words?: number}} Query
+ * @typedef {{org: string, user: string, query: string, syntax?: string, operator?: string, filter?: object, min_matching_words?: number} & import("./facets.js").ListOptions} Query
  * @typedef {{id: string, version: unknown, score: number, title: string, snippet: string, highlights: [number, number][]}} Hit
- * @typedef {{generation: string, stale: boolean, total: number, hits: Hit[]}} Answer
+ * @typedef {{generation: string, stale: boolean, total: number, total_is_estimate?: boolean, hits: Hit[]} & import("./facets.js").Counts} Answer
  * @typedef {{term: string, tf: number, df: number, idf: number, score: number}} TermScore
  */
 
@@ -74,7 +75,7 @@ function readQueryForm() {
   const [org, user, query, syntax, operator, filter] = QUERY_FIELDS.map((field) => findElement(`#${field}`));
   return {
     org: readText(org, "organization"), user: readText(user, "user"), query: query.value.trim(), syntax: syntax.value, operator: operator.value,
-    filter: filter.value.trim() ? readJsonObject(filter, "filter") : undefined,
+    filter: filter.value.trim() ? readJsonObject(filter, "filter") : undefined, ...readListOptions(),
   };
 }
 
@@ -86,9 +87,9 @@ function showResults(getQuery) {
   return runAction(findElement("#search button"), findElement("#results"), async () => {
     checkGenerationsAreKnown();
     const query = getQuery();
-    const {org, user, query: text, syntax, operator, filter, sort, min_matching_words} = query;
+    const {org, user, query: text, syntax, operator, filter, sort, group_by, facets, range_facets, min_matching_words} = query;
     const outcomes = await Promise.allSettled(getSelectedGenerations().map((generation) =>
-      callApi("POST", ["orgs", org, "search"], {user, query: text, syntax, operator, filter, sort, min_matching_words, generation, total: true})));
+      callApi("POST", ["orgs", org, "search"], {user, query: text, syntax, operator, filter, sort, group_by, facets, range_facets, min_matching_words, generation, total: true})));
     const baseline = outcomes[0].status === "fulfilled" ? outcomes[0].value : undefined;
     const candidate = outcomes[1].status === "fulfilled" ? outcomes[1].value : undefined;
     return outcomes.map((outcome, side) => outcome.status === "rejected"
@@ -103,10 +104,11 @@ function showResults(getQuery) {
  * @param {Answer} [otherAnswer]
  * @returns {HTMLElement}
  */
-function createHitList(query, {generation, stale, total, hits}, otherAnswer) {
-  const count = total > hits.length ? `Top ${hits.length} of ${total.toLocaleString("en")}` : `${total} ${total === 1 ? "hit" : "hits"}`;
+function createHitList(query, answer, otherAnswer) {
+  const {generation, stale, total, hits} = answer;
+  const count = total > hits.length ? `Top ${hits.length} of ${answer.total_is_estimate ? "about " : ""}${total.toLocaleString("en")}` : `${total} ${total === 1 ? "hit" : "hits"}`;
   const notes = [count, query.filter && `filter ${JSON.stringify(query.filter)}`, query.sort && `sorted by ${query.sort.attribute}`,
-    query.min_matching_words && `min_matching_words ${query.min_matching_words}`, stale && "stale"];
+    query.group_by && `grouped by ${query.group_by}`, query.min_matching_words && `min_matching_words ${query.min_matching_words}`, stale && "stale"];
   const heading = createElement("div", {className: "heading"}, createElement("h3", {}, generation), createNote(notes.filter(Boolean).join(" · ")));
   return createElement("div", {className: "hits"}, heading, ...hits.map((hit, rank) => {
     const explanation = createElement("div", {className: "explanation"});
@@ -118,7 +120,7 @@ function createHitList(query, {generation, stale, total, hits}, otherAnswer) {
     return createElement("div", {className: "hit"},
       createElement("div", {className: "heading"}, title, describeOtherRank(hit.id, rank, otherAnswer), score),
       createSnippet(hit), explanation);
-  }));
+  }), ...createFacetTables(answer));
 }
 
 /**
@@ -181,6 +183,7 @@ function createQueryLink(query) {
     const values = {syntax: "operators", operator: query.syntax === "plain" ? "or" : "and", ...query, filter: JSON.stringify(query.filter) ?? ""};
     // An input element deletes line breaks, which would join words.
     for (const field of QUERY_FIELDS) findElement(`#${field}`).value = values[field].replace(/[\r\n]+/g, " ");
+    showListOptions(query);
     clearFieldErrors(findElement("#search"));
     showResults(() => query);
   };
