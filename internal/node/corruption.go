@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica"
+	"github.com/genswitch/genswitch/internal/node/replica/store/kv"
 )
 
 const (
@@ -48,7 +49,7 @@ func (h *corruptionHistory) recordFailure(cause error) (isConfirmed, isUnusable 
 		h.readErrorCount, h.shortRunCount = h.readErrorCount+1, 0
 		return h.readErrorCount > 1, false
 	}
-	return true, !hasServed || h.shortRunCount >= maxShortRunCount
+	return true, !errors.Is(cause, kv.ErrTableRepaired) && (!hasServed || h.shortRunCount >= maxShortRunCount)
 }
 
 func isCorruption(err error) bool {
@@ -65,7 +66,7 @@ func isReadError(err error) bool {
 // be closed: two nodes that decide at once then cannot count on each other.
 func (p *process) handleCorruption(ctx context.Context, cause error) error {
 	isConfirmed, isUnusable := p.corruptions.recordFailure(cause)
-	if current := p.watcher.GetMap(); isConfirmed && current != nil && current.Encoded.ReplicaCount == 1 {
+	if current := p.watcher.GetMap(); isConfirmed && current != nil && current.Encoded.ReplicaCount == 1 && !errors.Is(cause, kv.ErrTableRepaired) {
 		return fmt.Errorf("the cluster has no other replica to rebuild from: %w", cause)
 	}
 	if isUnusable || isConfirmed && p.waitUntilUnneeded(ctx) {

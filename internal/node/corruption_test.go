@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/store/kv"
 )
 
 // readFault fails the reads of some files with EIO.
@@ -113,4 +114,6 @@ func TestDamageIsUnusableOnlyIfTheMemberCannotRun(t *testing.T) {
 		isConfirmed, isUnusable := history.recordFailure(changelog.ErrCorrupt)
 		require.Equal(t, [2]bool{true, attempt == 2*maxShortRunCount-1}, [2]bool{isConfirmed, isUnusable})
 	}
+	_, isUnusable := history.recordFailure(errors.Join(changelog.ErrCorrupt, kv.ErrTableRepaired))
+	require.False(t, isUnusable)
 }

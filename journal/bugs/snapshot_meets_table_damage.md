@@ -18,4 +18,4 @@ in the damaged block. Pebble's corruption event has no field that tells a compac
 
 **Compactions, later.** Pebble raises the event on the reader's goroutine, and the stack says whether Pebble started that goroutine. Damage that such a reader meets is now left to the
 verifier too. The compaction fails, and Pebble avoids its tables for a while. If a later Pebble changes that stack, the damage is fatal again, and
-`store.TestDamageThatACompactionMeetsIsLeftToTheVerifier` fails. A request that meets the damage still stops the member: `checks/known_bugs/cases/request_meets_table_damage.py` is expected to fail.
+`store.TestDamageThatACompactionMeetsIsLeftToTheVerifier` fails. A request that meets the damage [repairs the table](request_meets_table_damage.md).

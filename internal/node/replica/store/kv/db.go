@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -59,6 +60,8 @@ type DB struct {
 	deferred   deferredWrites
 	// tableDamage is set once FindTableDamage or a compaction has met damage.
 	tableDamage atomic.Pointer[error]
+	// repairMutex makes the first report of damage the one that has repaired it.
+	repairMutex sync.Mutex
 }
 
 // Open opens or creates the database in config.Directory. Call CheckSyncCount before the first Sync.

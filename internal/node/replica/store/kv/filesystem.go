@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/removal"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
@@ -36,20 +37,22 @@ type filesystem struct {
 func (f filesystem) Unwrap() vfs.FS { return f.FS }
 
 // Remove retries a failure, after which Pebble would keep the file until its next Open. Pebble reuses no name.
-func (f filesystem) Remove(name string) error { return f.removals.RemoveFile(f.FS, name) }
+func (f filesystem) Remove(name string) error {
+	return f.removals.RemoveFile(parityRemover{f.FS}, name)
+}
 
 // Create lets only a table fail for a full disk. Pebble survives no other failure: it panics for the
 // manifest, and an Open that fails at the OPTIONS file leaves its background work running.
 func (f filesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	for {
 		file, err := f.FS.Create(name, category)
-		switch isTable := strings.HasSuffix(name, ".sst"); {
+		switch isTable := strings.HasSuffix(name, tableSuffix); {
 		case diskspace.IsFull(delayError(err)) && !isTable:
 			continue
 		case err != nil:
 			return nil, err
 		case isTable:
-			return &tableFile{File: file, filesystem: f.FS, directory: f.PathDir(name)}, nil
+			return &tableFile{File: file, filesystem: f.FS, logger: f.logger, path: name}, nil
 		case strings.HasPrefix(f.PathBase(name), manifestPrefix):
 			// Pebble does not sync the directory before it creates the marker that names this file.
 			if err := statefile.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
@@ -85,19 +88,29 @@ func delayError(err error) error {
 type tableFile struct {
 	vfs.File
 	filesystem     vfs.FS
-	directory      string
+	logger         logger
+	path           string
+	parity         pb.TableParity
 	uncheckedBytes int
 }
 
 func (f *tableFile) Write(data []byte) (int, error) {
 	if f.uncheckedBytes += len(data); f.uncheckedBytes >= spaceCheckBytes {
 		f.uncheckedBytes = 0
-		if usage, err := diskspace.Measure(f.filesystem, f.directory); err == nil && usage.AvailableBytes < minFreeBytes+uint64(len(data)) {
+		if usage, err := diskspace.Measure(f.filesystem, f.filesystem.PathDir(f.path)); err == nil && usage.AvailableBytes < minFreeBytes+uint64(len(data)) {
 			return 0, delayError(syscall.ENOSPC)
 		}
 	}
+	extendParity(&f.parity, data)
 	count, err := f.File.Write(data)
 	return count, delayError(err)
+}
+
+func (f *tableFile) Close() error {
+	if err := writeParity(f.filesystem, f.path, &f.parity); err != nil {
+		f.logger.logger.Warn("cannot write the parity of a table", "path", f.path, "error", err)
+	}
+	return f.File.Close()
 }
 
 func (f *tableFile) SyncData() error { return delayError(f.File.SyncData()) }

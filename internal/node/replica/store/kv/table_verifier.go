@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"runtime/debug"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -20,6 +21,8 @@ import (
 
 // tableReadBytes is the size of the reads of a pass over a table. One for each block of 4 KiB would cost more than its check.
 const tableReadBytes = 1 << 20
+
+var tableBuffers = sync.Pool{New: func() any { return new([tableReadBytes]byte) }}
 
 // VerifyTables checks the checksum of every block, without the block cache. It calls waitForBudget for each read.
 func (d *DB) VerifyTables(ctx context.Context, waitForBudget func(byteCount int) error) error {
@@ -37,9 +40,16 @@ func (d *DB) reportDamage(info pebble.DataCorruptionInfo) {
 	err := fmt.Errorf("%w: %s: %w", textfile.ErrCorrupt, info.Path, info.Details)
 	if bytes.Contains(debug.Stack(), []byte("\ncreated by github.com/cockroachdb/pebble/")) {
 		d.tableDamage.Store(&err)
-	} else {
-		d.config.OnFatalError(err)
+		return
 	}
+	d.repairMutex.Lock()
+	defer d.repairMutex.Unlock()
+	if repairErr := repairTable(d.config.FS, info.Path); repairErr == nil {
+		err = errors.Join(err, ErrTableRepaired)
+	} else {
+		d.config.Logger.Warn("cannot repair a table", "path", info.Path, "error", repairErr)
+	}
+	d.config.OnFatalError(err)
 }
 
 // FindTableDamage reads the blocks in spans. Unlike a read through Pebble, it does not call Config.OnFatalError, since the
@@ -73,7 +83,8 @@ func (d *DB) readTables(ctx context.Context, waitForBudget func(byteCount int) e
 	}
 	options := d.buildOptions()
 	options.EnsureDefaults()
-	buffer := make([]byte, 0, tableReadBytes)
+	buffer := tableBuffers.Get().(*[tableReadBytes]byte)
+	defer tableBuffers.Put(buffer)
 	for _, table := range slices.Concat(levels...) {
 		path := options.FS.PathJoin(d.config.Directory, fmt.Sprintf("%s.sst", table.BackingSSTNum))
 		file, err := options.FS.Open(path)
@@ -81,7 +92,7 @@ func (d *DB) readTables(ctx context.Context, waitForBudget func(byteCount int) e
 			continue // A compaction has replaced the table.
 		}
 		if err == nil {
-			err = readTable(ctx, &bufferedFile{File: file, waitForBudget: waitForBudget, buffer: buffer}, options.MakeReaderOptions(), read)
+			err = readTable(ctx, &bufferedFile{File: file, waitForBudget: waitForBudget, buffer: buffer[:0]}, options.MakeReaderOptions(), read)
 		}
 		if err != nil {
 			return fmt.Errorf("verify table %s: %w", path, err)
