@@ -47,12 +47,12 @@ func newLimiters() map[requestClass]*admission.Limiter {
 		if class == classQuery || class == classEdit {
 			minRequestCount = minRequestsPerCore * int64(runtime.GOMAXPROCS(0))
 		}
-		var maxQueueAge time.Duration
+		var maxQueueAge, burstTolerance time.Duration
 		if class == classQuery {
-			maxQueueAge = maxWait / 2
+			maxQueueAge, burstTolerance = maxWait/2, 500*time.Millisecond
 		}
 		limiters[class] = admission.NewLimiter(admission.Config{
-			MinRequestCount: minRequestCount, MaxQueueAge: maxQueueAge,
+			MinRequestCount: minRequestCount, MaxQueueAge: maxQueueAge, BurstTolerance: burstTolerance,
 			Refusal: fmt.Sprintf("the router has no capacity for further %s requests", class), MaxWait: maxWait, YieldsTo: yieldsTo,
 			Capacity: admission.Usage{RequestCount: requestCount, ByteCount: byteCount}, QueueCapacity: admission.Usage{RequestCount: max(requestCount, 256)},
 		})
@@ -104,9 +104,7 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 	if fault.IsInjected(fault.RefuseEdits) && (x.class == classEdit || x.class == classBulk) {
 		return apierror.New(apierror.Overloaded, "the fault plan refuses edits")
 	}
-	if x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes); err != nil && x.class == classQuery {
-		s.refusalPacer.delayRefusal(ctx, x.org)
-	}
+	x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes)
 	return err
 }
 

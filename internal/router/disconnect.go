@@ -2,16 +2,16 @@ package router
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/router/shedding"
 )
 
 const (
@@ -21,25 +21,19 @@ const (
 	resetPollInterval = 10 * time.Millisecond
 )
 
-type tcpConnection interface {
-	net.Conn
-	syscall.Conn
-	CloseWrite() error
-}
-
 type socketKey struct{}
 
 // attachSocket is the ConnContext of the HTTP server.
 func attachSocket(ctx context.Context, connection net.Conn) context.Context {
-	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-		connection = encrypted.NetConn()
+	if layered, hasLowerLayer := connection.(interface{ NetConn() net.Conn }); hasLowerLayer {
+		return attachSocket(ctx, layered.NetConn())
 	}
 	return context.WithValue(ctx, socketKey{}, connection)
 }
 
 // clientSocket is a connection of the API, below any TLS, that can send the first byte of the next response early.
 type clientSocket struct {
-	tcpConnection
+	*shedding.Socket
 	firstByte byte
 
 	// mutex serializes writes, and guards isFirstByteSent.
@@ -48,16 +42,21 @@ type clientSocket struct {
 }
 
 type clientListener struct {
-	net.Listener
+	*net.TCPListener
 	firstByte byte
 }
 
 func (l clientListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
+	connection, err := l.TCPListener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &clientSocket{tcpConnection: connection.(tcpConnection), firstByte: l.firstByte}, nil
+	return l.NewStream(&shedding.Socket{TCPConnection: transport.WrapConnection(connection).(shedding.TCPConnection)}), nil
+}
+
+// NewStream implements shedding.PlainListener.
+func (l clientListener) NewStream(socket *shedding.Socket) shedding.Stream {
+	return &clientSocket{Socket: socket, firstByte: l.firstByte}
 }
 
 // Write omits the byte that sendFirstByte has sent.
@@ -68,7 +67,7 @@ func (s *clientSocket) Write(data []byte) (int, error) {
 	if s.isFirstByteSent && len(data) > 0 {
 		s.isFirstByteSent, sentCount = false, 1
 	}
-	count, err := s.tcpConnection.Write(data[sentCount:])
+	count, err := s.Socket.Write(data[sentCount:])
 	return sentCount + count, err
 }
 
@@ -79,7 +78,7 @@ func (s *clientSocket) sendFirstByte(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	count, err := s.tcpConnection.Write([]byte{s.firstByte})
+	count, err := s.Socket.Write([]byte{s.firstByte})
 	s.isFirstByteSent = count > 0
 	return err
 }

@@ -9,8 +9,6 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 const certificateReloadInterval = 10 * time.Second
@@ -43,15 +41,14 @@ func openListener(config Config) (net.Listener, error) {
 			return nil, err
 		}
 	}
-	listener, err := net.Listen("tcp", address.String())
+	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	if listener = transport.WrapListener(listener); config.CertificateFile == "" {
+	if config.CertificateFile == "" {
 		return clientListener{listener, plainFirstByte}, nil
 	}
-	listener = clientListener{listener, tlsFirstByte}
-	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: source.getCertificate}), nil
+	return tls.NewListener(clientListener{listener, tlsFirstByte}, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: source.getCertificate}), nil
 }
 
 // certificateSource rereads its files, so that a renewed certificate needs no restart.

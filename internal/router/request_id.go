@@ -7,14 +7,17 @@ import (
 	"github.com/genswitch/genswitch/api"
 )
 
-// setRequestID gives the response the ID of request, or a new one. The controller applies a control request
+// chooseRequestID returns the ID of request, or a new one. The controller applies a control request
 // once for each ID, so a new one must be unique across routers and restarts.
-func setRequestID(writer http.ResponseWriter, request *http.Request) {
-	id := request.Header.Get(api.RequestIDHeader)
-	if id == "" {
-		id = rand.Text()
+func chooseRequestID(request *http.Request) string {
+	if id := request.Header.Get(api.RequestIDHeader); id != "" {
+		return id
 	}
-	writer.Header().Set(api.RequestIDHeader, id)
+	return rand.Text()
+}
+
+func setRequestID(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set(api.RequestIDHeader, chooseRequestID(request))
 }
 
 func (x *exchange) getRequestID() string { return x.writer.Header().Get(api.RequestIDHeader) }

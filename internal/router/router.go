@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -35,6 +34,7 @@ import (
 	"github.com/genswitch/genswitch/internal/router/ingest"
 	"github.com/genswitch/genswitch/internal/router/routing"
 	"github.com/genswitch/genswitch/internal/router/searcher"
+	"github.com/genswitch/genswitch/internal/router/shedding"
 )
 
 const (
@@ -80,6 +80,12 @@ func Run(ctx context.Context, config Config) error {
 	}
 	handler := newServer(config)
 	defer handler.close()
+	shedder, err := shedding.Start(listener, handler.flood.refuseRequest)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = shedder.Close() }() // It holds no data.
+	handler.flood.shedder = shedder
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	// The limits of handler depend on the usual GOMAXPROCS, so this starts after newServer.
@@ -95,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Logger.Info("router is listening", "address", listener.Addr().String(), "uses_tls", config.CertificateFile != "")
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- httpServer.Serve(listener) }()
+	go func() { serveErrors <- httpServer.Serve(shedder) }()
 	select {
 	case err := <-serveErrors:
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
@@ -131,7 +137,7 @@ type server struct {
 	// partialLineMemory is shared by all contentHashers.
 	partialLineMemory *semaphore.Weighted
 	parseLimiter      *admission.Limiter
-	refusalPacer      *refusalPacer
+	flood             *floodPolicy
 	speedMonitor      *routerspeed.Monitor
 
 	largeRequests chan struct{}
@@ -151,7 +157,6 @@ func newServer(config Config) *server {
 		partialLineMemory: semaphore.NewWeighted(maxPartialLineBytes),
 
 		parseLimiter: newParseLimiter(),
-		refusalPacer: newRefusalPacer(runtime.GOMAXPROCS(0)),
 	}
 	s.handler = console.Mount(http.HandlerFunc(s.serveAPI))
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
@@ -168,6 +173,7 @@ func newServer(config Config) *server {
 	s.speedMonitor = routerspeed.NewMonitor(routerspeed.NewControlExchange(s.dispatcher))
 	s.writer = ingest.NewWriter(ingest.Config{Dispatcher: s.dispatcher, WaitForMap: s.routing.WaitForMap, LearnSplits: s.routing.LearnSplits})
 	s.authorizer = auth.NewAuthorizer(config.Credentials, s.pool, s.watcher, s.dispatcher)
+	s.flood = newFloodPolicy(s.limiters[classQuery], s.authorizer, s.metrics)
 	s.searcher = &searcher.Searcher{Dispatcher: s.dispatcher, Routing: s.routing, Watcher: s.watcher, RecordThreshold: s.metrics.recordThreshold}
 	sample := compare.NewSample()
 	s.eraser = &eraser{dispatcher: s.dispatcher, routing: s.routing, writer: s.writer, sample: sample, logger: s.logger}
@@ -216,7 +222,10 @@ func (s *server) serveAPI(writer http.ResponseWriter, request *http.Request) {
 	} else if result.status == http.StatusServiceUnavailable && x.ticket != nil {
 		x.ticket.ReportFailure()
 	}
-	if err := x.writeResponse(result); err != nil {
+	if err = x.writeResponse(result); err == nil && result.status == http.StatusTooManyRequests {
+		err = s.flood.parkIfFlooding(x, request)
+	}
+	if err != nil {
 		s.logger.Debug("response was not delivered", "method", request.Method, "error", err)
 	}
 }

@@ -101,12 +101,5 @@ func (s *socket) tryWrite(data []byte) (count int) {
 	return count
 }
 
-type socketListener struct{ net.Listener }
-
-// WrapListener makes the reads and writes of the accepted TCP connections cheaper.
-func WrapListener(listener net.Listener) net.Listener { return socketListener{listener} }
-
-func (l socketListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	return wrapSocket(connection), err
-}
+// WrapConnection makes the reads and writes of a TCP connection cheaper.
+func WrapConnection(connection net.Conn) net.Conn { return wrapSocket(connection) }

@@ -2,6 +2,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -38,13 +39,16 @@ type Config struct {
 	// MinRequestCount, if not 0, lets Capacity.RequestCount fall that far while requests are slow.
 	// They then wait here, where they cost nothing and delay no other class.
 	MinRequestCount int64
+	// BurstTolerance is how long a request may take without counting as slow, unless the limiter has recently refused one.
+	// So a brief slowdown delays requests, and only a growing backlog refuses them.
+	BurstTolerance time.Duration
 	// OrgRequestCount, if not 0, replaces an organization's share of Capacity.RequestCount.
 	OrgRequestCount int64
 	// QueueCapacity bounds the waiting requests. With a ByteCount of 0, waiting holds no bytes.
 	// Organizations with under a sixteenth of it share as much again, so two floods cannot fill the queue.
 	QueueCapacity Usage
 	MaxWait       time.Duration
-	// MaxQueueAge, if not 0, refuses a request at once if one of its organization has waited that long. It would probably wait in vain.
+	// MaxQueueAge, if not 0, refuses a request at once if one that would precede it has waited that long. It would probably wait in vain.
 	MaxQueueAge time.Duration
 	// While any of YieldsTo is congested, the limiter refuses the organizations that cause it.
 	YieldsTo []*Limiter
@@ -62,6 +66,8 @@ type Limiter struct {
 	excessBytes int64
 	// requestLimit is the unrounded config.Capacity.RequestCount.
 	requestLimit, maxRequestLimit float64
+	// refusalTime is when the capacity has last refused a request.
+	refusalTime time.Time
 	// orgs holds the organizations that have a running or waiting request.
 	orgs map[string]*orgState
 	// waiting holds the organizations with waiters, least recently served first.
@@ -139,7 +145,8 @@ func (l *Limiter) SetOrgRequestCount(requestCount int64) {
 	l.admitWaiters()
 }
 
-func (l *Limiter) buildRefusal() error {
+// BuildRefusal returns the error of a refused request.
+func (l *Limiter) BuildRefusal() error {
 	return apierror.New(apierror.Overloaded, "%s", l.config.Refusal)
 }
 
@@ -152,11 +159,11 @@ func (l *Limiter) Acquire(ctx context.Context, org string, byteCount int64) (*Ti
 // AcquireWithWork is Acquire for a byteCount of which workBytes stand for work, and take no memory while the request waits.
 func (l *Limiter) AcquireWithWork(ctx context.Context, org string, byteCount, workBytes int64) (*Ticket, error) {
 	if slices.ContainsFunc(l.config.YieldsTo, func(other *Limiter) bool { return other.isCongestedFor(org) }) {
-		return nil, l.buildRefusal()
+		return nil, l.BuildRefusal()
 	}
 	t := l.enqueueTicket(org, byteCount, workBytes)
 	if t == nil {
-		return nil, l.buildRefusal()
+		return nil, l.BuildRefusal()
 	}
 	if t.admitted == nil {
 		return t, nil
@@ -181,10 +188,11 @@ func (l *Limiter) AcquireWithWork(ctx context.Context, org string, byteCount, wo
 	if index < 0 {
 		return t, nil
 	}
+	l.refusalTime = time.Now()
 	l.removeWaiter(t.org, index)
 	l.forgetIfIdle(t.org)
 	l.admitWaiters()
-	return nil, l.buildRefusal()
+	return nil, l.BuildRefusal()
 }
 
 // enqueueTicket returns a running ticket, one that may have to wait, or nil if the queue is full.
@@ -203,6 +211,7 @@ func (l *Limiter) enqueueTicket(name string, byteCount, workBytes int64) *Ticket
 	}
 	amount := t.getQueuedUsage()
 	if !l.hasQueueCapacity(org, amount) {
+		l.refusalTime = time.Now()
 		l.forgetIfIdle(org)
 		return nil
 	}
@@ -218,13 +227,40 @@ func (l *Limiter) enqueueTicket(name string, byteCount, workBytes int64) *Ticket
 // hasQueueCapacity exempts the first waiter of an organization from its share, so a request of any size can wait.
 func (l *Limiter) hasQueueCapacity(org *orgState, amount Usage) bool {
 	limit, orgQueued := l.config.QueueCapacity, org.queued.add(amount)
-	if len(org.waiters) > 0 && (orgQueued.exceeds(limit.scale(1, 2)) || l.config.MaxQueueAge > 0 && time.Since(org.waiters[0].queueTime) >= l.config.MaxQueueAge) {
+	if len(org.waiters) > 0 && orgQueued.exceeds(limit.scale(1, 2)) || l.config.MaxQueueAge > 0 && l.hasOldPredecessor(org, l.config.MaxQueueAge) {
 		return false
 	}
 	if !orgQueued.exceeds(limit.scale(1, 16)) {
 		limit = limit.scale(2, 1)
 	}
 	return !l.queued.add(Usage{RequestCount: 1}).exceeds(limit)
+}
+
+// hasOldPredecessor reports whether a request that would be admitted before a new one of org has waited for minAge.
+func (l *Limiter) hasOldPredecessor(org *orgState, minAge time.Duration) bool {
+	now := time.Now()
+	return slices.ContainsFunc(l.waiting, func(other *orgState) bool {
+		first := other.waiters[0]
+		return now.Sub(first.queueTime) >= minAge &&
+			(other == org || l.computeShare(other) <= l.computeShare(org) && l.hasOrgCapacity(other, first.getRunningUsage()))
+	})
+}
+
+// IsBacklogged reports whether the organization keeps its share of the capacity in use without a further request, which
+// the caller then refuses. The counts are those of its own requests, and of all, that are about to call Acquire.
+func (l *Limiter) IsBacklogged(name string, orgPendingCount, totalPendingCount int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	org := cmp.Or(l.orgs[name], &orgState{requestLimit: l.maxRequestLimit})
+	orgCount := org.used.RequestCount + org.queued.RequestCount + orgPendingCount
+	totalCount, capacity := l.used.RequestCount+l.queued.RequestCount+totalPendingCount, l.config.Capacity.RequestCount
+	isBacklogged := orgCount > min(l.getOrgCapacity().RequestCount, int64(org.requestLimit)) ||
+		totalCount > capacity && 2*orgCount*int64(max(len(l.orgs), 1)) >= capacity ||
+		totalCount > 2*capacity && orgCount > 0 || l.hasOldPredecessor(org, l.config.MaxQueueAge/2)
+	if isBacklogged {
+		l.refusalTime = time.Now()
+	}
+	return isBacklogged
 }
 
 func (l *Limiter) hasCapacity(org *orgState, amount Usage) bool {

@@ -16,6 +16,8 @@ const (
 	slowRequestDuration = 150 * time.Millisecond
 	totalDecreaseFactor = 0.98
 	totalIncreaseStep   = 0.25
+	// Config.BurstTolerance does not apply for overloadDuration after a refusal.
+	overloadDuration = time.Second
 )
 
 // Ticket is one request's share of a Limiter.
@@ -56,11 +58,11 @@ func (t *Ticket) ReserveBytes(byteCount int64) error {
 	amount := Usage{ByteCount: min(byteCount, l.getOrgCapacity().ByteCount-t.byteCount)}
 	l.evictTransfers(t.org, amount)
 	if t.isEvicted || !l.hasOrgCapacity(t.org, amount) {
-		return l.buildRefusal()
+		return l.BuildRefusal()
 	}
 	if !l.hasCapacity(t.org, amount) {
 		if !t.mayExceedCapacity(amount.ByteCount) {
-			return l.buildRefusal()
+			return l.BuildRefusal()
 		}
 		l.excessBytes, t.excessBytes = l.excessBytes+amount.ByteCount, t.excessBytes+amount.ByteCount
 	}
@@ -102,10 +104,14 @@ func (t *Ticket) ReportRefusal() { t.isRefused = true }
 func (t *Ticket) ReportFailure() { t.isFailed = true }
 
 func (l *Limiter) adaptRequestLimit(finished *Ticket) {
+	maxDuration := slowRequestDuration
+	if time.Since(l.refusalTime) > overloadDuration {
+		maxDuration = max(maxDuration, l.config.BurstTolerance)
+	}
 	switch {
 	case l.config.MinRequestCount == 0 || finished.isFailed:
 		return
-	case finished.isRefused || time.Since(finished.startTime) > slowRequestDuration:
+	case finished.isRefused || time.Since(finished.startTime) > maxDuration:
 		l.requestLimit = max(l.requestLimit*totalDecreaseFactor, float64(l.config.MinRequestCount))
 	default:
 		l.requestLimit += totalIncreaseStep

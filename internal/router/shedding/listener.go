@@ -1,0 +1,121 @@
+package shedding
+
+import (
+	"io"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// floodDuration is how long after its last refusal a Shedder parks new connections.
+const floodDuration = time.Second
+
+// PlainListener is a listener whose connections need no handshake. During a flood they are parked as soon as they are accepted:
+// a client opens one for each request that finds none idle, and the HTTP server would spend as much on it as on 15 refusals.
+type PlainListener interface {
+	syscall.Conn
+	// NewStream returns what Accept would return for socket.
+	NewStream(socket *Socket) Stream
+}
+
+type acceptResult struct {
+	connection net.Conn
+	err        error
+}
+
+// Accept implements net.Listener.
+func (s *Shedder) Accept() (net.Conn, error) {
+	select {
+	case result := <-s.accepted:
+		return result.connection, result.err
+	case connection := <-s.resumed:
+		return connection, nil
+	case <-s.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// Addr implements net.Listener.
+func (s *Shedder) Addr() net.Addr { return s.listener.Addr() }
+
+// forwardNewConnections passes the listener's connections to Accept, except while parkNewConnections takes them.
+func (s *Shedder) forwardNewConnections() {
+	for {
+		for s.parksNewConnections.Load() {
+			time.Sleep(10 * pollInterval)
+		}
+		connection, err := s.listener.Accept()
+		select {
+		case s.accepted <- acceptResult{connection, err}:
+		case <-s.closed:
+			if err == nil {
+				_ = connection.Close() // Nothing has been written to it.
+			}
+			return
+		}
+	}
+}
+
+// parkNewConnections leaves errors to the next poll, or to forwardNewConnections.
+func (s *Shedder) parkNewConnections() (hasMore bool) {
+	listener, isPlain := s.listener.(PlainListener)
+	if s.parksNewConnections.Store(isPlain && time.Since(s.refusalTime) < floodDuration); !s.parksNewConnections.Load() {
+		return false
+	}
+	raw, err := listener.SyscallConn()
+	if err != nil {
+		return false
+	}
+	_ = raw.Control(func(listenerDescriptor uintptr) {
+		for range newConnectionsPerPoll {
+			descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, listenerDescriptor, 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+			if errno != 0 {
+				return
+			}
+			socket := &Socket{TCPConnection: &net.TCPConn{}, isDetached: true, descriptor: int(descriptor)}
+			if c := (&parkedConnection{stream: listener.NewStream(socket), socket: socket}); s.answerRequest(c, true) {
+				s.addConnection(c)
+			}
+		}
+		hasMore = true
+	})
+	return hasMore
+}
+
+// handOver sends connection to channel. If closed is closed before or after that, it closes whatever channel holds.
+func handOver[Connection io.Closer](channel chan Connection, connection Connection, closed <-chan struct{}) {
+	select {
+	case channel <- connection:
+	case <-closed:
+		_ = connection.Close()
+	}
+	select {
+	case <-closed:
+		closeQueued(channel)
+	default:
+	}
+}
+
+func closeQueued[Connection io.Closer](channel chan Connection) {
+	for {
+		select {
+		case connection := <-channel:
+			_ = connection.Close()
+		default:
+			return
+		}
+	}
+}
+
+func (s *Shedder) resumeConnection(c *parkedConnection, unread []byte) {
+	if c.socket.attachDescriptor() != nil {
+		return
+	}
+	if len(unread) > 0 {
+		s.pending.Total.Add(1)
+	}
+	handOver[net.Conn](s.resumed, &resumedStream{c.stream, slices.Clone(unread), len(unread) > 0, &s.pending}, s.closed)
+}
