@@ -21,6 +21,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/chunks"
 	"github.com/genswitch/genswitch/internal/node/control"
 	"github.com/genswitch/genswitch/internal/node/replica"
+	"github.com/genswitch/genswitch/internal/node/replica/store/kv"
 )
 
 // logSegmentCount is the number of files that Config.LogRetentionBytes is divided into.
@@ -62,7 +63,12 @@ func (p *process) runMember(parent context.Context) (err error) {
 		}
 	}
 	ctx, stop := context.WithCancelCause(parent)
-	defer stop(nil)
+	defer func() {
+		// A read during the opening returns the damage without the outcome of its repair.
+		if stop(nil); errors.Is(context.Cause(ctx), kv.ErrTableRepaired) && isCorruption(err) {
+			err = context.Cause(ctx)
+		}
+	}()
 	m := &member{process: p, id: clustermap.NodeID(identity.NodeId), pressure: pressure.New(p.directory.filesystem, p.directory.root)}
 
 	controlState, err := control.OpenStateMachine(p.directory.filesystem, p.directory.getStatePath(controlFileName), p.watcher.OfferMap)
@@ -78,7 +84,12 @@ func (p *process) runMember(parent context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
 	}
-	defer func() { err = errors.Join(err, replicas.Close()) }()
+	defer func() {
+		if err == nil {
+			replicas.FlushForRestart(context.WithoutCancel(ctx))
+		}
+		err = errors.Join(err, replicas.Close())
+	}()
 	salvagedLog := p.directory.loadSalvagedLog()
 	host, err := changelog.Open(changelog.Config{
 		NodeID: changelog.NodeID(m.id), Address: p.Advertise,
@@ -150,6 +161,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	<-ctx.Done()
 	p.corruptions.recordRun(m.id, time.Since(start))
 	if parent.Err() != nil {
+		host.SetRecovering(true) // Routers then prefer other replicas.
 		host.HandOverLeadership(context.WithoutCancel(ctx))
 		requests.drainRequests(context.WithoutCancel(ctx))
 		host.DepositShutdownTokens(context.WithoutCancel(ctx))

@@ -162,6 +162,9 @@ func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, curre
 	sink.emitGauge(syncDelayGauge, load.SyncDelay.Seconds())
 	sink.emitGauge(budgetGauge, load.DiskBytesPerSecond, "disk")
 	sink.emitGauge(budgetGauge, load.NetworkBytesPerSecond, "network")
+	if load.HasSearches {
+		sink.emitGauge(budgetGauge, load.BulkBytesPerSecond, "bulk")
+	}
 	sink.emitGauge(waitGauge, load.MeanWait.Seconds())
 	for class, byteCount := range load.SpentBytes {
 		sink <- prometheus.MustNewConstMetric(spentCounter, prometheus.CounterValue, float64(byteCount), pressure.Class(class).String())

@@ -348,8 +348,11 @@ type IndexingLagReport struct {
 	// How long the text of any organization waits.
 	QueueNanoseconds int64            `protobuf:"varint,3,opt,name=queue_nanoseconds,json=queueNanoseconds,proto3" json:"queue_nanoseconds,omitempty"`
 	OrgNanoseconds   map[string]int64 `protobuf:"bytes,4,rep,name=org_nanoseconds,json=orgNanoseconds,proto3" json:"org_nanoseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The replica has applied a record of several operations since its last report, and its node serves searches.
+	NeedsBulkPacing    bool `protobuf:"varint,105,opt,name=needs_bulk_pacing,json=needsBulkPacing,proto3" json:"needs_bulk_pacing,omitempty"`
+	AreSearchesDelayed bool `protobuf:"varint,106,opt,name=are_searches_delayed,json=areSearchesDelayed,proto3" json:"are_searches_delayed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *IndexingLagReport) Reset() {
@@ -410,6 +413,20 @@ func (x *IndexingLagReport) GetOrgNanoseconds() map[string]int64 {
 	return nil
 }
 
+func (x *IndexingLagReport) GetNeedsBulkPacing() bool {
+	if x != nil {
+		return x.NeedsBulkPacing
+	}
+	return false
+}
+
+func (x *IndexingLagReport) GetAreSearchesDelayed() bool {
+	if x != nil {
+		return x.AreSearchesDelayed
+	}
+	return false
+}
+
 type IndexingLagReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -467,12 +484,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x16ReadStoredTextResponse\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\"@\n" +
 	"\vErasureList\x121\n" +
-	"\berasures\x18\x01 \x03(\v2\x15.genswitch.v1.ErasureR\berasures\"\x9d\x02\n" +
+	"\berasures\x18\x01 \x03(\v2\x15.genswitch.v1.ErasureR\berasures\"\xfb\x02\n" +
 	"\x11IndexingLagReport\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12+\n" +
 	"\x11queue_nanoseconds\x18\x03 \x01(\x03R\x10queueNanoseconds\x12\\\n" +
-	"\x0forg_nanoseconds\x18\x04 \x03(\v23.genswitch.v1.IndexingLagReport.OrgNanosecondsEntryR\x0eorgNanoseconds\x1aA\n" +
+	"\x0forg_nanoseconds\x18\x04 \x03(\v23.genswitch.v1.IndexingLagReport.OrgNanosecondsEntryR\x0eorgNanoseconds\x12*\n" +
+	"\x11needs_bulk_pacing\x18i \x01(\bR\x0fneedsBulkPacing\x120\n" +
+	"\x14are_searches_delayed\x18j \x01(\bR\x12areSearchesDelayed\x1aA\n" +
 	"\x13OrgNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x14\n" +

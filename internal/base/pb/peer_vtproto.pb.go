@@ -162,6 +162,8 @@ func (m *IndexingLagReport) CloneVT() *IndexingLagReport {
 	r.PartitionId = m.PartitionId
 	r.NodeId = m.NodeId
 	r.QueueNanoseconds = m.QueueNanoseconds
+	r.NeedsBulkPacing = m.NeedsBulkPacing
+	r.AreSearchesDelayed = m.AreSearchesDelayed
 	if rhs := m.OrgNanoseconds; rhs != nil {
 		tmpContainer := make(map[string]int64, len(rhs))
 		for k, v := range rhs {
@@ -372,6 +374,12 @@ func (this *IndexingLagReport) EqualVT(that *IndexingLagReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.NeedsBulkPacing != that.NeedsBulkPacing {
+		return false
+	}
+	if this.AreSearchesDelayed != that.AreSearchesDelayed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -719,6 +727,30 @@ func (m *IndexingLagReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AreSearchesDelayed {
+		i--
+		if m.AreSearchesDelayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.NeedsBulkPacing {
+		i--
+		if m.NeedsBulkPacing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.OrgNanoseconds) > 0 {
 		for k := range m.OrgNanoseconds {
 			v := m.OrgNanoseconds[k]
@@ -908,6 +940,12 @@ func (m *IndexingLagReport) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.NeedsBulkPacing {
+		n += 3
+	}
+	if m.AreSearchesDelayed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1650,6 +1688,46 @@ func (m *IndexingLagReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OrgNanoseconds[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsBulkPacing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsBulkPacing = bool(v != 0)
+		case 106:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreSearchesDelayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreSearchesDelayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

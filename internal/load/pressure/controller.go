@@ -41,6 +41,11 @@ type State struct {
 	SpentBytes [classCount]int64
 	// NetworkBytesPerSecond is the budget of the copies that a build sends.
 	NetworkBytesPerSecond float64
+	// BulkBytesPerSecond is the budget of bulk records and of copies for new replicas. It is infinite on a node without searches.
+	BulkBytesPerSecond float64
+	// HasSearches means that the node itself gets enough to pace bulk work. AreSearchesDelayed means that those of the
+	// last interval have waited clearly longer than usual.
+	HasSearches, AreSearchesDelayed bool
 	// MeanWait is that of the small requests that ended in the last interval.
 	MeanWait time.Duration
 	// WindowBytes bounds the cost of the large records in flight.
@@ -65,6 +70,7 @@ type Controller struct {
 
 	disk    diskBudget
 	network networkBudget
+	bulk    *bulkBudget
 	waits   waitCounters
 	state   atomic.Pointer[State]
 
@@ -90,7 +96,7 @@ func newController(filesystem vfs.FS, directory string, coreCount int, readSyste
 	c := &Controller{
 		filesystem: filesystem, directory: directory, coreCount: coreCount, readSystem: readSystem,
 		findMemoryDomains: func() []memoryDomain { return findMemoryDomains("/") },
-		system:            readSystem(), workerLimit: float64(coreCount),
+		system:            readSystem(), workerLimit: float64(coreCount), bulk: newBulkBudget(coreCount),
 		disk:    diskBudget{bytesPerSecond: initialBytesPerSecond, syncs: map[*runningSync]struct{}{}},
 		network: networkBudget{limiter: rate.NewLimiter(initialBytesPerSecond, sendBurstBytes)},
 	}
@@ -126,6 +132,7 @@ func (c *Controller) updateState() {
 	next := State{Memory: c.adjustMemory()}
 	areReadsLate := next.Memory.missDuration-previous.Memory.missDuration > time.Duration(c.coreCount)*maxMissDurationPerCore
 	isLogStalled := c.disk.adjustRate(&next, areReadsLate)
+	c.bulk.adjustRate(&next)
 	waits := c.waits.endInterval()
 	c.waits.adjustTolerance(previous.WindowBytes, waits)
 	next.WindowBytes = c.adjustWindow(previous.WindowBytes, isLogStalled || waits.isDelayed, waits)

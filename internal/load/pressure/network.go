@@ -3,7 +3,6 @@ package pressure
 import (
 	"context"
 	"io"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,27 +33,10 @@ type networkBudget struct {
 
 // PaceSends returns a writer that passes a build's bytes to the connection output within the network's budget.
 func (c *Controller) PaceSends(ctx context.Context, output io.Writer) io.Writer {
-	return pacedWriter{ctx, &c.network, output}
-}
-
-type pacedWriter struct {
-	context context.Context
-	network *networkBudget
-	output  io.Writer
-}
-
-func (w pacedWriter) Write(data []byte) (writtenCount int, err error) {
-	for chunk := range slices.Chunk(data, sendChunkBytes) {
-		if err := w.network.limiter.WaitN(w.context, len(chunk)); err != nil {
-			return writtenCount, err
-		}
-		count, err := w.output.Write(chunk)
-		w.network.sentBytes.Add(int64(count))
-		if writtenCount += count; err != nil {
-			return writtenCount, err
-		}
-	}
-	return writtenCount, nil
+	return pacedWriter{output, func(byteCount int) error {
+		defer c.network.sentBytes.Add(int64(byteCount))
+		return c.network.limiter.WaitN(ctx, byteCount)
+	}}
 }
 
 // adjustRate ends an interval, and returns the new rate. medianWait is 0 if it had no request.

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
@@ -13,7 +16,7 @@ import (
 func TestACLWorkOfWaitingDeletesDoesNotFillTheQueue(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		const aclBytes = 2 << 20
-		limiter := newRequestLimiter(nil)
+		limiter := newRequestLimiter(pressure.New(vfs.NewMem(), ""))
 		request := &pb.WriteRequest{Operations: []*pb.Operation{storetest.NewDelete("acme", "wide", 1)}}
 		var clients sync.WaitGroup
 		for range 100 {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
@@ -31,6 +30,10 @@ const (
 	maxPermissionWait  = 250 * time.Millisecond
 	maxEditWait        = 500 * time.Millisecond
 	maxLargeRecordWait = 2 * time.Second
+	// An admitted bulk record, or large batch of permission changes, waits at most this long for the rate of bulk work.
+	maxTextPacingDelay       = 2 * time.Second
+	maxPermissionPacingDelay = 250 * time.Millisecond
+	maxRecordPacingInterval  = 100 * time.Millisecond
 	// maxQueuedBytes bounds the cost of the waiting records of each limiter.
 	maxQueuedBytes = 256 << 20
 )
@@ -44,7 +47,6 @@ type requestLimiter struct {
 	aclLookups *admission.Limiter
 	pressure   *pressure.Controller
 	coreCount  int64
-	bulkPacer  bulkPacer
 }
 
 func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
@@ -55,7 +57,7 @@ func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
 			Capacity: capacity, QueueCapacity: admission.Usage{RequestCount: 1024 * coreCount, ByteCount: maxQueuedBytes},
 		})
 	}
-	l := &requestLimiter{pressure: controller, coreCount: coreCount, bulkPacer: bulkPacer{coreCount: coreCount}}
+	l := &requestLimiter{pressure: controller, coreCount: coreCount}
 	l.permissions = newWriteLimiter("permission changes", getPermissionCapacity(maxSmallPermissionBytes), maxPermissionWait)
 	l.largePermissions = newWriteLimiter("batches of permission changes", getPermissionCapacity(maxLargePermissionBytes), maxLargeRecordWait)
 	l.aclLookups = newWriteLimiter("ACLs of refused puts", admission.Usage{RequestCount: max(2, coreCount/2), ByteCount: maxQueuedBytes}, maxLargeRecordWait)
@@ -95,6 +97,18 @@ func estimateCost(operations []*pb.Operation) (byteCount int64) {
 	return byteCount
 }
 
+// truncateBulkRecord returns the first operations, whose cost is within the rate of bulk work for maxRecordPacingInterval. The
+// record stays large, so that only the leader indexes it. The router sends the rest again.
+func (l *requestLimiter) truncateBulkRecord(operations []*pb.Operation) []*pb.Operation {
+	remainingCost := max(l.pressure.GetState().BulkBytesPerSecond*maxRecordPacingInterval.Seconds(), largeRecordBytes)
+	for i := range operations {
+		if remainingCost -= float64(estimateCost(operations[i : i+1])); remainingCost < 0 {
+			return operations[:i+1]
+		}
+	}
+	return operations
+}
+
 // classifyRecord decides the priority of a record. No record with an edit is urgent.
 func classifyRecord(request *pb.WriteRequest) changelog.Class {
 	switch {
@@ -126,9 +140,9 @@ func (l *requestLimiter) admitRecord(ctx context.Context, operations []*pb.Opera
 	}
 	ticket, err := limiter.AcquireWithWork(ctx, operations[0].Org, cost, aclBytes)
 	if err == nil && limiter == l.bulk {
-		ctxtime.TrySleep(ctx, l.bulkPacer.reserveDelay(cost, maxTextPacingDelay))
+		l.pressure.PaceBulkWork(ctx, cost, maxTextPacingDelay)
 	} else if err == nil && limiter == l.largePermissions {
-		ctxtime.TrySleep(ctx, l.bulkPacer.reserveDelay(cost, maxPermissionPacingDelay))
+		l.pressure.PaceBulkWork(ctx, cost, maxPermissionPacingDelay)
 	}
 	if limiter != l.bulk && limiter != l.largeEdits {
 		return ticket.Release, err

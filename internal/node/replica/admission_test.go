@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pressure"
+	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
@@ -48,6 +50,35 @@ func TestSmallestWindowLimitsNoBatchOfPermissionChanges(t *testing.T) {
 		l := newRequestLimiter(pressure.New(vfs.Default, t.TempDir()))
 		l.applyState(pressure.State{WindowBytes: 1})
 		require.Equal(t, 10, countAdmittedACLs(t, l, "acme", 200, 0, 10))
+	})
+}
+
+func TestSearchesPaceOnlyBulkRecordsAndOnlyForAWhile(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		controller := pressure.New(vfs.NewMem(), "")
+		l := newRequestLimiter(controller)
+		go controller.Run(t.Context().Done(), func(pressure.State) {})
+		measureAdmission := func(class changelog.Class, cost int64) time.Duration {
+			controller.PaceBulkWork(t.Context(), 1<<40, 0)
+			start := time.Now()
+			release, err := l.admitRecord(t.Context(), []*pb.Operation{{Org: "acme"}}, class, cost, 0)
+			require.NoError(t, err)
+			release()
+			return time.Since(start)
+		}
+		operations := slices.Repeat([]*pb.Operation{{Content: &pb.Content{TextBytes: 1 << 20}}}, 250)
+		controller.ReportRemoteSearches(true)
+		time.Sleep(150 * time.Millisecond)
+		require.Less(t, len(l.truncateBulkRecord(operations)), len(operations))
+		require.Greater(t, estimateCost(l.truncateBulkRecord(slices.Repeat([]*pb.Operation{{}}, 250))), int64(largeRecordBytes))
+		require.Zero(t, measureAdmission(changelog.ClassUrgent, operationCostBytes))
+		require.Zero(t, measureAdmission(changelog.ClassEdit, 1<<20))
+		require.InDelta(t, maxPermissionPacingDelay*3/4, measureAdmission(changelog.ClassUrgent, 1<<20), float64(maxPermissionPacingDelay/4))
+		require.InDelta(t, maxTextPacingDelay*3/4, measureAdmission(changelog.ClassBulk, 1<<20), float64(maxTextPacingDelay/4))
+
+		time.Sleep(5 * time.Second)
+		require.Zero(t, measureAdmission(changelog.ClassBulk, 1<<20))
+		require.Len(t, l.truncateBulkRecord(operations), len(operations))
 	})
 }
 

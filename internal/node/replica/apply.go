@@ -114,6 +114,9 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	if err := r.writeRecord(batch, record, result); err != nil {
 		return nil, err
 	}
+	if len(record.Operations) > 1 {
+		r.lags.hasAppliedBatch.Store(true)
+	}
 	r.recentMemberships.addUpdates(next.keys, batch)
 	r.dependentTimestamp = max(r.dependentTimestamp, batch.DependentTimestamp)
 	if result.changedTexts, err = updateCatalog(next.catalog, batch); err != nil {

@@ -35,6 +35,8 @@ type lagReports struct {
 	// isSending is set during this replica's own report. wasLagging means that the last one was not empty.
 	isSending  atomic.Bool
 	wasLagging bool
+	// hasAppliedBatch is set by each record of several operations, and cleared in each lagReportInterval.
+	hasAppliedBatch atomic.Bool
 }
 
 func (l *lagReports) addReport(report *pb.IndexingLagReport, now time.Time) {
@@ -83,7 +85,9 @@ func getMaxLag(report *pb.IndexingLagReport) time.Duration {
 // ReportIndexingLag implements pb.PeerStoreServer.
 func (s *Service) ReportIndexingLag(_ context.Context, report *pb.IndexingLagReport) (*pb.IndexingLagReceipt, error) {
 	return serveRequest(s, report.PartitionId, func(r *replica, _ *changelog.Group) (*pb.IndexingLagReceipt, error) {
-		r.lags.addReport(report, time.Now())
+		if r.lags.addReport(report, time.Now()); report.NeedsBulkPacing {
+			s.config.Pressure.ReportRemoteSearches(report.AreSearchesDelayed)
+		}
 		return &pb.IndexingLagReceipt{}, nil
 	})
 }
@@ -110,7 +114,9 @@ func (s *Service) runLagReports() {
 			lags, ownLag := r.lags.refreshReports(status.Voters, time.Now()), getMaxLag(report)
 			lags[s.config.NodeID] = ownLag
 			group.SetIndexingLags(lags)
-			if (ownLag > 0 || r.lags.wasLagging) && !status.IsLeader && status.Leader != 0 && r.lags.isSending.CompareAndSwap(false, true) {
+			load := s.config.Pressure.GetState()
+			report.NeedsBulkPacing, report.AreSearchesDelayed = r.lags.hasAppliedBatch.Swap(false) && load.HasSearches, load.AreSearchesDelayed
+			if (ownLag > 0 || r.lags.wasLagging || report.NeedsBulkPacing) && !status.IsLeader && status.Leader != 0 && r.lags.isSending.CompareAndSwap(false, true) {
 				r.lags.wasLagging = ownLag > 0
 				s.storeUsers.Go(func() { r.sendLagReport(ctx, status.Leader, report) })
 			}

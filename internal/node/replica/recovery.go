@@ -2,17 +2,24 @@ package replica
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
-const recoveryPollInterval = 50 * time.Millisecond
+const (
+	recoveryPollInterval = 50 * time.Millisecond
+	flushTimeout         = 3 * time.Second
+)
 
 // WaitUntilRecovered returns once each replica has applied what was committed before the call, and its
-// ready generations would answer without waiting. It returns ctx.Err() if ctx ends first.
+// ready generations would answer without waiting for the indexer or, if they fit in memory, the disk.
+// It returns ctx.Err() if ctx ends first.
 func (s *Service) WaitUntilRecovered(ctx context.Context) error {
 	for _, r := range s.getReplicas() {
 		// A replica that is removed meanwhile has no group, and one that is not initialized has no state.
@@ -27,7 +34,8 @@ func (s *Service) WaitUntilRecovered(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	s.indexer.PreloadActiveGenerations(ctx)
+	return ctx.Err()
 }
 
 // isIndexed reports whether no ready generation lags by more than a query would wait.
@@ -38,4 +46,42 @@ func (s *state) isIndexed() bool {
 		}
 	}
 	return true
+}
+
+// FlushForRestart writes what the next start would otherwise derive from the log, for at most flushTimeout. No data depends on it.
+func (s *Service) FlushForRestart(ctx context.Context) {
+	if !s.config.Pressure.HasSpace(pressure.Build) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	// The store comes last, because a start cannot use segments that are ahead of it.
+	if s.indexer.FlushSegments(ctx); ctx.Err() != nil {
+		return
+	}
+	if err := s.store.FlushUnlessCanceled(ctx); err != nil {
+		s.config.Logger.Warn("cannot flush the store before stopping", "error", err)
+	}
+}
+
+// pacedSnapshot sends a partition at the rate of bulk work, unless it is urgent.
+type pacedSnapshot struct {
+	*store.Snapshot
+	pressure *pressure.Controller
+}
+
+func (s pacedSnapshot) WriteTo(output io.Writer) (int64, error) {
+	return s.Snapshot.WriteTo(snapshotWriter{s.Snapshot, output, s.pressure.PaceReplicaCopy(context.Background(), output)})
+}
+
+type snapshotWriter struct {
+	snapshot      changelog.UrgentSnapshot
+	direct, paced io.Writer
+}
+
+func (w snapshotWriter) Write(data []byte) (int, error) {
+	if w.snapshot.IsUrgent() {
+		return w.direct.Write(data)
+	}
+	return w.paced.Write(data)
 }

@@ -234,7 +234,7 @@ func (r *replica) Sync() error { return r.registry.store.Sync() }
 
 // CreateSnapshot implements changelog.StateMachine.
 func (r *replica) CreateSnapshot() (changelog.Snapshot, error) {
-	return r.registry.store.NewSnapshot(r.id), nil
+	return pacedSnapshot{r.registry.store.NewSnapshot(r.id), r.registry.config.Pressure}, nil
 }
 
 // Restore implements changelog.StateMachine. Segment files are kept: those of their documents that

@@ -116,13 +116,7 @@ func Open(config Config) (*Service, error) {
 	s.storeUsers.Go(s.runSweeper)
 	s.storeUsers.Go(s.runLagReports)
 	s.storeUsers.Go(s.runFeedSnapshotExpiry)
-	takeDelayedCount := s.readLimiter.TakeDelayedCount
-	s.storeUsers.Go(func() {
-		config.Pressure.Run(s.stop, func(state pressure.State) {
-			s.limiter.applyState(state)
-			s.limiter.bulkPacer.endInterval(takeDelayedCount())
-		})
-	})
+	s.storeUsers.Go(func() { config.Pressure.Run(s.stop, s.limiter.applyState) })
 	return s, nil
 }
 

@@ -58,7 +58,7 @@ func fillResults(results, logged []*pb.WriteResult) []*pb.WriteResult {
 	return results
 }
 
-// writeOperations truncates request.Operations at maxRecordACLBytes.
+// writeOperations truncates request.Operations at maxRecordACLBytes, and to the rate of bulk work.
 func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
 	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.WriteResponse, error) {
 		if err := r.checkTokenOnLeader(ctx, group); err != nil {
@@ -85,6 +85,9 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 			if err := group.CheckPermissionSpace(); err != nil {
 				return nil, err
 			}
+		}
+		if class == changelog.ClassBulk {
+			request.Operations = s.limiter.truncateBulkRecord(request.Operations)
 		}
 		aclRevision := s.store.PendingACLs.GetRevision()
 		operationCount, aclBytes, err := s.store.MeasureACLWork(request.Operations, maxRecordACLBytes)

@@ -54,8 +54,12 @@ func (o *orgIndex) queueMerge(merge *search.Merge, pinned *fileVersion) {
 	g := o.generation
 	g.running.Go(func() {
 		err := g.indexer.scheduler.runJob(g.context, job{mergeClass, o.org.Name, int64(merge.GetInputBytes()), func() {
+			start := time.Now()
 			if o.runMerge(merge, pinned) && !g.GetSettings().Paused {
 				o.startMerges(true)
+			}
+			if merge.GetInputBytes() <= maxNodeMergeBytes {
+				g.indexer.Pressure.PauseAfterMerge(g.context, time.Since(start))
 			}
 		}})
 		if err != nil {

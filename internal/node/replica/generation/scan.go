@@ -110,8 +110,11 @@ func (g *Generation) startScan() {
 func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.View) {
 	g, scanned := s.generation, slices.Collect(maps.Keys(views))
 	isServing, threshold := !s.isBuild.Load(), int64(minBulkBytes)
+	if isServing && s.hadDirectory {
+		threshold = minServingBulkBytes
+	}
 	if isServing {
-		threshold = max(minServingBulkBytes, getTotalCost(g.getSizeInScope())/indexingToCopyCostRatio)
+		threshold = max(threshold, getTotalCost(g.getSizeInScope())/indexingToCopyCostRatio)
 	}
 	var units []*unit
 	var peerIDs []unitID

@@ -57,7 +57,7 @@ func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsR
 	case request.Unit != nil:
 		return g.bulk.sendUnit(ctx, request, g.indexer.Pressure.PaceSends(ctx, response))
 	default:
-		return g.sendOrgs(ctx, request.Orgs, g.indexer.Pressure.PaceSends(ctx, response))
+		return g.sendOrgs(ctx, request.Orgs, g.indexer.Pressure.PaceReplicaCopy(ctx, g.indexer.Pressure.PaceSends(ctx, response)))
 	}
 }
 

@@ -157,7 +157,7 @@ func TestBuildCompletesWhenCopiesFailOrAreDamaged(t *testing.T) {
 }
 
 func TestNewReplicaCopiesAServingGeneration(t *testing.T) {
-	set := newReplicaSet(t, 2, minServingBulkBytes/(16<<10)+10)
+	set := newReplicaSet(t, 2, 200)
 	buildOnReplicas(false, set.replicas[0])
 	set.replicas[0].generation.bulk.releaseUnits()
 	buildOnReplicas(true, set.replicas[1])

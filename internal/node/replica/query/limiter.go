@@ -3,8 +3,6 @@ package query
 import (
 	"context"
 	"math"
-	"sync/atomic"
-	"time"
 
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -19,14 +17,10 @@ const maxLookupBytes, minChargedLookupBytes = 256 << 20, 4 << 20
 // maxCallLookupBytes bounds the term tables of all workers of one call, unless it has only one.
 const maxCallLookupBytes = 2 * minChargedLookupBytes
 
-// A call that takes over maxUndelayedWait, besides its own work, is delayed.
-const maxUndelayedWait = 40 * time.Millisecond
-
 // Limiter shares a node's cores and reply memory among the searches and other reads of all organizations.
 type Limiter struct {
 	scheduler        *scheduler
 	replies, lookups *admission.Limiter
-	delayedCount     atomic.Int64
 }
 
 // NewLimiter returns an idle Limiter. isPaging is Config.IsPaging.
@@ -39,9 +33,6 @@ func NewLimiter(coreCount int, isPaging func() bool) *Limiter {
 		Capacity: admission.Usage{RequestCount: math.MaxInt32, ByteCount: maxLookupBytes},
 	})}
 }
-
-// TakeDelayedCount returns the number of delayed calls of searches since it was last called.
-func (l *Limiter) TakeDelayedCount() int64 { return l.delayedCount.Swap(0) }
 
 // NewReply returns the reservation for a reply to org. Release it after the call's context, which ends when the reply is written.
 func (l *Limiter) NewReply(org string) *admission.Reservation { return l.replies.NewReservation(org) }

@@ -30,6 +30,8 @@ type Config struct {
 	IsPaging func() bool
 	// IsRecovering reports whether the node has yet to catch up after its start. It may be nil.
 	IsRecovering func() bool
+	// RecordWait gets the time that each call has taken besides its own work. It may be nil.
+	RecordWait func(time.Duration)
 	// GetDelay returns pb.NodeReport.Delay. It may be nil.
 	GetDelay func() time.Duration
 	Limiter  *Limiter
@@ -87,8 +89,8 @@ func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads
 	for _, partition := range timings {
 		runTime += time.Duration(partition.Run)
 	}
-	if duration-runTime > maxUndelayedWait && (err == nil || apierror.HasCode(err, apierror.Overloaded)) {
-		s.config.Limiter.delayedCount.Add(1)
+	if s.config.RecordWait != nil && (err == nil || apierror.HasCode(err, apierror.Overloaded)) {
+		s.config.RecordWait(max(duration-runTime, 0))
 	}
 	var delay time.Duration
 	if s.config.GetDelay != nil {

@@ -133,6 +133,9 @@ func Open(config Config) (*Store, error) {
 // Sync makes every batch that was committed before the call durable.
 func (s *Store) Sync() error { return s.db.Sync() }
 
+// FlushUnlessCanceled writes the committed batches to tables, or returns an error when ctx ends.
+func (s *Store) FlushUnlessCanceled(ctx context.Context) error { return s.db.FlushUnlessCanceled(ctx) }
+
 // VerifyTables checks the checksum of every block of the database.
 func (s *Store) VerifyTables(ctx context.Context) error {
 	return s.db.VerifyTables(ctx, func(byteCount int) error { return s.scrubBudget.SpendBytes(ctx, byteCount) })
