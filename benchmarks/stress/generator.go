@@ -29,15 +29,15 @@ const (
 // generator sends the traffic of a scenario.
 type generator struct {
 	*localcluster.Cluster
-	ctx                                   context.Context
-	searchClient, writeClient, bulkClient *client.Client
-	lastVersion                           atomic.Int64
+	ctx                                      context.Context
+	searchClient, writeClient, defaultClient *client.Client
+	lastVersion                              atomic.Int64
 	// capacity is the closed-loop rate of searches without writes.
 	capacity float64
 }
 
 func newGenerator(ctx context.Context, cluster *localcluster.Cluster, sharesConnections bool) *generator {
-	g := &generator{Cluster: cluster, ctx: ctx, bulkClient: client.New(cluster.GetRouterURLs(), cluster.Token)}
+	g := &generator{Cluster: cluster, ctx: ctx, defaultClient: client.New(cluster.GetRouterURLs(), cluster.Token)}
 	if g.searchClient, g.writeClient = g.newClient(), g.newClient(); sharesConnections {
 		g.writeClient = g.searchClient
 	}
@@ -84,7 +84,7 @@ func (g *generator) sendLines(ctx context.Context, lineCount int, buildLine func
 		for i := range lines {
 			lines[i] = buildLine(sentCount + i)
 		}
-		response, err := g.bulkClient.WriteBulk(g.ctx, lines)
+		response, err := g.defaultClient.WriteBulk(g.ctx, lines)
 		if err != nil {
 			return err
 		} else if response.Errors {

@@ -29,9 +29,10 @@ func (g *generator) sendWithRetries(org string) error {
 }
 
 func runOverload(g *generator) error {
-	for _, factor := range []float64{1, 2, 4, 8} {
-		g.measurePhase(fmt.Sprint(factor, " times the capacity"), 10, stream{"searches", factor * g.capacity, func() error { return g.sendWithRetries(drawOrg()) }})
-	}
+	send := func() error { return g.sendWithRetries(drawOrg()) }
+	g.measurePhase("the capacity", 10, stream{"searches", g.capacity, send})
+	g.measurePhase("8 times the capacity, from the default Go client", 20, stream{"searches", 8 * g.capacity, func() error { return g.sendSearch(g.defaultClient, drawOrg()) }})
+	g.measurePhase("8 times the capacity, with two retries", 20, stream{"searches", 8 * g.capacity, send})
 	g.measurePeak("afterwards", 5)
 	return nil
 }
@@ -102,7 +103,11 @@ func runBulk(g *generator) error {
 		}
 	}
 	buildFirstPut := func(index int) client.Operation { return buildPut(fmt.Sprint("n", index), "d", "w1") }
+	buildArticle := func(index int) client.Operation {
+		return buildPut("imported", fmt.Sprint("d", index), generateText(1500))
+	}
 	return errors.Join(
+		g.measurePeakDuring("up to 20,000 documents of 6 KB", 10, func(ctx context.Context) error { return g.sendLines(ctx, 20_000, buildArticle) }),
 		g.measurePeakDuring("up to 100,000 ACL changes", 10, func(ctx context.Context) error { return g.sendLines(ctx, 100_000, buildRevocation) }),
 		g.measurePeakDuring("up to 40,000 new organizations", 10, func(ctx context.Context) error { return g.sendLines(ctx, 40_000, buildFirstPut) }))
 }
