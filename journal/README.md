@@ -26,6 +26,7 @@ are those of the commit and machine that an entry describes.
 | [Required preconditions](required-preconditions.md) | How can a late control request never undo a later one? |
 | [Catalog and read barrier](catalog-and-read-barrier.md) | Why can a generation that is behind never leak or resurrect a document? |
 | [A faster rebuild](faster-rebuild.md) | Why did a rebuild leave cores idle, and what did each change gain? |
+| [Shared indexes](shared-indexes.md) | How does a new scheme rebuild only what it changes? |
 | [Incremental gate](incremental-gate.md) | How does the gate read only what changed, and what does it no longer see? |
 
 ## Text and the index

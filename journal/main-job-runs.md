@@ -30,6 +30,16 @@ No guard broke. The cores for the live load were estimated then.
 Cheaper serving was expected to raise the rate, but only left more cores idle: the rate followed the bytes written. That led to [using files before their sync](faster-rebuild.md).
 The largest organization's tail got worse, and the cause is unknown. Preferring one replica for each organization is a suspect.
 
+## Real text after the changes of the engine and the build
+
+| | 45a9ed9 | 3ba1ef93 |
+| --- | --- | --- |
+| Rate | 7.9; 10.0; 9.2 | 7.8; 6.3; 8.5 |
+| Worst query p99, ms | 28; 56; 26 | 22; 34; 32 |
+| Cores for the live load | 6.3; 6.1; 6.2 | 5.5; 5.7; 5.3 |
+
+These builds last about 2 s.
+
 ## Runs that decide nothing
 
 The real text with `--warm-up 8s --serve 2s`, on a virtual machine whose host had stolen up to 14 cores that day. All six broke the latency guard, so these are no rates.

@@ -757,8 +757,10 @@ type MergeInputOptions struct {
 	Deleted        []uint32               `protobuf:"varint,1,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
 	AudienceKeys   []uint32               `protobuf:"fixed32,2,rep,packed,name=audience_keys,json=audienceKeys,proto3" json:"audience_keys,omitempty"`
 	NeedsExtension bool                   `protobuf:"varint,3,opt,name=needs_extension,json=needsExtension,proto3" json:"needs_extension,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// JSON.
+	Scorer        []byte `protobuf:"bytes,4,opt,name=scorer,proto3" json:"scorer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MergeInputOptions) Reset() {
@@ -810,6 +812,13 @@ func (x *MergeInputOptions) GetNeedsExtension() bool {
 		return x.NeedsExtension
 	}
 	return false
+}
+
+func (x *MergeInputOptions) GetScorer() []byte {
+	if x != nil {
+		return x.Scorer
+	}
+	return nil
 }
 
 type DocumentNumbers struct {
@@ -978,11 +987,12 @@ const file_build_proto_rawDesc = "" +
 	"\x06fields\x18\x02 \x03(\x06R\x06fields\"9\n" +
 	"\bOrgTexts\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\rR\bendIndex\"{\n" +
+	"\tend_index\x18\x02 \x01(\rR\bendIndex\"\x93\x01\n" +
 	"\x11MergeInputOptions\x12\x18\n" +
 	"\adeleted\x18\x01 \x03(\rR\adeleted\x12#\n" +
 	"\raudience_keys\x18\x02 \x03(\aR\faudienceKeys\x12'\n" +
-	"\x0fneeds_extension\x18\x03 \x01(\bR\x0eneedsExtension\"+\n" +
+	"\x0fneeds_extension\x18\x03 \x01(\bR\x0eneedsExtension\x12\x16\n" +
+	"\x06scorer\x18\x04 \x01(\fR\x06scorer\"+\n" +
 	"\x0fDocumentNumbers\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\rR\anumbers\"o\n" +
 	"\fBuilderReply\x12\x14\n" +

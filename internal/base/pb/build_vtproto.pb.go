@@ -289,6 +289,11 @@ func (m *MergeInputOptions) CloneVT() *MergeInputOptions {
 		copy(tmpContainer, rhs)
 		r.AudienceKeys = tmpContainer
 	}
+	if rhs := m.Scorer; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Scorer = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -718,6 +723,9 @@ func (this *MergeInputOptions) EqualVT(that *MergeInputOptions) bool {
 		}
 	}
 	if this.NeedsExtension != that.NeedsExtension {
+		return false
+	}
+	if string(this.Scorer) != string(that.Scorer) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1471,6 +1479,13 @@ func (m *MergeInputOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Scorer) > 0 {
+		i -= len(m.Scorer)
+		copy(dAtA[i:], m.Scorer)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Scorer)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.NeedsExtension {
 		i--
 		if m.NeedsExtension {
@@ -1900,6 +1915,10 @@ func (m *MergeInputOptions) SizeVT() (n int) {
 	}
 	if m.NeedsExtension {
 		n += 2
+	}
+	l = len(m.Scorer)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3680,6 +3699,40 @@ func (m *MergeInputOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsExtension = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scorer", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Scorer = append(m.Scorer[:0], dAtA[iNdEx:postIndex]...)
+			if m.Scorer == nil {
+				m.Scorer = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package search
 import (
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -32,6 +33,7 @@ type Merge struct {
 	output     *member    // nil until Run has succeeded
 	numbers    [][]uint32 // output number of each input's documents
 	isExtended bool
+	scorer     *analysis.ScorerConfig
 	// GetAudienceKey, if set before Run, orders the output's documents.
 	GetAudienceKey func(Ordinal) uint32
 }
@@ -66,10 +68,12 @@ func (m *member) getTier() int {
 // FinishMerge; until then its inputs are excluded from other merges.
 func (x *Index) PlanMerge() *Merge {
 	merge := x.planCompaction()
-	if merge == nil {
-		return x.planExtension()
+	if merge != nil {
+		merge.isExtended = x.keepsExtension(merge)
+	} else if merge = x.planExtension(); merge == nil {
+		return nil
 	}
-	merge.isExtended = x.keepsExtension(merge)
+	merge.scorer = x.lookups.scorer.Load()
 	return merge
 }
 
@@ -149,7 +153,7 @@ func (m *Merge) Run() error { return m.RunWith(segment.Merge) }
 func (m *Merge) RunWith(mergeSegments func([]segment.MergeInput) (*segment.Segment, [][]uint32, error)) error {
 	inputs := make([]segment.MergeInput, len(m.inputs))
 	for i, input := range m.inputs {
-		inputs[i] = segment.MergeInput{Segment: input.segment, Deleted: input.deleted, NeedsExtension: m.isExtended}
+		inputs[i] = segment.MergeInput{Segment: input.segment, Deleted: input.deleted, NeedsExtension: m.isExtended, Scorer: m.scorer}
 		for document := 0; m.GetAudienceKey != nil && document < len(input.ordinals); document++ {
 			inputs[i].AudienceKeys = append(inputs[i].AudienceKeys, m.GetAudienceKey(input.ordinals[document]))
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 // Each segment adds a few cache misses to each term of each query. So segments are also merged once
@@ -21,6 +23,8 @@ const (
 // lookupCounter counts the terms that queries have looked up in the views of an index.
 type lookupCounter struct {
 	count, checkedCount atomic.Uint64
+	// scorer is that of the last ranked search, or nil. Merges compute their impacts for it.
+	scorer atomic.Pointer[analysis.ScorerConfig]
 }
 
 // ClaimMergeCheck reports, to one caller, that queries alone may have made a merge of the index due.

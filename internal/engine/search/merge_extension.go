@@ -1,10 +1,15 @@
 package search
 
-import "time"
+import (
+	"time"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
 
 // An extended segment is twice as large, and a search reads a small part of the positions that it otherwise would. So a
 // segment is extended once the searches of one period have spent as much on its positions as the rewrite costs.
-// An organization with few queries never gets there, however long it exists.
+// An organization with few queries never gets there, however long it exists. The same rewrite recomputes the impacts of a segment
+// that is now searched with another scorer.
 const (
 	extensionPeriod = 2 * time.Minute
 	// workPerExtendedPosition is the cost of the rewrite for each position, in the units of a workMeter.
@@ -29,18 +34,27 @@ func (s *searcher) addSegmentWork(sourceIndex uint32, work int) {
 
 // recordSegmentWork ends the accounting of a pass. Prefixes use no chunk lists, so they do not count.
 func (s *searcher) recordSegmentWork() {
+	scorer := &s.query.scheme.Scorer
+	if last := &s.lookup.view.lookups.scorer; last.Load() != scorer {
+		last.Store(scorer)
+	}
 	for i, work := range s.segmentWork {
-		if source := &s.lookup.view.segments[s.lookup.firstSource+i]; work > 0 && len(s.query.prefixes) == 0 && !source.segment.IsExtended() {
+		if source := &s.lookup.view.segments[s.lookup.firstSource+i]; work > 0 && len(s.query.prefixes) == 0 && source.gainsByRewrite(scorer) {
 			source.searchWork.Add(int64(work))
 		}
 	}
+}
+
+// gainsByRewrite takes a nil scorer if there has been no search.
+func (s *snapshot) gainsByRewrite(scorer *analysis.ScorerConfig) bool {
+	return !s.segment.IsExtended() || scorer != nil && !s.segment.HasImpactsOf(scorer)
 }
 
 // planExtension returns the rewrite of a segment whose searches have repaid its extension, or nil.
 func (x *Index) planExtension() *Merge {
 	now := time.Now()
 	for _, m := range x.slots {
-		if m == nil || m.isMerging || m.segment.IsExtended() || m.live.Documents < minExtendedDocuments || m.estimateLiveBytes() > x.maxMergeBytes {
+		if m == nil || m.isMerging || !m.gainsByRewrite(x.lookups.scorer.Load()) || m.live.Documents < minExtendedDocuments || m.estimateLiveBytes() > x.maxMergeBytes {
 			continue
 		}
 		work := m.searchWork.Load()

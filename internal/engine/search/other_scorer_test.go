@@ -58,3 +58,23 @@ func TestPrefixFindsTitlesUnderAHigherBoost(t *testing.T) {
 		require.Equal(t, "499", hits[0].ID)
 	}
 }
+
+func TestSearchesWithAnotherScorerRepayOneRewrite(t *testing.T) {
+	m := newModel(t, 501, 20_000, 1)
+	built := *m.scheme
+	built.Scorer, m.scheme.Scorer = analysis.ScorerConfig{Type: analysis.ScorerBM25, K1: 1.2, B: 0.75}, analysis.ScorerConfig{Type: analysis.ScorerTFIDF}
+	m.builder = segment.NewBuilder(&built)
+	m.addBatch(0, 2*minExtendedDocuments)
+	index := m.indexes[0]
+	require.True(t, index.GetView().segments[0].segment.IsExtended())
+	planAfterSearches := func() *Merge {
+		m.pinState().checkQueries(t, m.random, 20)
+		return index.PlanMerge()
+	}
+	merge := planAfterSearches()
+	require.NotNil(t, merge)
+	require.NoError(t, merge.Run())
+	index.FinishMerge(merge)
+	require.True(t, index.GetView().segments[0].segment.HasImpactsOf(&m.scheme.Scorer))
+	require.Nil(t, planAfterSearches())
+}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 // NoDocument is above every document number.
@@ -18,6 +20,8 @@ type MergeInput struct {
 	AudienceKeys []uint32
 	// NeedsExtension makes the output an extended segment.
 	NeedsExtension bool
+	// Scorer, unless it is nil, replaces the one for which the impacts are computed. The last input decides.
+	Scorer *analysis.ScorerConfig
 }
 
 // mergeSource is an input of a running merge.
@@ -43,7 +47,7 @@ type merger struct {
 var mergerPool = sync.Pool{New: func() any { return new(merger) }}
 
 // Merge returns a heap-backed segment with the remaining documents of inputs, by audience key and then in order. The inputs
-// must have one scheme. Unless it is extended, the result equals the segment that a Builder makes from those documents.
+// must have one analyzer and chunker. Unless it is extended, the result equals the segment that a Builder makes from those documents.
 // numbers[i][d] is the new number of document d of input i, or NoDocument. A damaged input causes a *CorruptionError.
 func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error) {
 	segments := make([]*Segment, len(inputs))
@@ -80,6 +84,9 @@ func (m *merger) addInput(input MergeInput) *mergeSource {
 		terms:          termIterator{dictionary: &input.Segment.dictionary},
 	}
 	m.writer.documents.table.schemeParameters = input.Segment.documents.schemeParameters
+	if input.Scorer != nil {
+		m.writer.documents.table.setScorer(input.Scorer)
+	}
 	for _, document := range input.Deleted {
 		source.numbers[document] = NoDocument
 	}

@@ -20,12 +20,22 @@ type schemeParameters struct {
 }
 
 func newSchemeParameters(scheme *analysis.Scheme) schemeParameters {
-	saturation := NewSaturation(&scheme.Scorer)
+	p := schemeParameters{chunkStride: uint32(max(scheme.Chunker.Size-scheme.Chunker.Overlap, 1)), analysisVersion: scheme.GetAnalysisVersion()}
+	p.setScorer(&scheme.Scorer)
+	return p
+}
+
+func (p *schemeParameters) setScorer(scorer *analysis.ScorerConfig) {
+	saturation := NewSaturation(scorer)
 	saturation.Constant, saturation.Slope = float64(float32(saturation.Constant)), float64(float32(saturation.Slope))
-	return schemeParameters{
-		uint32(max(scheme.Chunker.Size-scheme.Chunker.Overlap,
-			1)), saturation, scheme.GetAnalysisVersion(), float64(float32(scheme.Scorer.TitleBoost)),
-	}
+	p.saturation, p.titleBoost = saturation, float64(float32(scorer.TitleBoost))
+}
+
+// HasImpactsOf reports whether the impacts of s were computed with the saturation of scorer. Otherwise they are looser bounds.
+func (s *Segment) HasImpactsOf(scorer *analysis.ScorerConfig) bool {
+	var p schemeParameters
+	p.setScorer(scorer)
+	return p.saturation == s.documents.saturation
 }
 
 // combineImpacts returns the mean of impacts, weighted by the title boost and rounded up.

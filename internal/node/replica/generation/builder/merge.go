@@ -3,6 +3,7 @@ package builder
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -39,9 +40,13 @@ func (w *Worker) MergeToFile(ctx context.Context, org string, inputs []segment.M
 	writer, end := mergeInputWriter{commands: w.commands}, &pb.BuilderCommand{OutputPath: path}
 	var entries []segment.Entry
 	for _, input := range inputs {
+		scorer, err := json.Marshal(input.Scorer)
+		if err != nil {
+			return nil, err
+		}
 		entries = append(entries, segment.Entry{Org: org, Segment: input.Segment})
 		end.MergeOptions = append(end.MergeOptions,
-			&pb.MergeInputOptions{Deleted: input.Deleted, AudienceKeys: input.AudienceKeys, NeedsExtension: input.NeedsExtension})
+			&pb.MergeInputOptions{Deleted: input.Deleted, AudienceKeys: input.AudienceKeys, NeedsExtension: input.NeedsExtension, Scorer: scorer})
 		writer.totalBytes += input.Segment.GetSize() + len(org) + entryOverheadBytes
 	}
 	if err := segment.WriteFile(writer, entries); err != nil {
@@ -68,6 +73,9 @@ func (s *server) mergeSegments(end *pb.BuilderCommand) (merged []*pb.DocumentNum
 		options := end.MergeOptions[i]
 		inputs[i] = segment.MergeInput{
 			Segment: entry.Segment, Deleted: options.Deleted, AudienceKeys: options.AudienceKeys, NeedsExtension: options.NeedsExtension,
+		}
+		if err := json.Unmarshal(options.Scorer, &inputs[i].Scorer); err != nil {
+			return nil, err
 		}
 	}
 	output, numbers, err := segment.Merge(inputs)

@@ -1,0 +1,50 @@
+# How does a new scheme rebuild only what it changes?
+
+## The problem
+
+Changing one weight, or one customer's language, rebuilt every organization, and then indexed each edit twice until the old generation was dropped.
+
+## Options
+
+They were compared by reasoning.
+
+| Option | Outcome |
+| --- | --- |
+| Hard links to the old generation's files, as in a split | The build is fast, but each edit is indexed twice, and merges soon undo the sharing. |
+| One object for each organization's index, with reference counts | A file packs many organizations, so sweeps, copies and drops would all need to know each other's users. |
+| Indexes named by a hash of their analysis | `--full` needs a second index with the same hash. And adding an organization to a serving index needs a scan inside it, which the code does only when it opens. |
+| **The controller assigns each organization to an index when it creates a generation** | Chosen. |
+
+An index is what a generation used to be, plus a *scope* of organizations. A replica derives all else from the configuration: an index is open while a generation uses it, and its scope is the
+union of those uses. A new generation uses an index only for organizations that a ready one uses it for, so scopes only shrink. Builds, copies, splits and erasures needed no change of their protocols.
+
+The cost is fragmentation. Override `acme`, drop the old generation, and remove the override: the first index no longer has `acme`, so it gets an index of its own. At 64 indexes, a full build is required.
+
+## A wrong guess
+
+I assumed that a segment does not depend on the scorer. A review of the design found that its *impacts*, the bounds by which a search skips documents, do. Five of seven pairs of scorers returned wrong top hits,
+and a higher title boost lost the hits of a prefix. `computeMaxRatio` now turns the impacts of any scorer into bounds for any other. They are looser:
+
+| Built for | Searched with | µs a query | With its own impacts |
+| --- | --- | --- | --- |
+| BM25, title boost 2 | Title boost 5 | 146 | 170 |
+| | `k1` 2 | 229 | 145 |
+| | `k1` 0.9, `b` 0.4 | 351 | 137 |
+| | TF-IDF | 2,573 | 161 |
+| TF-IDF | BM25 | 236 | 142 |
+
+These are single runs of `benchmarks/engine -query-scheme` on 60,000 documents, on a busy machine. A BM25 impact says nothing useful about TF-IDF, so that search reads every match.
+Refusing to share in that case was one option. Instead, merges compute impacts for the scorer of the latest search, and a segment with other impacts is rewritten once searches have spent as much on it
+as the rewrite costs. That reads no text, and reuses the rule that extends segments.
+
+## Results
+
+`genswitch bench sharing` measures three rebuilds under live traffic. One run with 200,000 documents on 3 nodes and 6 cores, with no violation:
+
+| Change | Create to cutover | CPU time | Indexed text | New files |
+| --- | --- | --- | --- | --- |
+| Everything | 7.1 s | 26.9 s | 1,348 MB | 1,451 MB |
+| `title_boost` | 0.30 s | 0.47 s | 0 | 0 |
+| The analyzer for 1% of the documents | 0.58 s | 0.97 s (3.6%) | 13 MB | 15 MB |
+
+Half of the override's CPU time is what any change costs: the gate reads all rows of the store.
