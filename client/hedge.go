@@ -21,6 +21,9 @@ func (c *Client) sendHedged(ctx context.Context, firstIndex int, outgoing reques
 	first := c.routers[firstIndex]
 	delay, results := outgoing.class.GetHedgeDelay(&first.load), make(chan hedgeResult, 1)
 	timer := time.AfterFunc(delay, func() {
+		if first.load.AdmitProbe(true) {
+			go first.measureRoundTrip()
+		}
 		hedge := c.sendHedge(ctx, firstIndex, outgoing)
 		if results <- hedge; hedge.index >= 0 && hedge.err == nil {
 			cancel()

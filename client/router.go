@@ -67,6 +67,14 @@ func (r *router) probeIfDue() {
 	r.probeTime = time.Now()
 }
 
+// measureRoundTrip sends the probe that balance.StallDetector has admitted. Unlike /readyz, its path waits for no node.
+func (r *router) measureRoundTrip() {
+	defer r.load.EndProbe()
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	_ = r.sendRequest(ctx, request{method: http.MethodGet, path: "/healthz"}, nil) // Only the duration counts.
+}
+
 func (r *router) checkReadiness() bool {
 	r.probeSemaphore <- struct{}{}
 	defer func() { <-r.probeSemaphore }()

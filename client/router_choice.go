@@ -39,7 +39,7 @@ func (c *Client) selectRouter(avoidedIndex int) int {
 	if avoidedIndex < 0 {
 		startIndex = int(c.turnCount.Add(1) % uint64(len(c.routers)))
 	}
-	chosenIndex := balance.ChooseCandidate(candidates, startIndex)
+	chosenIndex := balance.ChooseCandidate(candidates, startIndex, func(index int) { go c.routers[index].measureRoundTrip() })
 	for index := startIndex % len(c.routers); ; index = (index + 1) % len(c.routers) {
 		if c.routers[index].isUnready.Load() {
 			c.routers[index].startProbe()

@@ -1,5 +1,5 @@
 // Package balance chooses among equivalent servers, and decides when a request is repeated on another. The Go client uses
-// it for routers, and routers use it for replicas. It performs no I/O and reads no clock. journal/server-choice.md has the measurements.
+// it for routers, and routers use it for replicas. It performs no I/O. journal/server-choice.md has the measurements.
 //
 // The zero value of each type is ready for use, and safe for concurrent use. Racing updates of an estimate can lose a sample.
 package balance
@@ -21,6 +21,9 @@ const (
 	// skipDecay is the factor for each turn that a slow server misses. It then gets about 1% of its turns, which detect its recovery.
 	skipDecay = 1 - 1.0/512
 
+	// stallingCostFactor is that of a server whose requests all fail. So one that only waits for stalling servers costs less.
+	stallingCostFactor = (failedSlowness / normalSlowness) * (failedSlowness / normalSlowness)
+
 	// parallelRequestCount requests in flight double a server's cost.
 	parallelRequestCount = 4
 	// CostTolerance is the ratio to the lowest cost up to which a server is acceptable.
@@ -29,6 +32,7 @@ const (
 
 // Server is what one caller has measured of one server.
 type Server struct {
+	StallDetector
 	// RunningCount is the number of the caller's requests in flight.
 	RunningCount atomic.Int64
 	slownessBits atomic.Uint64
@@ -57,7 +61,11 @@ func (s *Server) IsSlow() bool { return s.getSlowness() > normalSlowness }
 // extraRequestCount, such as the requests of other callers, to RunningCount.
 func (s *Server) EstimateCost(extraRequestCount float64) float64 {
 	slowness := max(1, s.getSlowness()/normalSlowness)
-	return slowness * slowness * (1 + max(0, float64(s.RunningCount.Load())+extraRequestCount)/parallelRequestCount)
+	factor := slowness * slowness
+	if s.IsStalling() {
+		factor = stallingCostFactor
+	}
+	return factor * (1 + max(0, float64(s.RunningCount.Load())+extraRequestCount)/parallelRequestCount)
 }
 
 // Candidate is a server that could take a request.
@@ -69,7 +77,8 @@ type Candidate struct {
 
 // ChooseCandidate returns the first index from startIndex on, wrapping around, whose cost is within CostTolerance of the
 // lowest. It returns -1 if all are excluded. With the lowest cost alone, all callers would choose the same server.
-func ChooseCandidate(candidates []Candidate, startIndex int) int {
+// It calls sendProbe as StallDetector.AdmitProbe requires, for slow or stalling servers that miss their turn.
+func ChooseCandidate(candidates []Candidate, startIndex int, sendProbe func(index int)) int {
 	minCost := math.Inf(1)
 	for _, candidate := range candidates {
 		minCost = min(minCost, candidate.Cost)
@@ -81,8 +90,20 @@ func ChooseCandidate(candidates []Candidate, startIndex int) int {
 		if candidates[index].Cost <= CostTolerance*minCost {
 			return index
 		}
-		if skipped := candidates[index].Server; skipped != nil && skipped.IsSlow() {
-			skipped.slownessBits.Store(math.Float64bits(skipDecay * skipped.getSlowness()))
+		if skipped := candidates[index].Server; skipped != nil && skipped.recordMissedTurn() {
+			sendProbe(index)
 		}
 	}
+}
+
+func (s *Server) recordMissedTurn() (needsProbe bool) {
+	switch {
+	case s.IsStalling():
+		s.slownessBits.Store(0) // The stalls explain the latency, and probes will find their end.
+	case s.IsSlow():
+		s.slownessBits.Store(math.Float64bits(skipDecay * s.getSlowness()))
+	default:
+		return false
+	}
+	return s.AdmitProbe(false)
 }

@@ -887,9 +887,7 @@ type NodeReport struct {
 	// Of the call that this report answers.
 	Timings *CallTimings `protobuf:"bytes,3,opt,name=timings,proto3" json:"timings,omitempty"`
 	// The node has not caught up since its start, so routers use it only as a last resort.
-	IsRecovering bool `protobuf:"varint,4,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	// The mean lateness of the node's timers and syncs in the last second, in nanoseconds.
-	Delay         int64 `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"`
+	IsRecovering  bool `protobuf:"varint,4,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,13 +948,6 @@ func (x *NodeReport) GetIsRecovering() bool {
 		return x.IsRecovering
 	}
 	return false
-}
-
-func (x *NodeReport) GetDelay() int64 {
-	if x != nil {
-		return x.Delay
-	}
-	return 0
 }
 
 type SearchResponse struct {
@@ -1995,14 +1986,13 @@ const file_query_proto_rawDesc = "" +
 	"\x05group\x18s \x01(\x06R\x05group\"7\n" +
 	"\x05Facet\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xad\x01\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x9d\x01\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
 	"\tis_paging\x18\x02 \x01(\bR\bisPaging\x123\n" +
 	"\atimings\x18\x03 \x01(\v2\x19.genswitch.v1.CallTimingsR\atimings\x12#\n" +
-	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\x12\x14\n" +
-	"\x05delay\x18\x05 \x01(\x03R\x05delay\"\xd1\a\n" +
+	"\ris_recovering\x18\x04 \x01(\bR\fisRecoveringJ\x04\b\x05\x10\x06\"\xd1\a\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +

@@ -300,7 +300,6 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.IsPaging = m.IsPaging
 	r.Timings = m.Timings.CloneVT()
 	r.IsRecovering = m.IsRecovering
-	r.Delay = m.Delay
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1067,9 +1066,6 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.IsRecovering != that.IsRecovering {
-		return false
-	}
-	if this.Delay != that.Delay {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2510,11 +2506,6 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Delay != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Delay))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.IsRecovering {
 		i--
 		if m.IsRecovering {
@@ -3844,9 +3835,6 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.IsRecovering {
 		n += 2
-	}
-	if m.Delay != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Delay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6659,25 +6647,6 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovering = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Delay", wireType)
-			}
-			m.Delay = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Delay |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,7 +51,7 @@ func (d *Dispatcher) chooseNode(target Target, replicas []clustermap.Node, exclu
 		}
 		candidates = append(candidates, candidate)
 	}
-	index := balance.ChooseCandidate(candidates, 0)
+	index := balance.ChooseCandidate(candidates, 0, func(index int) { go d.measureRoundTrip(ranked[index]) })
 	if index < 0 {
 		return clustermap.Node{}, false
 	}

@@ -148,17 +148,40 @@ func TestRefusedCallWithManyPartitionsCostsOneRetry(t *testing.T) {
 	})
 }
 
-func TestReplicaThatWaitsForTwoStallingOnesIsPreferred(t *testing.T) {
+func TestReplicaThatWaitsForTwoStallingOnesGetsTheReadsWithoutHedges(t *testing.T) {
+	const readCount, stallDuration = 200, 40 * time.Millisecond
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		target := Target{PartitionID: 1, NodeID: 1}
-		f.getPeer(3).RunningCount.Store(8)
-		for range 3 {
-			f.getPeer(3).RecordFailure()
+		preferred, read := f.findFirstNode(Target{PartitionID: 1}), Read[int]{Class: &balance.Class{}}
+		punctual := preferred%3 + 1
+		// Every replica's answer takes as long, but only the punctual one spends that time in its handler.
+		runReads := func(delay time.Duration) (lastNode clustermap.NodeID) {
+			for i := range readCount {
+				wait := time.Duration(i%2) * delay
+				for id, node := range f.nodes {
+					if clustermap.NodeID(id) != punctual {
+						node.probeDelay.Store(int64(delay))
+					}
+				}
+				var err error
+				lastNode, err = f.readPartition(read, func(ctx context.Context, id clustermap.NodeID) (*pb.NodeReport, error) {
+					timings := &pb.CallTimings{Duration: int64(4 * time.Millisecond)}
+					err := ctxtime.Sleep(ctx, time.Duration(timings.Duration)+wait)
+					if id == punctual {
+						timings.Duration += int64(wait)
+					}
+					return &pb.NodeReport{Timings: timings}, err
+				})
+				require.NoError(t, err)
+				time.Sleep(10 * time.Millisecond)
+			}
+			return lastNode
 		}
-		f.getPeer(1).recordReport(&pb.NodeReport{Delay: int64(minStallingDelay)})
-		f.getPeer(2).recordReport(&pb.NodeReport{Delay: int64(minStallingDelay)})
-		require.EqualValues(t, 3, f.findFirstNode(target))
-		time.Sleep(stallingReportLifetime)
-		require.EqualValues(t, 1, f.findFirstNode(target))
+		runReads(0)
+		runReads(stallDuration)
+		f.countCalls()
+		require.Equal(t, punctual, runReads(stallDuration))
+		require.EqualValues(t, readCount, f.nodes[uint64(punctual)].callCount.Load())
+		require.Equal(t, readCount, f.countCalls())
+		require.Equal(t, preferred, runReads(0), "probes find the end of the stalls")
 	})
 }

@@ -31,6 +31,8 @@ type fakeNode struct {
 	refusal       atomic.Pointer[apierror.Error]
 	callCount     atomic.Int64
 	describeCount atomic.Int64
+	// probeDelay is the duration of every second DescribeNode.
+	probeDelay atomic.Int64
 }
 
 func (n *fakeNode) admitCall(ctx context.Context) error {
@@ -67,7 +69,7 @@ func (n *fakeNode) VerifyGeneration(ctx context.Context, _ *pb.VerifyGenerationR
 }
 
 func (n *fakeNode) DescribeNode(ctx context.Context, _ *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
-	n.describeCount.Add(1)
+	time.Sleep(time.Duration(n.describeCount.Add(1) % 2 * n.probeDelay.Load()))
 	if n.silent.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()

@@ -23,11 +23,6 @@ const (
 	// loadReportLifetime is the time over which a reported load fades to 0, so that a node that was
 	// avoided is tried again.
 	loadReportLifetime = 500 * time.Millisecond
-	// A node that reports minStallingDelay costs stallingCostFactor times as much for stallingReportLifetime. Latency alone cannot
-	// find the best replica if two of three stall, because the third waits for them in its read barriers.
-	minStallingDelay       = 8 * time.Millisecond
-	stallingCostFactor     = 16
-	stallingReportLifetime = 2 * time.Second
 	// pagingReportLifetime outlasts the gaps between the replies of a node that has little traffic.
 	pagingReportLifetime = 10 * time.Second
 )
@@ -38,15 +33,13 @@ type peer struct {
 	balance.Server
 	// suspected is true from a failure until the node answers a probe.
 	suspected atomic.Bool
-	// isChecked is true while checkNode waits for the node.
-	isChecked atomic.Bool
 	// isUnready means that a suspected node has not answered a probe, or is recovering.
 	isUnready atomic.Bool
 	// reportedLoad holds the bits of the last reported load, and reportTime its arrival since processStartTime.
 	reportedLoad atomic.Uint32
 	reportTime   atomic.Int64
-	// pagingUntil and stallingUntil are when the last such report expires, since processStartTime.
-	pagingUntil, stallingUntil atomic.Int64
+	// pagingUntil is when the last report of paging expires, since processStartTime.
+	pagingUntil atomic.Int64
 	// stalePartitions has the IDs of the partitions that markStale has marked.
 	stalePartitions sync.Map
 }
@@ -57,19 +50,14 @@ func (p *peer) recordReport(report *pb.NodeReport) {
 	if report.GetIsPaging() {
 		p.pagingUntil.Store(int64(time.Since(processStartTime) + pagingReportLifetime))
 	}
-	if time.Duration(report.GetDelay()) >= minStallingDelay {
-		p.stallingUntil.Store(int64(time.Since(processStartTime) + stallingReportLifetime))
-	}
 	if load := report.GetLoad(); load > 0 {
 		p.reportedLoad.Store(math.Float32bits(load))
 		p.reportTime.Store(int64(time.Since(processStartTime)))
 	}
 }
 
-func (p *peer) isPaging() bool { return isUnexpired(&p.pagingUntil) }
-
-func isUnexpired(expiry *atomic.Int64) bool {
-	until := expiry.Load()
+func (p *peer) isPaging() bool {
+	until := p.pagingUntil.Load()
 	return until != 0 && int64(time.Since(processStartTime)) < until
 }
 
@@ -82,9 +70,6 @@ func (p *peer) estimateCost(ignoredLoad float64) float64 {
 		load += float64(reported) * max(0, 1-float64(age)/float64(loadReportLifetime))
 	}
 	cost := p.EstimateCost(load)
-	if isUnexpired(&p.stallingUntil) {
-		cost *= stallingCostFactor
-	}
 	if p.isUnready.Load() {
 		cost += unreadyCost
 	} else if p.suspected.Load() {
@@ -145,20 +130,27 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 	}()
 }
 
-// checkNode tells a node that is computing a long answer from one that has stopped, and suspects only the latter.
+// checkNode tells a node whose answer takes long from one that stalls or has stopped.
 func (d *Dispatcher) checkNode(node clustermap.Node) {
-	peer := d.getPeer(node.ID)
-	if peer.suspected.Load() || peer.isChecked.Swap(true) {
-		return
+	if d.getPeer(node.ID).AdmitProbe(true) {
+		go d.measureRoundTrip(node)
 	}
-	go func() {
-		defer peer.isChecked.Store(false)
-		ctx, cancel := context.WithTimeout(d.ctx, probeInterval)
-		defer cancel()
-		if _, err := d.describeNode(ctx, node, &pb.DescribeNodeRequest{}); err != nil {
-			d.suspectNode(node)
-		}
-	}()
+}
+
+// measureRoundTrip sends the probe that balance.StallDetector has admitted, and suspects node if it fails.
+func (d *Dispatcher) measureRoundTrip(node clustermap.Node) {
+	defer d.getPeer(node.ID).EndProbe()
+	ctx, cancel := context.WithTimeout(d.ctx, probeInterval)
+	defer cancel()
+	if _, err := d.describeNode(ctx, node, &pb.DescribeNodeRequest{}); err != nil {
+		d.suspectNode(node)
+	}
+}
+
+// isResponsive reports whether node answers probes without delay.
+func (d *Dispatcher) isResponsive(node clustermap.Node) bool {
+	peer := d.getPeer(node.ID)
+	return !peer.suspected.Load() && !peer.IsStalling()
 }
 
 func removeNode(nodes []clustermap.Node, node clustermap.Node) []clustermap.Node {

@@ -201,6 +201,9 @@ func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment,
 		if peer.RunningCount.Add(-weight); class != nil && result.err == nil {
 			peer.RecordAnswer(class, latency)
 		}
+		if timings := result.reply.Node.GetTimings(); timings != nil {
+			peer.RecordRoundTrip(latency - time.Duration(timings.Duration))
+		}
 		if peer.recordReport(result.reply.Node); result.reply.Node.GetIsRecovering() {
 			d.suspectNode(assigned.node)
 		}
@@ -352,7 +355,7 @@ func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
 			if err := c.dispatcher.checkWaitLimit(ctx, c.Targets[index].PartitionID, isSuspected); err != nil {
 				return err
 			}
-			if state.hedgeTime.After(now) && !c.dispatcher.budget.AllowHedge() {
+			if state.hedgeTime.After(now) && !c.admitEarlyHedge(index) {
 				c.scheduleWake(state, now.Add(min(balance.InitialHedgeDelay, state.hedgeTime.Sub(now))))
 			} else if err := c.planNextAttempt(index, true); err != nil {
 				return err
@@ -360,6 +363,18 @@ func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// admitEarlyHedge probes the nodes that a target waits for. While one of those is responsive, it admits no hedge to an unresponsive
+// replica: the read is probably waiting for such a replica in its barrier, which further work there would delay.
+func (c *readCall[Reply]) admitEarlyHedge(index int) bool {
+	d, running := c.dispatcher, c.states[index].running
+	for _, node := range running {
+		d.checkNode(node)
+	}
+	replicas, _ := d.getReplicas(c.Targets[index].PartitionID) // planNextAttempt reports the error.
+	hasAlternative := slices.ContainsFunc(replicas, func(node clustermap.Node) bool { return !slices.Contains(running, node) && d.isResponsive(node) })
+	return (hasAlternative || !slices.ContainsFunc(running, d.isResponsive)) && d.budget.AllowHedge()
 }
 
 // handleTimeout fails unless every target has some reply.

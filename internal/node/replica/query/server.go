@@ -32,9 +32,7 @@ type Config struct {
 	IsRecovering func() bool
 	// RecordWait gets the time that each call has taken besides its own work. It may be nil.
 	RecordWait func(time.Duration)
-	// GetDelay returns pb.NodeReport.Delay. It may be nil.
-	GetDelay func() time.Duration
-	Limiter  *Limiter
+	Limiter    *Limiter
 	// CacheBytes bounds the cache of answers. 0 disables it.
 	CacheBytes uint64
 	Metrics    *Metrics
@@ -92,13 +90,8 @@ func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads
 	if s.config.RecordWait != nil && (err == nil || apierror.HasCode(err, apierror.Overloaded)) {
 		s.config.RecordWait(max(duration-runTime, 0))
 	}
-	var delay time.Duration
-	if s.config.GetDelay != nil {
-		delay = s.config.GetDelay()
-	}
 	return &pb.NodeReport{
-		Delay: int64(delay),
-		Load:  math.Float32frombits(s.load.Load()), IsPaging: s.config.IsPaging(), IsRecovering: s.config.IsRecovering != nil && s.config.IsRecovering(),
+		Load: math.Float32frombits(s.load.Load()), IsPaging: s.config.IsPaging(), IsRecovering: s.config.IsRecovering != nil && s.config.IsRecovering(),
 		Timings: &pb.CallTimings{StartTime: start.UnixNano(), Duration: int64(duration), Partitions: timings},
 	}, err
 }
