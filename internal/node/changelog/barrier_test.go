@@ -39,6 +39,20 @@ func TestAnyTwoVotersReadWithoutThirdAndWithoutElection(t *testing.T) {
 	}
 }
 
+func TestLeaderOfTwoSlowVotersWaitsOnlyForTheFirstToResume(t *testing.T) {
+	for _, silent := range []int{nodeB, nodeC} {
+		runWithQuiescentCluster(t, 3, 1, func(_ *testing.T, c *testCluster) {
+			for _, id := range c.collectNodeIDs(nodeB, nodeC) {
+				c.getHost(nodeA).roundTrips.getMeter(id).estimate.Store(int64(4 * testTiming.SlowDelay))
+			}
+			c.setIsolated(silent, true)
+			start := time.Now()
+			c.requireFastRead(nodeA, nil)
+			require.Zero(c.t, time.Since(start))
+		})
+	}
+}
+
 func TestFollowerLearnsCommitFromOtherFollower(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 		commitIndex := c.getStatus(nodeC, 1).CommitIndex

@@ -66,6 +66,7 @@ func (s *quorumSelector) listOtherVoters() []memberID {
 }
 
 // selectVoters returns the fastest voters that form a quorum with this replica. A leader prefers those that have acknowledged index.
+// If even those are slow, it returns all: the shorter of two stalls is far shorter than either, and a hedge would come too late.
 func (s *quorumSelector) selectVoters(index uint64) []memberID {
 	g, now, voters := s.group, time.Now(), s.listOtherVoters()
 	estimateDelay := func(voter memberID) time.Duration {
@@ -85,6 +86,9 @@ func (s *quorumSelector) selectVoters(index uint64) []memberID {
 	}
 	for s.roundTrip = 0; count < len(voters) && !raftgroup.HasMajority(g.state.Membership, isSelected); count++ {
 		s.roundTrip = max(s.roundTrip, g.getPeer(voters[count]).roundTrip.getEstimate())
+	}
+	if s.roundTrip >= g.timing.SlowDelay {
+		return voters
 	}
 	return voters[:count]
 }
