@@ -74,6 +74,9 @@ type Controller struct {
 	waits   waitCounters
 	state   atomic.Pointer[State]
 
+	// backgroundSlots holds a value for each running task of RunInBackground.
+	backgroundSlots chan struct{}
+
 	// The goroutine of Run owns the remaining fields.
 	system      systemCounters
 	workerLimit float64
@@ -100,6 +103,7 @@ func newController(filesystem vfs.FS, directory string, coreCount int, readSyste
 		disk:    diskBudget{bytesPerSecond: initialBytesPerSecond, syncs: map[*runningSync]struct{}{}},
 		network: networkBudget{limiter: rate.NewLimiter(initialBytesPerSecond, sendBurstBytes)},
 	}
+	c.backgroundSlots = make(chan struct{}, max(1, coreCount/2))
 	c.state.Store(&State{WindowBytes: c.getInitialWindow()})
 	c.updateState()
 	return c

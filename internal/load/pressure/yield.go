@@ -22,6 +22,14 @@ const (
 	minSleep      = time.Millisecond
 )
 
+// RunInBackground calls task, which computes for milliseconds and cannot yield. Such tasks get half of the cores, because
+// the Go runtime polls the network only every 10 ms while all its processors are busy (journal/stalling-machines.md).
+func (c *Controller) RunInBackground(task func()) {
+	c.backgroundSlots <- struct{}{}
+	defer func() { <-c.backgroundSlots }()
+	task()
+}
+
 // Yielder makes a long loop in the node's process leave the cores to requests. The loop has the
 // priority of requests, so when its thread waits for a core, theirs do too. It then sleeps in
 // proportion to that wait, and for as long as goroutines wait.

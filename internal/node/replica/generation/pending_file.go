@@ -30,7 +30,7 @@ func (s *fileSet) createFile(produce func(path string) error) (_ *storedFile, er
 		err = produce(file.path + temporarySuffix)
 	}
 	if err == nil {
-		err = file.openAndVerify(s.indexer.cache)
+		s.indexer.Pressure.RunInBackground(func() { err = file.openAndVerify(s.indexer.cache) })
 	}
 	if err != nil {
 		s.discardFile(file)
