@@ -41,7 +41,7 @@ func (c *Class) updateMedian(latency time.Duration) time.Duration {
 // GetHedgeDelay returns how long a request waits for an answer of server before it is repeated on another.
 // A slow server gets few requests, mostly to detect its recovery, so those are hedged early.
 func (c *Class) GetHedgeDelay(server *Server) time.Duration {
-	if median := time.Duration(c.median.Load()); median > 0 && server.IsSlow() {
+	if median := time.Duration(c.median.Load()); median > 0 && (server.IsSlow() || server.IsStalling()) {
 		return min(median*3/2, c.getUsualHedgeDelay())
 	}
 	return c.getUsualHedgeDelay()

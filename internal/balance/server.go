@@ -21,9 +21,6 @@ const (
 	// skipDecay is the factor for each turn that a slow server misses. It then gets about 1% of its turns, which detect its recovery.
 	skipDecay = 1 - 1.0/512
 
-	// stallingCostFactor is that of a server whose requests all fail. So one that only waits for stalling servers costs less.
-	stallingCostFactor = (failedSlowness / normalSlowness) * (failedSlowness / normalSlowness)
-
 	// parallelRequestCount requests in flight double a server's cost.
 	parallelRequestCount = 4
 	// CostTolerance is the ratio to the lowest cost up to which a server is acceptable.
@@ -61,11 +58,7 @@ func (s *Server) IsSlow() bool { return s.getSlowness() > normalSlowness }
 // extraRequestCount, such as the requests of other callers, to RunningCount.
 func (s *Server) EstimateCost(extraRequestCount float64) float64 {
 	slowness := max(1, s.getSlowness()/normalSlowness)
-	factor := slowness * slowness
-	if s.IsStalling() {
-		factor = stallingCostFactor
-	}
-	return factor * (1 + max(0, float64(s.RunningCount.Load())+extraRequestCount)/parallelRequestCount)
+	return max(slowness*slowness, s.EstimateStallFactor()) * (1 + max(0, float64(s.RunningCount.Load())+extraRequestCount)/parallelRequestCount)
 }
 
 // Candidate is a server that could take a request.

@@ -13,6 +13,11 @@ const (
 	// Each sample moves an estimate by its difference over one of these. The mean rises faster than it falls, so it
 	// stays high between stalls. The shortest round trip rises only to follow a changed network route.
 	meanRiseDivisor, meanFallDivisor, shortestRiseDivisor = 4, 8, 64
+	// The long mean ranks stalling servers. A busy one has short delays, and must stay ahead of one that seldom runs.
+	longMeanDivisor = 16
+	// A stalling server costs minStallFactor times as much, times the square of its long mean's excess in units of stallDelayUnit.
+	minStallFactor = 16
+	stallDelayUnit = 4 * time.Millisecond
 
 	// Unless a request is overdue, a server gets a probe for turnsPerProbe of its turns.
 	turnsPerProbe    = 4
@@ -23,8 +28,8 @@ const (
 // and no wait for another server. The latency of requests cannot tell such a server from one that waits for it.
 type StallDetector struct {
 	mutex sync.Mutex
-	// Both are 0 before the first sample.
-	meanRoundTrip, shortestRoundTrip time.Duration
+	// All are 0 before the first sample.
+	meanRoundTrip, longMeanRoundTrip, shortestRoundTrip time.Duration
 	// probeTime is the start of the last probe, and turnCount counts the calls of AdmitProbe since.
 	probeTime time.Time
 	turnCount int
@@ -40,10 +45,11 @@ func (d *StallDetector) RecordRoundTrip(roundTrip time.Duration) {
 
 func (d *StallDetector) addSampleLocked(roundTrip time.Duration) {
 	if roundTrip = max(roundTrip, 1); d.shortestRoundTrip == 0 {
-		d.meanRoundTrip, d.shortestRoundTrip = roundTrip, roundTrip
+		d.meanRoundTrip, d.longMeanRoundTrip, d.shortestRoundTrip = roundTrip, roundTrip, roundTrip
 	}
 	roundTrip = min(roundTrip, d.shortestRoundTrip+maxStallSample)
 	d.shortestRoundTrip = min(roundTrip, d.shortestRoundTrip+(roundTrip-d.shortestRoundTrip)/shortestRiseDivisor)
+	d.longMeanRoundTrip += (roundTrip - d.longMeanRoundTrip) / longMeanDivisor
 	difference := roundTrip - d.meanRoundTrip
 	d.meanRoundTrip = min(d.meanRoundTrip+max(difference/meanRiseDivisor, difference/meanFallDivisor), d.shortestRoundTrip+maxStallSample)
 }
@@ -69,9 +75,20 @@ func (d *StallDetector) EndProbe() {
 }
 
 // IsStalling reports whether recent round trips were late, or the running probe is.
-func (d *StallDetector) IsStalling() bool {
+func (d *StallDetector) IsStalling() bool { return d.EstimateStallFactor() > 1 }
+
+// EstimateStallFactor returns 1 unless the server is stalling, and then more the longer its stalls are.
+func (d *StallDetector) EstimateStallFactor() float64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	limit := d.shortestRoundTrip + minStallDelay
-	return d.meanRoundTrip > limit || d.isProbing && time.Since(d.probeTime) > limit
+	var probeDuration time.Duration
+	if d.isProbing {
+		probeDuration = time.Since(d.probeTime)
+	}
+	if max(d.meanRoundTrip, probeDuration) <= d.shortestRoundTrip+minStallDelay {
+		return 1
+	}
+	// A request that meets a stall waits for half of it, on average.
+	unitCount := max(1, float64(max(d.longMeanRoundTrip, probeDuration/2)-d.shortestRoundTrip)/float64(stallDelayUnit))
+	return minStallFactor * unitCount * unitCount
 }

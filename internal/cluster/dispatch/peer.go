@@ -147,10 +147,15 @@ func (d *Dispatcher) measureRoundTrip(node clustermap.Node) {
 	}
 }
 
-// isResponsive reports whether node answers probes without delay.
-func (d *Dispatcher) isResponsive(node clustermap.Node) bool {
-	peer := d.getPeer(node.ID)
-	return !peer.suspected.Load() && !peer.IsStalling()
+// findMinStallFactor returns the lowest stall factor of nodes, without those of excluded. A suspected node's is infinite.
+func (d *Dispatcher) findMinStallFactor(nodes, excluded []clustermap.Node) float64 {
+	factor := math.Inf(1)
+	for _, node := range nodes {
+		if peer := d.getPeer(node.ID); !peer.suspected.Load() && !slices.Contains(excluded, node) {
+			factor = min(factor, peer.EstimateStallFactor())
+		}
+	}
+	return factor
 }
 
 func removeNode(nodes []clustermap.Node, node clustermap.Node) []clustermap.Node {

@@ -365,16 +365,15 @@ func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
 	return nil
 }
 
-// admitEarlyHedge probes the nodes that a target waits for. While one of those is responsive, it admits no hedge to an unresponsive
-// replica: the read is probably waiting for such a replica in its barrier, which further work there would delay.
+// admitEarlyHedge probes the nodes that a target waits for. It admits no hedge if all other replicas stall more than
+// those: the read is probably waiting for such a replica in its barrier, which further work there would delay.
 func (c *readCall[Reply]) admitEarlyHedge(index int) bool {
 	d, running := c.dispatcher, c.states[index].running
 	for _, node := range running {
 		d.checkNode(node)
 	}
 	replicas, _ := d.getReplicas(c.Targets[index].PartitionID) // planNextAttempt reports the error.
-	hasAlternative := slices.ContainsFunc(replicas, func(node clustermap.Node) bool { return !slices.Contains(running, node) && d.isResponsive(node) })
-	return (hasAlternative || !slices.ContainsFunc(running, d.isResponsive)) && d.budget.AllowHedge()
+	return d.findMinStallFactor(replicas, running) <= balance.CostTolerance*d.findMinStallFactor(running, nil) && d.budget.AllowHedge()
 }
 
 // handleTimeout fails unless every target has some reply.
