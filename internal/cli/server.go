@@ -116,6 +116,9 @@ func (f *serverFlags) runServer(command *cobra.Command, serve func(serverEnviron
 		}
 		defer func() { _ = server.Close() }()
 	}
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	go followCredentials(ctx, credentials, logger, registry)
 	err = serve(serverEnvironment{credentials, logger, f.newLogger(auditWriter, slog.LevelInfo), registry})
 	if command.Context().Err() != nil && errors.Is(err, context.Canceled) {
 		return nil

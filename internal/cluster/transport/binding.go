@@ -2,7 +2,9 @@ package transport
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"maps"
 	"net"
 	"sync"
 
@@ -22,11 +24,18 @@ type clusterBinding struct {
 	// clusterVersion is the highest that the process knows to be committed, or 0.
 	clusterVersion version.Version
 	// peers holds the handshake of each open connection.
-	peers map[*ciphertextBuffer]handshakeMessage
+	peers map[*ciphertextBuffer]connectedPeer
+	// reloaded is nil until the certificates change.
+	reloaded *certificateSet
+}
+
+type connectedPeer struct {
+	handshakeMessage
+	chain []*x509.Certificate
 }
 
 func newClusterBinding() *clusterBinding {
-	return &clusterBinding{supported: version.Current.GetRange(), peers: map[*ciphertextBuffer]handshakeMessage{}}
+	return &clusterBinding{supported: version.Current.GetRange(), peers: map[*ciphertextBuffer]connectedPeer{}}
 }
 
 // MarkAsNode keeps the pool's process out of the ListClients of its peers. Call it before the first connection.
@@ -111,13 +120,33 @@ func (b *clusterBinding) getUsableVersions() version.Range {
 
 // addConnection fails unless the peer has a version that this process can use.
 func (b *clusterBinding) addConnection(connection *tls.Conn, peer handshakeMessage) error {
+	chain := connection.ConnectionState().PeerCertificates
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if usable := b.getUsableVersions(); !usable.Overlaps(peer.Versions) {
 		return fmt.Errorf("%w: this one can use %s, and its peer %s; upgrade the one with the lower versions", errNoCommonVersion, usable, peer.Versions)
 	}
-	b.peers[connection.NetConn().(*ciphertextBuffer)] = peer
+	// A handshake can outlast a reload.
+	if b.reloaded != nil {
+		if err := b.reloaded.verifyChain(chain); err != nil {
+			return err
+		}
+	}
+	b.peers[connection.NetConn().(*ciphertextBuffer)] = connectedPeer{peer, chain}
 	return nil
+}
+
+// closeUntrusted disconnects the peers whose certificates are not from an authority of reloaded.
+func (b *clusterBinding) closeUntrusted(reloaded *certificateSet) {
+	b.mutex.Lock()
+	b.reloaded = reloaded
+	peers := maps.Clone(b.peers)
+	b.mutex.Unlock()
+	for ciphertext, peer := range peers {
+		if reloaded.verifyChain(peer.chain) != nil {
+			_ = ciphertext.Close() // Its user sees the failure.
+		}
+	}
 }
 
 func (b *clusterBinding) removeConnection(ciphertext *ciphertextBuffer) {

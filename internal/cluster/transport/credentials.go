@@ -2,6 +2,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/hmac"
@@ -17,6 +18,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
@@ -28,6 +31,7 @@ const (
 	authorityFileName   = "ca.pem"
 	certificateFileName = "certificate.pem"
 	keyFileName         = "key.pem"
+	signingKeyFileName  = "signing-key.pem"
 	tokenFileName       = "admin-token"
 )
 
@@ -38,11 +42,11 @@ const memberName = "member.genswitch.invalid"
 // Credentials are the secrets that all processes of one cluster share.
 type Credentials struct {
 	// AdminToken is the bearer token of the HTTP API.
-	AdminToken  string
-	directory   string
-	authority   *x509.CertPool
-	certificate tls.Certificate
-	encodedKey  []byte
+	AdminToken   string
+	directory    string
+	certificates atomic.Pointer[certificateSet]
+	// bindings has the *clusterBinding of each open Pool as a key.
+	bindings sync.Map
 }
 
 // CreateCredentials writes a new cluster's credentials to directory, with mode 0600. If directory
@@ -70,20 +74,13 @@ func CreateCredentials(directory string) error {
 
 // LoadCredentials reads what CreateCredentials wrote.
 func LoadCredentials(directory string) (*Credentials, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFileName), filepath.Join(directory, keyFileName))
-	if err != nil {
-		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
-	}
-	authority, authorityErr := os.ReadFile(filepath.Join(directory, authorityFileName))
+	certificates, err := loadCertificates(directory)
 	token, tokenErr := readTrimmedText(filepath.Join(directory, tokenFileName))
-	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	if err := errors.Join(authorityErr, tokenErr, keyErr); err != nil {
+	if err := cmp.Or(err, tokenErr); err != nil {
 		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
 	}
-	credentials := &Credentials{AdminToken: token, directory: directory, authority: x509.NewCertPool(), certificate: certificate, encodedKey: encodedKey}
-	if !credentials.authority.AppendCertsFromPEM(authority) {
-		return nil, fmt.Errorf("load credentials from %s: %s holds no certificate", directory, authorityFileName)
-	}
+	credentials := &Credentials{AdminToken: token, directory: directory}
+	credentials.certificates.Store(certificates)
 	if credentials.AdminToken == "" {
 		return nil, fmt.Errorf("load credentials from %s: %s is empty", directory, tokenFileName)
 	}
@@ -102,20 +99,21 @@ func readTrimmedText(path string) (string, error) {
 // DeriveSecret returns a 32-byte key that all processes of the cluster share, and that holders of
 // AdminToken alone cannot compute. Each purpose has its own.
 func (c *Credentials) DeriveSecret(purpose string) []byte {
-	mac := hmac.New(sha256.New, c.encodedKey)
+	mac := hmac.New(sha256.New, c.certificates.Load().signingKey)
 	mac.Write([]byte(purpose))
 	return mac.Sum(nil)
 }
 
 // buildTLSConfig returns the configuration of both clients and servers.
 func (c *Credentials) buildTLSConfig(protocols ...string) *tls.Config {
+	current := c.certificates.Load()
 	return &tls.Config{
 		NextProtos:   protocols,
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.certificate},
+		Certificates: []tls.Certificate{current.certificate},
 		ServerName:   memberName,
-		RootCAs:      c.authority,
-		ClientCAs:    c.authority,
+		RootCAs:      current.authorities,
+		ClientCAs:    current.authorities,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 	}
 }

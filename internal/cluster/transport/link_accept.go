@@ -52,9 +52,9 @@ func newLinkAcceptor(credentials *Credentials) *linkAcceptor {
 	a := &linkAcceptor{TransportCredentials: grpccredentials.NewTLS(credentials.buildTLSConfig()), services: map[string]connectionService{}}
 	a.binding = newClusterBinding()
 	a.ctx, a.cancel = context.WithCancel(context.Background())
-	a.getConfig = sync.OnceValue(func() *tls.Config {
+	a.getConfig = func() *tls.Config {
 		return credentials.buildTLSConfig(append(slices.Collect(maps.Keys(a.services)), getALPNName(grpcProtocol), fallbackProtocol)...)
-	})
+	}
 	return a
 }
 

@@ -115,8 +115,8 @@ func TestLinkRefusesAnotherClusterAndAnUnknownProtocol(t *testing.T) {
 	ours, theirs := createTestCredentials(t), createTestCredentials(t)
 	address := startEchoServer(t, ours)
 	for _, credentials := range []*Credentials{
-		{authority: ours.authority, certificate: theirs.certificate},
-		{authority: theirs.authority, certificate: ours.certificate},
+		mixCredentials(ours, theirs),
+		mixCredentials(theirs, ours),
 	} {
 		if _, err := dialMultiplexed(t, credentials, address).Search(t.Context(), &pb.SearchRequest{Query: "x"}); err == nil {
 			t.Error("a call with foreign credentials succeeded")

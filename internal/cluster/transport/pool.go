@@ -77,9 +77,11 @@ type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 // NewPoolWithDialer is NewPool on another network than TCP.
 func NewPoolWithDialer(credentials *Credentials, dial DialFunc) *Pool {
 	ctx, cancel := context.WithCancelCause(context.Background())
+	binding := newClusterBinding()
+	credentials.bindings.Store(binding, nil)
 	return &Pool{
 		credentials: credentials, dial: dial, keepaliveTimeout: keepaliveTimeout, ctx: ctx, cancel: cancel,
-		binding: newClusterBinding(), stallCheckLock: make(chan struct{}, 1), connections: map[connectionKey]*multiplexedConnection{},
+		binding: binding, stallCheckLock: make(chan struct{}, 1), connections: map[connectionKey]*multiplexedConnection{},
 		options: []grpc.DialOption{
 			// gRPC adds no TLS of its own, since it dials with connectTLS.
 			grpc.WithTransportCredentials(insecure.NewCredentials()),
@@ -171,6 +173,7 @@ func (p *Pool) getConnection(target Target, traffic Traffic) (*multiplexedConnec
 // Close closes all connections and fails their calls.
 func (p *Pool) Close() {
 	p.cancel(errPoolClosed)
+	p.credentials.bindings.Delete(p.binding)
 	p.mutex.Lock()
 	connections := p.connections
 	p.connections = nil

@@ -105,8 +105,8 @@ func TestBothSidesRefuseAnotherCluster(t *testing.T) {
 	ours, theirs := createTestCredentials(t), createTestCredentials(t)
 	address := startEchoServer(t, ours)
 	for name, credentials := range map[string]*Credentials{
-		"foreign client certificate": {authority: ours.authority, certificate: theirs.certificate},
-		"foreign server certificate": {authority: theirs.authority, certificate: ours.certificate},
+		"foreign client certificate": mixCredentials(ours, theirs),
+		"foreign server certificate": mixCredentials(theirs, ours),
 	} {
 		if _, err := callEcho(t, credentials, address, "x"); err == nil {
 			t.Errorf("%s: the call succeeded", name)
@@ -131,4 +131,11 @@ func TestErrorKeepsItsCodeWithAnyDetail(t *testing.T) {
 	if _, err := callEcho(t, credentials, startEchoServer(t, credentials), "\xff"); !apierror.HasCode(err, apierror.InvalidRequest) {
 		t.Fatalf("error is %v, expected invalid_request", err)
 	}
+}
+
+// mixCredentials trusts the authorities of trusting, and presents the certificate of presenting.
+func mixCredentials(trusting, presenting *Credentials) *Credentials {
+	mixed := &Credentials{}
+	mixed.certificates.Store(&certificateSet{authorities: trusting.certificates.Load().authorities, certificate: presenting.certificates.Load().certificate})
+	return mixed
 }

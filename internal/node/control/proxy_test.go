@@ -53,7 +53,7 @@ func TestControllerReachesNodeThroughAnother(t *testing.T) {
 
 func TestProxyEndsWhenItsNodeLeavesTheAddress(t *testing.T) {
 	c, former := &controller{}, transport.Target{Address: "former:7710", NodeID: 1}
-	c.Pool = transport.NewPool(nil)
+	c.Pool = transport.NewPool(&transport.Credentials{})
 	defer c.Pool.Close()
 	c.Pool.SetProxy(former, &transport.Target{Address: "proxy:7710", NodeID: 2})
 	c.selectProxies(t.Context(), nil, nil)
