@@ -72,61 +72,6 @@ func (ManifestKind) EnumDescriptor() ([]byte, []int) {
 	return file_backup_proto_rawDescGZIP(), []int{0}
 }
 
-// The payload of every object of a repository. docs/development/formats/repository.md has the layout.
-type RepositoryObject struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its name, so that the checksum also detects a misplaced object.
-	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// A zstd frame with one of the messages below.
-	CompressedMessage []byte `protobuf:"bytes,2,opt,name=compressed_message,json=compressedMessage,proto3" json:"compressed_message,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *RepositoryObject) Reset() {
-	*x = RepositoryObject{}
-	mi := &file_backup_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RepositoryObject) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RepositoryObject) ProtoMessage() {}
-
-func (x *RepositoryObject) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RepositoryObject.ProtoReflect.Descriptor instead.
-func (*RepositoryObject) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *RepositoryObject) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *RepositoryObject) GetCompressedMessage() []byte {
-	if x != nil {
-		return x.CompressedMessage
-	}
-	return nil
-}
-
 type RepositoryDescriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random. It tells a shared directory from the local directories of several nodes.
@@ -141,7 +86,7 @@ type RepositoryDescriptor struct {
 
 func (x *RepositoryDescriptor) Reset() {
 	*x = RepositoryDescriptor{}
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +98,7 @@ func (x *RepositoryDescriptor) String() string {
 func (*RepositoryDescriptor) ProtoMessage() {}
 
 func (x *RepositoryDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +111,7 @@ func (x *RepositoryDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepositoryDescriptor.ProtoReflect.Descriptor instead.
 func (*RepositoryDescriptor) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{1}
+	return file_backup_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *RepositoryDescriptor) GetRepositoryId() uint64 {
@@ -224,7 +169,7 @@ type BackupManifest struct {
 
 func (x *BackupManifest) Reset() {
 	*x = BackupManifest{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +181,7 @@ func (x *BackupManifest) String() string {
 func (*BackupManifest) ProtoMessage() {}
 
 func (x *BackupManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +194,7 @@ func (x *BackupManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupManifest.ProtoReflect.Descriptor instead.
 func (*BackupManifest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{2}
+	return file_backup_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BackupManifest) GetKind() ManifestKind {
@@ -379,7 +324,7 @@ type ChunkInfo struct {
 
 func (x *ChunkInfo) Reset() {
 	*x = ChunkInfo{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +336,7 @@ func (x *ChunkInfo) String() string {
 func (*ChunkInfo) ProtoMessage() {}
 
 func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +349,7 @@ func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkInfo.ProtoReflect.Descriptor instead.
 func (*ChunkInfo) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{3}
+	return file_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChunkInfo) GetId() uint64 {
@@ -445,7 +390,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +402,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +415,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{4}
+	return file_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BackupChunk) GetLines() []*Operation {
@@ -490,7 +435,7 @@ type BackupErasures struct {
 
 func (x *BackupErasures) Reset() {
 	*x = BackupErasures{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +447,7 @@ func (x *BackupErasures) String() string {
 func (*BackupErasures) ProtoMessage() {}
 
 func (x *BackupErasures) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +460,7 @@ func (x *BackupErasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupErasures.ProtoReflect.Descriptor instead.
 func (*BackupErasures) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{5}
+	return file_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupErasures) GetOrgs() []string {
@@ -538,7 +483,7 @@ type BackupSchedule struct {
 
 func (x *BackupSchedule) Reset() {
 	*x = BackupSchedule{}
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +495,7 @@ func (x *BackupSchedule) String() string {
 func (*BackupSchedule) ProtoMessage() {}
 
 func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +508,7 @@ func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSchedule.ProtoReflect.Descriptor instead.
 func (*BackupSchedule) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{6}
+	return file_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupSchedule) GetUrl() string {
@@ -591,10 +536,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\"U\n" +
-	"\x10RepositoryObject\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
-	"\x12compressed_message\x18\x02 \x01(\fR\x11compressedMessage\"}\n" +
+	"\fbackup.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\"}\n" +
 	"\x14RepositoryDescriptor\x12#\n" +
 	"\rrepository_id\x18\x01 \x01(\x06R\frepositoryId\x12\x1d\n" +
 	"\n" +
@@ -655,29 +597,28 @@ func file_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_backup_proto_goTypes = []any{
 	(ManifestKind)(0),            // 0: genswitch.v1.ManifestKind
-	(*RepositoryObject)(nil),     // 1: genswitch.v1.RepositoryObject
-	(*RepositoryDescriptor)(nil), // 2: genswitch.v1.RepositoryDescriptor
-	(*BackupManifest)(nil),       // 3: genswitch.v1.BackupManifest
-	(*ChunkInfo)(nil),            // 4: genswitch.v1.ChunkInfo
-	(*BackupChunk)(nil),          // 5: genswitch.v1.BackupChunk
-	(*BackupErasures)(nil),       // 6: genswitch.v1.BackupErasures
-	(*BackupSchedule)(nil),       // 7: genswitch.v1.BackupSchedule
-	(*CutCursor)(nil),            // 8: genswitch.v1.CutCursor
-	(*Configuration)(nil),        // 9: genswitch.v1.Configuration
-	(*KeyRange)(nil),             // 10: genswitch.v1.KeyRange
-	(*Operation)(nil),            // 11: genswitch.v1.Operation
+	(*RepositoryDescriptor)(nil), // 1: genswitch.v1.RepositoryDescriptor
+	(*BackupManifest)(nil),       // 2: genswitch.v1.BackupManifest
+	(*ChunkInfo)(nil),            // 3: genswitch.v1.ChunkInfo
+	(*BackupChunk)(nil),          // 4: genswitch.v1.BackupChunk
+	(*BackupErasures)(nil),       // 5: genswitch.v1.BackupErasures
+	(*BackupSchedule)(nil),       // 6: genswitch.v1.BackupSchedule
+	(*CutCursor)(nil),            // 7: genswitch.v1.CutCursor
+	(*Configuration)(nil),        // 8: genswitch.v1.Configuration
+	(*KeyRange)(nil),             // 9: genswitch.v1.KeyRange
+	(*Operation)(nil),            // 10: genswitch.v1.Operation
 }
 var file_backup_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.BackupManifest.kind:type_name -> genswitch.v1.ManifestKind
-	4,  // 1: genswitch.v1.BackupManifest.chunks:type_name -> genswitch.v1.ChunkInfo
-	8,  // 2: genswitch.v1.BackupManifest.draft_cursors:type_name -> genswitch.v1.CutCursor
-	9,  // 3: genswitch.v1.BackupManifest.configuration:type_name -> genswitch.v1.Configuration
-	4,  // 4: genswitch.v1.BackupManifest.new_base:type_name -> genswitch.v1.ChunkInfo
-	10, // 5: genswitch.v1.ChunkInfo.range:type_name -> genswitch.v1.KeyRange
-	11, // 6: genswitch.v1.BackupChunk.lines:type_name -> genswitch.v1.Operation
+	3,  // 1: genswitch.v1.BackupManifest.chunks:type_name -> genswitch.v1.ChunkInfo
+	7,  // 2: genswitch.v1.BackupManifest.draft_cursors:type_name -> genswitch.v1.CutCursor
+	8,  // 3: genswitch.v1.BackupManifest.configuration:type_name -> genswitch.v1.Configuration
+	3,  // 4: genswitch.v1.BackupManifest.new_base:type_name -> genswitch.v1.ChunkInfo
+	9,  // 5: genswitch.v1.ChunkInfo.range:type_name -> genswitch.v1.KeyRange
+	10, // 6: genswitch.v1.BackupChunk.lines:type_name -> genswitch.v1.Operation
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -698,7 +639,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

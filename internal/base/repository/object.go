@@ -4,62 +4,19 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"iter"
 	"strings"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/base/statefile"
 )
 
 const (
-	objectMagic statefile.Magic = "GSBR"
-	// maxObjectBytes, before and after compression, has room for the manifest of a million chunks.
-	maxObjectBytes = 256 << 20
 	// temporarySuffix ends the name of a file that is being written, or whose writer has crashed.
 	temporarySuffix = ".tmp"
 	// maxDeletionCount is the limit of one S3 request.
 	maxDeletionCount = 1000
 )
-
-var (
-	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
-		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(256<<10))
-	})
-	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) { return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxObjectBytes)) })
-)
-
-func encodeObject(name string, message statefile.Message) ([]byte, error) {
-	payload, err := message.MarshalVT()
-	encoder, encoderErr := getEncoder()
-	if err := errors.Join(err, encoderErr); err != nil {
-		return nil, err
-	}
-	return statefile.Encode(objectMagic, &pb.RepositoryObject{Name: name, CompressedMessage: encoder.EncodeAll(payload, make([]byte, 0, encoder.MaxEncodedSize(len(payload))))})
-}
-
-func decodeObject(name string, content []byte, message statefile.Message) error {
-	object := &pb.RepositoryObject{}
-	decoder, err := getDecoder()
-	if err := errors.Join(err, statefile.DecodeContent(content, objectMagic, object)); err != nil {
-		return err
-	} else if object.Name != name {
-		return fmt.Errorf("%w: it was written as %.200q", statefile.ErrCorrupt, object.Name)
-	}
-	payload, err := decoder.DecodeAll(object.CompressedMessage, nil)
-	if err == nil {
-		err = message.UnmarshalVT(payload)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", statefile.ErrCorrupt, err)
-	}
-	return nil
-}
 
 // missingObjectError is an apierror.Error that also matches fs.ErrNotExist.
 type missingObjectError struct{ error }
@@ -80,13 +37,13 @@ func (r *Repository) convertError(name string, err error) error {
 		return nil
 	case IsMissing(err):
 		return missingObjectError{apierror.New(apierror.BackupDamaged, "%s is missing", url)}
-	case errors.Is(err, statefile.ErrCorrupt):
-		return apierror.New(apierror.BackupDamaged, "%s is damaged%s", url, strings.TrimPrefix(err.Error(), statefile.ErrCorrupt.Error()))
+	case errors.Is(err, errDamaged):
+		return apierror.New(apierror.BackupDamaged, "%s is %v", url, err)
 	}
 	return apierror.New(apierror.StorageFailed, "%s: %.500v", url, err)
 }
 
-func (r *Repository) readMessage(ctx context.Context, name string, message statefile.Message) error {
+func (r *Repository) readMessage(ctx context.Context, name string, message objectMessage) error {
 	content, err := r.bucket.readObject(ctx, name)
 	if err == nil {
 		err = decodeObject(name, content, message)
@@ -94,7 +51,7 @@ func (r *Repository) readMessage(ctx context.Context, name string, message state
 	return r.convertError(name, err)
 }
 
-func (r *Repository) writeMessage(ctx context.Context, name string, message statefile.Message, isExclusive bool) (byteCount int, _ error) {
+func (r *Repository) writeMessage(ctx context.Context, name string, message objectMessage, isExclusive bool) (byteCount int, _ error) {
 	content, err := encodeObject(name, message)
 	if err == nil {
 		err = r.bucket.writeObject(ctx, name, content, isExclusive)
@@ -109,11 +66,7 @@ func (r *Repository) writeMessage(ctx context.Context, name string, message stat
 }
 
 // updateMessage reads an object into message, and writes it back if modify reports a change.
-func (r *Repository) updateMessage(ctx context.Context, name string, message interface {
-	statefile.Message
-	Reset()
-}, modify func() bool,
-) error {
+func (r *Repository) updateMessage(ctx context.Context, name string, message objectMessage, modify func() bool) error {
 	return r.convertError(name, r.bucket.updateObject(ctx, name, func(content []byte) ([]byte, error) {
 		message.Reset()
 		if err := decodeObject(name, content, message); err != nil || !modify() {

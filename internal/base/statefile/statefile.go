@@ -54,11 +54,6 @@ func Decode(reader io.Reader, magic Magic, message Message) error {
 	if err != nil {
 		return err
 	}
-	return DecodeContent(content, magic, message)
-}
-
-// DecodeContent is Decode for content that has been read.
-func DecodeContent(content []byte, magic Magic, message Message) error {
 	end := len(content) - checksumBytes
 	if end < headerBytes || Magic(content[:magicBytes]) != magic {
 		return fmt.Errorf("%w: %d bytes without the %q header", ErrCorrupt, len(content), magic)

@@ -17,8 +17,10 @@ import (
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
-// A chunk ends with the page that reaches one of these.
 const (
+	// maxPageBytes is about 2 ms of reading, after which a draft yields to requests.
+	maxPageBytes = 256 << 10
+	// A chunk ends with the page that reaches one of these.
 	maxChunkBytes    = 8 << 20
 	maxChunkReadTime = 5 * time.Second
 )
@@ -52,6 +54,7 @@ func (s *Service) WriteChunk(ctx context.Context, request *pb.WriteChunkRequest)
 		return nil, err
 	}
 	var lines []*pb.Operation
+	var yielder pressure.Yielder
 	cursor, response := request.Cursor, &pb.WriteChunkResponse{}
 	for byteCount, startTime := 0, time.Now(); !cut.IsAtEnd(cursor) && byteCount < maxChunkBytes && time.Since(startTime) < maxChunkReadTime; {
 		page, err := s.readPage(ctx, request)
@@ -61,6 +64,9 @@ func (s *Service) WriteChunk(ctx context.Context, request *pb.WriteChunkRequest)
 			return nil, err
 		}
 		for _, change := range cut.ListChanges(cursor, page) {
+			if !cursor.IsFinal {
+				yielder.Yield()
+			}
 			switch line := change.Operation; {
 			case slices.Contains(request.OmittedOrgs, line.Org):
 			case line.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG:
@@ -82,7 +88,7 @@ func (s *Service) readPage(ctx context.Context, request *pb.WriteChunkRequest) (
 	// The replica counts a page against its limit of replies until the context ends.
 	pageContext, cancel := context.WithCancel(ctx)
 	cursor, read := request.Cursor, cut.BuildReadRequest(request.Cursor)
-	read.PartitionId, read.OmittedOrgs = request.PartitionId, request.OmittedOrgs
+	read.PartitionId, read.OmittedOrgs, read.MaxBytes = request.PartitionId, request.OmittedOrgs, maxPageBytes
 	page, err := s.Replicas.ReadChanges(pageContext, read)
 	if cancel(); err != nil {
 		return nil, err
