@@ -80,3 +80,42 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has paused builds for lack of disk space, and writes are refused next."}
+      - alert: GenswitchBackupFailing
+        expr: max by (url, step) (genswitch_backup_failed) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The step {{ $labels.step }} fails for {{ $labels.url }}."}
+      - alert: GenswitchBackupOverdue
+        expr: max by (url) (genswitch_backup_age_seconds - 2 * genswitch_backup_interval_seconds) > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.url }} has missed its scheduled backups."}
+      - alert: GenswitchStandbyBehind
+        expr: max(genswitch_standby_lag_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The standby is {{ $value | humanizeDuration }} behind."}
+      - alert: GenswitchRestoreFailing
+        expr: max by (restore) (genswitch_restore_failed) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Restore {{ $labels.restore }} cannot load its next backup."}
+      - alert: GenswitchUpgradeUnfinished
+        expr: max(genswitch_node_upgrade_pending) > 0
+        for: 7d
+        labels: {severity: warning}
+        annotations: {summary: "An upgrade has been neither finalized nor undone for a week."}
+      - alert: GenswitchCredentialsDiffer
+        expr: count(count by (fingerprint) (genswitch_credentials_info)) > 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The processes have {{ $value }} different credentials."}
+      - alert: GenswitchCredentialsInvalid
+        expr: genswitch_credentials_reload_failed > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has invalid credential files, and must not restart."}
+      - alert: GenswitchCertificateExpiring
+        expr: min(genswitch_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: {severity: critical}
+        annotations: {summary: "The internal certificate expires within 14 days."}

@@ -74,3 +74,53 @@ tests:
             exp_annotations: {summary: "Permission changes fail, so users keep access that they should lose."}
       - {eval_time: 18m, alertname: GenswitchRevocationsFailing}
       - {eval_time: 18m, alertname: GenswitchBulkPutsFailing}
+  - name: a daily backup is not overdue after an hour, but a frequent one is
+    interval: 1m
+    input_series:
+      - {series: 'genswitch_backup_age_seconds{url="daily"}', values: 3600+60x40}
+      - {series: 'genswitch_backup_interval_seconds{url="daily"}', values: 86400x40}
+      - {series: 'genswitch_backup_age_seconds{url="frequent"}', values: 0+60x40}
+      - {series: 'genswitch_backup_interval_seconds{url="frequent"}', values: 2x40}
+      - {series: 'genswitch_backup_failed{url="daily",step="backup"}', values: 0x40}
+      - {series: 'genswitch_backup_failed{url="daily",step="erase"}', values: 1x40}
+      - {series: 'genswitch_standby_lag_seconds{restore="r"}', values: 3x10 30x30}
+      - {series: 'genswitch_restore_failed{restore="r"}', values: 0x10 1x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GenswitchStandbyBehind}
+      - {eval_time: 9m, alertname: GenswitchRestoreFailing}
+      - eval_time: 30m
+        alertname: GenswitchBackupOverdue
+        exp_alerts: [{exp_labels: {url: frequent, severity: warning}, exp_annotations: {summary: "frequent has missed its scheduled backups."}}]
+      - eval_time: 30m
+        alertname: GenswitchBackupFailing
+        exp_alerts: [{exp_labels: {url: daily, step: erase, severity: critical}, exp_annotations: {summary: "The step erase fails for daily."}}]
+      - eval_time: 30m
+        alertname: GenswitchStandbyBehind
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "The standby is 30s behind."}}]
+      - eval_time: 30m
+        alertname: GenswitchRestoreFailing
+        exp_alerts: [{exp_labels: {restore: r, severity: critical}, exp_annotations: {summary: "Restore r cannot load its next backup."}}]
+  - name: an upgrade or a rotation alerts only if it stays unfinished
+    interval: 1m
+    input_series:
+      - {series: 'genswitch_node_upgrade_pending{instance="a"}', values: 1x10090}
+      - {series: 'genswitch_credentials_info{instance="a",fingerprint="1"}', values: 1x40}
+      - {series: 'genswitch_credentials_info{instance="b",fingerprint="2"}', values: 1x40}
+      - {series: 'genswitch_credentials_reload_failed{instance="b"}', values: 1x40}
+      - {series: 'genswitch_certificate_expiry_timestamp_seconds{instance="a"}', values: 1210800x40}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: GenswitchUpgradeUnfinished}
+      - {eval_time: 10m, alertname: GenswitchCredentialsDiffer}
+      - {eval_time: 10m, alertname: GenswitchCertificateExpiring}
+      - eval_time: 35m
+        alertname: GenswitchCredentialsDiffer
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "The processes have 2 different credentials."}}]
+      - eval_time: 35m
+        alertname: GenswitchCredentialsInvalid
+        exp_alerts: [{exp_labels: {instance: b, severity: critical}, exp_annotations: {summary: "b has invalid credential files, and must not restart."}}]
+      - eval_time: 35m
+        alertname: GenswitchCertificateExpiring
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "The internal certificate expires within 14 days."}}]
+      - eval_time: 7d5m
+        alertname: GenswitchUpgradeUnfinished
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "An upgrade has been neither finalized nor undone for a week."}}]

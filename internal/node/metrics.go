@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/control"
@@ -33,22 +34,23 @@ func describeMetric(name, help string, labelNames ...string) *prometheus.Desc {
 
 // Every node reports these.
 var (
-	replicasGauge      = describeMetric("node_replicas", "Voting replicas that the map places on this node, that of the control group included.", "state")
-	unappliedGauge     = describeMetric("node_unapplied_entries", "Committed log entries that this node has not applied.")
-	diskGauge          = describeMetric("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
-	pagingGauge        = describeMetric("node_paging", "1 while searches read their indexes from the disk, and for 30 s after that.")
-	unsyncedGauge      = describeMetric("node_unsynced_index_bytes", "Index files of builds and moves that are in use and wait for the disk.")
-	cacheGauge         = describeMetric("node_index_cache_bytes", "Index blocks in memory.")
-	cacheLimitGauge    = describeMetric("node_index_cache_limit_bytes", "Memory that index blocks may take now.")
-	cacheMissCounter   = describeMetric("node_index_cache_misses_total", "Reads of index blocks that a search or an edit has waited for.")
-	syncDelayGauge     = describeMetric("node_log_sync_seconds", "Longest sync of the log in the last 100 ms, finished or not.")
-	budgetGauge        = describeMetric("node_background_budget_bytes_per_second", "Bandwidth that background work may use.", "resource")
-	waitGauge          = describeMetric("node_log_wait_seconds", "Mean wait of small requests for the log or the read barrier in the last 100 ms.")
-	spentCounter       = describeMetric("node_background_spent_bytes_total", "Part of that budget spent since the node started.", "class")
-	auditCounter       = describeMetric("node_audits_total", "Periodic audits of this node's replicas. A failed one has found a difference.", "result")
-	windowGauge        = describeMetric("node_write_window_bytes", "Cost of the large records that may be in flight.")
-	workerLimitGauge   = describeMetric("node_worker_limit", "Worker processes that a build may run.")
-	controlLeaderGauge = describeMetric("control_leader", "1 on the leader of the control group, which alone reports the cluster and its generations.")
+	replicasGauge       = describeMetric("node_replicas", "Voting replicas that the map places on this node, that of the control group included.", "state")
+	unappliedGauge      = describeMetric("node_unapplied_entries", "Committed log entries that this node has not applied.")
+	diskGauge           = describeMetric("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
+	pagingGauge         = describeMetric("node_paging", "1 while searches read their indexes from the disk, and for 30 s after that.")
+	unsyncedGauge       = describeMetric("node_unsynced_index_bytes", "Index files of builds and moves that are in use and wait for the disk.")
+	cacheGauge          = describeMetric("node_index_cache_bytes", "Index blocks in memory.")
+	cacheLimitGauge     = describeMetric("node_index_cache_limit_bytes", "Memory that index blocks may take now.")
+	cacheMissCounter    = describeMetric("node_index_cache_misses_total", "Reads of index blocks that a search or an edit has waited for.")
+	syncDelayGauge      = describeMetric("node_log_sync_seconds", "Longest sync of the log in the last 100 ms, finished or not.")
+	budgetGauge         = describeMetric("node_background_budget_bytes_per_second", "Bandwidth that background work may use.", "resource")
+	waitGauge           = describeMetric("node_log_wait_seconds", "Mean wait of small requests for the log or the read barrier in the last 100 ms.")
+	spentCounter        = describeMetric("node_background_spent_bytes_total", "Part of that budget spent since the node started.", "class")
+	auditCounter        = describeMetric("node_audits_total", "Periodic audits of this node's replicas. A failed one has found a difference.", "result")
+	windowGauge         = describeMetric("node_write_window_bytes", "Cost of the large records that may be in flight.")
+	workerLimitGauge    = describeMetric("node_worker_limit", "Worker processes that a build may run.")
+	pendingUpgradeGauge = describeMetric("node_upgrade_pending", "1 while this node supports a later cluster version than the cluster has.")
+	controlLeaderGauge  = describeMetric("control_leader", "1 on the leader of the control group, which alone reports the cluster and its generations.")
 )
 
 // The leader of the control group reports these, so that a scrape surveys the cluster once.
@@ -157,6 +159,7 @@ func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, curre
 		}
 	}
 	emitCounts(sink, replicasGauge, counts)
+	sink.emitGauge(pendingUpgradeGauge, float64(min(c.member.Versions.GetRange().Max-version.GetVersion(current.Configuration), 1)))
 	sink.emitGauge(unappliedGauge, float64(unappliedCount))
 	load := c.member.pressure.GetState()
 	sink.emitGauge(syncDelayGauge, load.SyncDelay.Seconds())

@@ -10,6 +10,10 @@ node:
   replicas: 3
   storage: 100Gi
   storageClassName: ""
+  # The URLs under which admin tokens may read and write backups, such as s3://backups.
+  backupRoots: []
+  # A Secret whose keys become variables of the nodes, such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+  backupSecret: ""
   # Without a CPU limit, a rebuild uses the machine's idle cores. The memory limit sizes the node's caches.
   resources:
     requests: {cpu: "2", memory: 8Gi}

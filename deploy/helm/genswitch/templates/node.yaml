@@ -57,9 +57,15 @@ spec:
             - --join={{ include "genswitch.nodeDomain" . }}:7710
             - --zone=$(ZONE)
             - --log-format=json
+            {{- range .Values.node.backupRoots }}
+            - {{ printf "--backup-root=%s" . | quote }}
+            {{- end }}
             {{- range .Values.node.extraArgs }}
             - {{ quote . }}
             {{- end }}
+          {{- with .Values.node.backupSecret }}
+          envFrom: [{secretRef: {name: {{ quote . }}}}]
+          {{- end }}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}

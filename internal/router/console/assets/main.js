@@ -1,6 +1,7 @@
 // Signing in, and the polling that keeps the page current.
 
 import {ApiError, callApi, getToken, readRoute, readSequence, setToken} from "./api.js";
+import {refreshBackups} from "./backups.js";
 import {describeLostMajority, renderCluster} from "./cluster.js";
 import {createBadge, FieldError, findElement, formatTime} from "./dom.js";
 import {readToken} from "./fields.js";
@@ -18,6 +19,7 @@ const polls = [
   {name: "route", refresh: refreshRoute, intervalMilliseconds: 1000},
   {name: "generations", refresh: refreshGenerations, intervalMilliseconds: 1000},
   {name: "cluster", refresh: refreshCluster, intervalMilliseconds: 2000},
+  {name: "backups", refresh: refreshBackups, intervalMilliseconds: 2000},
 ];
 
 /** @type {import("./api.js").Route | undefined} */
