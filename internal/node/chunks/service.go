@@ -4,7 +4,10 @@ package chunks
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -18,12 +21,15 @@ import (
 )
 
 const (
-	// maxPageBytes is about 2 ms of reading, after which a draft yields to requests.
+	// maxPageBytes is about 2 ms of reading, between which requests can run.
 	maxPageBytes = 256 << 10
 	// A chunk ends with the page that reaches one of these.
 	maxChunkBytes    = 8 << 20
 	maxChunkReadTime = 5 * time.Second
 )
+
+// getDraftSlots leaves half of the cores to requests: the Go runtime polls the network only every 10 ms while all are busy.
+var getDraftSlots = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(int64(max(pressure.GetCoreCount()/2, 1))) })
 
 // Service implements pb.ChunksServer.
 type Service struct {
@@ -53,20 +59,30 @@ func (s *Service) WriteChunk(ctx context.Context, request *pb.WriteChunkRequest)
 	if _, err := s.Replicas.GetRevision(ctx, &pb.GetRevisionRequest{PartitionId: request.PartitionId}); err != nil {
 		return nil, err
 	}
-	var lines []*pb.Operation
-	var yielder pressure.Yielder
+	lines, response, err := s.readLines(ctx, request)
+	if len(lines) > 0 {
+		response.Chunk, err = destination.WriteChunk(ctx, request.Location, request.Cursor.Range, lines)
+	}
+	return response, err
+}
+
+// readLines advances request.Cursor.
+func (s *Service) readLines(ctx context.Context, request *pb.WriteChunkRequest) (lines []*pb.Operation, _ *pb.WriteChunkResponse, _ error) {
+	if !request.Cursor.IsFinal {
+		if err := getDraftSlots().Acquire(ctx, 1); err != nil {
+			return nil, nil, err
+		}
+		defer getDraftSlots().Release(1)
+	}
 	cursor, response := request.Cursor, &pb.WriteChunkResponse{}
 	for byteCount, startTime := 0, time.Now(); !cut.IsAtEnd(cursor) && byteCount < maxChunkBytes && time.Since(startTime) < maxChunkReadTime; {
 		page, err := s.readPage(ctx, request)
 		if response.IsExpired = apierror.HasCode(err, apierror.NotFound); response.IsExpired {
 			break
 		} else if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, change := range cut.ListChanges(cursor, page) {
-			if !cursor.IsFinal {
-				yielder.Yield()
-			}
 			switch line := change.Operation; {
 			case slices.Contains(request.OmittedOrgs, line.Org):
 			case line.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG:
@@ -77,10 +93,8 @@ func (s *Service) WriteChunk(ctx context.Context, request *pb.WriteChunkRequest)
 		}
 		cursor.ReadTimestamp = page.ScannedTimestamp
 	}
-	if response.ReadTimestamp = cursor.ReadTimestamp; len(lines) > 0 {
-		response.Chunk, err = destination.WriteChunk(ctx, request.Location, cursor.Range, lines)
-	}
-	return response, err
+	response.ReadTimestamp = cursor.ReadTimestamp
+	return lines, response, nil
 }
 
 // readPage returns NotFound if the cursor has expired.
