@@ -17,7 +17,7 @@ import (
 
 func renderChart(t *testing.T, values string) (string, error) {
 	return runProgram(t, "", testcluster.FindTool(t, "helm"), "template", "search", "helm/genswitch", "--kube-version=1.35.0", "--namespace=default",
-		"--set=image=genswitch:test,credentialsSecret=credentials"+values)
+		"--set=image=genswitch:test,credentialsSecret=credentials,node.backupRoots={s3://backups},node.backupSecret=storage"+values)
 }
 
 func TestChartRefusesPlainHTTPByDefault(t *testing.T) {

@@ -34,7 +34,7 @@ type ChunksClient interface {
 	WriteChunk(ctx context.Context, in *WriteChunkRequest, opts ...grpc.CallOption) (*WriteChunkResponse, error)
 	// Sends the lines of a chunk to the partitions of a restore.
 	LoadChunk(ctx context.Context, in *LoadChunkRequest, opts ...grpc.CallOption) (*LoadChunkResponse, error)
-	// Verifies a chunk, and removes the lines of erased organizations from it.
+	// Verifies a chunk, and removes the lines of erased organizations from it. Without a chunk, it only opens the repository.
 	ScanChunk(ctx context.Context, in *ScanChunkRequest, opts ...grpc.CallOption) (*ScanChunkResponse, error)
 }
 
@@ -86,7 +86,7 @@ type ChunksServer interface {
 	WriteChunk(context.Context, *WriteChunkRequest) (*WriteChunkResponse, error)
 	// Sends the lines of a chunk to the partitions of a restore.
 	LoadChunk(context.Context, *LoadChunkRequest) (*LoadChunkResponse, error)
-	// Verifies a chunk, and removes the lines of erased organizations from it.
+	// Verifies a chunk, and removes the lines of erased organizations from it. Without a chunk, it only opens the repository.
 	ScanChunk(context.Context, *ScanChunkRequest) (*ScanChunkResponse, error)
 	mustEmbedUnimplementedChunksServer()
 }

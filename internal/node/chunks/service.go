@@ -144,7 +144,7 @@ func (s *Service) ScanChunk(ctx context.Context, request *pb.ScanChunkRequest) (
 	source, err := s.openRepository(ctx, request.Location)
 	if err == nil && len(request.ErasedOrgs) > 0 {
 		err = source.RedactChunk(ctx, request.Location, request.ErasedOrgs)
-	} else if err == nil {
+	} else if err == nil && request.Location.Chunk != nil {
 		_, err = source.ReadChunk(ctx, request.Location)
 	}
 	return &pb.ScanChunkResponse{}, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -16,7 +17,7 @@ func mirrorGenerations(next *pb.ClusterMap, source *pb.Configuration) (isComplet
 	configuration, localIDs := next.Configuration, map[uint64]uint64{}
 	for _, generation := range source.Generations {
 		if localIDs[generation.Id], err = mirrorGeneration(configuration, generation); err != nil {
-			return false, fmt.Errorf("restore generation %q: %w", generation.Name, err)
+			return false, apierror.New(apierror.RestoreConflict, "cannot restore generation %q: %v", generation.Name, err)
 		}
 	}
 	route := source.Route.CloneVT()

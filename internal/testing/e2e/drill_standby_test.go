@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -136,4 +138,42 @@ func TestDrillStandbyTakesOverFromDestroyedPrimary(t *testing.T) {
 // backupMetricNames exist only while a cluster has a schedule or a standby's restore.
 var backupMetricNames = []string{
 	"genswitch_backup_age_seconds", "genswitch_backup_interval_seconds", "genswitch_backup_failed", "genswitch_standby_lag_seconds", "genswitch_restore_failed",
+}
+
+// Each round has repairs, and restarts one node of each cluster at a random point of a backup, a base, an erasure or a load.
+func TestDrillRepositoryFollowsRandomChangesUnderFaults(t *testing.T) {
+	const roundCount = 6
+	skipWithoutDrills(t)
+	url, random := "file://"+t.TempDir(), rand.New(rand.NewPCG(1, 0))
+	config := allowBackups(localcluster.Config{RouterCount: 1, PartitionCount: 2, SplitOrgs: map[string]int{"erased": 4}}, url)
+	primary, standby := startParallelFixture(t, config), startFixture(t, config)
+	model := &registerModel{fixture: primary, random: random, orgs: []string{"first", "second", "erased"}, writes: map[modelRegister]client.Operation{}}
+	primary.runBackupCommand(0, "create", url)
+	standby.runClientCommand(0, "", "restore", url, "--follow")
+	stopBackups := sync.OnceFunc(primary.runLoops(2, func(index int, _ int64) error {
+		return discardResult(runJSONCommand[client.BackupTask](primary, 0, "backup", "create", url, fmt.Sprint("--full=", index == 0)))
+	}))
+	defer stopBackups()
+	for round := range roundCount {
+		for range 40 {
+			model.writeRandomChange()
+		}
+		if round == roundCount/2 {
+			primary.newOrganization("erased").eraseOrg()
+			model.orgs = model.orgs[:2]
+		}
+		for _, f := range []*fixture{primary, standby} {
+			require.NoError(t, discardResult(callUntilAnswered(f.ctx, func() (any, error) { return f.api.SplitOrg(f.ctx, model.orgs[round%2], 2+round/3) })))
+			f.restartProcesses(f.Nodes[random.IntN(len(f.Nodes))])
+		}
+	}
+	stopBackups()
+	primary.runBackupCommand(0, "create", url)
+	require.Zero(t, countStoredLines(t, url)["erased"])
+	standby.runClientCommand(0, "", "restore", "activate")
+	requireEqualRegisters(primary, standby)
+	primary.runBackupCommand(0, "prune", url, "--keep", "0")
+	target := startFixture(t, config)
+	target.runClientCommand(0, "", "restore", url, "--activate")
+	requireEqualRegisters(primary, target)
 }

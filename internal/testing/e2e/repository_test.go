@@ -113,4 +113,11 @@ func TestBackupRefusesMistakenURLs(t *testing.T) {
 	// No refusal has created a file or closed the cluster.
 	require.Len(t, listFiles(root), 1)
 	f.newOrganization("shop").loadDocuments(1)
+
+	// One node has lost its root.
+	node := f.Nodes[0]
+	node.Argv[slices.Index(node.Argv, "--backup-root")+1] = "file://" + root + "/other"
+	f.restartProcesses(node)
+	f.waitUntilHealthy()
+	require.Contains(t, f.runClientCommand(3, "", "backup", "create", url), "--backup-root")
 }

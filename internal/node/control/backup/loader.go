@@ -29,12 +29,15 @@ type loader struct {
 func (c *Coordinator) runLoader(ctx context.Context, restoreID string) {
 	l := &loader{job: &job{Coordinator: c}, restoreID: restoreID}
 	for ctx.Err() == nil {
+		var isCurrent bool
 		current, err := l.waitForRestore(ctx)
-		if err != nil {
+		if err == nil {
+			isCurrent, err = l.loadNextBackups(ctx, current)
+		}
+		if current == nil || isClusterTransient(err) {
 			ctxtime.TrySleep(ctx, pollInterval)
 			continue
 		}
-		isCurrent, err := l.loadNextBackups(ctx, current)
 		if failure := describeFailure(err); ctx.Err() == nil && failure != current.Source.Failure {
 			l.setFailure(ctx, current.Source, failure)
 		}
@@ -83,7 +86,7 @@ func (l *loader) setFailure(ctx context.Context, source *pb.RestoreSource, failu
 // loadNextBackups commits one upload, unless the restore has the backup that its source asks for.
 func (l *loader) loadNextBackups(ctx context.Context, current *pb.Restore) (isCurrent bool, err error) {
 	if current.Failure != "" {
-		return false, errors.New(current.Failure)
+		return false, newAbandonedError(current)
 	}
 	if err := l.readTarget(ctx, current.Source); err != nil {
 		return false, err

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
@@ -32,12 +33,16 @@ const (
 	avoidanceDuration = 10 * time.Second
 )
 
-var transientCodes = []apierror.Code{apierror.Unavailable, apierror.Overloaded, apierror.ReplicaNotReady, apierror.NotLeader, apierror.WrongRange, apierror.StorageFailed}
+// isClusterTransient reports whether err is one from which the cluster recovers by itself.
+func isClusterTransient(err error) bool {
+	codes := []apierror.Code{apierror.Unavailable, apierror.Overloaded, apierror.ReplicaNotReady, apierror.NotLeader, apierror.WrongRange}
+	return err != nil && slices.Contains(codes, apierror.Convert(err).Code)
+}
 
 // retryTransientErrors repeats attempt until it has failed for retryTimeout.
 func retryTransientErrors(ctx context.Context, attempt func() error) error {
 	err := attempt()
-	for deadline := time.Now().Add(retryTimeout); err != nil && slices.Contains(transientCodes, apierror.Convert(err).Code) &&
+	for deadline := time.Now().Add(retryTimeout); (isClusterTransient(err) || apierror.HasCode(err, apierror.StorageFailed)) &&
 		time.Now().Before(deadline) && ctxtime.TrySleep(ctx, retryDelay+rand.N(retryDelay)); {
 		err = attempt()
 	}
@@ -128,4 +133,24 @@ func (n *nodeCaller) callLeastLoaded(ctx context.Context, candidates []clusterma
 	ctx, cancelCall := context.WithTimeout(ctx, chunkTimeout)
 	defer cancelCall()
 	return call(ctx, pb.NewChunksClient(connection))
+}
+
+// checkNodes returns the refusal of a node that may not use the repository, or has other storage at its URL. It ignores silent nodes.
+func (j *job) checkNodes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, avoidanceDuration)
+	defer cancel()
+	var calls errgroup.Group
+	for _, node := range j.Restores.Watcher.GetMap().Nodes {
+		calls.Go(func() error {
+			err := j.nodes.callLeastLoaded(ctx, []clustermap.Node{node}, func(ctx context.Context, client pb.ChunksClient) error {
+				_, err := client.ScanChunk(ctx, &pb.ScanChunkRequest{Location: j.repository.LocateChunk(&pb.BackupManifest{}, nil)})
+				return err
+			})
+			if apierror.HasCode(err, apierror.Forbidden) {
+				return err
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
 }

@@ -54,7 +54,10 @@ func (c *Coordinator) ChangeBackupSchedules(ctx context.Context, request *pb.Cha
 func (c *Coordinator) setSchedule(ctx context.Context, schedule *pb.BackupSchedule) error {
 	location, err := repository.ParseLocation(schedule.Url)
 	if schedule.Url = location.String(); err == nil && schedule.IntervalSeconds > 0 {
-		_, err = c.openJob(ctx, schedule.Url, true)
+		var j *job
+		if j, err = c.openJob(ctx, schedule.Url, true); err == nil {
+			err = j.checkNodes(ctx)
+		}
 	}
 	if err != nil {
 		return err

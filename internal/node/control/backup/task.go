@@ -122,6 +122,9 @@ func (j *job) runTask(ctx context.Context, request *pb.BackupTaskRequest, result
 }
 
 func (j *job) createBackup(ctx context.Context, isFull bool, result *pb.BackupTask) error {
+	if err := j.checkNodes(ctx); err != nil {
+		return err
+	}
 	// A schedule takes the bases that are due, and this backup need not wait for one.
 	if isFull || findSchedule(j.Restores.Watcher.GetMap().Encoded, j.repository.URL) < 0 {
 		if err := j.takeBase(ctx, isFull); err != nil {

@@ -67,12 +67,12 @@ func (l *loader) startUpload(ctx context.Context, current *pb.Restore, plan *upl
 	}
 	started, err := l.waitForRestore(ctx)
 	if err == nil && !started.Upload.EqualVT(plan.upload) {
-		return nil, newReplacedUploadError(started)
+		return nil, newAbandonedError(started)
 	}
 	return started, err
 }
 
-func newReplacedUploadError(current *pb.Restore) error {
+func newAbandonedError(current *pb.Restore) error {
 	return apierror.New(apierror.RestoreConflict, "%s", cmp.Or(current.Failure, "another request has ended the upload"))
 }
 
@@ -80,7 +80,7 @@ func (l *loader) measureUpload(ctx context.Context, current *pb.Restore) (receiv
 	err = retryTransientErrors(ctx, func() error {
 		listed, err := l.Restores.ListRestores(ctx, l.restoreID)
 		if received = listed.GetUploadProgress(); err == nil && (received == nil || listed.Restores[0].UploadNumber != current.UploadNumber) {
-			return newReplacedUploadError(listed.Restores[0])
+			return newAbandonedError(listed.Restores[0])
 		}
 		return err
 	})

@@ -238,6 +238,9 @@ func finishPhase(next *pb.ClusterMap, restore *pb.Restore, replies []*pb.Advance
 	}
 	abandonPhase := func(nextPhase pb.RestorePhase, failure string) {
 		restore.Phase, restore.Failure, restore.Upload, restore.IsActivationRequested = nextPhase, failure, nil, false
+		if restore.Source != nil {
+			restore.Source.Activates = false
+		}
 	}
 	switch {
 	case restore.Phase == phaseCanceling:
