@@ -17,15 +17,19 @@ import (
 
 const erasedOrg = "erased"
 
+func (c *testCluster) writeToKey(operation *pb.Operation) {
+	id := c.watcher.GetMap().FindPartition(keyspace.GetOperationKey(operation)).ID
+	c.waitUntil(func() error {
+		_, err := dispatch.CallLeader(c.t.Context(), c.dispatcher, id, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
+			return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(id), Operations: []*pb.Operation{operation}})
+		})
+		return err
+	})
+}
+
 func (c *testCluster) erasePartitions(partitions []*clustermap.Partition) {
 	for _, partition := range partitions {
-		erasure := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: erasedOrg, Version: 1, Range: keyspace.GetOrgRange(erasedOrg).Intersect(partition.Range).Encode()}
-		c.waitUntil(func() error {
-			_, err := dispatch.CallLeader(c.t.Context(), c.dispatcher, partition.ID, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
-				return client.Write(ctx, &pb.WriteRequest{PartitionId: uint32(partition.ID), Operations: []*pb.Operation{erasure}})
-			})
-			return err
-		})
+		c.writeToKey(&pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: erasedOrg, Version: 1, Range: keyspace.GetOrgRange(erasedOrg).Intersect(partition.Range).Encode()})
 	}
 }
 
@@ -48,6 +52,8 @@ func TestOldDiskKeepsNoRemovedPartition(t *testing.T) {
 	for name, isRecovery := range map[string]bool{"disk from before the erasure rejoins": false, "recovery from a disk from before the splits": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 3)
+			// This entry tells the copied log that the partition's first record is committed.
+			c.writeToKey(&pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: erasedOrg, Id: "a", Version: 1})
 			c.deleteDocuments(2)
 			c.checkReplicas()
 			c.waitForReplicaCount(len(c.watcher.GetMap().Partitions), c.nodes...)
