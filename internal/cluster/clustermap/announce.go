@@ -90,6 +90,11 @@ func (w *Watcher) updateSeeds(ctx context.Context) {
 			furtherAddresses = []string{*address}
 			continue
 		}
+		// Under overload these calls time out while polls succeed. Every process would then call every node each second.
+		if address := w.polledAddress.Load(); address != nil {
+			furtherAddresses = []string{*address}
+			continue
+		}
 		furtherAddresses = nil
 		for _, node := range known.Nodes {
 			furtherAddresses = append(furtherAddresses, node.Address)

@@ -42,8 +42,10 @@ type Watcher struct {
 	seedNames       []string
 	seeds           atomic.Pointer[[]string]
 	failedPollCount atomic.Uint64
-	lookupHost      LookupFunc
-	logger          *slog.Logger
+	// polledAddress is that of the last poll, or nil if it failed.
+	polledAddress atomic.Pointer[string]
+	lookupHost    LookupFunc
+	logger        *slog.Logger
 
 	// mutex serializes replacements of current and protects the fields after it.
 	mutex   sync.Mutex
@@ -169,9 +171,11 @@ func (w *Watcher) Run(ctx context.Context) {
 	for round, failureCount := rand.IntN(1<<20), 0; ctx.Err() == nil; round++ {
 		if address := w.chooseAddress(round, failureCount); address != "" && w.pollNode(ctx, address) {
 			failureCount = 0
+			w.polledAddress.Store(&address)
 			continue
 		}
 		failureCount++
+		w.polledAddress.Store(nil)
 		w.failedPollCount.Add(1)
 		ctxtime.TrySleep(ctx, retryDelay)
 	}
