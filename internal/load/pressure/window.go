@@ -44,12 +44,22 @@ type waitCounters struct {
 type Wait struct {
 	counters *waitCounters
 	start    time.Time
+	// minTolerance applies if that of counters is lower.
+	minTolerance time.Duration
 }
 
 // StartWait begins a wait, which must not include work that depends on the request. The caller calls End, also after an error.
 func (c *Controller) StartWait() Wait {
 	c.waits.pendingCount.Add(1)
-	return Wait{&c.waits, time.Now()}
+	return Wait{counters: &c.waits, start: time.Now()}
+}
+
+// StartPermissionWait is StartWait with maxTolerance. A node has about three permission changes in an interval, so without
+// other traffic each that met a bulk record would halve the window (journal/bulk-machines.md).
+func (c *Controller) StartPermissionWait() Wait {
+	wait := c.StartWait()
+	wait.minTolerance = maxTolerance
+	return wait
 }
 
 // End records the wait.
@@ -59,7 +69,7 @@ func (w Wait) End() {
 	w.counters.durations[(w.counters.finishedCount.Add(1)-1)%sampledWaitCount].Store(int64(duration))
 	// One request to a partition without a leader must not decide the mean.
 	w.counters.totalDuration.Add(int64(min(duration, sampleInterval)))
-	if duration > slowWait+time.Duration(w.counters.tolerance.Load()) {
+	if duration > slowWait+max(time.Duration(w.counters.tolerance.Load()), w.minTolerance) {
 		w.counters.slowCount.Add(1)
 	}
 }

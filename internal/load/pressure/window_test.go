@@ -49,3 +49,15 @@ func TestWindowToleratesNoDelayThatItCauses(t *testing.T) {
 	})
 	require.Less(t, wait, slowWait)
 }
+
+func TestPermissionChangesAloneShrinkTheWindowOnlyAboveMaxTolerance(t *testing.T) {
+	for _, duration := range []time.Duration{slowWait + maxTolerance, slowWait + maxTolerance + time.Millisecond} {
+		fakeclock.RunTest(t, func(t *testing.T) {
+			var c Controller
+			wait := c.StartPermissionWait()
+			time.Sleep(duration)
+			wait.End()
+			require.Equal(t, duration > slowWait+maxTolerance, c.waits.endInterval().isDelayed, "duration=%s", duration)
+		})
+	}
+}

@@ -144,7 +144,9 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 // requests, which would make a load throttle itself although nothing else waits.
 func (s *Service) proposeWrite(ctx context.Context, r *replica, group *changelog.Group, request *pb.WriteRequest, class changelog.Class, cost int64) (*applyResult, error) {
 	defer s.store.PendingACLs.AddRecord(request.Operations)()
-	if cost <= largeRecordBytes && class != changelog.ClassBulk {
+	if cost <= largeRecordBytes && class == changelog.ClassUrgent {
+		defer s.config.Pressure.StartPermissionWait().End()
+	} else if cost <= largeRecordBytes && class == changelog.ClassEdit {
 		defer s.config.Pressure.StartWait().End()
 	}
 	return r.proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, EndsHolds: request.EndsHolds}, class)
