@@ -26,4 +26,7 @@ var Presets = []Preset{
 	{"multilingual", "any language: no stems, folded accents and digits, windows of 200 tokens, BM25",
 		`{"analyzer":{"tokenizer":"words","filters":[` + spellingFilters + `,"fold_unicode"]},` +
 			`"chunker":{"type":"window","size":200,"overlap":40},` + presetScorer + `}`},
+	{"german", "German prose: stems, transliterated umlauts, paragraphs, BM25",
+		`{"analyzer":{"tokenizer":"words","filters":[` + spellingFilters + `,"fold_unicode","keep_unstemmed","stem_german"]},` +
+			`"chunker":{"type":"paragraph"},` + presetScorer + `}`},
 }

@@ -1,0 +1,120 @@
+#!/usr/bin/env python3
+"""Prints nDCG@10 on Cranfield and XQuAD, for genswitch or OpenSearch. README.md has the method."""
+
+import argparse
+import collections
+import dataclasses
+import functools
+import json
+import math
+import pathlib
+import random
+import re
+import statistics
+from collections.abc import Callable
+
+from service import READER_ACL, Cluster, Connection, Json, add_typo, start_cluster
+
+PRESETS = {"cranfield": "english", "en": "english", "de": "german", "zh": "multilingual"}
+OPENSEARCH_ANALYZERS = {"cranfield": "english", "en": "english", "de": "german", "zh": "cjk"}
+
+
+@dataclasses.dataclass
+class JudgedSet:
+    documents: list[Json]
+    # Each query has the IDs of its relevant documents.
+    queries: list[tuple[str, set[str]]]
+
+
+def read_cranfield(directory: pathlib.Path) -> JudgedSet:
+    def read_records(name: str) -> list[dict[str, str]]:
+        records = [re.split(r"^\.([TABW])\s*$", text, flags=re.MULTILINE) for text in (directory / name).read_text().split(".I ")[1:]]
+        return [{key: " ".join(value.split()) for key, value in zip(["I", *parts[1::2]], parts[::2], strict=True)} for parts in records]
+
+    relevant_ids = collections.defaultdict(set)
+    for query_number, document_id, grade in map(str.split, (directory / "cranqrel").read_text().splitlines()):
+        if int(grade) > 0:
+            relevant_ids[int(query_number)].add(document_id)
+    return JudgedSet(
+        [{"id": record["I"], "title": record["T"], "body": record["W"]} for record in read_records("cran.all.1400")],
+        [(record["W"], relevant_ids[number]) for number, record in enumerate(read_records("cran.qry"), 1)],
+    )
+
+
+def read_xquad(path: pathlib.Path) -> JudgedSet:
+    judged = JudgedSet([], [])
+    for article in json.loads(path.read_text())["data"]:
+        for paragraph in article["paragraphs"]:
+            document_id = f"p{len(judged.documents)}"
+            judged.documents.append({"id": document_id, "body": paragraph["context"]})
+            judged.queries += [(question["question"], {document_id}) for question in paragraph["qas"]]
+    return judged
+
+
+def compute_ndcg(hit_ids: list[str], relevant_ids: set[str]) -> float:
+    gain = sum(1 / math.log2(rank + 2) for rank, hit_id in enumerate(hit_ids) if hit_id in relevant_ids)
+    return gain / sum(1 / math.log2(rank + 2) for rank in range(min(len(relevant_ids), 10)))
+
+
+def print_row(label: str, queries: list[tuple[str, set[str]]], search: Callable[[str, bool], list[str]]) -> None:
+    misspelled = [(add_typo(text, random.Random(text)), relevant_ids) for text, relevant_ids in queries]
+    means = [
+        statistics.mean(compute_ndcg(search(text, corrects_typos), relevant_ids) for text, relevant_ids in variant)
+        for variant in (queries, misspelled)
+        for corrects_typos in (False, True)
+    ]
+    print(*(f"{mean:10.4f}" for mean in means), label, flush=True)
+
+
+def search_genswitch(cluster: Cluster, org: str, text: str, corrects_typos: bool) -> list[str]:
+    request = {"query": text, "syntax": "plain", "snippets": False, "generation": "judged"} | ({"typos": "auto"} if corrects_typos else {})
+    return [hit["id"] for hit in cluster.run_search(org, request)["hits"]]
+
+
+def search_opensearch(connection: Connection, index: str, match_type: str, text: str, corrects_typos: bool) -> list[str]:
+    match = {"query": text, "fields": ["title", "body"], "type": match_type} | ({"fuzziness": "AUTO:4,8"} if corrects_typos else {})
+    response = connection.send_request("POST", f"/{index}/_search", [{"query": {"multi_match": match}, "_source": False}])
+    return [hit["_id"] for hit in response["hits"]["hits"]]
+
+
+def measure_opensearch(url: str, name: str, judged: JudgedSet) -> None:
+    connection, field = Connection(url), {"type": "text", "analyzer": OPENSEARCH_ANALYZERS[name]}
+    connection.send_request("PUT", f"/{name}", [{"mappings": {"properties": {"title": field, "body": field}}}])
+    lines = [line for document in judged.documents for line in ({"index": {"_id": document["id"]}}, document)]
+    connection.send_request("POST", f"/{name}/_bulk?refresh=true", lines)
+    for match_type in ["best_fields", "most_fields"] if name == "cranfield" else ["best_fields"]:
+        print_row(f"{name} {match_type}", judged.queries, functools.partial(search_opensearch, connection, name, match_type))
+    connection.send_request("DELETE", f"/{name}", [])
+
+
+def measure_genswitch(binary: str, name: str, judged: JudgedSet, schemes: list[str]) -> None:
+    with start_cluster(binary) as cluster:
+        cluster.run_command("import", "--org", name, "-", lines=({"version": 1, "acl": READER_ACL} | document for document in judged.documents))
+        for scheme in schemes:
+            cluster.run_command("rebuild", "--scheme", scheme, "--name", "judged")
+            print_row(f"{name} {scheme}", judged.queries, functools.partial(search_genswitch, cluster, name))
+            cluster.run_command("generation", "drop", "judged")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=pathlib.Path, help="has cran.all.1400, cran.qry, cranqrel and xquad.{en,de,zh}.json")
+    target = parser.add_mutually_exclusive_group(required=True)
+    target.add_argument("--genswitch", metavar="BINARY")
+    target.add_argument("--opensearch", metavar="URL")
+    parser.add_argument("--sets", nargs="+", choices=PRESETS, default=list(PRESETS))
+    parser.add_argument("--schemes", nargs="+", help="presets or JSON objects (default: the preset of each set's language)")
+    parser.add_argument("--tuning", action="store_true", help="use the odd-numbered queries instead of the even-numbered ones")
+    options = parser.parse_args()
+    print(*(f"{heading:>10}" for heading in ("correct", "+ typos", "misspelled", "+ typos")))
+    for name in options.sets:
+        judged = read_cranfield(options.directory) if name == "cranfield" else read_xquad(options.directory / f"xquad.{name}.json")
+        judged.queries = judged.queries[0 if options.tuning else 1 :: 2]
+        if options.opensearch:
+            measure_opensearch(options.opensearch, name, judged)
+        else:
+            measure_genswitch(options.genswitch, name, judged, options.schemes or [PRESETS[name]])
+
+
+if __name__ == "__main__":
+    main()
