@@ -232,7 +232,7 @@ func findTerm[Text string | []byte](q *Query, term Text) int {
 		return noTerm
 	}
 	for i := range q.terms {
-		if string(q.terms[i].text) == string(term) {
+		if text := q.terms[i].text; len(text) == len(term) && (len(text) == 0 || text[0] == term[0]) && string(text) == string(term) {
 			return i
 		}
 	}

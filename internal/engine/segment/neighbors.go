@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"slices"
 	"sort"
 	"unicode"
@@ -13,6 +12,8 @@ const (
 	// runePageMask selects the 256 code points around a letter, which hold the usual letters of its alphabet.
 	runePageMask = 0xff
 	noRune       = -1
+	// lookaheadRuneCount runes of a seek's target skip nearly all terms that a whole match would.
+	lookaheadRuneCount = 3
 )
 
 // editState is the state of an EditMatcher after a prefix of a term. Bit i of reached[k] means that k edits turn the
@@ -87,9 +88,11 @@ func (m *EditMatcher) findNextRune(state *editState, r rune) rune {
 	return noRune
 }
 
-func (m *EditMatcher) isPathAccepted() bool {
-	return m.states[len(m.path)].reached[m.editCount]&m.finalBit != 0
+func (m *EditMatcher) isAccepted(state *editState) bool {
+	return state.reached[m.editCount]&m.finalBit != 0
 }
+
+func (m *EditMatcher) isPathAccepted() bool { return m.isAccepted(&m.states[len(m.path)]) }
 
 // followTerm makes m.path the longest prefix of term that the automaton allows, or the first accepted one if m.isPrefix.
 func (m *EditMatcher) followTerm(term []byte) {
@@ -121,13 +124,27 @@ func (m *EditMatcher) appendNextTarget(target, term []byte) []byte {
 	}
 	for {
 		if next := m.findNextRune(&m.states[len(m.path)], rejected); next != noRune {
-			return utf8.AppendRune(append(target, m.path...), next)
+			return m.appendLowestRunes(append(target, m.path...), next)
 		} else if len(m.path) == 0 {
 			return nil
 		}
 		rejected, size = utf8.DecodeLastRune(m.path)
 		m.path = m.path[:len(m.path)-size]
 	}
+}
+
+// appendLowestRunes appends r to target, which is m.path, and then the lowest runes with which a match can continue.
+func (m *EditMatcher) appendLowestRunes(target []byte, r rune) []byte {
+	var states [lookaheadRuneCount]editState
+	state := &m.states[len(m.path)]
+	for i := 0; r != noRune; i++ {
+		if target = utf8.AppendRune(target, r); i == len(states) || !m.computeNextState(&states[i], state, r) || m.isAccepted(&states[i]) {
+			break
+		}
+		state = &states[i]
+		r = m.findNextRune(state, 0)
+	}
+	return target
 }
 
 // VisitMatches visits the matching terms of s in order, or else the shortest matching prefixes. text is valid until visit returns.
@@ -145,6 +162,7 @@ func (m *EditMatcher) VisitMatches(s *Segment, visit func(text []byte)) (seekCou
 }
 
 // seekForward moves to the first term from target on, which is above the current one, and reports whether there is one.
+// It maintains neither it.location nor it.prefix.
 func (it *termIterator) seekForward(target []byte) bool {
 	d, prefix := it.dictionary, getSortPrefix(target)
 	if block := (it.termCount + termsPerBlock - 1) / termsPerBlock; block < d.blockCount && getUint64(d.prefixes, block) <= prefix {
@@ -157,14 +175,20 @@ func (it *termIterator) seekForward(target []byte) bool {
 			it.offset, it.termCount = int(getUint32(d.blockOffsets, block)), block*termsPerBlock
 		}
 	}
-	for {
-		if block := it.termCount / termsPerBlock; it.termCount%termsPerBlock == 0 && block < d.blockCount {
-			d.requireBlock(block)
+	// Every term so far is below target, and the last one shares matchedLength bytes with it. So none has to be assembled.
+	for matchedLength := countCommonBytes(it.getTerm(), target); it.offset < len(d.entries); {
+		if it.termCount%termsPerBlock == 0 {
+			d.requireBlock(it.termCount / termsPerBlock)
 		}
-		if !it.advance() {
-			return false
-		} else if it.prefix > prefix || it.prefix == prefix && bytes.Compare(it.getTerm(), target) >= 0 {
+		sharedLength, suffix, _, next := d.readEntry(it.offset)
+		if it.offset, it.termCount = next, it.termCount+1; sharedLength > matchedLength {
+			continue
+		}
+		common := countCommonBytes(suffix, target[sharedLength:])
+		if matchedLength = sharedLength + common; matchedLength == len(target) || common < len(suffix) && suffix[common] > target[matchedLength] {
+			it.length = copy(it.buffer[:], target[:sharedLength]) + copy(it.buffer[sharedLength:], suffix)
 			return true
 		}
 	}
+	return false
 }
