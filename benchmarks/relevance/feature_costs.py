@@ -63,21 +63,21 @@ def read_cpu_seconds(cluster: Cluster) -> float:
     return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 
-def measure_org(cluster: Cluster, org: str, documents: list[Json], query_count: int) -> None:
+def measure_org(cluster: Cluster, org: str, documents: list[Json], query_count: int, names: list[str]) -> None:
     generator = random.Random(1)
-    cpu_seconds: dict[str, list[float]] = {name: [] for name in FEATURES}
-    latencies: dict[str, list[float]] = {name: [] for name in FEATURES}
+    cpu_seconds: dict[str, list[float]] = {name: [] for name in names}
+    latencies: dict[str, list[float]] = {name: [] for name in names}
     for run in range(RUN_COUNT):
         queries = draw_queries(documents, query_count, generator)
         sets = [[f"alias{document['id']}", words.split()[0]] for words, document in queries]
         cluster.send_request("PUT", f"/v1/orgs/{org}/synonyms", [{"version": run + 1, "sets": sets}])
         for words, _ in queries:
             cluster.run_search(org, {"query": words, "generation": "base"})
-        for name, build_request in FEATURES.items():
+        for name in names:
             start_cpu_seconds = read_cpu_seconds(cluster)
             for index, (words, document) in enumerate(queries):
                 # Another user for each search bypasses the cache of answers.
-                request, start_time = {"generation": "base", "user": f"{name} {index}"} | build_request(words, document), time.perf_counter()
+                request, start_time = {"generation": "base", "user": f"{name} {index}"} | FEATURES[name](words, document), time.perf_counter()
                 cluster.run_search(org, request)
                 latencies[name].append(time.perf_counter() - start_time)
             cpu_seconds[name].append((read_cpu_seconds(cluster) - start_cpu_seconds) / query_count)
@@ -92,6 +92,7 @@ def main() -> None:
     parser.add_argument("corpus", type=pathlib.Path, help="NDJSON with id, title and body")
     parser.add_argument("--genswitch", metavar="BINARY", required=True)
     parser.add_argument("--queries", type=int, default=400, help="for each feature and run")
+    parser.add_argument("--features", nargs="+", choices=list(FEATURES)[1:], default=list(FEATURES)[1:])
     options = parser.parse_args()
     with options.corpus.open() as lines:
         documents = [json.loads(line) for line in lines]
@@ -102,7 +103,7 @@ def main() -> None:
         for name, scorer in SCORERS.items():
             cluster.run_command("rebuild", "--name", name, "--scheme", json.dumps({"preset": "english", "scorer": scorer}))
         for org, members in documents_by_org.items():
-            measure_org(cluster, org, members, options.queries)
+            measure_org(cluster, org, members, options.queries, ["none", *options.features])
 
 
 if __name__ == "__main__":

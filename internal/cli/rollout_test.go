@@ -24,7 +24,8 @@ func TestSchemeFormsAreEquivalent(t *testing.T) {
 		printed,
 		"\ufeff" + strings.ReplaceAll(printed, "\n", "\r\n"),
 		"\ufeff" + strings.ReplaceAll(string(expected.EncodeJSON()), "{", "{\n\t"),
-		"# A comment\npreset: multilingual\nanalyzer: {filters: [identifier_parts, fold_unicode, keep_unstemmed, stem_english]}",
+		"# A comment\npreset: multilingual\nanalyzer: {filters: [keep_emoji, join_words, number_variants, transliterate_umlauts, " +
+			"english_compounds, identifier_parts, fold_unicode, keep_unstemmed, stem_english]}",
 	} {
 		if actual, err := loadScheme("-", strings.NewReader(text)); err != nil || !bytes.Equal(actual.EncodeJSON(), expected.EncodeJSON()) {
 			t.Errorf("scheme is %+v with error %v for:\n%s", actual, err, text)

@@ -18,7 +18,9 @@ func TestSchemeFileOverridesSingleFieldsOfAPreset(t *testing.T) {
 		"chunker: {type: window, overlap: 0}": func(s *analysis.Scheme) { s.Chunker.Overlap = 0 },
 		"chunker: {type: paragraph}":          func(s *analysis.Scheme) { s.Chunker = analysis.ChunkerConfig{Type: "paragraph"} },
 		"scorer: {k1: 2}":                     func(s *analysis.Scheme) { s.Scorer.K1 = 2 },
-		"scorer: {type: tfidf}":               func(s *analysis.Scheme) { s.Scorer = analysis.ScorerConfig{Type: "tfidf", TitleBoost: 2} },
+		"scorer: {type: tfidf}": func(s *analysis.Scheme) {
+			s.Scorer = analysis.ScorerConfig{Type: "tfidf", TitleBoost: 1, Boosts: s.Scorer.Boosts}
+		},
 	} {
 		expected, err := loadScheme("technical", nil)
 		if err != nil {

@@ -10,7 +10,12 @@ type Preset struct {
 // spellingFilters make the usual ways to write a word or a number find each other.
 const spellingFilters = `"keep_emoji","join_words","number_variants","transliterate_umlauts"`
 
-const presetScorer = `"scorer":{"type":"bm25","title_boost":2,"exact_word_boost":0.2,"adjacency_boost":0.2}`
+// The parameters measured best in benchmarks/relevance.
+const (
+	presetBoosts  = `"title_boost":1,"exact_word_boost":0.2,"adjacency_boost":0.2`
+	presetScorer  = `"scorer":{"type":"bm25",` + presetBoosts + `}`
+	englishScorer = `"scorer":{"type":"bm25","k1":2,` + presetBoosts + `}`
+)
 
 // Presets lists the presets. A generation stores its scheme in full, so changing one affects no index.
 var Presets = []Preset{
@@ -18,7 +23,7 @@ var Presets = []Preset{
 	{"english", "English prose: stems, optional stop words, paragraphs, BM25",
 		`{"analyzer":{"tokenizer":"words","filters":[` + spellingFilters + `,"english_compounds",` +
 			`"fold_unicode","optional_stop_english","keep_unstemmed","stem_english"]},` +
-			`"chunker":{"type":"paragraph"},` + presetScorer + `}`},
+			`"chunker":{"type":"paragraph"},` + englishScorer + `}`},
 	{"technical", "English with code and logs: stems, parts of identifiers, windows of 200 tokens, BM25",
 		`{"analyzer":{"tokenizer":"words","filters":[` + spellingFilters + `,"english_compounds",` +
 			`"identifier_parts","fold_unicode","keep_unstemmed","stem_english"]},` +

@@ -41,6 +41,9 @@ type QueryText struct {
 	IsOptional bool
 	// Unstemmed is the variant that keep_unstemmed gives a text of one token, unless that equals the token's term.
 	Unstemmed string
+	// RespelledShare is the fraction of the terms that respell one token. A document that has Müller has both muller and
+	// mueller, so the text's weight is reduced by as much.
+	RespelledShare float64
 }
 
 // AnalyzeQuery analyzes one word or one phrase of a query, never as HTML. isPrefix means that a '*' followed text.

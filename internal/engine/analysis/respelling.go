@@ -231,6 +231,13 @@ func (a *queryAnalysis) addRespellings(text string) {
 			a.addAlternative(a.analyzeRespelled(text[:found.source.start] + string(spelling) + text[found.source.end:]))
 		}
 	}
+	count := 0
+	for i, respelled := range a.result.Alternatives {
+		if termCount := len(a.result.Alternatives[0].Terms); i > 0 && len(respelled.Terms) == termCount {
+			count++
+			a.result.RespelledShare = float64(count) / float64(count+termCount)
+		}
+	}
 }
 
 // analyzeRespelled is analyzeSequence, but without stems if one would drop a joined part, as that of ModelS does.

@@ -62,7 +62,7 @@ func buildCandidateSequence(candidate *pb.Candidate) (sequence analysis.Sequence
 func (e *expression) applyCorrection(correction *pb.Correction, isRequired bool) {
 	weight := 1.0
 	if correction.DocumentCount > 0 && isRequired {
-		e.weight, weight = exactWeight, 1.0/exactWeight
+		e.weight, weight = exactWeight*e.weight, 1.0/exactWeight
 	} else if correction.DocumentCount > 0 {
 		weight = optionalCorrectionWeight
 	}
@@ -73,7 +73,7 @@ func (e *expression) applyCorrection(correction *pb.Correction, isRequired bool)
 		case correction.DocumentCount > 0:
 			e.variants = append(e.variants, variant{sequence, weight})
 		default:
-			e.text = analysis.QueryText{Alternatives: []analysis.Sequence{sequence}}
+			e.text, e.weight = analysis.QueryText{Alternatives: []analysis.Sequence{sequence}}, 1
 			if len(candidate.Terms) == 1 && candidate.Text != candidate.Terms[0] {
 				e.text.Unstemmed = candidate.Text
 			}

@@ -175,7 +175,7 @@ func (p *expressionParser) parseOperand() (operand *expression) {
 	if item.isGroup {
 		operand = p.parseList()
 	} else if operand = p.parseLeaf(item); operand != nil {
-		operand.item, operand.index, operand.weight = item, p.leafCount, 1
+		operand.item, operand.index, operand.weight = item, p.leafCount, 1-operand.text.RespelledShare
 		if p.leafCount++; operand.isBareWord() {
 			p.words = append(p.words, operand)
 		} else {

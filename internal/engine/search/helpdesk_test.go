@@ -38,7 +38,7 @@ func searchBodies(t *testing.T, scheme *analysis.Scheme, request *pb.SearchReque
 }
 
 func TestPresetsFindEachSpellingByTheOthers(t *testing.T) {
-	const all, english = "english technical multilingual", "english technical"
+	const all, english = "english technical multilingual german", "english technical"
 	for _, test := range []struct {
 		presets, spellings string
 		isEqual            bool
@@ -87,6 +87,12 @@ func TestPresetRanksExactAndAdjacentWordsFirst(t *testing.T) {
 		found, _ := searchBodies(t, getPreset(t, "english"), &pb.SearchRequest{Query: query}, Environment{}, bodies...)
 		assert.Equal(t, []int{1, 0}, found, query)
 	}
+}
+
+func TestWordWithAnUmlautWeighsLikeAnyOther(t *testing.T) {
+	request := &pb.SearchRequest{Query: "Müller Schmidt", MatchAny: true}
+	found, _ := searchBodies(t, getPreset(t, "multilingual"), request, Environment{}, "Schmidt", "Frau Müller", "Frau Anna Schmidt", "Frau Anna Lena Müller")
+	assert.Equal(t, []int{0, 1, 2, 3}, found)
 }
 
 func TestSnippetShowsTheMostQueryWords(t *testing.T) {

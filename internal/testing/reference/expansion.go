@@ -40,7 +40,7 @@ func (b *treeBuilder) endRunIf(isEnd bool) {
 }
 
 func (b *treeBuilder) addWord(w *word) *word {
-	w.index, w.weight, b.wordCount = b.wordCount, 1, b.wordCount+1
+	w.index, w.weight, b.wordCount = b.wordCount, 1-w.RespelledShare, b.wordCount+1
 	if b.endRunIf(w.isQuoted || w.isPrefix); !w.isQuoted && !w.isPrefix {
 		b.runs[len(b.runs)-1] = append(b.runs[len(b.runs)-1], w)
 	}
@@ -140,8 +140,10 @@ func (w *word) applyCorrection(correction *pb.Correction, isRequired bool) {
 	weight := 1.0
 	if correction.DocumentCount > 0 {
 		if weight = 1.0 / 8; isRequired {
-			w.weight, weight = 32, 1.0/32
+			w.weight, weight = 32*w.weight, 1.0/32
 		}
+	} else {
+		w.weight = 1
 	}
 	for rank, candidate := range correction.Candidates {
 		corrected := analysis.Sequence{Terms: make([]analysis.QueryTerm, max(len(candidate.Terms), 1))}
