@@ -11,6 +11,7 @@ type ComparedQuery struct {
 	User             string          `json:"user"`
 	Query            string          `json:"query"`
 	Syntax           string          `json:"syntax,omitempty"`
+	Typos            string          `json:"typos,omitempty"`
 	Operator         string          `json:"operator,omitempty"`
 	Filter           json.RawMessage `json:"filter,omitempty"`
 	Sort             *Sort           `json:"sort,omitempty"`

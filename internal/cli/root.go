@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newSchemeCommand(),
 		newAnalyzeCommand(),
 		newSearchCommand(),
+		newSimilarCommand(),
 		newExplainCommand(),
 		newGenerationCommand(),
 		newRollbackCommand(),

@@ -22,25 +22,33 @@ type searchFlags struct {
 	filterJSON, rangeFacetsJSON string
 }
 
-func (f *searchFlags) registerFlags(command *cobra.Command) {
+// registerSimilarFlags registers the flags that a search shares with a request for similar documents.
+func (f *searchFlags) registerSimilarFlags(command *cobra.Command) {
 	flags, request := command.Flags(), &f.request
 	flags.StringVar(&f.org, "org", "", "the `ORG` to search")
 	flags.StringVar(&request.User, "user", "", "the `USER` who searches (default the one that the token is bound to)")
+	flags.IntVar(&request.Limit, "limit", 10, "number of hits")
+	flags.StringVar(&f.filterJSON, "filter", "", "conditions on attributes, as `JSON`")
+	flags.StringArrayVar(&request.Attributes, "attribute", nil, "print this `ATTRIBUTE` of each hit; may be repeated")
+	markFlagsRequired(command, "org")
+}
+
+func (f *searchFlags) registerFlags(command *cobra.Command) {
+	f.registerSimilarFlags(command)
+	flags, request := command.Flags(), &f.request
+	flags.StringVar(&request.Typos, "typos", "", "off (default), or auto to correct misspelled words")
+	flags.IntVar(&request.Passages, "passages", 0, "print this many of each hit's best chunks")
 	flags.StringVar(&request.Syntax, "syntax", "", "operators (default), or plain for pasted text")
 	flags.StringVar(&request.Operator, "operator", "", "and, or or (default and; with --syntax plain, or)")
 	flags.StringVar(&request.Generation, "generation", "", "`NAME` of the generation (default the organization's active one)")
-	flags.IntVar(&request.Limit, "limit", 10, "number of hits")
 	flags.StringVar(&request.Cursor, "cursor", "", "the `CURSOR` that the previous page printed")
-	flags.StringVar(&f.filterJSON, "filter", "", "conditions on attributes, as `JSON`")
 	flags.StringVar(&f.sortAttribute, "sort", "", "order hits by this `ATTRIBUTE` in place of the score")
 	flags.BoolVar(&f.isDescending, "descending", false, "reverse the order of --sort")
 	flags.StringVar(&request.GroupBy, "group-by", "", "print one hit for each value of this `ATTRIBUTE`")
-	flags.StringArrayVar(&request.Attributes, "attribute", nil, "print this `ATTRIBUTE` of each hit; may be repeated")
 	flags.BoolVar(&request.Total, "total", false, "count the hits on all pages")
 	flags.StringArrayVar(&request.Facets, "facet", nil, "count the matches by the values of this `ATTRIBUTE`; may be repeated")
 	flags.IntVar(&request.FacetLimit, "facet-limit", 20, "number of values of each facet")
 	flags.StringVar(&f.rangeFacetsJSON, "range-facets", "", "count the matches by dates or ranges, as `JSON`")
-	markFlagsRequired(command, "org")
 }
 
 func (f *searchFlags) buildRequest(query string) (client.SearchRequest, error) {
@@ -100,8 +108,47 @@ func newSearchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return call.printResult(response, slices.Concat(formatHits(&request, response), formatFacets(response), formatSearchSummary(&request, response)))
+		return call.printResult(response,
+			slices.Concat(formatHits(&request, response), formatPassages(response), formatFacets(response), formatSearchSummary(&request, response)))
 	})
+}
+
+func newSimilarCommand() *cobra.Command {
+	flags := searchFlags{request: client.SearchRequest{FacetLimit: 1}}
+	command := &cobra.Command{
+		Use:               "similar ID --org ORG --user USER",
+		Short:             "List the readable documents that resemble one",
+		Example:           `  genswitch similar t-1042 --org acme --user u1 --filter '{"status": "solved"}'`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	flags.registerSimilarFlags(command)
+	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
+		request, err := flags.buildRequest("")
+		if err != nil {
+			return err
+		}
+		options := client.SimilarRequest{User: request.User, Limit: request.Limit, Filter: request.Filter, Attributes: request.Attributes}
+		response, err := call.client.FindSimilar(ctx, flags.org, call.arguments[0], options)
+		if err != nil {
+			return err
+		}
+		return call.printResult(response, slices.Concat(formatHits(&request, response), formatSearchSummary(&request, response)))
+	})
+}
+
+// formatPassages prints each passage on one line.
+func formatPassages(response *client.SearchResponse) (rows table) {
+	for _, hit := range response.Hits {
+		for _, passage := range hit.Passages {
+			text := escapeText(strings.Join(strings.Fields(passage.Text), " "))
+			rows = append(rows, []string{escapeText(hit.ID), fmt.Sprintf("%d-%d", passage.Start, passage.End), fmt.Sprintf("%.4f", passage.Score), text})
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	return slices.Concat(table{{"ID", "BYTES", "SCORE", "PASSAGE"}}, rows, table{nil})
 }
 
 func formatHits(request *client.SearchRequest, response *client.SearchResponse) table {
@@ -180,6 +227,9 @@ func formatSearchSummary(request *client.SearchRequest, response *client.SearchR
 		count += ", one for each " + formatCell(request.GroupBy)
 	}
 	rows := table{{"Hits", count}, {"Generation", response.Generation}}
+	if response.CorrectedQuery != "" {
+		rows = append(rows, []string{"Corrected query", escapeText(response.CorrectedQuery)})
+	}
 	if response.Stale {
 		rows = append(rows, []string{"Stale", "recently written documents may be missing"})
 	}

@@ -106,7 +106,7 @@ func parseComparedQueries(queries []api.ComparedQuery) ([]*pb.SearchRequest, err
 	requests := make([]*pb.SearchRequest, len(queries))
 	for i, query := range queries {
 		body := &searchRequestJSON{
-			SearchRequest: api.SearchRequest{User: query.User, Syntax: query.Syntax}, Query: &query.Query,
+			SearchRequest: api.SearchRequest{User: query.User, Syntax: query.Syntax, Typos: query.Typos}, Query: &query.Query,
 			Filter: []byte(query.Filter), Limit: new(int64(compare.HitCount)),
 		}
 		if query.Operator != "" {

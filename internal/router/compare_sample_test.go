@@ -31,6 +31,7 @@ func TestComparisonRepeatsSortAndMinMatchingWordsOfSampledQuery(t *testing.T) {
 		"ascending":          {Sort: &pb.Sort{Attribute: "updated"}},
 		"descending":         {Sort: &pb.Sort{Attribute: "updated", Descending: true}},
 		"min_matching_words": {MatchAny: true, MinMatchingWords: 2},
+		"typos":              {CorrectsTypos: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, &fakeNode{})
@@ -43,6 +44,7 @@ func TestComparisonRepeatsSortAndMinMatchingWordsOfSampledQuery(t *testing.T) {
 			require.Equal(t, query.Query, requests[0].Query)
 			require.True(t, query.Sort.EqualVT(requests[0].Sort), requests[0].Sort)
 			require.Equal(t, query.MinMatchingWords, requests[0].MinMatchingWords)
+			require.Equal(t, query.CorrectsTypos, requests[0].CorrectsTypos)
 		})
 	}
 }

@@ -58,6 +58,9 @@ func (s *sampler) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
 	if query.IsPlain {
 		sampled.Syntax, sampled.Operator = api.SyntaxPlain, api.OperatorAnd
 	}
+	if query.CorrectsTypos {
+		sampled.Typos = api.TyposAuto
+	}
 	if query.MatchAny {
 		sampled.Operator, sampled.MinMatchingWords = "or", int(query.MinMatchingWords)
 	}

@@ -61,6 +61,7 @@ func TestConsoleNeverMisleads(t *testing.T) {
 
 	f.checkRevokedToken()
 	f.checkSearchAndComparison()
+	f.checkQueryExpansion()
 	f.checkUnknownOrgs()
 	f.checkPausedRouter()
 	f.checkRollbackAndReusedName()
@@ -112,6 +113,30 @@ func (f *operatorFixture) checkSearchAndComparison() {
 	f.clickElement("#comparison .link")
 	f.clickElement("#search button")
 	f.waitForText("#results", `1 hit · filter {"number":20}`)
+}
+
+func (f *operatorFixture) checkQueryExpansion() {
+	f.clickElement("#edit-synonyms")
+	f.typeText("#synonyms", `{"sets": [["tunnel", "vpn"]]}`)
+	f.confirmDialog()
+	f.typeText("#query", "tunnel tokne")
+	f.typeText("#filter", "{}")
+	f.setValue("#passages", "1")
+	f.setValue("#typos", "auto")
+	f.clickElement("#search button")
+	f.waitForText("#results", "Top 10 of 12 · corrected to tunnel token")
+	f.waitForText("#results .passage", "reset the old vpn token")
+	f.clickElement("#results .hit .link:last-child")
+	f.waitForText("#results .similar", "Similar in g1")
+	f.saveScreenshot("query expansion")
+
+	f.clickElement("#edit-synonyms")
+	f.waitUntil(`document.querySelector("dialog[open] #synonyms")?.value.includes('["tunnel","vpn"]')`)
+	_, err := f.api.SetSynonyms(f.t.Context(), "acme", client.Synonyms{Version: 9, Sets: [][]string{}})
+	require.NoError(f.t, err)
+	f.clickElement("#dialog-confirm")
+	f.waitForText("#dialog-error", "Nothing was saved")
+	f.clickElement("#dialog-cancel")
 }
 
 func (f *operatorFixture) checkUnknownOrgs() {

@@ -74,6 +74,9 @@ func TestExpandedQueriesAgreeInWholeAndSplitOrganizations(t *testing.T) {
 	checkQuery("s11", "", "s11")
 	checkQuery("private1", "")
 	checkQuery("mergre", "merger", "note")
+	output := f.runClientCommand(0, "", "search", "fials", "--typos", "auto", "--passages", "1", "--org", "split", "--user", readerUser)
+	require.Regexp(t, `(?s)mention +0-41 +\S+ +Duplicate of 48213. Single sign on fails.\n.*Corrected query +fails\n`, output)
+	require.Regexp(t, `older +\S+`, f.runClientCommand(0, "", "similar", "recent", "--org", "split", "--user", readerUser))
 
 	for _, org := range orgs {
 		request := client.SearchRequest{Query: "autograph invalld", Typos: client.TyposAuto, Limit: 7, Total: true}

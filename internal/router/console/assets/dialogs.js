@@ -1,7 +1,7 @@
 // The changes that need confirmation. Each carries the epoch, the generation ID and the sequence of the view from
 // which its dialog opened. So it is refused if someone else has made a conflicting change since.
 
-import {ApiError, callApi, getViewSequence, readSequence} from "./api.js";
+import {ApiError, callApi, getViewSequence, parseJson, readSequence} from "./api.js";
 import {clearOutput, createBadge, createElement, createNote, findElement, formatDuration, runAction} from "./dom.js";
 import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
 import {trackRequest} from "./interruption.js";
@@ -18,7 +18,7 @@ const presets = await fetch("presets.json")
   });
 
 /**
- * @param {bigint} sequence
+ * @param {bigint | undefined} sequence
  * @returns {typeof callApi} callApi for changes that count as issued at sequence.
  */
 function createChangeSender(sequence) {
@@ -68,7 +68,7 @@ async function findUnknownOrgs(orgs, signal) {
  * @param {string} title
  * @param {"primary" | "danger"} tone
  * @param {string} confirmText
- * @param {bigint} sequence
+ * @param {bigint | undefined} sequence A write with a version needs none.
  * @param {Node[]} body
  * @param {(signal: AbortSignal, sendChange: typeof callApi) => Promise<unknown>} action
  */
@@ -237,5 +237,24 @@ export function openDropDialog(generation, route) {
     if (current.id === id && current.paused !== generation.paused) throw new ApiError({status: 409, code: "epoch_conflict", detail: ""});
     await sendChange("DELETE", ["generations", name], undefined,
       {parameters: {force: `${isRollbackTarget}`, if_id: `${id}`, if_epoch: `${route.epoch}`}, signal});
+  });
+}
+
+/**
+ * @param {string} org
+ * @returns {Promise<void>}
+ */
+export async function openSynonymsDialog(org) {
+  const {version, sets} = await callApi("GET", ["orgs", org, "synonyms"]);
+  const lines = sets.map((/** @type {string[]} */ set) => `\n  ${JSON.stringify(set)}`);
+  const text = createElement("textarea", {id: "synonyms", rows: 18, spellcheck: false, required: true, value: `{"sets": [${lines.join()}\n]}`});
+  const nextVersion = BigInt(JSON.stringify(version)) + 1n;
+  openDialog(`Synonyms of ${org}`, "primary", `Save as version ${nextVersion}`, undefined, [
+    createElement("label", {}, "Sets (JSON)", text),
+    createNote('A set such as ["sso", "single sign on"] makes each entry find the others. It holds at once, in every generation.'),
+  ], async (signal, sendChange) => {
+    const body = {...readJsonObject(text, "value of synonyms"), version: parseJson(String(nextVersion))};
+    const {result} = await sendChange("PUT", ["orgs", org, "synonyms"], body, {signal});
+    if (result === "superseded") throw new Error("Nothing was saved, because a later version has been written since this dialog opened.");
   });
 }

@@ -1,18 +1,22 @@
 // One query, or the router's recent queries, on two generations.
 
 import {callApi, parseJson} from "./api.js";
+import {openSynonymsDialog} from "./dialogs.js";
 import {clearOutput, createBadge, createElement, createErrorReport, createNote, createTable, createWrappingText, findElement, formatShare, runAction} from "./dom.js";
 import {createFacetTables, readListOptions, showListOptions} from "./facets.js";
 import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
 
 /**
- * @typedef {{org: string, user: string, query: string, syntax?: string, operator?: string, filter?: object, min_matching_words?: number} & import("./facets.js").ListOptions} Query
- * @typedef {{id: string, version: unknown, score: number, title: string, snippet: string, highlights: [number, number][]}} Hit
- * @typedef {{generation: string, stale: boolean, total: number, total_is_estimate?: boolean, hits: Hit[]} & import("./facets.js").Counts} Answer
+ * @typedef {{org: string, user: string, query: string, syntax?: string, operator?: string, typos?: string, passages?: number,
+ *   filter?: object, min_matching_words?: number} & import("./facets.js").ListOptions} Query
+ * @typedef {{text: string, start: number, end: number, score: number}} Passage
+ * @typedef {{id: string, version: unknown, score: number, title: string, snippet: string, highlights: [number, number][], passages?: Passage[]}} Hit
+ * @typedef {{generation: string, stale: boolean, corrected_query?: string, total: number, total_is_estimate?: boolean,
+ *   hits: Hit[]} & import("./facets.js").Counts} Answer
  * @typedef {{term: string, tf: number, df: number, idf: number, score: number}} TermScore
  */
 
-const QUERY_FIELDS = /** @type {const} */ (["org", "user", "query", "syntax", "operator", "filter"]);
+const QUERY_FIELDS = /** @type {const} */ (["org", "user", "query", "syntax", "operator", "typos", "filter"]);
 const MAX_QUERY_FILE_BYTES = 16 << 20;
 /** Half of the last digit that is shown. */
 const SCORE_TOLERANCE = 0.0005;
@@ -59,6 +63,11 @@ export function registerSearchHandlers() {
     showResults(readQueryForm);
   };
   findElement("#syntax").onchange = () => { findElement("#operator").value = findElement("#syntax").value === "plain" ? "or" : "and"; };
+  findElement("#edit-synonyms").onclick = () => runAction(findElement("#edit-synonyms"), findElement("#results"), async () => {
+    clearFieldErrors(findElement("#search"));
+    if (findElement("#org").reportValidity()) await openSynonymsDialog(readText(findElement("#org"), "organization"));
+    return [];
+  });
   findElement("#baseline").onchange = findElement("#candidate").onchange = clearComparison;
   findElement("#compare").onclick = () => runAction(findElement("#compare"), findElement("#comparison"), compareRecentQueries);
   const fileInput = findElement("#query-file");
@@ -72,9 +81,10 @@ export function registerSearchHandlers() {
 
 /** @returns {Query} */
 function readQueryForm() {
-  const [org, user, query, syntax, operator, filter] = QUERY_FIELDS.map((field) => findElement(`#${field}`));
+  const [org, user, query, syntax, operator, typos, filter] = QUERY_FIELDS.map((field) => findElement(`#${field}`));
   return {
     org: readText(org, "organization"), user: readText(user, "user"), query: query.value.trim(), syntax: syntax.value, operator: operator.value,
+    typos: typos.value, passages: Number(findElement("#passages").value),
     filter: filter.value.trim() ? readJsonObject(filter, "filter") : undefined, ...readListOptions(),
   };
 }
@@ -87,9 +97,9 @@ function showResults(getQuery) {
   return runAction(findElement("#search button"), findElement("#results"), async () => {
     checkGenerationsAreKnown();
     const query = getQuery();
-    const {org, user, query: text, syntax, operator, filter, sort, group_by, facets, range_facets, min_matching_words} = query;
-    const outcomes = await Promise.allSettled(getSelectedGenerations().map((generation) =>
-      callApi("POST", ["orgs", org, "search"], {user, query: text, syntax, operator, filter, sort, group_by, facets, range_facets, min_matching_words, generation, total: true})));
+    const {org, user, query: text, syntax, operator, typos, passages, filter, sort, group_by, facets, range_facets, min_matching_words} = query;
+    const body = {user, query: text, syntax, operator, typos, passages, filter, sort, group_by, facets, range_facets, min_matching_words, total: true};
+    const outcomes = await Promise.allSettled(getSelectedGenerations().map((generation) => callApi("POST", ["orgs", org, "search"], {...body, generation})));
     const baseline = outcomes[0].status === "fulfilled" ? outcomes[0].value : undefined;
     const candidate = outcomes[1].status === "fulfilled" ? outcomes[1].value : undefined;
     return outcomes.map((outcome, side) => outcome.status === "rejected"
@@ -107,20 +117,53 @@ function showResults(getQuery) {
 function createHitList(query, answer, otherAnswer) {
   const {generation, stale, total, hits} = answer;
   const count = total > hits.length ? `Top ${hits.length} of ${answer.total_is_estimate ? "about " : ""}${total.toLocaleString("en")}` : `${total} ${total === 1 ? "hit" : "hits"}`;
-  const notes = [count, query.filter && `filter ${JSON.stringify(query.filter)}`, query.sort && `sorted by ${query.sort.attribute}`,
+  const notes = [count, answer.corrected_query && `corrected to ${answer.corrected_query}`,
+    query.filter && `filter ${JSON.stringify(query.filter)}`, query.sort && `sorted by ${query.sort.attribute}`,
     query.group_by && `grouped by ${query.group_by}`, query.min_matching_words && `min_matching_words ${query.min_matching_words}`, stale && "stale"];
   const heading = createElement("div", {className: "heading"}, createElement("h3", {}, generation), createNote(notes.filter(Boolean).join(" · ")));
   return createElement("div", {className: "hits"}, heading, ...hits.map((hit, rank) => {
     const explanation = createElement("div", {className: "explanation"});
-    const score = createElement("button", {className: "link", title: "Explain this score"}, hit.score.toFixed(3));
-    score.onclick = () => explanation.hasChildNodes()
-      ? explanation.replaceChildren()
-      : runAction(score, explanation, () => explainHit(query, generation, hit));
+    const score = createToggle(hit.score.toFixed(3), "Explain this score", explanation, () => explainHit(query, generation, hit));
+    const similarHits = createElement("div", {className: "similar"});
+    const similar = createToggle("similar", "List similar documents", similarHits, () => listSimilarHits(query, hit));
     const title = createElement("strong", {title: hit.id}, `${rank + 1}. `, createElement("bdi", {}, hit.title || hit.id));
     return createElement("div", {className: "hit"},
-      createElement("div", {className: "heading"}, title, describeOtherRank(hit.id, rank, otherAnswer), score),
-      createSnippet(hit), explanation);
+      createElement("div", {className: "heading"}, title, describeOtherRank(hit.id, rank, otherAnswer), score, similar),
+      createSnippet(hit), ...(hit.passages ?? []).map(createPassage), explanation, similarHits);
   }), ...createFacetTables(answer));
+}
+
+/**
+ * @param {string} text
+ * @param {string} title
+ * @param {HTMLElement} output
+ * @param {() => Promise<(Node | string)[]>} action
+ * @returns {HTMLElement} A button that shows the result of action in output, or hides it.
+ */
+function createToggle(text, title, output, action) {
+  const button = createElement("button", {className: "link", title}, text);
+  button.onclick = () => output.hasChildNodes() ? output.replaceChildren() : runAction(button, output, action);
+  return button;
+}
+
+/**
+ * @param {Passage} passage
+ * @returns {HTMLElement}
+ */
+function createPassage({text, start, end, score}) {
+  return createElement("div", {className: "passage"}, createNote(`Bytes ${start} to ${end} · ${score.toFixed(3)}`), createElement("p", {dir: "auto"}, text));
+}
+
+/**
+ * @param {Query} query
+ * @param {Hit} hit
+ * @returns {Promise<Node[]>}
+ */
+async function listSimilarHits({org, user, filter}, hit) {
+  /** @type {Answer} */
+  const {generation, hits} = await callApi("POST", ["orgs", org, "documents", hit.id, "similar"], {user, filter, snippets: false});
+  return [hits.length === 0 ? createNote(`No similar document in ${generation}.`) : createTable([`Similar in ${generation}`, "Title", "Score"],
+    hits.map(({id, title, score}) => [createWrappingText(id), createWrappingText(title), score.toFixed(3)]))];
 }
 
 /**
@@ -157,10 +200,10 @@ function createSnippet({snippet, highlights}) {
  * @param {Query} query
  * @param {string} generation
  * @param {Hit} hit
- * @returns {Promise<Node[]>}
+ * @returns {Promise<(Node | string)[]>}
  */
-async function explainHit({org, user, query, syntax, operator}, generation, hit) {
-  const explanation = await callApi("POST", ["orgs", org, "documents", hit.id, "explain"], {user, query, syntax, operator, generation});
+async function explainHit({org, user, query, syntax, operator, typos}, generation, hit) {
+  const explanation = await callApi("POST", ["orgs", org, "documents", hit.id, "explain"], {user, query, syntax, operator, typos, generation});
   /** @type {(label: string, field: {length: number, terms: TermScore[]}) => (string | number)[][]} */
   const listRows = (label, {length, terms}) => terms.filter(({tf}) => tf > 0)
     .map(({term, tf, df, idf, score}) => [createWrappingText(term), label, length, tf, ...df > 0 ? [df, idf.toFixed(3)] : ["–", "–"], score.toFixed(3)]);
@@ -171,7 +214,8 @@ async function explainHit({org, user, query, syntax, operator}, generation, hit)
   return [notice, createTable(["Term", "Field", "Tokens", "tf", "df", "idf", "Score"], [
     ...listRows(`title × ${explanation.title.boost}`, explanation.title),
     ...listRows(`chunk ${explanation.chunk_index + 1} of ${explanation.chunk_count}`, explanation.chunk),
-  ])];
+  ]), explanation.factor < 1 ? createNote(`The scorer's boosts multiply the sum by ${explanation.factor.toFixed(3)}.`) : "",
+  explanation.matches_id ? createNote("The query is this document's ID, which ranks it first.") : ""];
 }
 
 /**
@@ -180,7 +224,7 @@ async function explainHit({org, user, query, syntax, operator}, generation, hit)
  */
 function createQueryLink(query) {
   const onclick = () => {
-    const values = {syntax: "operators", operator: query.syntax === "plain" ? "or" : "and", ...query, filter: JSON.stringify(query.filter) ?? ""};
+    const values = {syntax: "operators", typos: "off", operator: query.syntax === "plain" ? "or" : "and", ...query, filter: JSON.stringify(query.filter) ?? ""};
     // An input element deletes line breaks, which would join words.
     for (const field of QUERY_FIELDS) findElement(`#${field}`).value = values[field].replace(/[\r\n]+/g, " ");
     showListOptions(query);
