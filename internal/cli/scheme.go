@@ -157,7 +157,7 @@ func mergeSection(presetSection, section any) any {
 		return section
 	}
 	if newType, found := fields["type"].(string); found && newType != merged["type"] {
-		maps.DeleteFunc(merged, func(name string, _ any) bool { return name != "title_boost" })
+		maps.DeleteFunc(merged, func(name string, _ any) bool { return !strings.HasSuffix(name, "_boost") })
 	}
 	maps.Copy(merged, fields)
 	return merged
