@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"path"
 	"strconv"
 	"strings"
 
@@ -28,9 +27,10 @@ func formatDescendingName(directory string, sequence uint64) string {
 
 // parseDescendingName returns 0 for a temporary file or a foreign object.
 func parseDescendingName(name string) uint64 {
-	prefix, _, _ := strings.Cut(path.Base(name), "-")
+	directory, base, _ := strings.Cut(name, "/")
+	prefix, _, _ := strings.Cut(base, "-")
 	complement, err := strconv.ParseUint(prefix, 10, 64)
-	if sequence := maxSequence - complement; err == nil && strings.HasPrefix(name+"-", formatDescendingName(path.Dir(name), sequence)+"-") && !strings.HasSuffix(name, temporarySuffix) {
+	if sequence := maxSequence - complement; err == nil && strings.HasPrefix(name+"-", formatDescendingName(directory, sequence)+"-") && !strings.HasSuffix(name, temporarySuffix) {
 		return sequence
 	}
 	return 0

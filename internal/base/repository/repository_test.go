@@ -117,3 +117,13 @@ func TestBlockedFileReadEndsWithItsContext(t *testing.T) {
 	require.True(t, apierror.HasCode(r.readMessage(ctx, "pipe", &pb.BackupManifest{}), apierror.StorageFailed))
 	require.NoError(t, pipe.Close())
 }
+
+func TestPruningSparesNestedRepository(t *testing.T) {
+	outer, directory := createTestRepository(t)
+	nested, err := NewOpener([]Location{{path: directory}}).CreateRepository(t.Context(), outer.URL+"/backups/staging", 2)
+	require.NoError(t, err)
+	require.NoError(t, nested.CreateManifest(t.Context(), &pb.BackupManifest{Kind: KindBackup, Sequence: 1}))
+	require.NoError(t, outer.Prune(t.Context(), 2))
+	_, err = nested.ReadManifest(t.Context(), KindBackup, 1)
+	require.NoError(t, err)
+}

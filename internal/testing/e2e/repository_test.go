@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"maps"
+	neturl "net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 func TestRepositoryRestoresDataGenerationsAndErasures(t *testing.T) {
@@ -120,4 +122,16 @@ func TestBackupRefusesMistakenURLs(t *testing.T) {
 	f.restartProcesses(node)
 	f.waitUntilHealthy()
 	require.Contains(t, f.runClientCommand(3, "", "backup", "create", url), "--backup-root")
+}
+
+// The repository has a base, increments, an erasure and a pruned backup in format version 1. The export is of the same cluster.
+func TestRepositoryOfFirstFormatRestores(t *testing.T) {
+	directory, err := filepath.Abs("testdata/repositories/1")
+	require.NoError(t, err)
+	testcluster.RunInParallel(t)
+	cluster := testcluster.Start(t, allowBackups(localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 1}, "file:///"))
+	f := connectFixture(t, cluster.GetRouterURLs(), cluster.Token)
+	f.Cluster = cluster
+	f.runClientCommand(0, "", "restore", (&neturl.URL{Scheme: "file", Path: directory}).String(), "--activate")
+	require.Equal(t, readBackupStates(t, directory+".ndjson"), readBackupStates(t, f.exportBackup("")))
 }
