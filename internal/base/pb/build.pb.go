@@ -649,7 +649,9 @@ type TextList struct {
 	Directory string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Five numbers for each text: its organization's hash, its document's hash, its timestamp, the file number or 0, and
 	// offset << 32 | length.
-	Fields        []uint64 `protobuf:"fixed64,2,rep,packed,name=fields,proto3" json:"fields,omitempty"`
+	Fields []uint64 `protobuf:"fixed64,2,rep,packed,name=fields,proto3" json:"fields,omitempty"`
+	// Searches read from the same disk, so the reader keeps its queue short.
+	IsPaging      bool `protobuf:"varint,105,opt,name=is_paging,json=isPaging,proto3" json:"is_paging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +698,13 @@ func (x *TextList) GetFields() []uint64 {
 		return x.Fields
 	}
 	return nil
+}
+
+func (x *TextList) GetIsPaging() bool {
+	if x != nil {
+		return x.IsPaging
+	}
+	return false
 }
 
 // The texts of a TextList before end_index that no earlier OrgTexts covers.
@@ -981,10 +990,11 @@ const file_build_proto_rawDesc = "" +
 	"\vmerge_input\x18\v \x01(\fR\n" +
 	"mergeInput\x12*\n" +
 	"\x11merge_input_bytes\x18\f \x01(\rR\x0fmergeInputBytes\x12D\n" +
-	"\rmerge_options\x18\r \x03(\v2\x1f.genswitch.v1.MergeInputOptionsR\fmergeOptions\"@\n" +
+	"\rmerge_options\x18\r \x03(\v2\x1f.genswitch.v1.MergeInputOptionsR\fmergeOptions\"]\n" +
 	"\bTextList\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x16\n" +
-	"\x06fields\x18\x02 \x03(\x06R\x06fields\"9\n" +
+	"\x06fields\x18\x02 \x03(\x06R\x06fields\x12\x1b\n" +
+	"\tis_paging\x18i \x01(\bR\bisPaging\"9\n" +
 	"\bOrgTexts\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1b\n" +
 	"\tend_index\x18\x02 \x01(\rR\bendIndex\"\x93\x01\n" +

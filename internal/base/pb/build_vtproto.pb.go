@@ -239,6 +239,7 @@ func (m *TextList) CloneVT() *TextList {
 	}
 	r := new(TextList)
 	r.Directory = m.Directory
+	r.IsPaging = m.IsPaging
 	if rhs := m.Fields; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -665,6 +666,9 @@ func (this *TextList) EqualVT(that *TextList) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsPaging != that.IsPaging {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1385,6 +1389,18 @@ func (m *TextList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPaging {
+		i--
+		if m.IsPaging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Fields) > 0 {
 		for iNdEx := len(m.Fields) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1875,6 +1891,9 @@ func (m *TextList) SizeVT() (n int) {
 	}
 	if len(m.Fields) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Fields)*8)) + len(m.Fields)*8
+	}
+	if m.IsPaging {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3398,6 +3417,26 @@ func (m *TextList) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fields", wireType)
 			}
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -134,6 +134,7 @@ func (c *Controller) Run(stop <-chan struct{}, onUpdate func(State)) {
 func (c *Controller) updateState() {
 	previous, system := c.GetState(), c.readSystem()
 	next := State{Memory: c.adjustMemory()}
+	next.IsPaging = c.detectPaging(next.Memory.CacheMissCount - previous.Memory.CacheMissCount)
 	areReadsLate := next.Memory.missDuration-previous.Memory.missDuration > time.Duration(c.coreCount)*maxMissDurationPerCore
 	isLogStalled := c.disk.adjustRate(&next, areReadsLate)
 	c.bulk.adjustRate(&next)
@@ -143,7 +144,6 @@ func (c *Controller) updateState() {
 	next.MeanWait, next.NetworkBytesPerSecond = waits.mean, c.network.adjustRate(waits.median)
 	next.WorkerLimit = c.adjustWorkerLimit(system.throttleCount > c.system.throttleCount)
 	next.WorkerLimit = min(next.WorkerLimit, next.Memory.workerLimit)
-	next.IsPaging = c.detectPaging(next.Memory.CacheMissCount - previous.Memory.CacheMissCount)
 	next.Space, _ = diskspace.Measure(c.filesystem, c.directory)
 	c.system = system
 	c.state.Store(&next)

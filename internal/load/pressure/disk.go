@@ -237,7 +237,7 @@ func (d *diskBudget) observeSync(byteCount int64, syncLog func() error) error {
 	return err
 }
 
-// adjustRate ends an interval, fills the disk's fields of next, and reports whether a sync has been late for all of it.
+// adjustRate ends an interval, reads next.IsPaging, fills the disk's fields of next, and reports whether a sync has been late for all of it.
 func (d *diskBudget) adjustRate(next *State, areReadsLate bool) (isLogStalled bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -252,6 +252,10 @@ func (d *diskBudget) adjustRate(next *State, areReadsLate bool) (isLogStalled bo
 		d.growthCount = 0
 	case d.interval.isLimited && !d.isLate(d.getOldestSyncAge()):
 		d.bytesPerSecond *= min(1+growthStep*float64(d.growthCount), maxGrowthFactor)
+	}
+	if next.IsPaging {
+		// The first second of a build would otherwise fill the disk's queue, before any read has been late.
+		d.bytesPerSecond = min(d.bytesPerSecond, 2*d.peakRate)
 	}
 	d.bytesPerSecond = max(d.bytesPerSecond, d.getMinRate())
 	next.SyncDelay = max(d.interval.longestSync, d.getOldestSyncAge())

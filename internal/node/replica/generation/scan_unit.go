@@ -281,6 +281,8 @@ func (a *unitAttempts) listTexts() (texts *pb.TextList, orgs []*pb.OrgTexts, err
 		hinted = append(hinted, part.listTexts(&freeBytes)...)
 		orgs = append(orgs, &pb.OrgTexts{Org: part.orgIndex.org.Name, EndIndex: uint32(len(hinted))})
 	}
-	texts, err = a.generation.indexer.Store.ListTexts(hinted)
+	if texts, err = a.generation.indexer.Store.ListTexts(hinted); err == nil {
+		texts.IsPaging = a.generation.indexer.Pressure.IsPaging()
+	}
 	return texts, orgs, err
 }

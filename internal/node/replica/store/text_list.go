@@ -20,6 +20,8 @@ const (
 	slowReadDuration = 60 * time.Microsecond
 	// prefetchTextCount is the number of texts that ReadListedTexts requests from the disk at once.
 	prefetchTextCount = 4096
+	// pagingPrefetchTextCount replaces it on a paging node, where each read of a search would wait behind all of those.
+	pagingPrefetchTextCount = 8
 	// One request covers records that are up to maxPrefetchGapBytes apart, and ends after maxPrefetchBytes.
 	maxPrefetchGapBytes = 8 << 10
 	maxPrefetchBytes    = 128 << 10
@@ -73,6 +75,10 @@ func ReadListedTexts(list *pb.TextList, consume func(index int, key TextKey, id,
 	files, buffer := textfile.NewReader(list.Directory), textfile.NewBuffer()
 	defer buffer.Release()
 	var encodedKey []byte
+	maxPrefetchCount := prefetchTextCount
+	if list.IsPaging {
+		maxPrefetchCount = pagingPrefetchTextCount
+	}
 	textCount, prefetchedCount, initialBlockCount := len(list.Fields)/fieldsPerText, 0, countReadBlocks()
 	for index := 0; index < textCount && err == nil; index++ {
 		key, location := getListedText(list, index)
@@ -80,7 +86,7 @@ func ReadListedTexts(list *pb.TextList, consume func(index int, key TextKey, id,
 		start := time.Now()
 		record, readErr := files.Read(encodedKey, location, buffer)
 		if index >= prefetchedCount && time.Since(start) > slowReadDuration && countReadBlocks() > initialBlockCount {
-			prefetchedCount = min(index+prefetchTextCount, textCount)
+			prefetchedCount = min(index+maxPrefetchCount, textCount)
 			for _, extent := range listExtents(list, index+1, prefetchedCount) {
 				files.Prefetch(extent)
 			}
