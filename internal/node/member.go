@@ -39,6 +39,8 @@ type member struct {
 	startTime time.Time
 	// movedNodes maps the ID of a member that has reported another address to its *pb.NodeInfo.
 	movedNodes sync.Map
+	// hasRecovered is set by finishRecovery.
+	hasRecovered atomic.Bool
 	// host is nil while the log is being opened, when state machines can already run.
 	host atomic.Pointer[changelog.Host]
 }
@@ -139,7 +141,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	server.RegisterLinkService(changelog.LinkProtocol, func(link *transport.Link) { link.ReceiveFrames(host.NewFrameHandler(link)) })
 	pb.RegisterDataServer(server, replicas)
 	pb.RegisterRouterSpeedServer(server, routerspeed.NewRegistry())
-	pb.RegisterQueryServer(server, replicas.NewQueryServer(p.queryMetrics, host.IsRecovering))
+	pb.RegisterQueryServer(server, replicas.NewQueryServer(p.queryMetrics, m.isRecovering))
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
 	pb.RegisterSegmentsServer(server, replicas)
 	server.RegisterDownloadService(replica.SegmentProtocol, replicas.SendSegments)
@@ -154,7 +156,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	tasks.Go(func() { replicas.FollowRemovalsWhileFull(ctx, host.ReserveSpaceForErasures) })
 	tasks.Go(func() { replicas.RunAudits(ctx, cmp.Or(p.AuditInterval, replica.DefaultAuditInterval)) })
 	tasks.Go(func() { replicas.RunSummaries(ctx) })
-	tasks.Go(func() { p.finishRecovery(ctx, host, replicas) })
+	tasks.Go(func() { m.finishRecovery(ctx) })
 	tasks.Go(func() { stop(m.followMap(ctx, identity)) })
 	p.Logger.Info("node is serving", "node_id", m.id.String(), "listen", p.Listen, "advertise", p.Advertise)
 	start := time.Now()
@@ -172,19 +174,6 @@ func (p *process) runMember(parent context.Context) (err error) {
 		return nil
 	}
 	return context.Cause(ctx)
-}
-
-// maxRecoveryDuration keeps one replica that cannot catch up from idling the node's others.
-const maxRecoveryDuration = 30 * time.Second
-
-// finishRecovery lets queries and leaderships return to a node once it has caught up after its start.
-func (p *process) finishRecovery(ctx context.Context, host *changelog.Host, replicas *replica.Service) {
-	ctx, cancel := context.WithTimeout(ctx, maxRecoveryDuration)
-	defer cancel()
-	start := time.Now()
-	err := replicas.WaitUntilRecovered(ctx)
-	host.SetRecovering(false)
-	p.Logger.Info("recovery ended", "duration", time.Since(start).Round(time.Millisecond), "is_complete", err == nil)
 }
 
 func (m *member) getGroup(id changelog.GroupID) *changelog.Group {

@@ -30,7 +30,7 @@ func (m *member) DescribeNode(ctx context.Context, request *pb.DescribeNodeReque
 		}
 	}
 	current := m.getEncodedMap()
-	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo(), IsRecovering: m.host.Load().IsRecovering(), MapVersion: current.GetVersion(), MapNonce: current.GetNonce()}
+	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo(), IsRecovering: m.isRecovering(), MapVersion: current.GetVersion(), MapNonce: current.GetNonce()}
 	if request.MovedNode != nil {
 		response.MovedNodes = m.exchangeMovedNodes(request.MovedNode)
 	} else if request.AllMovedNodes {

@@ -32,9 +32,12 @@ const (
 	bulkGrowthStep      = 0.01
 	maxBulkGrowthFactor = 1.1
 
-	// Copying a byte costs 1/copyCostDivisor as much as indexing it. A copy sends sendChunkBytes at least once in maxCopyDelay.
+	// Copying a byte costs 1/copyCostDivisor as much as indexing it. In maxCopyDelay, a copy sends at least sendChunkBytes for each core.
 	copyCostDivisor = 8
-	maxCopyDelay    = 60 * time.Millisecond
+	maxCopyDelay    = 500 * time.Millisecond
+	// A copy of any size costs its receiver a flush, a compaction and several syncs.
+	copyOverheadBytes = 256 << 10
+	maxCopyStartDelay = 2 * time.Second
 	// pauseFactor leaves a serving node three quarters of each core that merges in its process.
 	pauseFactor = 3
 )
@@ -104,8 +107,11 @@ func (c *Controller) PaceBulkWork(ctx context.Context, byteCount int64, maxDelay
 
 // PaceReplicaCopy returns a writer that passes the data of a new replica to output as bulk work.
 func (c *Controller) PaceReplicaCopy(ctx context.Context, output io.Writer) io.Writer {
+	coreCount := time.Duration(c.coreCount)
+	paceStart := sync.OnceFunc(func() { c.PaceBulkWork(ctx, copyOverheadBytes, maxCopyStartDelay/coreCount) })
 	return pacedWriter{output, func(byteCount int) error {
-		c.PaceBulkWork(ctx, int64(byteCount/copyCostDivisor), maxCopyDelay*time.Duration(byteCount)/sendChunkBytes)
+		paceStart()
+		c.PaceBulkWork(ctx, int64(byteCount/copyCostDivisor), maxCopyDelay*time.Duration(byteCount)/sendChunkBytes/coreCount)
 		return ctx.Err()
 	}}
 }

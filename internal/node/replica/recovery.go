@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
@@ -36,6 +37,21 @@ func (s *Service) WaitUntilRecovered(ctx context.Context) error {
 	}
 	s.indexer.PreloadActiveGenerations(ctx)
 	return ctx.Err()
+}
+
+// CountMissingReplicas returns the number of partitions that current places on this node, and that it cannot search yet.
+func (s *Service) CountMissingReplicas(current *clustermap.Map) (count int) {
+	for _, partition := range current.GetGroups() {
+		if partition.ID == clustermap.ControlGroupID || !partition.HasReplica(clustermap.NodeID(s.config.NodeID)) {
+			continue
+		}
+		if r := s.getReplica(partition.ID); r == nil {
+			count++
+		} else if loaded := r.state.Load(); loaded == nil || !loaded.isIndexed() {
+			count++
+		}
+	}
+	return count
 }
 
 // isIndexed reports whether no ready generation lags by more than a query would wait.
