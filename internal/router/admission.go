@@ -104,6 +104,9 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 	if fault.IsInjected(fault.RefuseEdits) && (x.class == classEdit || x.class == classBulk) {
 		return apierror.New(apierror.Overloaded, "the fault plan refuses edits")
 	}
+	if x.class == classQuery && s.flood.isSuspended(x.org) {
+		return s.limiters[classQuery].BuildRefusal()
+	}
 	x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes)
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/router/auth"
 	"github.com/genswitch/genswitch/internal/router/shedding"
@@ -20,6 +22,8 @@ import (
 // ordinaryRefusalsPerSecond pass through the HTTP server, where they take about 1% of a core. Any further ones are a flood.
 const ordinaryRefusalsPerSecond = 100
 
+const maxSuspension = time.Second
+
 // floodPolicy decides which connections of classQuery a shedding.Shedder gets, and which of their requests it refuses.
 type floodPolicy struct {
 	// shedder is nil unless the server has a listener.
@@ -27,7 +31,9 @@ type floodPolicy struct {
 	limiter          *admission.Limiter
 	authorizer       *auth.Authorizer
 	ordinaryRefusals *rate.Limiter
-	refusalCounter   prometheus.Counter
+	// backlogTimes has, by the hash of an organization, the Unix nanoseconds of the last refusal that its backlog has caused.
+	backlogTimes   [4096]atomic.Int64
+	refusalCounter prometheus.Counter
 	// A response is responsePrefix, the request's ID and responseSuffix.
 	responsePrefix, responseSuffix []byte
 }
@@ -41,6 +47,16 @@ func newFloodPolicy(limiter *admission.Limiter, authorizer *auth.Authorizer, met
 			retryAfterSeconds + "\r\nContent-Length: " + strconv.Itoa(len(body)+1) + "\r\n" + api.RequestIDHeader + ": "),
 		responseSuffix: slices.Concat([]byte("\r\n\r\n"), body, newline),
 	}
+}
+
+func (p *floodPolicy) getBacklogTime(org string) *atomic.Int64 {
+	return &p.backlogTimes[keyspace.HashName(org)%uint64(len(p.backlogTimes))]
+}
+
+// isSuspended reports whether org takes part in a flood that makes new connections wait. Those may carry revocations, or
+// the searches of others, so they get the CPU time of its searches.
+func (p *floodPolicy) isSuspended(org string) bool {
+	return p.shedder != nil && p.shedder.HasWaitingConnections() && time.Since(time.Unix(0, p.getBacklogTime(org).Load())).Abs() < maxSuspension
 }
 
 // parkIfFlooding follows the response 429 to x.
@@ -64,8 +80,9 @@ func (p *floodPolicy) refuseRequest(request *http.Request, pending *shedding.Pen
 	if endpoint == nil || endpoint.class != classQuery || x.parseURL(endpoint, segments) != nil {
 		return nil
 	}
+	isBacklogged := p.limiter.IsBacklogged(x.org, pending.ByOrg[x.org], pending.Total.Load())
 	// A client that has closed during a flood has most likely timed out.
-	if !request.Close && !p.limiter.IsBacklogged(x.org, pending.ByOrg[x.org], pending.Total.Load()) {
+	if !request.Close && !isBacklogged && !p.isSuspended(x.org) {
 		pending.ByOrg[x.org]++
 		return nil
 	}
@@ -73,6 +90,9 @@ func (p *floodPolicy) refuseRequest(request *http.Request, pending *shedding.Pen
 	x.claims, err = p.authorizer.VerifyHeader(request.Header.Get("Authorization"), now)
 	if err != nil || authorizeRequest(&x, endpoint.access) != nil || !request.Close && p.ordinaryRefusals.AllowN(now, 1) {
 		return nil
+	}
+	if isBacklogged {
+		p.getBacklogTime(x.org).Store(now.UnixNano())
 	}
 	p.refusalCounter.Inc()
 	return slices.Concat(p.responsePrefix, []byte(chooseRequestID(request)), p.responseSuffix)

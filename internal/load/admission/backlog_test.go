@@ -66,3 +66,21 @@ func TestBriefSlowdownLowersTheLimitOnlyAfterARefusal(t *testing.T) {
 		require.False(t, lowersLimit(slowRequestDuration+1))
 	})
 }
+
+func TestOneFloodLowersOnlyItsOwnLimit(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		for floodingOrgCount, isCommonLimitKept := range map[int]bool{1: true, 2: false} {
+			l := newSearchLimiter()
+			for range 100 {
+				for i := range 100 {
+					require.True(t, l.IsBacklogged(fmt.Sprint("flood", i%floodingOrgCount), 100, 100))
+				}
+				ticket := acquireTickets(t, l, "other", 1, 0)[0]
+				time.Sleep(slowRequestDuration + 1)
+				ticket.Release()
+			}
+			require.True(t, l.IsBacklogged("flood0", 5, 5))
+			require.Equal(t, isCommonLimitKept, !l.IsBacklogged("other", 12, 12))
+		}
+	})
+}

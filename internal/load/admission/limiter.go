@@ -66,8 +66,7 @@ type Limiter struct {
 	excessBytes int64
 	// requestLimit is the unrounded config.Capacity.RequestCount.
 	requestLimit, maxRequestLimit float64
-	// refusalTime is when the capacity has last refused a request.
-	refusalTime time.Time
+	refusals                      refusalHistory
 	// orgs holds the organizations that have a running or waiting request.
 	orgs map[string]*orgState
 	// waiting holds the organizations with waiters, least recently served first.
@@ -188,7 +187,7 @@ func (l *Limiter) AcquireWithWork(ctx context.Context, org string, byteCount, wo
 	if index < 0 {
 		return t, nil
 	}
-	l.refusalTime = time.Now()
+	l.recordRefusal(org)
 	l.removeWaiter(t.org, index)
 	l.forgetIfIdle(t.org)
 	l.admitWaiters()
@@ -211,7 +210,7 @@ func (l *Limiter) enqueueTicket(name string, byteCount, workBytes int64) *Ticket
 	}
 	amount := t.getQueuedUsage()
 	if !l.hasQueueCapacity(org, amount) {
-		l.refusalTime = time.Now()
+		l.recordRefusal(name)
 		l.forgetIfIdle(org)
 		return nil
 	}
@@ -251,14 +250,14 @@ func (l *Limiter) hasOldPredecessor(org *orgState, minAge time.Duration) bool {
 func (l *Limiter) IsBacklogged(name string, orgPendingCount, totalPendingCount int64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	org := cmp.Or(l.orgs[name], &orgState{requestLimit: l.maxRequestLimit})
+	org := cmp.Or(l.orgs[name], &orgState{name: name, requestLimit: l.maxRequestLimit})
 	orgCount := org.used.RequestCount + org.queued.RequestCount + orgPendingCount
 	totalCount, capacity := l.used.RequestCount+l.queued.RequestCount+totalPendingCount, l.config.Capacity.RequestCount
-	isBacklogged := orgCount > min(l.getOrgCapacity().RequestCount, int64(org.requestLimit)) ||
-		totalCount > capacity && 2*orgCount*int64(max(len(l.orgs), 1)) >= capacity ||
+	isBacklogged := orgCount > l.getOrgRequestLimit(org) ||
+		totalCount > capacity && orgCount*int64(max(len(l.orgs), 1)) > capacity*3/4 ||
 		totalCount > 2*capacity && orgCount > 0 || l.hasOldPredecessor(org, l.config.MaxQueueAge/2)
 	if isBacklogged {
-		l.refusalTime = time.Now()
+		l.recordRefusal(name)
 	}
 	return isBacklogged
 }
@@ -285,7 +284,7 @@ func (l *Limiter) mayPassAdaptiveLimit(org *orgState) bool {
 func (l *Limiter) hasOrgCapacity(org *orgState, amount Usage) bool {
 	used, capacity := org.used.add(amount), l.getOrgCapacity()
 	return used.ByteCount <= capacity.ByteCount &&
-		(amount.RequestCount == 0 || used.RequestCount <= min(capacity.RequestCount, int64(org.requestLimit)))
+		(amount.RequestCount == 0 || used.RequestCount <= l.getOrgRequestLimit(org))
 }
 
 func (l *Limiter) addUsage(org *orgState, amount Usage) {

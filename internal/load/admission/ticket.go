@@ -10,16 +10,6 @@ const (
 	orgIncreaseStep    = 0.1
 )
 
-// The request limit of a whole limiter falls by a factor with each request that is slow or refused
-// further down, and rises by a step with each other.
-const (
-	slowRequestDuration = 150 * time.Millisecond
-	totalDecreaseFactor = 0.98
-	totalIncreaseStep   = 0.25
-	// Config.BurstTolerance does not apply for overloadDuration after a refusal.
-	overloadDuration = time.Second
-)
-
 // Ticket is one request's share of a Limiter.
 type Ticket struct {
 	limiter              *Limiter
@@ -102,23 +92,6 @@ func (t *Ticket) ReportRefusal() { t.isRefused = true }
 // ReportFailure notes that the request's duration says nothing about load, as after a timeout on a
 // partition that is down.
 func (t *Ticket) ReportFailure() { t.isFailed = true }
-
-func (l *Limiter) adaptRequestLimit(finished *Ticket) {
-	maxDuration := slowRequestDuration
-	if time.Since(l.refusalTime) > overloadDuration {
-		maxDuration = max(maxDuration, l.config.BurstTolerance)
-	}
-	switch {
-	case l.config.MinRequestCount == 0 || finished.isFailed:
-		return
-	case finished.isRefused || time.Since(finished.startTime) > maxDuration:
-		l.requestLimit = max(l.requestLimit*totalDecreaseFactor, float64(l.config.MinRequestCount))
-	default:
-		l.requestLimit += totalIncreaseStep
-	}
-	l.requestLimit = min(l.requestLimit, l.maxRequestLimit)
-	l.config.Capacity.RequestCount = int64(l.requestLimit)
-}
 
 // Release ends a running request. It must be called once.
 func (t *Ticket) Release() {

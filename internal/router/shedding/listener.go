@@ -38,6 +38,9 @@ func (s *Shedder) Accept() (net.Conn, error) {
 	}
 }
 
+// HasWaitingConnections reports whether the last poll has left new connections in the kernel's queue, which is in order of arrival.
+func (s *Shedder) HasWaitingConnections() bool { return s.hasWaitingConnections.Load() }
+
 // Addr implements net.Listener.
 func (s *Shedder) Addr() net.Addr { return s.listener.Addr() }
 

@@ -48,14 +48,14 @@ type Shedder struct {
 	listener net.Listener
 	refuse   RefuseFunc
 
-	parked              chan *parkedConnection
-	resumed             chan net.Conn
-	accepted            chan acceptResult
-	parksNewConnections atomic.Bool
-	pending             PendingCounts
-	closed              chan struct{}
-	running             sync.WaitGroup
-	closeOnce           sync.Once
+	parked                                     chan *parkedConnection
+	resumed                                    chan net.Conn
+	accepted                                   chan acceptResult
+	parksNewConnections, hasWaitingConnections atomic.Bool
+	pending                                    PendingCounts
+	closed                                     chan struct{}
+	running                                    sync.WaitGroup
+	closeOnce                                  sync.Once
 
 	// The goroutine of pollConnections owns the remaining fields.
 	epollDescriptor int
@@ -133,6 +133,7 @@ func (s *Shedder) pollConnections() {
 	for idleCheckTime := time.Now(); s.receiveParkedConnections(); {
 		clear(s.pending.ByOrg)
 		hasMoreConnections := s.parkNewConnections()
+		s.hasWaitingConnections.Store(hasMoreConnections)
 		count, _ := unix.EpollWait(s.epollDescriptor, events[:], 0) // After EINTR, the next poll gets the events.
 		for _, event := range events[:max(count, 0)] {
 			s.answerRequest(s.connections[int(event.Fd)], event.Events != unix.EPOLLIN)
