@@ -40,22 +40,24 @@ const bulkExpansion = 2
 // minRequestsPerCore queries, and as many edits, may run however slow they are.
 const minRequestsPerCore = 24
 
+// initialOrgQueriesPerCore bounds the work that the start of a flood can queue.
+const initialOrgQueriesPerCore = 128
+
 func newLimiters() map[requestClass]*admission.Limiter {
 	limiters := map[requestClass]*admission.Limiter{}
 	add := func(class requestClass, requestCount, byteCount int64, maxWait time.Duration, yieldsTo ...*admission.Limiter) *admission.Limiter {
-		var minRequestCount int64
-		if class == classQuery || class == classEdit {
-			minRequestCount = minRequestsPerCore * int64(runtime.GOMAXPROCS(0))
-		}
-		var maxQueueAge, burstTolerance time.Duration
-		if class == classQuery {
-			maxQueueAge, burstTolerance = maxWait/2, 500*time.Millisecond
-		}
-		limiters[class] = admission.NewLimiter(admission.Config{
-			MinRequestCount: minRequestCount, MaxQueueAge: maxQueueAge, BurstTolerance: burstTolerance,
+		config := admission.Config{
 			Refusal: fmt.Sprintf("the router has no capacity for further %s requests", class), MaxWait: maxWait, YieldsTo: yieldsTo,
 			Capacity: admission.Usage{RequestCount: requestCount, ByteCount: byteCount}, QueueCapacity: admission.Usage{RequestCount: max(requestCount, 256)},
-		})
+		}
+		coreCount := int64(runtime.GOMAXPROCS(0))
+		if class == classQuery || class == classEdit {
+			config.MinRequestCount = minRequestsPerCore * coreCount
+		}
+		if class == classQuery {
+			config.MaxQueueAge, config.BurstTolerance, config.InitialOrgRequestCount = maxWait/2, 500*time.Millisecond, initialOrgQueriesPerCore*coreCount
+		}
+		limiters[class] = admission.NewLimiter(config)
 		return limiters[class]
 	}
 	permission := add(classPermission, 4096, 128<<20, time.Second)

@@ -9,7 +9,7 @@ const (
 	totalDecreaseFactor = 0.98
 	totalIncreaseStep   = 0.25
 	// Config.BurstTolerance does not apply for overloadDuration after a refusal.
-	overloadDuration = time.Second
+	overloadDuration = 3 * time.Second
 )
 
 // An organization floods a limiter once it leads by minFloodLead. Each of its refusals adds 1 to its lead, and each
@@ -36,9 +36,12 @@ func (h *refusalHistory) isOverloaded() bool { return time.Since(h.lastTime) <= 
 func (h *refusalHistory) hasFlood() bool { return h.lead >= minFloodLead && h.isOverloaded() }
 
 func (l *Limiter) recordRefusal(org string) {
+	if l.config.MinRequestCount == 0 {
+		return
+	}
 	h := &l.refusals
 	if !h.hasFlood() {
-		h.requestLimit = l.requestLimit
+		h.requestLimit = max(float64(l.used.RequestCount), float64(l.config.MinRequestCount))
 	}
 	if !h.isOverloaded() {
 		h.lead = 0

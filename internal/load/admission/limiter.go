@@ -44,6 +44,8 @@ type Config struct {
 	BurstTolerance time.Duration
 	// OrgRequestCount, if not 0, replaces an organization's share of Capacity.RequestCount.
 	OrgRequestCount int64
+	// InitialOrgRequestCount, if not 0, bounds the running requests of an organization that has been idle. Each answer raises that bound.
+	InitialOrgRequestCount int64
 	// QueueCapacity bounds the waiting requests. With a ByteCount of 0, waiting holds no bytes.
 	// Organizations with under a sixteenth of it share as much again, so two floods cannot fill the queue.
 	QueueCapacity Usage
@@ -90,6 +92,10 @@ func NewLimiter(config Config) *Limiter {
 	return &Limiter{
 		config: config, requestLimit: limit, maxRequestLimit: limit, orgs: map[string]*orgState{}, transfers: map[*Ticket]struct{}{},
 	}
+}
+
+func (l *Limiter) newOrgState(name string) *orgState {
+	return &orgState{name: name, requestLimit: cmp.Or(float64(l.config.InitialOrgRequestCount), l.maxRequestLimit)}
 }
 
 func (l *Limiter) getOrgCapacity() Usage {
@@ -200,7 +206,7 @@ func (l *Limiter) enqueueTicket(name string, byteCount, workBytes int64) *Ticket
 	defer l.mutex.Unlock()
 	org := l.orgs[name]
 	if org == nil {
-		org = &orgState{name: name, requestLimit: l.maxRequestLimit}
+		org = l.newOrgState(name)
 		l.orgs[name] = org
 	}
 	t := &Ticket{limiter: l, org: org, byteCount: byteCount, workBytes: workBytes}
@@ -250,7 +256,7 @@ func (l *Limiter) hasOldPredecessor(org *orgState, minAge time.Duration) bool {
 func (l *Limiter) IsBacklogged(name string, orgPendingCount, totalPendingCount int64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	org := cmp.Or(l.orgs[name], &orgState{name: name, requestLimit: l.maxRequestLimit})
+	org := cmp.Or(l.orgs[name], l.newOrgState(name))
 	orgCount := org.used.RequestCount + org.queued.RequestCount + orgPendingCount
 	totalCount, capacity := l.used.RequestCount+l.queued.RequestCount+totalPendingCount, l.config.Capacity.RequestCount
 	isBacklogged := orgCount > l.getOrgRequestLimit(org) ||

@@ -89,7 +89,7 @@ func TestBulkWorkIsUnlimitedOnlyWithoutSearchesAndRemoteDelays(t *testing.T) {
 		require.Equal(t, pauseFactor*time.Millisecond, time.Since(start))
 		_, err := c.PaceReplicaCopy(t.Context(), io.Discard).Write(make([]byte, 100*sendChunkBytes))
 		require.NoError(t, err)
-		require.InEpsilon(t, 75*maxCopyDelay, time.Since(start), 0.34)
+		require.InEpsilon(t, (copyOverheadBytes+100.0*sendChunkBytes/copyCostDivisor)/minBulkBytesPerCore, time.Since(start).Seconds(), 0.1)
 
 		require.Greater(t, simulatePacedLoad(t, c, 5, func(int64) time.Duration { return 0 })[4], int64(60<<20))
 		start = time.Now()

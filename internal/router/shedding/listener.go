@@ -8,10 +8,15 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
-// floodDuration is how long after its last refusal a Shedder parks new connections.
-const floodDuration = time.Second
+const (
+	// A Shedder parks new connections for floodDuration after a refusal, and after they have exceeded this rate. A flood
+	// would otherwise queue for seconds in the HTTP server, before any limiter counts it.
+	floodDuration                               = time.Second
+	maxConnectionsPerSecond, maxConnectionBurst = 500, 128
+)
 
 // PlainListener is a listener whose connections need no handshake. During a flood they are parked as soon as they are accepted:
 // a client opens one for each request that finds none idle, and the HTTP server would spend as much on it as on 15 refusals.
@@ -46,7 +51,13 @@ func (s *Shedder) Addr() net.Addr { return s.listener.Addr() }
 
 // forwardNewConnections passes the listener's connections to Accept, except while parkNewConnections takes them.
 func (s *Shedder) forwardNewConnections() {
-	for {
+	for limiter := rate.NewLimiter(maxConnectionsPerSecond, maxConnectionBurst); ; {
+		if !limiter.Allow() {
+			select {
+			case s.connectionBursts <- struct{}{}:
+			default:
+			}
+		}
 		for s.parksNewConnections.Load() {
 			time.Sleep(10 * pollInterval)
 		}
@@ -65,7 +76,7 @@ func (s *Shedder) forwardNewConnections() {
 // parkNewConnections leaves errors to the next poll, or to forwardNewConnections.
 func (s *Shedder) parkNewConnections() (hasMore bool) {
 	listener, isPlain := s.listener.(PlainListener)
-	if s.parksNewConnections.Store(isPlain && time.Since(s.refusalTime) < floodDuration); !s.parksNewConnections.Load() {
+	if s.parksNewConnections.Store(isPlain && time.Since(s.floodTime) < floodDuration); !s.parksNewConnections.Load() {
 		return false
 	}
 	raw, err := listener.SyscallConn()

@@ -50,6 +50,7 @@ type Shedder struct {
 
 	parked                                     chan *parkedConnection
 	resumed                                    chan net.Conn
+	connectionBursts                           chan struct{}
 	accepted                                   chan acceptResult
 	parksNewConnections, hasWaitingConnections atomic.Bool
 	pending                                    PendingCounts
@@ -60,7 +61,7 @@ type Shedder struct {
 	// The goroutine of pollConnections owns the remaining fields.
 	epollDescriptor int
 	connections     map[int]*parkedConnection
-	refusalTime     time.Time
+	floodTime       time.Time
 	parser          requestParser
 	buffer          [maxRequestBytes]byte
 }
@@ -81,7 +82,7 @@ func Start(listener net.Listener, refuse RefuseFunc) (*Shedder, error) {
 	s := &Shedder{
 		listener: listener, refuse: refuse, epollDescriptor: epollDescriptor, connections: map[int]*parkedConnection{},
 		parked: make(chan *parkedConnection, handoverCapacity), resumed: make(chan net.Conn, handoverCapacity),
-		closed: make(chan struct{}), accepted: make(chan acceptResult),
+		closed: make(chan struct{}), accepted: make(chan acceptResult), connectionBursts: make(chan struct{}, 1),
 	}
 	s.pending.ByOrg = map[string]int64{}
 	s.running.Go(s.pollConnections)
@@ -150,10 +151,13 @@ func (s *Shedder) pollConnections() {
 
 // receiveParkedConnections waits while there is nothing to poll. It returns false after Close.
 func (s *Shedder) receiveParkedConnections() bool {
-	for len(s.connections) == 0 && !s.parksNewConnections.Load() || len(s.parked) > 0 {
+	for len(s.connections) == 0 && !s.parksNewConnections.Load() || len(s.parked)+len(s.connectionBursts) > 0 {
 		select {
+		case <-s.connectionBursts:
+			s.floodTime = time.Now()
+			return true
 		case c := <-s.parked:
-			s.refusalTime = time.Now()
+			s.floodTime = time.Now()
 			s.addConnection(c)
 		case <-s.closed:
 			return false
@@ -200,7 +204,7 @@ func (s *Shedder) answerRequest(c *parkedConnection, mayHaveEnded bool) (staysPa
 			return false
 		}
 		_, err = c.stream.Write(response)
-		isOpen, s.refusalTime = isOpen && err == nil, time.Now()
+		isOpen, s.floodTime = isOpen && err == nil, time.Now()
 	}
 	if !isOpen {
 		s.removeConnection(c)
