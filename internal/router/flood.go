@@ -22,7 +22,8 @@ import (
 // ordinaryRefusalsPerSecond pass through the HTTP server, where they take about 1% of a core. Any further ones are a flood.
 const ordinaryRefusalsPerSecond = 100
 
-const maxSuspension = time.Second
+// After a refusal for a backlog, its organization can be suspended, and a closed connection counts as abandoned, for these durations.
+const maxSuspension, maxAbandonmentDelay = time.Second, 5 * time.Second
 
 // floodPolicy decides which connections of classQuery a shedding.Shedder gets, and which of their requests it refuses.
 type floodPolicy struct {
@@ -32,8 +33,9 @@ type floodPolicy struct {
 	authorizer       *auth.Authorizer
 	ordinaryRefusals *rate.Limiter
 	// backlogTimes has, by the hash of an organization, the Unix nanoseconds of the last refusal that its backlog has caused.
-	backlogTimes   [4096]atomic.Int64
-	refusalCounter prometheus.Counter
+	backlogTimes    [4096]atomic.Int64
+	lastBacklogTime atomic.Int64
+	refusalCounter  prometheus.Counter
 	// A response is responsePrefix, the request's ID and responseSuffix.
 	responsePrefix, responseSuffix []byte
 }
@@ -53,10 +55,14 @@ func (p *floodPolicy) getBacklogTime(org string) *atomic.Int64 {
 	return &p.backlogTimes[keyspace.HashName(org)%uint64(len(p.backlogTimes))]
 }
 
+func getAge(unixNanoseconds *atomic.Int64) time.Duration {
+	return time.Since(time.Unix(0, unixNanoseconds.Load())).Abs()
+}
+
 // isSuspended reports whether org takes part in a flood that makes new connections wait. Those may carry revocations, or
 // the searches of others, so they get the CPU time of its searches.
 func (p *floodPolicy) isSuspended(org string) bool {
-	return p.shedder != nil && p.shedder.HasWaitingConnections() && time.Since(time.Unix(0, p.getBacklogTime(org).Load())).Abs() < maxSuspension
+	return p.shedder != nil && p.shedder.HasWaitingConnections() && getAge(p.getBacklogTime(org)) < maxSuspension
 }
 
 // parkIfFlooding follows the response 429 to x.
@@ -82,17 +88,19 @@ func (p *floodPolicy) refuseRequest(request *http.Request, pending *shedding.Pen
 	}
 	isBacklogged := p.limiter.IsBacklogged(x.org, pending.ByOrg[x.org], pending.Total.Load())
 	// A client that has closed during a flood has most likely timed out.
-	if !request.Close && !isBacklogged && !p.isSuspended(x.org) {
+	isAbandoned := request.Close && getAge(&p.lastBacklogTime) < maxAbandonmentDelay
+	if !isAbandoned && !isBacklogged && !p.isSuspended(x.org) {
 		pending.ByOrg[x.org]++
 		return nil
 	}
 	var err error
 	x.claims, err = p.authorizer.VerifyHeader(request.Header.Get("Authorization"), now)
-	if err != nil || authorizeRequest(&x, endpoint.access) != nil || !request.Close && p.ordinaryRefusals.AllowN(now, 1) {
+	if err != nil || authorizeRequest(&x, endpoint.access) != nil || !isAbandoned && p.ordinaryRefusals.AllowN(now, 1) {
 		return nil
 	}
 	if isBacklogged {
 		p.getBacklogTime(x.org).Store(now.UnixNano())
+		p.lastBacklogTime.Store(now.UnixNano())
 	}
 	p.refusalCounter.Inc()
 	return slices.Concat(p.responsePrefix, []byte(chooseRequestID(request)), p.responseSuffix)

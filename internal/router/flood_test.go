@@ -164,3 +164,17 @@ func TestParkedConnectionRefusesOnlyTheFlood(t *testing.T) {
 		})
 	}
 }
+
+func TestHalfClosedSearchIsRefusedOnlyAfterABacklog(t *testing.T) {
+	f := startFloodFixture(t, false)
+	isRefused := func(org string, hasClosed bool) bool {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/orgs/"+org+"/search", nil)
+		request.Header.Set("Authorization", "Bearer "+f.token)
+		request.Close = hasClosed
+		return f.server.flood.refuseRequest(request, &shedding.PendingCounts{ByOrg: map[string]int64{}}) != nil
+	}
+	require.False(t, isRefused("other", true))
+	require.True(t, isRefused("flood", false))
+	require.True(t, isRefused("other", true))
+	require.False(t, isRefused("other", false))
+}

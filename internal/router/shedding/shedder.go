@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// pollInterval is also the delay of a request that returns its connection.
+	// pollInterval is also the delay of a request that returns its connection. Few connections are polled up to every millisecond.
 	pollInterval  = 5 * time.Millisecond
 	eventsPerPoll = 256
 	// New connections raise two events each, so more would accumulate on a saturated core.
@@ -144,7 +144,7 @@ func (s *Shedder) pollConnections() {
 			idleCheckTime = time.Now()
 		}
 		if count < len(events) && !hasMoreConnections {
-			time.Sleep(pollInterval)
+			time.Sleep(max(pollInterval*time.Duration(min(len(s.connections), eventsPerPoll))/eventsPerPoll, time.Millisecond))
 		}
 	}
 }
