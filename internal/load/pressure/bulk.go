@@ -184,6 +184,8 @@ func (b *bulkBudget) adjustRate(next *State) {
 	switch {
 	case b.servingCountdown == 0:
 		b.bytesPerSecond = math.Inf(1)
+	case math.IsInf(b.bytesPerSecond, 1):
+		b.bytesPerSecond = initialBulkBytesPerCore * b.coreCount
 	case next.AreSearchesDelayed || interval.hasRemoteDelay:
 		b.bytesPerSecond, b.growthCount = max(decreaseFactor*rate, minBulkBytesPerCore*b.coreCount), 0
 	case isLimited:

@@ -95,5 +95,8 @@ func TestBulkWorkIsUnlimitedOnlyWithoutSearchesAndRemoteDelays(t *testing.T) {
 		start = time.Now()
 		c.PauseAfterMerge(t.Context(), time.Second)
 		require.Zero(t, time.Since(start))
+
+		rates = simulatePacedLoad(t, c, 1, func(int64) time.Duration { return time.Millisecond })
+		require.Less(t, rates[0], int64(2*initialBulkBytesPerCore), "searches start during a load")
 	})
 }
