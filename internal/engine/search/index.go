@@ -208,7 +208,9 @@ func (x *Index) GetView() *View {
 			if m != nil {
 				x.view.segments = append(x.view.segments, m.snapshot)
 				x.view.sources, x.view.slots = append(x.view.sources, m.segment), append(x.view.slots, m.slot)
-				x.view.counts.Add(m.live)
+				if x.view.counts.Add(m.live); m.segment.IsExtended() {
+					x.view.extendedCount += m.live.Documents
+				}
 				x.view.tableError = cmp.Or(x.view.tableError, m.tableError)
 			}
 		}

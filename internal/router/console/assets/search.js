@@ -121,7 +121,7 @@ function createHitList(query, answer, otherAnswer) {
     query.filter && `filter ${JSON.stringify(query.filter)}`, query.sort && `sorted by ${query.sort.attribute}`,
     query.group_by && `grouped by ${query.group_by}`, query.min_matching_words && `min_matching_words ${query.min_matching_words}`, stale && "stale"];
   const heading = createElement("div", {className: "heading"}, createElement("h3", {}, generation), createNote(notes.filter(Boolean).join(" · ")));
-  return createElement("div", {className: "hits"}, heading, ...hits.map((hit, rank) => {
+  return createElement("div", {className: "hits"}, heading, ...createFacetTables(answer), ...hits.map((hit, rank) => {
     const explanation = createElement("div", {className: "explanation"});
     const score = createToggle(hit.score.toFixed(3), "Explain this score", explanation, () => explainHit(query, generation, hit));
     const similarHits = createElement("div", {className: "similar"});
@@ -130,7 +130,7 @@ function createHitList(query, answer, otherAnswer) {
     return createElement("div", {className: "hit"},
       createElement("div", {className: "heading"}, title, describeOtherRank(hit.id, rank, otherAnswer), score, similar),
       createSnippet(hit), ...(hit.passages ?? []).map(createPassage), explanation, similarHits);
-  }), ...createFacetTables(answer));
+  }));
 }
 
 /**
