@@ -17,7 +17,7 @@ const (
 	// A document is a candidate if its title reaches titleShare of the cutoff, or one of its chunks the remainder.
 	titleShare = 0.25
 	// Dense lists that together stay below probedChunkShare of the threshold are read only for the candidates.
-	probedChunkShare = 0.2
+	probedChunkShare = 0.3
 	// Summing a document's chunks costs as much as marking chunksPerCandidate chunks.
 	chunksPerCandidate = 128
 )

@@ -98,6 +98,7 @@ func (e *evaluator) startBatch(documents []pendingDocument) int {
 	documents = documents[:min(len(documents), maxBatchSize, maxBatchOccurrences/(termCount+1)+1)]
 	for _, pending := range documents {
 		e.reader.prefetcher.AddRow(view.sources[pending.sourceIndex], pending.document)
+		e.reader.prefetcher.AddRecordOffset(view.sources[pending.sourceIndex], pending.document)
 	}
 	e.reader.prefetcher.LoadAll()
 	e.remaining, e.positions, e.occurrences = e.remaining[:0], e.positions[:0], resetSlice(e.occurrences, len(documents)*termCount)

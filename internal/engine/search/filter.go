@@ -6,6 +6,9 @@ import "slices"
 // those that miss the page.
 const minAcceptedPerRejected = 3
 
+// Options.ListCandidates costs as much as rejecting minRejectedCount documents, and one more for every listedDocumentsPerRejection.
+const minRejectedCount, listedDocumentsPerRejection = 256, 48
+
 // documentFilter applies the filters of Options.
 type documentFilter struct {
 	options                      Options
@@ -18,17 +21,41 @@ func (f *documentFilter) reset(options Options) {
 	*f = documentFilter{options: options, timestamps: f.timestamps, ordinals: f.ordinals}
 }
 
+func (f *documentFilter) prefetchOrdinals() {
+	if f.options.Prefetch != nil {
+		f.options.Prefetch(f.ordinals)
+	}
+}
+
+// listCandidatesIfDue sets Options.Candidates, once the rejected documents have cost as much as that does.
+func (f *documentFilter) listCandidatesIfDue(view *View) (err error) {
+	if f.options.Candidates == nil && f.options.ListCandidates != nil &&
+		f.rejectedCount > minRejectedCount+int(view.counts.Documents)/listedDocumentsPerRejection {
+		f.options.Candidates, err = f.options.ListCandidates()
+	}
+	return err
+}
+
+func (f *documentFilter) isCandidate(source *snapshot, document uint32) bool {
+	return f.options.Candidates == nil || f.options.Candidates.Test(uint(source.ordinals[document]))
+}
+
+// selectCandidates removes the documents that are outside Options.Candidates.
+func (s *searcher) selectCandidates(documents []pendingDocument) []pendingDocument {
+	return slices.DeleteFunc(documents, func(next pendingDocument) bool {
+		return !s.filter.isCandidate(&s.lookup.view.segments[next.sourceIndex], next.document)
+	})
+}
+
 func (f *documentFilter) removeRejected(source *snapshot, documents []uint32) []uint32 {
 	if f.options.Accept == nil {
 		return documents
 	}
-	if f.options.Prefetch != nil {
-		f.ordinals = f.ordinals[:0]
-		for _, document := range documents {
-			f.ordinals = append(f.ordinals, source.ordinals[document])
-		}
-		f.options.Prefetch(f.ordinals)
+	f.ordinals = f.ordinals[:0]
+	for _, document := range documents {
+		f.ordinals = append(f.ordinals, source.ordinals[document])
 	}
+	f.prefetchOrdinals()
 	// In a loop of their own, the cache misses overlap.
 	f.timestamps = extendSlice(f.timestamps, len(documents))
 	for i, document := range documents {
@@ -54,7 +81,9 @@ func (f *documentFilter) isSelective() bool {
 
 // selectAccepted removes the documents that are dead or that Options.Accept rejects.
 func (f *documentFilter) selectAccepted(documents []*evaluation) []*evaluation {
-	documents = slices.DeleteFunc(documents, func(next *evaluation) bool { return !next.source.isLive(next.document) })
+	documents = slices.DeleteFunc(documents, func(next *evaluation) bool {
+		return !f.isCandidate(next.source, next.document) || !next.source.isLive(next.document)
+	})
 	if f.options.Accept == nil {
 		return documents
 	}
@@ -63,9 +92,7 @@ func (f *documentFilter) selectAccepted(documents []*evaluation) []*evaluation {
 		f.timestamps = append(f.timestamps, next.source.segment.GetTextTimestamp(int(next.document)))
 		f.ordinals = append(f.ordinals, next.source.ordinals[next.document])
 	}
-	if f.options.Prefetch != nil {
-		f.options.Prefetch(f.ordinals)
-	}
+	f.prefetchOrdinals()
 	accepted := documents[:0]
 	for i, next := range documents {
 		if f.options.Accept(f.ordinals[i], f.timestamps[i]) {

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -238,11 +239,29 @@ func (b *maskBuilder) translateSet(set *grant.Set, source *snapshot) translatedS
 
 // getMask returns nil, or the mask of s.source if it pays for documentCount more documents.
 func (s *searcher) getMask(documentCount int) documentSet {
+	s.unmaskedCount += documentCount
 	if s.mask == nil && (s.masks.source != nil || s.masks.grants != nil) {
-		s.unmaskedCount += documentCount
 		s.mask = s.masks.buildMask(s.lookup.view, s.sourceIndex, s.unmaskedCount)
 	}
+	if s.filter.options.Candidates != nil && !s.isMaskNarrowed && s.unmaskedCount > len(s.source.ordinals) {
+		s.narrowMask()
+	}
 	return s.mask
+}
+
+// narrowMask removes the documents outside Options.Candidates from the mask of s.source.
+func (s *searcher) narrowMask() {
+	if s.isMaskNarrowed = true; s.mask == nil {
+		s.mask.resetFull(len(s.source.ordinals))
+	}
+	candidates, ordinals := documentSet(s.filter.options.Candidates.Words()), s.source.ordinals
+	for i, word := range s.mask {
+		var kept uint64
+		for ; word != 0; word &= word - 1 {
+			kept |= word & -word & -(candidates.loadWord(int(ordinals[64*i+bits.TrailingZeros64(word)])) & 1)
+		}
+		s.mask[i] = kept
+	}
 }
 
 // documentRange is the documents from first to end, which is exclusive.
@@ -280,16 +299,16 @@ func (s *searcher) removeImplausible(documents documentSet) {
 	}
 }
 
-// isPlausible reports whether a document of s.source is inside its mask.
+// isPlausible reports whether a document of s.source is inside its mask and Options.Candidates.
 func (s *searcher) isPlausible(document uint32) bool {
 	mask := s.getMask(1)
-	return mask == nil || mask.getBit(document) != 0
+	return (mask == nil || mask.getBit(document) != 0) && s.filter.isCandidate(s.source, document)
 }
 
-// selectPlausible removes the documents of s.source that are outside its mask, or outside Options.Matches.
+// selectPlausible removes the documents of s.source that are outside its mask, or outside Options.Candidates.
 func (s *searcher) selectPlausible(documents []pendingDocument) []pendingDocument {
-	if matches := s.filter.options.Matches; matches != nil {
-		return slices.DeleteFunc(documents, func(next pendingDocument) bool { return !matches.Test(uint(s.source.ordinals[next.document])) })
+	if s.filter.options.Candidates != nil && !s.isMaskNarrowed {
+		documents = s.selectCandidates(documents)
 	}
 	mask, count := s.getMask(len(documents)), 0
 	if mask == nil {

@@ -21,7 +21,7 @@ func findHitsAndCount(t testing.TB, lookup *Lookup, options Options) (hits []Hit
 	if err := lookup.FindMatches(t.Context(), options, true, &matches); err != nil {
 		return nil, 0, err
 	}
-	options.Matches = &matches
+	options.Candidates = &matches
 	hits, err = lookup.Search(t.Context(), options)
 	return hits, int(matches.Count()), err
 }

@@ -57,3 +57,25 @@ func buildDistinctWords(count int) string {
 	}
 	return strings.Join(words, " ")
 }
+
+// Each prefix adds to the score, so the page holds documents of many lengths, and its threshold rules out most by their bounds.
+func TestManyPrefixesMatchReference(t *testing.T) {
+	for seed := range uint64(6) {
+		m := newModel(t, 500+seed, 2000, 1)
+		for _, documentCount := range []int{300, 200, 5} {
+			m.addBatch(0, documentCount)
+		}
+		var documents []reference.Document
+		for _, document := range m.documents {
+			documents = append(documents, document.Document)
+		}
+		index := reference.NewIndex(m.scheme, documents)
+		for _, suffix := range []string{"", " vpn", " (error AND NOT token)", " -reset"} {
+			text := "wa* wb* wc* wd* we* inter* us* caf* to*" + suffix
+			query := ParseQuery(m.scheme, text, true)
+			require.True(t, query.hasManyPrefixes())
+			hits := searchView(t, m.indexes[0].GetView(), query, Options{Limit: 7})
+			require.NoError(t, reference.CompareHits(index.Search(text, true), convertHits(hits), 7), text)
+		}
+	}
+}

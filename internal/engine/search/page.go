@@ -22,6 +22,19 @@ type Page struct {
 // IsFull reports whether no document can enter the page whose key is above all that have been offered.
 func (p Page) IsFull() bool { return p.collector.isFull() }
 
+// ListGroups returns the groups of the hits so far, and of those on earlier pages.
+func (p Page) ListGroups() (groups []uint64) {
+	if p.collector.after != nil {
+		groups = slices.Clone(p.collector.after.Groups)
+	}
+	for _, hit := range p.collector.heap {
+		if hit.group != 0 {
+			groups = append(groups, hit.group)
+		}
+	}
+	return groups
+}
+
 // OfferDocument adds a match to the page if it belongs there and Options.Accept accepts it. It copies key.
 func (p Page) OfferDocument(key []byte, ordinal Ordinal) {
 	if next, found := p.locator.findCandidate(ordinal); found {

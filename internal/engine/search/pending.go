@@ -35,15 +35,17 @@ func (s *searcher) evaluatePending() error { return s.evaluateBands(false) }
 // bound, and each band in document order.
 func (s *searcher) evaluateBands(isPartial bool) error {
 	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
-		if s.prefixBound > 0 {
+		if s.prefixBound > 0 && !s.query.hasManyPrefixes() {
 			bandSize = max(bandGrowth*bandSize, minPrefixBandSize)
-		}
-		if s.query.scoredPrefixCount > maxSteppedTermCount {
-			// The bounds of the terms say little, and each band would read all completions again.
-			bandSize = len(s.pending)
+		} else if s.prefixBound > 0 {
+			// Each band reads all completions again.
+			bandSize *= bandGrowth * bandGrowth
 		}
 		minBound, threshold := selectBound(s.pending, bandSize), s.getMinTermScore()
 		band, rest := s.band[:0], s.pending[:0]
+		if s.filter.options.Candidates != nil {
+			s.pending = s.selectCandidates(s.pending)
+		}
 		for _, next := range s.pending {
 			if next.bound >= max(minBound, threshold) {
 				band = append(band, next)
@@ -68,6 +70,9 @@ func (s *searcher) evaluateBands(isPartial bool) error {
 }
 
 func (s *searcher) evaluateBand() error {
+	if s.collector.getGroup != nil {
+		s.band = s.selectGroupLeaders(s.band)
+	}
 	for _, phrase := range s.query.requiredPhrases {
 		if len(s.band) > 2*minBandSize {
 			s.band = s.selectByPhrase(s.band, phrase)
@@ -86,6 +91,14 @@ func (s *searcher) evaluateBand() error {
 	return s.lookup.checkpointError
 }
 
+// selectGroupLeaders removes the documents whose group has a better hit on this page, or one on an earlier page.
+func (s *searcher) selectGroupLeaders(documents []pendingDocument) []pendingDocument {
+	s.lookup.work += positionsPerSeek * len(documents)
+	return slices.DeleteFunc(documents, func(next pendingDocument) bool {
+		return !s.collector.canLeadGroup(&candidate{source: &s.lookup.view.segments[next.sourceIndex], document: next.document}, next.bound+s.prefixBound)
+	})
+}
+
 // setTermBounds lets the evaluator drop the remaining documents early.
 func (s *searcher) setTermBounds() {
 	for _, term := range s.ranked[min(len(s.ranked), 1):] {
@@ -102,7 +115,7 @@ func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 	e, threshold := &s.evaluator, s.collector.threshold
 	e.remaining = e.remaining[:0]
 	for i, next := range batch {
-		if next.bound >= s.getMinTermScore() && (s.collector.getGroup == nil || s.collector.canLeadGroup(&e.batch[i].candidate, next.bound+s.prefixBound)) {
+		if next.bound >= s.getMinTermScore() {
 			e.remaining = append(e.remaining, &e.batch[i])
 		}
 	}
@@ -135,7 +148,11 @@ func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 		if s.collector.isCompetitive(&next.candidate) {
 			e.locateMatch(next)
 			s.collector.addCandidate(&next.candidate)
+			next.source.segment.PrefetchRecord(next.document)
 		}
+	}
+	if err := s.filter.listCandidatesIfDue(s.lookup.view); err != nil {
+		return err
 	}
 	return s.lookup.passCheckpoint()
 }

@@ -36,7 +36,7 @@ func (s *searcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceTo
 	source, postings := s.lookup.view.sources[sourceIndex], s.lookup.getPostings(int(sourceIndex))
 	known := slices.IndexFunc(tokens, func(token sequenceToken) bool { return token.term == term })
 	offset := tokens[known].offset
-	positions = selectByPairs(source, postings, tokens, offset, positions)
+	positions = s.reader.selectByPairs(source, postings, tokens, offset, positions)
 	for i, token := range tokens {
 		if len(positions) == 0 || s.lookup.addWork(positionCost*len(positions)) != nil {
 			return nil
@@ -51,7 +51,7 @@ func (s *searcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceTo
 
 // selectByPairs removes most of the increasing positions, which are those of a token at offset, at which the phrase filter
 // of source lacks a pair of adjacent tokens.
-func selectByPairs(
+func (r *positionReader) selectByPairs(
 	source *segment.Segment, postings []segment.Postings, tokens []sequenceToken, offset uint32, positions []uint32,
 ) []uint32 {
 	var keys [segment.MaxPairOffset + 2]segment.PairKey
@@ -62,10 +62,10 @@ func selectByPairs(
 	}
 	for i, key := range keys[1:] {
 		if keys[i] != 0 && key != 0 {
-			positions = source.SelectPair(positions[countBelow(positions, offset):], offset, keys[i], key)
+			r.pairs.AddPair(keys[i], key)
 		}
 	}
-	return positions
+	return r.pairs.SelectPositions(source, positions[countBelow(positions, offset):], offset)
 }
 
 // selectByPhrase removes most documents without phrase from band. Their segments must have its terms.

@@ -103,8 +103,9 @@ type segmentPlan struct {
 	maxScore   float64  // of the terms, and later of a lone prefix
 	isFinished bool
 	// mask is nil until unmaskedCount documents have repaid it.
-	mask          documentSet
-	unmaskedCount int
+	mask           documentSet
+	unmaskedCount  int
+	isMaskNarrowed bool // see narrowMask
 }
 
 func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].term.isRequired }

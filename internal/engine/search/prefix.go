@@ -80,6 +80,7 @@ func (p *prefixScores) setScore(document uint32, score termScore) {
 type prefixScorer struct {
 	weight     termWeight
 	sums, best prefixScores // of all prefixes, and of one
+	bounds     prefixBounds // only if Query.hasManyPrefixes
 	documents  []uint32     // in which a completion may be competitive
 	// maxUnreadBound is the highest rest bound of the long lists of which only champions have been read.
 	maxUnreadBound float64
@@ -93,7 +94,7 @@ func (s *searcher) newCompletionList() (list termList, combinedStep float64) {
 	p := &s.prefixes
 	titleStep, chunkStep := s.source.segment.GetImpactSteps(&s.saturations)
 	list.Postings = &s.postings[s.query.completionTerm]
-	list.titleStep, list.chunkStep = boundMargin*titleStep*p.weight.title.factor, boundMargin*chunkStep
+	list.titleStep, list.chunkStep = boundMargin*titleStep*p.weight.title.factor+minBound, boundMargin*chunkStep+minBound
 	return list, s.source.segment.CombineSteps(list.titleStep, list.chunkStep)
 }
 
@@ -191,6 +192,9 @@ func (s *searcher) searchPrefixesAlone() error {
 	if q.scoredPrefixCount == 0 || hasRequiredTerm || bestScore < s.collector.threshold {
 		return nil
 	}
+	if s.evaluator.expectsTerm = false; q.hasManyPrefixes() {
+		return s.visitSegments(s.searchManyPrefixes)
+	}
 	for i := range s.plans {
 		s.plans[i].maxScore = bestScore
 	}
@@ -199,7 +203,7 @@ func (s *searcher) searchPrefixesAlone() error {
 		bestScore = s.boundLonePrefix()
 		guess = (1 - firstGuessStep) * bestScore
 	}
-	s.prefixBound, s.evaluator.expectsTerm = 0, false
+	s.prefixBound = 0
 	for maxScore, step := math.Inf(1), firstGuessStep; maxScore > s.collector.threshold; step = min(2*step, maxGuessStep) {
 		p.maxUnreadBound = 0
 		if err := s.visitSegments(func() error { return s.searchScoreRange(max(guess, s.collector.threshold), maxScore) }); err != nil {
@@ -243,6 +247,14 @@ func (s *searcher) searchTerms() error {
 	// Only the first step that proposes a document has a valid bound for it.
 	slices.SortStableFunc(s.pending, func(left, right pendingDocument) int { return cmp.Compare(left.document, right.document) })
 	s.pending = slices.CompactFunc(s.pending, func(left, right pendingDocument) bool { return left.document == right.document })
+	if s.query.hasManyPrefixes() && len(s.pending) > 0 {
+		if err := s.boundPrefixes(); err != nil {
+			return err
+		}
+		for i, next := range s.pending {
+			s.pending[i].bound -= s.getPrefixSlack(next.document)
+		}
+	}
 	return s.evaluatePending()
 }
 
@@ -272,7 +284,7 @@ func (s *searcher) applyMatchSet() error {
 	m.documents.resetEmpty(s.source.segment.GetDocumentCount())
 	for _, next := range s.band {
 		m.documents.addDocument(next.document)
-		maxBound = max(maxBound, next.bound)
+		maxBound = max(maxBound, next.bound+s.getPrefixSlack(next.document))
 	}
 	if s.prefixBound > 0 {
 		s.selection.reset(m.documents)
@@ -281,7 +293,7 @@ func (s *searcher) applyMatchSet() error {
 		}
 		for _, next := range s.band {
 			isMissing := s.query.requiresPrefix && s.prefixes.sums.documents.getBit(next.document) == 0
-			if isMissing || next.bound+s.prefixes.sums.getScore(next.document).score < s.collector.threshold-roundingSlack {
+			if termBound := next.bound + s.getPrefixSlack(next.document); isMissing || termBound+s.prefixes.sums.getScore(next.document).score < s.collector.threshold-roundingSlack {
 				m.documents.removeDocument(next.document)
 			}
 		}

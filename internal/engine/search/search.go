@@ -50,8 +50,10 @@ type Options struct {
 	Prefetch func([]Ordinal)
 	// Grants, if set, names a superset of the documents that Accept accepts. The search skips the others.
 	Grants grant.Source
-	// Matches, if set, has the ordinals of all accepted matches. The search skips the other documents.
-	Matches *bitset.BitSet
+	// Candidates, if set, has the ordinals of at least all accepted matches. The search skips the other documents.
+	Candidates *bitset.BitSet
+	// ListCandidates, if set, supplies Candidates to a search in which Accept rejects many documents.
+	ListCandidates func() (*bitset.BitSet, error)
 }
 
 // Hit is a matching document.

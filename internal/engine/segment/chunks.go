@@ -254,6 +254,10 @@ func (l *ChunkList) AddBounds(sums []uint16, first, end uint32, scale float64) {
 		addChunkBounds(sums[first%ChunkBlockSize&^(ChunkGroupSize-1):][:2*len(groups)], groups, uint16(lowest-step), uint16(step))
 		return
 	}
+	var bounds [LevelCount]uint32
+	for level := range uint32(LevelCount) {
+		bounds[level] = lowest - step + level*step
+	}
 	for block := first / ChunkBlockSize; block*ChunkBlockSize < end; block, sums = block+1, sums[ChunkBlockSize:] {
 		entries, blockStart := l.getBlock(block), block*ChunkBlockSize
 		if len(entries) > minCutEntries && end < blockStart+ChunkBlockSize {
@@ -262,7 +266,7 @@ func (l *ChunkList) AddBounds(sums []uint16, first, end uint32, scale float64) {
 		if len(entries) > minCutEntries && first > blockStart {
 			entries = skipEntries(entries, first-blockStart)
 		}
-		addEntryBounds((*[ChunkBlockSize]uint16)(sums), entries, lowest-step, step)
+		addEntryBounds((*[ChunkBlockSize]uint16)(sums), entries, &bounds)
 	}
 }
 
@@ -272,14 +276,24 @@ const MaxScaledImpact = math.MaxUint16 - 2*LevelCount
 // addEntryBounds is not inlined, so that its variables stay in registers.
 //
 //go:noinline
-func addEntryBounds(sums *[ChunkBlockSize]uint16, entries []chunkEntry, base, step uint32) {
-	for i := range entries {
-		entry := entries[i].get()
+func addEntryBounds(sums *[ChunkBlockSize]uint16, entries []chunkEntry, bounds *[LevelCount]uint32) {
+	_, _ = sums[0], bounds[0]
+	addEntry := func(entry uint32) {
 		sum := &sums[entry/LevelCount%ChunkBlockSize]
-		next := uint32(*sum) + base + entry%LevelCount*step
+		next := uint32(*sum) + bounds[entry%LevelCount]
 		if *sum = uint16(next); next > math.MaxUint16 {
 			*sum = math.MaxUint16
 		}
+	}
+	i := 0
+	for ; i < len(entries)-3; i += 4 {
+		addEntry(entries[i].get())
+		addEntry(entries[i+1].get())
+		addEntry(entries[i+2].get())
+		addEntry(entries[i+3].get())
+	}
+	for ; i < len(entries); i++ {
+		addEntry(entries[i].get())
 	}
 }
 

@@ -65,6 +65,12 @@ func (p *Prefetcher) AddRecord(s *Segment, document uint32) {
 	p.addRange(s.documents.records, int(getUint32(s.documents.recordOffsets, int(document))), 2*cacheLineSize)
 }
 
+// PrefetchRecord starts loading the record of a document that is likely to be a hit.
+func (s *Segment) PrefetchRecord(document uint32) {
+	record := s.documents.records[min(int(getUint32(s.documents.recordOffsets, int(document))), len(s.documents.records)):]
+	prefetchBytes(record[:min(len(record), 4*cacheLineSize)])
+}
+
 // LoadAll loads what has been added.
 func (p *Prefetcher) LoadAll() {
 	var loadedBits byte

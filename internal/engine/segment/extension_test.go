@@ -92,7 +92,10 @@ func TestPhraseFilterHasEveryPairAndFewOthers(t *testing.T) {
 			}
 		}
 		hasPair := func(position int, first, second PairKey) bool {
-			return len(s.SelectPair([]uint32{uint32(position)}, 0, first, second)) > 0
+			var selector PairSelector
+			selector.AddPair(first, second)
+			// One position is tested in each row, and two in their intersection.
+			return len(selector.SelectPositions(s, slices.Repeat([]uint32{uint32(position)}, 1+position%2), 0)) > 0
 		}
 		pairCount, falseCount := 0, 0
 		for position := range len(keys) - 1 {

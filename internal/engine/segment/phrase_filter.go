@@ -41,24 +41,57 @@ func getPairRows(first, second PairKey) [3]uint32 {
 
 func getPhraseRowSize(positionCount uint32) int { return wordSize * int(positionCount/cellSize/64+1) }
 
-// SelectPair removes most of the positions at which a phrase cannot have its token at offset, because the cell in which it
-// would start lacks the pair of two frequent terms. positions increase, and none is below offset.
-func (s *Segment) SelectPair(positions []uint32, offset uint32, first, second PairKey) []uint32 {
-	rowSize := getPhraseRowSize(s.GetPositionCount())
-	for _, index := range getPairRows(first, second) {
-		if len(positions) == 0 {
-			break
+// PairSelector applies the phrase filter for the pairs of one phrase.
+type PairSelector struct {
+	rows     []uint32
+	combined []byte
+}
+
+// AddPair adds two adjacent frequent terms to those of the next call of SelectPositions.
+func (x *PairSelector) AddPair(first, second PairKey) {
+	rows := getPairRows(first, second)
+	x.rows = append(x.rows, rows[:]...)
+}
+
+// SelectPositions removes most of the positions at which a phrase cannot have its token at offset, because the cell in which it
+// would start lacks one of the pairs. positions increase, and none is below offset.
+func (x *PairSelector) SelectPositions(s *Segment, positions []uint32, offset uint32) []uint32 {
+	const positionsPerWord = 64 * cellSize
+	// From this many positions for each cache line of a row, the rows of a pair are read whole and intersected first.
+	const minPositionsPerLine = 2
+	rows, rowSize := x.rows, getPhraseRowSize(s.GetPositionCount())
+	for x.rows = x.rows[:0]; len(rows) > 0 && len(positions) > 0; {
+		firstWord, endWord := (positions[0]-offset)/positionsPerWord, (positions[len(positions)-1]-offset)/positionsPerWord+1
+		takeRow := func() []byte {
+			row := s.phraseFilter[int(rows[0])*rowSize:][wordSize*firstWord : wordSize*endWord]
+			s.blocks.Require(row)
+			rows = rows[1:]
+			return row
 		}
-		row := s.phraseFilter[int(index)*rowSize:][:rowSize]
-		s.blocks.Require(row[(positions[0]-offset)/cellSize/8 : (positions[len(positions)-1]-offset)/cellSize/8+1])
-		const positionsPerLine = 8 * cacheLineSize * cellSize
-		stride := 1 + len(positions)/int(1+(positions[len(positions)-1]-positions[0])/positionsPerLine)
-		for i := 0; i < len(positions); i += stride {
-			prefetchBytes(row[(positions[i]-offset)/cellSize/8:][:1])
+		start, row := offset+firstWord*positionsPerWord, takeRow()
+		if lineCount := len(row)/cacheLineSize + 1; len(rows) >= 2 && len(positions) >= minPositionsPerLine*lineCount {
+			x.combined = intersectRows(x.combined, row, takeRow(), takeRow())
+			row = x.combined
+		} else {
+			for i := 0; i < len(positions); i += 1 + len(positions)/lineCount {
+				prefetchBytes(row[(positions[i]-start)/cellSize/8:][:1])
+			}
 		}
-		positions = selectByBitmap(positions, row, offset, cellBits)
+		positions = selectByBitmap(positions, row, start, cellBits)
 	}
 	return positions
+}
+
+// intersectRows returns the bits that three rows of equal sizes share, in buffer.
+func intersectRows(buffer, first, second, third []byte) []byte {
+	buffer = resize(buffer, len(first))[:len(first)]
+	words := viewRows[[wordSize]byte](buffer)
+	firstWords, secondWords, thirdWords := viewRows[[wordSize]byte](first)[:len(words)], viewRows[[wordSize]byte](second)[:len(words)],
+		viewRows[[wordSize]byte](third)[:len(words)]
+	for i, order := 0, binary.LittleEndian; i < len(words); i++ {
+		order.PutUint64(words[i][:], order.Uint64(firstWords[i][:])&order.Uint64(secondWords[i][:])&order.Uint64(thirdWords[i][:]))
+	}
+	return buffer
 }
 
 // phraseFilterWriter collects the frequent terms of each position.

@@ -53,9 +53,6 @@ func NewColumnCache(maxBytes uint64) *ColumnCache {
 	})}
 }
 
-// GetSize returns the bytes that c holds.
-func (c *ColumnCache) GetSize() uint64 { return c.blocks.WeightedSize() }
-
 // getBlock returns a block of at least cellCount cells.
 func (c *ColumnCache) getBlock(key blockKey, cellCount int) *cachedBlock {
 	block, _ := c.blocks.GetIfPresent(key)

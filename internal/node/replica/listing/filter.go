@@ -36,8 +36,8 @@ func (l *matchList) retainReadable() {
 	}
 	l.table.reset(maxMemoCount)
 	for block := range l.readColumn(newACLClassColumn(l.Documents), &l.matches) {
-		for i := range block.words {
-			for word := l.applyVerdicts(&block, i, checkClass); word != 0; word &= word - 1 {
+		for i, word := range l.applyVerdicts(&block, checkClass) {
+			for ; word != 0; word &= word - 1 {
 				if bit := getLowestBit(word); l.matcher.CanRead(uint32(block.getOrdinal(i, bit))) {
 					block.words[i] |= 1 << bit
 				}
@@ -46,20 +46,37 @@ func (l *matchList) retainReadable() {
 	}
 }
 
-// applyVerdicts leaves the accepted documents in one word of block, and returns the undecided ones. It calls decide for the cells that l.table lacks.
-func (l *matchList) applyVerdicts(block *columnBlock, wordIndex int, decide func(catalog.Ordinal) uint32) (undecided uint64) {
-	cells := block.getCells(wordIndex)
-	accepted, undecided, unknown := findVerdicts(&l.table, cells, block.words[wordIndex])
-	for ; unknown != 0; unknown &= unknown - 1 {
-		bit := getLowestBit(unknown)
-		entry := *l.table.findEntry(cells[bit])
-		if entry.hash == 0 {
-			entry = tableEntry{hash: cells[bit], value: decide(block.getOrdinal(wordIndex, bit))}
-			l.table.addEntry(entry)
-		}
-		accepted, undecided = accepted|uint64(entry.value&acceptedVerdict)<<bit, undecided|uint64(entry.value/undecidedVerdict)<<bit
+// applyVerdicts leaves the accepted documents in block, and returns the undecided ones. It calls decide for
+// one document of each cell that l.table lacks.
+func (l *matchList) applyVerdicts(block *columnBlock, decide func(catalog.Ordinal) uint32) (undecided [wordsPerBlock]uint64) {
+	var unknown [wordsPerBlock]uint64
+	l.representatives = l.representatives[:0]
+	for i, word := range block.words {
+		cells := block.getCells(i)
+		block.words[i], undecided[i], unknown[i] = findVerdicts(&l.table, cells, word)
 	}
-	block.words[wordIndex] = accepted
+	for i, word := range unknown {
+		for ; word != 0; word &= word - 1 {
+			if ordinal := block.getOrdinal(i, getLowestBit(word)); l.table.findEntry(block.cells[ordinal-block.first]).hash == 0 {
+				l.table.addEntry(tableEntry{hash: block.cells[ordinal-block.first]})
+				l.representatives = append(l.representatives, ordinal)
+			}
+		}
+	}
+	catalog.PrefetchDocuments(l.Documents, l.representatives)
+	for _, ordinal := range l.representatives {
+		offset, verdict := ordinal-block.first, decide(ordinal)
+		// A full table has no entry for the cell, and each of its documents is a representative.
+		if entry := l.table.findEntry(block.cells[offset]); entry.hash != 0 {
+			entry.value = verdict
+		}
+		block.words[offset/64] |= uint64(verdict&acceptedVerdict) << (offset % 64)
+		undecided[offset/64] |= uint64(verdict/undecidedVerdict) << (offset % 64)
+	}
+	for i := 0; i < len(block.words) && len(l.representatives) > 0; i++ {
+		newAccepted, newUndecided, _ := findVerdicts(&l.table, block.getCells(i), unknown[i])
+		block.words[i], undecided[i] = block.words[i]|newAccepted, undecided[i]|newUndecided
+	}
 	return undecided
 }
 
@@ -125,17 +142,16 @@ func (l *matchList) retainByValue(condition *attribute.Condition, documents *bit
 		}
 	}
 	for block := range l.readColumn(newFingerprintColumn(l.Documents, name), documents) {
-		for i, word := range block.words {
-			var accepted, others uint64
-			if !hasBounds {
-				accepted, others, block.words[i] = findNamedScalars(&l.table, block.getCells(i), word)
+		var named [wordsPerBlock]uint64
+		for i := 0; i < len(block.words) && !hasBounds; i++ {
+			var others uint64
+			if named[i], others, block.words[i] = findNamedScalars(&l.table, block.getCells(i), block.words[i]); matchesOthers {
+				named[i] |= others
 			}
-			if block.words[i] != 0 {
-				l.applyVerdicts(&block, i, checkValue)
-			}
-			if block.words[i] |= accepted; matchesOthers {
-				block.words[i] |= others
-			}
+		}
+		l.applyVerdicts(&block, checkValue)
+		for i := range block.words {
+			block.words[i] |= named[i]
 		}
 	}
 }

@@ -212,16 +212,15 @@ func (s modelState) checkRandomRequest(t *testing.T, random *rand.Rand) (hitCoun
 	for page := 0; page < 3 && hitCount == page*request.Limit; page++ {
 		hits, answer, err := s.findHits(t, converted, principals, pinned)
 		require.NoError(t, err)
-		var actual []reference.Hit
 		groups := converted.After.GetGroups()
 		for _, hit := range hits {
-			if actual = append(actual, reference.Hit{ID: hit.ID, Score: hit.Score}); hit.Group != 0 {
+			if hit.Group != 0 {
 				groups = append(groups, hit.Group)
 			}
 			converted.After = &pb.SearchAfter{Score: hit.Score, Id: hit.ID, SortKey: hit.SortKey, Groups: groups}
 		}
 		slices.Sort(groups)
-		require.NoError(t, reference.CompareSortedHits(expected.Hits[hitCount:], actual, request.Limit), "page %d of %v", page, converted)
+		require.NoError(t, reference.CompareSortedHits(expected.Hits[hitCount:], convertHits(hits), request.Limit), "page %d of %v", page, converted)
 		if hitCount += len(hits); request.Total {
 			s.checkCounts(t, converted, expected, answer)
 		}
@@ -284,7 +283,7 @@ func TestRandomRequestsMatchReference(t *testing.T) {
 	}
 }
 
-func TestFacetsOverTheLimitAreRefused(t *testing.T) {
+func TestCountsOverTheLimitAreRefusedOrSampled(t *testing.T) {
 	m, principals := newModel(t, 1), []string{"everyone"}
 	for i := range attribute.MaxFacetValues + 1 {
 		m.timestamp++
@@ -293,6 +292,11 @@ func TestFacetsOverTheLimitAreRefused(t *testing.T) {
 	}
 	m.updateIndex()
 	state := modelState{model: m, catalog: m.catalog.GetView(orgName), index: m.index.GetView()}
+	grouped := &pb.SearchRequest{Query: "*", Limit: 1, CountTotal: true, GroupBy: "created", MaxSampledGroups: 1000}
+	_, answer, err := state.findHits(t, grouped, principals, nil)
+	require.NoError(t, err)
+	require.InDelta(t, 1000, len(answer.GroupSample.Hashes), 100)
+	require.InEpsilon(t, 0.1*(1<<64), answer.GroupSample.MaxHash, 0.001)
 	for expectedError, request := range map[string]api.SearchRequest{
 		"over 10000 distinct values": {Facets: []string{"created"}},
 		"over 10000 periods":         {RangeFacets: map[string]api.RangeFacet{"created": {Interval: api.IntervalHour}}},
@@ -304,4 +308,28 @@ func TestFacetsOverTheLimitAreRefused(t *testing.T) {
 		_, _, err = state.findHits(t, convertRequest(t, &request), principals, nil)
 		require.NoError(t, err)
 	}
+}
+
+// The best matches fail the filter, so the search applies it to all documents after a few hundred rejections.
+func TestRankingWithASelectiveFilterReadsColumns(t *testing.T) {
+	m, principals := newModel(t, 1), []string{"user:u1", "group:g1", "group:g2", "group:g3"}
+	m.writeRandomly(5000, 3000)
+	state := m.pinState()
+	for _, query := range []string{"vpn", "vpn OR token", "tok*", `"vpn token"`} {
+		m.columns = NewColumnCache(1 << 20)
+		request := api.SearchRequest{Query: query, Limit: 10, Filter: map[string]any{"name": "Zoe 9", "priority": api.Range{GT: json.Number("0")}}}
+		matches, _ := state.listMatches(query, principals, "")
+		hits, _, err := state.findHits(t, convertRequest(t, &request), principals, nil)
+		require.NoError(t, err)
+		require.NotEmpty(t, hits)
+		require.NoError(t, reference.CompareSortedHits(lists.ComputeAnswer(&request, matches).Hits, convertHits(hits), request.Limit), query)
+		require.Positive(t, m.columns.blocks.EstimatedSize(), query)
+	}
+}
+
+func convertHits(hits []search.Hit) (converted []reference.Hit) {
+	for _, hit := range hits {
+		converted = append(converted, reference.Hit{ID: hit.ID, Score: hit.Score})
+	}
+	return converted
 }

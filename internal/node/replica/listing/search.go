@@ -6,7 +6,6 @@ package listing
 
 import (
 	"context"
-	"math"
 	"sync"
 
 	"github.com/bits-and-blooms/bitset"
@@ -40,9 +39,10 @@ type matchList struct {
 	matcher *catalog.Matcher
 	matches bitset.BitSet
 	// These are buffers.
-	undecided bitset.BitSet
-	ties      [maxKeyPartCount]bitset.BitSet
-	table     hashTable
+	undecided       bitset.BitSet
+	ties            [maxKeyPartCount]bitset.BitSet
+	table           hashTable
+	representatives []catalog.Ordinal
 }
 
 var matchListPool = sync.Pool{New: func() any { return new(matchList) }}
@@ -52,13 +52,20 @@ func (s *Search) FindHits(ctx context.Context, options search.Options, answer *p
 	matcher := s.Documents.NewMatcher(s.Subject, s.Filter)
 	s.setOptions(&options, matcher, answer)
 	isRanked := s.Request.Sort == nil && s.Lookup.HasScores()
-	if isRanked && !s.Request.CountTotal {
+	if isRanked && !s.Request.CountTotal && s.Filter == nil && s.Request.GroupBy == "" {
 		return s.Lookup.Search(ctx, options)
 	}
 	l := matchListPool.Get().(*matchList)
 	l.Search, l.matcher = s, matcher
 	l.resetReader(s.Columns, s.Documents, s.Lookup.AddWork)
 	defer l.release()
+	if s.Request.GroupBy != "" {
+		options.GetGroup = l.newGroupReader()
+	}
+	if isRanked && !s.Request.CountTotal {
+		options.ListCandidates = l.listCandidates
+		return s.Lookup.Search(ctx, options)
+	}
 	if err := l.findMatches(ctx, options); err != nil {
 		return nil, err
 	}
@@ -70,8 +77,10 @@ func (s *Search) FindHits(ctx context.Context, options search.Options, answer *p
 	if l.matches.None() {
 		return nil, nil
 	}
-	if options.Matches = &l.matches; !isRanked && (s.Request.Sort != nil || options.Pinned == nil) {
+	if !isRanked && (s.Request.Sort != nil || options.Pinned == nil) {
 		options.FillPage = func(page search.Page) error { return l.fillPage(page, options.Limit) }
+	} else {
+		options.Candidates = &l.matches
 	}
 	return s.Lookup.Search(ctx, options)
 }
@@ -92,10 +101,6 @@ func (s *Search) setOptions(options *search.Options, matcher *catalog.Matcher, a
 	if after := s.Request.After; after != nil {
 		options.After = &search.After{Score: after.Score, ID: after.Id, SortKey: after.SortKey, Groups: after.Groups}
 	}
-	if s.Request.GroupBy != "" {
-		computeGroup := newGroupColumn(s.Documents, s.Request.GroupBy).computeCell
-		options.GetGroup = func(ordinal search.Ordinal) uint64 { return computeGroup(catalog.Ordinal(ordinal)) }
-	}
 }
 
 // findMatches sets l.matches to those that options.Accept accepts.
@@ -108,6 +113,35 @@ func (l *matchList) findMatches(ctx context.Context, options search.Options) err
 	l.Filter.RetainMatches(&l.matches, l.retainByCondition)
 	l.retainReadable()
 	return l.err
+}
+
+// newGroupReader returns search.Options.GetGroup. That reads the whole column once single documents have cost as much, as they
+// do if the groups are too few to fill the page.
+func (l *matchList) newGroupReader() func(search.Ordinal) uint64 {
+	const cellsPerComputedCell = 48
+	groups, ordinalCount := newGroupColumn(l.Documents, l.Request.GroupBy), uint(l.Documents.GetOrdinalCount())
+	remainingCount := 4*int(l.Request.Limit) + minCachedDocuments + int(ordinalCount)/cellsPerComputedCell
+	var cells []uint64
+	return func(ordinal search.Ordinal) uint64 {
+		if int(ordinal) < len(cells) {
+			return cells[ordinal]
+		} else if remainingCount--; remainingCount == 0 {
+			cells = make([]uint64, 0, ordinalCount)
+			for block := range l.readColumn(groups, bitset.New(ordinalCount).SetAll()) {
+				cells = append(cells, block.cells[:min(catalog.BlockSize, cap(cells)-len(cells))]...)
+			}
+		}
+		return groups.computeCell(catalog.Ordinal(ordinal))
+	}
+}
+
+// listCandidates is search.Options.ListCandidates. It applies the filter to all documents.
+func (l *matchList) listCandidates() (*bitset.BitSet, error) {
+	candidates := bitset.New(uint(l.Documents.GetOrdinalCount())).SetAll()
+	if l.Filter.CountConditions() <= maxColumnConditions {
+		l.Filter.RetainMatches(candidates, l.retainByCondition)
+	}
+	return candidates, l.err
 }
 
 // countMatches sets the total, the facets and the count timestamp of answer.
@@ -147,7 +181,7 @@ func (l *matchList) findLastWrite() (timestamp uint64) {
 func (l *matchList) release() {
 	l.Search, l.matcher = nil, nil
 	l.resetReader(nil, nil, nil)
-	if l.table.reset(math.MaxInt); cap(l.table.entries) > 4*maxMemoCount {
+	if cap(l.table.entries)+cap(l.table.spare) > 16*maxMemoCount {
 		l.table = hashTable{}
 	}
 	matchListPool.Put(l)

@@ -62,9 +62,25 @@ func (f *pageFiller) offerInOrder(documents *bitset.BitSet, partIndex int, after
 		f.offerInOrder(ties, partIndex+1, afterKey)
 	}
 	for count := f.limit; !f.page.IsFull() && f.err == nil && documents.Any(); count *= selectionGrowth {
+		if count > selectionGrowth*f.limit && f.Request.GroupBy != "" {
+			f.removeKnownGroups(documents)
+		}
 		f.removeUpTo(parts, partOrder, f.selectRank(parts, partOrder, documents, count), documents, ties)
 		f.offerEach(f.undecided.AppendTo(nil))
 		f.offerInOrder(ties, partIndex+1, nil)
+	}
+}
+
+// removeKnownGroups removes the documents whose groups have a hit. Their keys must be above all that have been offered.
+func (f *pageFiller) removeKnownGroups(documents *bitset.BitSet) {
+	f.table.reset(math.MaxInt)
+	for _, group := range f.page.ListGroups() {
+		f.table.addEntry(tableEntry{hash: group})
+	}
+	for block := range f.readColumn(newGroupColumn(f.Documents, f.Request.GroupBy), documents) {
+		for i, word := range block.words {
+			_, _, block.words[i] = findVerdicts(&f.table, block.getCells(i), word)
+		}
 	}
 }
 
@@ -98,8 +114,17 @@ func (f *pageFiller) offerEach(ordinals []uint) {
 
 // selectRank returns the lowest rank that count of documents do not exceed.
 func (f *pageFiller) selectRank(parts column, order attribute.PartOrder, documents *bitset.BitSet, count int) uint64 {
+	// Dates often rise with the ordinal. Without a cutoff from the last documents, each would be the newest so far.
+	const tailShare = 32
+	tail := &f.undecided
+	documents.CopyFull(tail)
+	clear(tail.Words()[:len(tail.Words())*(tailShare-1)/tailShare])
+	return f.lowerCutoff(parts, order, documents, count, f.lowerCutoff(parts, order, tail, count, math.MaxUint64))
+}
+
+// lowerCutoff is selectRank, but returns at most cutoff.
+func (f *pageFiller) lowerCutoff(parts column, order attribute.PartOrder, documents *bitset.BitSet, count int, cutoff uint64) uint64 {
 	var lowest []uint64
-	cutoff := uint64(math.MaxUint64)
 	truncateLowest := func() {
 		slices.Sort(lowest)
 		lowest, cutoff = lowest[:count], lowest[count-1]

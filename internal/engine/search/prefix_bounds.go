@@ -1,0 +1,87 @@
+package search
+
+import (
+	"math"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
+
+// Each prefix may add a whole title and a whole chunk to a score, so with many of them the common bound rules out no document.
+// Bounding them for each document, by levels and champions, costs a small part of scoring them.
+
+// hasManyPrefixes reports whether a search bounds the prefixes for each document.
+func (q *Query) hasManyPrefixes() bool { return q.scoredPrefixCount > maxSteppedTermCount }
+
+// prefixBounds has, for each document of a segment, a bound of what all prefixes add to its score, and of what one adds.
+type prefixBounds struct{ sums, best []float32 }
+
+// boundPrefixes sets s.prefixes.bounds for s.source.
+func (s *searcher) boundPrefixes() error {
+	b, documentCount := &s.prefixes.bounds, len(s.source.ordinals)
+	list, _ := s.newCompletionList()
+	b.sums, b.best = resetSlice(b.sums, documentCount), resetSlice(b.best, documentCount+segment.LevelGroupSize)
+	for _, prefix := range s.query.prefixes[:s.query.scoredPrefixCount] {
+		if err := s.reader.visitCompletions(s.source.segment, prefix, 0, list.Postings, func() error { return s.boundCompletion(&list) }); err != nil {
+			return err
+		}
+		for document, bound := range b.best[:documentCount] {
+			b.sums[document] += bound
+		}
+		if clear(b.best); s.lookup.addWork(documentCount/8) != nil {
+			break
+		}
+	}
+	return s.lookup.checkpointError
+}
+
+// boundCompletion raises s.prefixes.bounds.best to the bounds of one completion.
+func (s *searcher) boundCompletion(list *termList) error {
+	r, source, best := &s.reader, s.source.segment, s.prefixes.bounds.best
+	if list.Levels != nil {
+		clear(list.levelBounds[:])
+		bounds := list.getLevelBounds()
+		for i, pair := range list.Levels {
+			raiseBound(&best[2*i], bounds[pair%segment.LevelCount])
+			raiseBound(&best[2*i+1], bounds[pair/segment.LevelCount])
+		}
+		return s.lookup.addWork(len(list.Levels))
+	}
+	for i := range list.Champions.GetCount() {
+		document, impacts := list.Champions.Get(i)
+		raiseBound(&best[document], float32(list.computeBound(impacts)))
+	}
+	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
+		r.documents = source.FindDocuments(r.documents, positions)
+		for i, bound := 0, float32(list.getRestBound()); i < len(r.documents); i++ {
+			raiseBound(&best[r.documents[i]], bound)
+		}
+		return s.lookup.addWork(len(positions))
+	})
+}
+
+// raiseBound takes bounds that are not negative. Those are ordered like their bits, and an integer maximum needs no branch.
+func raiseBound(bound *float32, other float32) {
+	*bound = math.Float32frombits(max(math.Float32bits(*bound), math.Float32bits(other)))
+}
+
+// getPrefixSlack returns the part of s.prefixBound that the prefixes cannot add to the score of a pending document of s.source.
+func (s *searcher) getPrefixSlack(document uint32) float64 {
+	if !s.query.hasManyPrefixes() {
+		return 0
+	}
+	return s.prefixBound - float64(s.prefixes.bounds.sums[document])
+}
+
+// searchManyPrefixes is searchPrefixesAlone in s.source, for a query with many prefixes.
+func (s *searcher) searchManyPrefixes() error {
+	if err := s.boundPrefixes(); err != nil {
+		return err
+	}
+	for document, bound := range s.prefixes.bounds.sums {
+		if bound > 0 {
+			s.pending = append(s.pending, pendingDocument{s.sourceIndex, uint32(document), -s.getPrefixSlack(uint32(document))})
+		}
+	}
+	s.pending = s.selectPlausible(s.pending)
+	return s.evaluatePending()
+}
