@@ -14,5 +14,13 @@ already negotiate, refuse and finalize correctly, so that has to ship one releas
 The first draft let only partitions keep the maximum version. A model-run review showed that `recover` can continue from an older map, which would then admit old
 nodes. So the controller also raises the map to any version that a partition reports.
 
-**Not tested.** Two different binaries. The tests give in-process nodes different ranges and record format numbers. With leaders changed to propose their binary's
-latest format, `TestRollingUpgradeWithDowngrade` and `TestRecordFormatFollowsTheVersionOfThePartition` both fail.
+With leaders changed to propose their binary's latest format, `TestRollingUpgradeWithDowngrade` and `TestRecordFormatFollowsTheVersionOfThePartition` both fail.
+
+## Two binaries
+
+No later release exists yet, so `TestDrillRollingUpgradeOfTwoBinaries` makes one with `go build -overlay`. Its version 2 stores each record's timestamp differently, and renames the calls of searches and writes.
+A build tag would have put those hooks into the product, and a patch file would break with every nearby edit. The overlay only needs four method names.
+
+The drill replaces five processes, with two kills, a pause and a downgrade, while three clients write and search and builds run back to back. Two runs had 945 and 903 writes, as many searches, and 31 and 28 builds.
+No request failed with the Go client's default retries, and no write was lost. The slowest search took 27 and 33 ms, and the slowest write 1.2 and 1.0 s, about one election timeout.
+The drill fails if either the new record or the new call is used before finalization. It cannot show that a real next release obeys the rules: run it with both real binaries then.

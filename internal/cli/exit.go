@@ -52,7 +52,10 @@ func classifyClientError(err error) error {
 		if response.Code == client.CodeUnknownDescendants {
 			return &exitError{exitPartial, err}
 		}
-		if response.Status < http.StatusInternalServerError {
+		if response.Code == client.CodeBackupDamaged {
+			return &exitError{exitFailure, err}
+		}
+		if response.Status < http.StatusInternalServerError && response.Code != client.CodeStorageFailed {
 			return &exitError{exitRefused, err}
 		}
 		return &exitError{exitIncomplete, err}

@@ -29,12 +29,15 @@ func IsMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) }
 // IsDamaged reports whether err says that an object does not exist or is corrupt.
 func IsDamaged(err error) bool { return apierror.HasCode(err, apierror.BackupDamaged) }
 
-// convertError returns BackupDamaged, StorageFailed or nil.
+// convertError returns BackupDamaged, StorageFailed, Unavailable or nil.
 func (r *Repository) convertError(name string, err error) error {
 	url := strings.TrimSuffix(r.URL+"/"+name, "/.")
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, context.Canceled):
+		// The caller has stopped, as a controller does at the end of its term, and the storage may be fine.
+		return apierror.New(apierror.Unavailable, "%s: %v", url, err)
 	case IsMissing(err):
 		return missingObjectError{apierror.New(apierror.BackupDamaged, "%s is missing", url)}
 	case errors.Is(err, errDamaged):

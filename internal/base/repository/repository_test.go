@@ -115,6 +115,9 @@ func TestBlockedFileReadEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
 	require.True(t, apierror.HasCode(r.readMessage(ctx, "pipe", &pb.BackupManifest{}), apierror.StorageFailed))
+	ctx, cancel = context.WithCancel(t.Context())
+	cancel()
+	require.True(t, apierror.HasCode(r.readMessage(ctx, "pipe", &pb.BackupManifest{}), apierror.Unavailable))
 	require.NoError(t, pipe.Close())
 }
 

@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -221,10 +220,20 @@ func TestDrillS3ThrottlingInterruptionsAndDamage(t *testing.T) {
 	target.runClientCommand(0, "", "restore", s3URL, "--activate")
 	require.Less(t, s.countRequests("GET chunks/backups/000000000001/")-readCount, int64(partitionCount))
 	requireEqualRegisters(source, target)
+
+	// The partitions lack the cut of the latest remaining manifest, as after a recovery. The next backup is full, and continues no restore.
+	copyArguments := []string{"restore", s3URL, "--org", "shop", "--as", "copy"}
+	target.runClientCommand(0, "", copyArguments...)
+	for range 2 {
+		source.runBackupCommand(0, "create", s3URL)
+	}
+	for _, key := range s.listKeys("backups/")[:2] {
+		s.takeObject(key)
+	}
+	require.True(t, source.runBackupCommand(0, "create", s3URL).Backup.Full)
+	require.Contains(t, target.runClientCommand(1, "", copyArguments...), "does not continue the previous one")
 	for _, process := range source.GetProcesses() {
-		log, err := os.ReadFile(process.LogPath)
-		require.NoError(t, err)
-		require.NotContains(t, string(log), s3SecretKey)
+		require.NotContains(t, readBackupFile(t, process.LogPath), s3SecretKey)
 	}
 }
 

@@ -36,6 +36,8 @@ func (c *Coordinator) ChangeRestore(ctx context.Context, request *pb.ChangeResto
 	if standby := findRestore(current, request.Id); request.GetActivation() && standby.GetSource().GetFollows() && standby.BackupCount > 0 {
 		if source := c.planPromotion(ctx, standby.Source); source != nil {
 			request = &pb.ChangeRestoreRequest{Id: request.Id, Change: &pb.ChangeRestoreRequest_Creation{Creation: &pb.RestoreCreation{Org: standby.Org, Source: source}}}
+		} else if err := ctx.Err(); err != nil {
+			return nil, err
 		}
 	}
 	return c.Restores.ChangeRestore(ctx, request)
