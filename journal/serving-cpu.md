@@ -62,7 +62,7 @@ That is 3.8 cores for the live load, by extrapolation.
 | Change | Gain by itself | Cost |
 | --- | --- | --- |
 | **No batch clock.** Messages and syncs start at once. | A query's four delays, and an edit's five. It is the only change that can explain the medians below. | Under 2% of the CPU time |
-| **The heap has huge pages from its first use.** A process allocates, advises and frees its expected heap at its start. Advice after the fact had made 14 of a node's 334 MB huge in 40 s; now it is 819 of 1,090 MB. | 7% of the nodes' time, in one comparison of three nodes whose memory was collapsed with three whose was not. None measured for routers. | 14 MB for an idle node and 6 MB for a router. Where the host backs memory lazily, the first use of a huge page can take 2 to 12 ms. |
+| **The heap has huge pages from its first use.** A process allocates, advises and frees its expected heap at its start. Advice after the fact had made 14 of a node's 334 MB huge in 40 s; now it is 819 of 1,090 MB, with a larger corpus. | 7% of the nodes' time, in one comparison of three nodes whose memory was collapsed with three whose was not. None measured for routers. | 14 MB for an idle node and 6 MB for a router. Where the host backs memory lazily, the first use of a huge page can take 2 to 12 ms. |
 | **A router returns to one processor** below 1.05 busy cores, not 0.7. With two it measured 0.8, so it never returned. | 0.4 to 0.5 cores for two routers that were in that state, and nothing otherwise | A router that needs 0.85 to 1.05 cores with any count has one processor for 0.1 s of each second. |
 | **Reused goroutines** for calls, attempts and applies, and one timer for the deadlines of a link's calls. | At most their stages: 75 for stack growth and 45 for contexts | A call of a paused router ends up to 0.25 s after its deadline. |
 | **The result cache admits at the second request** once 1,024 insertions have had too few hits. | At most its stage, 64 | One more search for a repeated query, and 256 KiB |
@@ -82,7 +82,7 @@ Other work shared the disk and the host, and the new binary also had unrelated c
 
 The mean fell by 9%, which is less than the runs differ, and **the second pair is worse** except in its median. Doubled, that is 5.7 cores against 6.3, by extrapolation.
 
-`helpdesk` traffic took 6.5 cores where the usual mix took 6.8, with 250,000 documents and the first three changes (one run each). Its prefixes, totals and larger pages cost more, and its merges less.
+`helpdesk` traffic took 6.5 cores where the usual mix took 6.8, with 250,000 documents and an intermediate version (one run each). Its prefixes, totals and larger pages cost more, and its merges less.
 
 ## Built and removed: deferred syncs
 
