@@ -224,7 +224,8 @@ func TestLongAbsenceIsRepairedBySnapshot(t *testing.T) {
 	f.runOnReplica(absent, func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
 	f.killProcesses(absent)
 
-	// The absent node misses deletes, revocations, a whole rebuild and a cutover.
+	// The absent node misses deletes, revocations, synonyms, a whole rebuild and a cutover.
+	writeExpansionTickets(f, "other", time.Now())
 	org.writeRange(100, 400, org.newChange)
 	f.buildNewGeneration()
 	f.cutOver()
@@ -234,6 +235,7 @@ func TestLongAbsenceIsRepairedBySnapshot(t *testing.T) {
 	requireCurrentAnswers := func(api *client.Client) {
 		org.requireReferenceAnswers(api, newGeneration, true)
 		org.requireReferenceAnswers(api, oldGeneration, false)
+		require.Len(t, searchUntilFresh(&fixture{t: t, ctx: f.ctx, api: api}, "other", client.SearchRequest{Query: "sso"}).Hits, 1)
 	}
 	f.runOnReplica(absent, requireCurrentAnswers)
 	waitForOutput(t, absent, "restored snapshot")

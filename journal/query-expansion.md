@@ -1,0 +1,35 @@
+# Where synonyms live, and how partitions agree on a query
+
+## Problem
+
+Synonyms must hold from their acknowledgement, in every generation, and survive splits, snapshots, backups and erasure. Three more features also make a query's meaning depend on data:
+whether `status` is an attribute, which words correct a typo, and today's date. The partitions of a split organization, and the pages of a cursor, must all parse the same query.
+
+## Storage
+
+The rejected options were not built.
+
+| Option | Verdict |
+| --- | --- |
+| In the control group | Searches do not wait for it, so an acknowledged write would not hold at once. |
+| A copy in every partition | A write would need a transaction across partitions. |
+| A new table in the home partition | Splits, snapshots, audits, cuts, restores and erasure would each need a case. |
+| The attribute update of the document with the empty ID | Chosen. Its key is the home key, it is never live, and all of those treat it as any row. |
+
+## Agreement
+
+One value, the expansion, has everything that parsing takes from data. It travels inside the term statistics, which already reach every partition, cursor and explanation.
+The lower bound is no further round for a query that uses none of it, and that is met. A query of a split organization that a synonym touches costs one more round of statistics: 1.03 times the CPU time.
+Asking the home partition first would have cost every query that round.
+
+A synonym's terms take the higher of their own and the typed word's document frequency. Otherwise a rare synonym would outrank the word that was asked for.
+
+## Content types
+
+`strip_html` had to guess whether `<help@example.com>` is markup. A put now declares it, in two spare bits of the stored title length, so the digest, the log, snapshots and builders needed no new field.
+Deleting the guesser would change the terms of released generations, so it remains for texts without a declaration.
+
+## Open
+
+- A mistaken huge version of the synonyms cannot be repaired.
+- `name:value` is a condition if any document has that attribute, so it reveals the name. Deciding it for each user would need a scan of the readable documents.
