@@ -169,6 +169,14 @@ func (x *Index) GetTextTimestamp(ordinal Ordinal) (timestamp uint64) {
 	return timestamp
 }
 
+// GetFile returns the file that has the live document of ordinal, or nil.
+func (x *Index) GetFile(ordinal Ordinal) *segment.File {
+	if m, _ := x.findDocument(ordinal); m != nil {
+		return m.segment.GetFile()
+	}
+	return nil
+}
+
 // ReplaceSegment substitutes replacement, which has the same bytes, for old. It does nothing if old
 // is no longer in the index, and may be called while old is being merged.
 func (x *Index) ReplaceSegment(old, replacement *segment.Segment) {

@@ -120,7 +120,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	var peerIDs []unitID
 	if g.countUnscannedBytes(views) >= threshold {
 		if s.hadDirectory && !isServing {
-			peerIDs = g.listPeerUnits(ctx)
+			peerIDs = g.waitForPeerUnits(ctx)
 		}
 		units = s.planPass(scanned, peerIDs, func(o *orgIndex) plannedOrg { return o.listDocuments(views[o]) })
 	}
@@ -128,17 +128,24 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	copiesOrgs := isServing || g.GetSettings().Ready && len(peerIDs) == 0
 	s.publishUnits(units, copiesOrgs || g.files.getTotalBytes()+g.heapBytes.Load() > 0)
 	if len(units) == 0 {
+		if s.hadDirectory && !g.GetSettings().Ready {
+			g.running.Go(func() { s.offerFinishedScan(ctx, scanned) })
+		}
 		return
 	}
 	if s.setBuildMarker(true); copiesOrgs {
 		s.copyOrgs(ctx, units)
+	}
+	scannedBytes := sumBytes(units)
+	if s.hadDirectory && !copiesOrgs {
+		units = s.offerIndexedUnits(units)
 	}
 	_, _, voters := g.peers.GetNodes()
 	g.indexer.scheduler.registerScan(sumBytes(units) / int64(max(len(voters), 1)))
 	defer g.indexer.scheduler.unregisterScan()
 	g.indexer.units.recordBuild(0, 0) // Idle workers were not starved.
 	start := time.Now()
-	scannedBytes := s.runUnits(units)
+	s.runUnits(units)
 	catchUpStart := time.Now()
 	var catchUpBytes int64
 	if !isServing {
