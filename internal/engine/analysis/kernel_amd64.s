@@ -343,7 +343,7 @@ loop:
 	VZEROUPPER
 	RET
 
-#define PREFETCH_DISTANCE (48*slot__size)
+#define PREFETCH_DISTANCE (128*slot__size)
 
 #define PREFETCH_BUCKET(key) \
 	MOVL       (key*slot__size+slot_value)(DX), AX \

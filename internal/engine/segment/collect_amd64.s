@@ -118,6 +118,7 @@ TEXT ·setBucketBitsBMI2(SB), NOSPLIT, $0-40
 	XORL DX, DX                  // the current word
 	XORL R10, R10                // its index
 	XORL R11, R11
+	MOVL $1, R12
 
 loop:
 	MOVL    (SI)(CX*4), AX
@@ -127,7 +128,8 @@ loop:
 	SHRQ    $6, BX
 	CMPQ    BX, R10
 	CMOVQNE R11, DX
-	BTSQ    AX, DX
+	SHLXQ   AX, R12, AX
+	ORQ     AX, DX
 	MOVQ    DX, (DI)(BX*8)
 	MOVQ    BX, R10
 	INCQ    CX

@@ -141,26 +141,44 @@ func (w *postingsWriter) collectFieldsPortable(positions []uint32) (passageCount
 func (w *postingsWriter) collectImpacts(positions []uint32) {
 	passageCount := w.collectFields(positions)
 	fields, documents, impacts := w.fields, resize(w.documents, len(w.fields)), resize(w.impacts, len(w.fields))
-	var count, titleCount, maxTitle, maxChunk int
-	minChunk := MaxImpact
-	for i := 0; i < len(fields); i, count = i+1, count+1 {
-		var next Impacts
-		if documents[count] = fields[i].getField() / 2; fields[i].getField()%2 == 0 {
-			next.Title = w.saturations.Title.computeImpact(fields[i].getDensity())
-			titleCount, maxTitle = titleCount+1, max(maxTitle, int(next.Title))
-			if i+1 == len(fields) || fields[i+1].getField() != fields[i].getField()+1 {
-				impacts[count] = next
+	var count, titleCount, maxTitle int
+	minChunk, maxChunk := uint32(MaxImpact), uint32(0)
+	for len(fields) > 0 {
+		var title byte
+		if field := fields[0].getField(); field%2 == 0 {
+			title = w.saturations.Title.computeImpact(fields[0].getDensity())
+			titleCount, maxTitle, fields = titleCount+1, max(maxTitle, int(title)), fields[1:]
+			if len(fields) == 0 || fields[0].getField() != field+1 {
+				documents[count], impacts[count], count = field/2, Impacts{Title: title}, count+1
 				continue
 			}
-			i++
 		}
-		next.Chunk = w.saturations.Chunk.computeImpact(fields[i].getDensity())
-		impacts[count], minChunk, maxChunk = next, min(minChunk, int(next.Chunk)), max(maxChunk, int(next.Chunk))
+		bodyCount, lowest, highest := convertBodyFields(fields, documents[count:], impacts[count:], w.saturations.Chunk.IsBM25)
+		impacts[count].Title, fields, count = title, fields[bodyCount:], count+bodyCount
+		minChunk, maxChunk = min(minChunk, lowest), max(maxChunk, highest)
 	}
 	w.documents, w.impacts = documents[:count], impacts[:count]
 	t := &w.term
 	t.Counts = TermCounts{uint64(titleCount), uint64(passageCount) - uint64(titleCount)}
 	t.MaxImpacts, t.RestImpact, t.minImpact = Impacts{byte(maxTitle), byte(maxChunk)}, byte(maxChunk), byte(min(minChunk, maxChunk))
+}
+
+// convertBodyFields converts the fields before the first title, and returns their number and the range of their impacts.
+// In a function of its own, the loop keeps all values in registers.
+//
+//go:noinline
+func convertBodyFields(fields []fieldPosting, documents []uint32, impacts []Impacts, isBM25 bool) (count int, lowest, highest uint32) {
+	saturation := Saturation{IsBM25: isBM25}
+	documents, impacts, lowest = documents[:len(fields)], impacts[:len(fields)], MaxImpact
+	for i, field := range fields {
+		if field.getField()%2 == 0 {
+			return i, lowest, highest
+		}
+		impact := saturation.computeImpact(field.getDensity())
+		documents[i], impacts[i] = field.getField()/2, Impacts{Chunk: impact}
+		lowest, highest = min(lowest, uint32(impact)), max(highest, uint32(impact))
+	}
+	return len(fields), lowest, highest
 }
 
 // selectBodyChampions lowers the term's RestImpact, and returns the number of documents above it whose title lacks the term.
