@@ -61,7 +61,7 @@ func (x *Indexer) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRe
 	if !request.IsDiskOnly {
 		load, sampledBytes = measureCoreLoad(ctx, loadMeasurementDuration), maxSampledBytes
 	}
-	workerCount := min(max(x.Pressure.GetWorkerLimit(), 1), getScanWorkerCount(totalCost/int64(replicaCount)))
+	workerCount := min(max(x.Pressure.GetWorkerLimit(), 1), getScanWorkerCount(totalCost/int64(replicaCount), builder.GetCoreShare()))
 	var diskBytes, secondsPerWorker float64
 	for _, index := range indexes {
 		var samples []sample

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 )
 
 // jobClass is a kind of work. Each class has its own share of the node, so none waits for another.
@@ -40,9 +42,12 @@ const (
 // much memory, if all terms are distinct.
 const taskBytesPerCore = 4 << 20
 
-// scanBytesPerWorker is the text for which scans get one more worker. A new worker's page faults and cold analysis cache cost
-// as much CPU time as indexing about that much, but the core would be idle.
-const scanBytesPerWorker = 16 << 20
+// Scans get one more worker for each scanBytesPerWorker, or for each scanBytesPerIdleCore while the node's share of the machine has a
+// core for it. A new worker's page faults and cold analysis cache cost as much CPU time as indexing about 20 MiB.
+const (
+	scanBytesPerWorker   = 64 << 20
+	scanBytesPerIdleCore = 16 << 20
+)
 
 type job struct {
 	class jobClass
@@ -65,6 +70,8 @@ type scheduler struct {
 	// decrease before that, because the workers of a finished scan are warm.
 	scanCount int
 	scanBytes int64
+	// coreShare is builder.GetCoreShare at the start of those scans.
+	coreShare int
 }
 
 type fairQueue struct {
@@ -107,7 +114,7 @@ func (h *jobHeap) Pop() any {
 }
 
 func startScheduler(coreCount int, getWorkerLimit func() int) *scheduler {
-	s := &scheduler{getWorkerLimit: getWorkerLimit, queues: [jobClassCount]fairQueue{
+	s := &scheduler{getWorkerLimit: getWorkerLimit, coreShare: builder.GetCoreShare(), queues: [jobClassCount]fairQueue{
 		roundClass:          {maxRunningCount: coreCount},
 		taskClass:           {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
 		catchUpRoundClass:   {maxRunningCount: max(1, coreCount/2)},
@@ -200,6 +207,9 @@ func (s *scheduler) getQueueDelay(class jobClass) time.Duration {
 func (s *scheduler) registerScan(textBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.scanCount == 0 {
+		s.coreShare = builder.GetCoreShare()
+	}
 	s.scanCount, s.scanBytes = s.scanCount+1, s.scanBytes+textBytes
 	s.queues[claimClass].wakeup.Signal()
 	s.queues[unitClass].wakeup.Signal()
@@ -213,12 +223,14 @@ func (s *scheduler) unregisterScan() {
 	}
 }
 
-func getScanWorkerCount(textBytes int64) int { return int(textBytes/scanBytesPerWorker) + 1 }
+func getScanWorkerCount(textBytes int64, coreShare int) int {
+	return max(int(textBytes/scanBytesPerWorker)+1, min(int(textBytes/scanBytesPerIdleCore)+1, coreShare))
+}
 
 func getClaimLimit(workerCount int) int { return workerCount/4 + 1 }
 
 func (s *scheduler) getRunningLimit(queue *fairQueue) int {
-	limit, scanWorkerCount := queue.maxRunningCount, getScanWorkerCount(s.scanBytes)
+	limit, scanWorkerCount := queue.maxRunningCount, getScanWorkerCount(s.scanBytes, s.coreShare)
 	switch queue {
 	case &s.queues[claimClass]:
 		limit = min(limit, getClaimLimit(scanWorkerCount))

@@ -63,6 +63,41 @@ func pinUntilStarved(ctx context.Context, processID int) {
 	}
 }
 
+const nodeLockPrefix = "@genswitch-node-core-"
+
+// announceNode locks one of the process's cores under nodeLockPrefix, until it exits.
+var announceNode = sync.OnceFunc(func() {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) == nil {
+		_, _, _ = lockFreeCore(nodeLockPrefix, &allowed, 0) // It fails if there are more nodes than cores.
+	}
+})
+
+// GetCoreShare returns the cores of this process divided by the nodes that run on them, rounded up. A node counts from its first call.
+func GetCoreShare() int {
+	announceNode()
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // The share is 0 after an error.
+	return computeCoreShare(nodeLockPrefix, &allowed)
+}
+
+func computeCoreShare(namePrefix string, allowed *unix.CPUSet) int {
+	nodeCount := 0
+	for core := range maxCoreCount {
+		var probed unix.CPUSet
+		if probed.Set(core); !allowed.IsSet(core) {
+			continue
+		}
+		if _, descriptor, err := lockFreeCore(namePrefix, &probed, core); err == nil {
+			_ = unix.Close(descriptor)
+		} else {
+			nodeCount++
+		}
+	}
+	nodeCount = max(nodeCount, 1)
+	return (allowed.Count() + nodeCount - 1) / nodeCount
+}
+
 // lockFreeCore returns the first free one of allowed from firstCore on, and the descriptor that holds it. The lock is the
 // abstract name of a socket that never listens, so it also covers the other nodes of a machine, and ends with its process.
 func lockFreeCore(namePrefix string, allowed *unix.CPUSet, firstCore int) (core, descriptor int, err error) {

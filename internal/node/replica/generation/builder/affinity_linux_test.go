@@ -31,3 +31,19 @@ func TestWorkerThatGetsNoCPUIsReleased(t *testing.T) {
 	require.NoError(t, unix.SchedGetaffinity(processID, &actual))
 	require.Equal(t, expected, actual)
 }
+
+func TestNodesOnTheSameCoresDivideThem(t *testing.T) {
+	namePrefix := "@" + rand.Text()
+	var allowed, other unix.CPUSet
+	for core := range 8 {
+		allowed.Set(core)
+		other.Set(8 + core)
+	}
+	for _, expected := range []int{8, 4, 3, 2} {
+		_, descriptor, err := lockFreeCore(namePrefix, &allowed, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, unix.Close(descriptor)) })
+		require.Equal(t, expected, computeCoreShare(namePrefix, &allowed))
+		require.Equal(t, 8, computeCoreShare(namePrefix, &other))
+	}
+}

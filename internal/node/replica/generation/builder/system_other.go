@@ -36,3 +36,6 @@ func raiseOutOfMemoryScore() {}
 func startWithTimerSlack(process *exec.Cmd) error { return process.Start() }
 
 func startPinning(int) (stop func()) { return func() {} }
+
+// GetCoreShare returns 0, since the other nodes of the machine are not known.
+func GetCoreShare() int { return 0 }
