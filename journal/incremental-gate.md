@@ -36,3 +36,9 @@ round with full scans. So a change that has no position, such as a canceled rest
 A row, or a detached ACL list, that changes in a running process after the last full scan, without a position and without the catalog following. That scan is at most an hour old,
 and the periodic audit always scans whole. A review of the design found that one condition guards both the position entry and the catalog's update, so one defect could skip both.
 `TestAdvancedSummaryEqualsAFullScan` therefore checks over random writes and repairs that every changed digest has a position.
+
+## Ten times the documents
+
+3.75 million documents on 3 nodes and 6 cores are ten times `standard`'s for each core. Under traffic, the two gates of one run took 1.68 and 1.56 s with their cutovers.
+In a profile of a smaller run, the catalog's digest was 42% of a gate, the generations 35% and the store 21%. Caching each catalog page's digest under a hash of its bytes
+would still see damage in place, but would save only the first part, so it was not built. The gate remains linear in a node's documents.

@@ -6,7 +6,7 @@ import (
 )
 
 // A piece that is not cached needs a slot of the piece table and one of the term table for each of its terms. Each is a miss of the
-// CPU's caches. So the new pieces of a window are learned together, in stages that prefetch for the next (journal/faster-rebuild.md).
+// CPU's caches. So the new pieces of a window are learned together, in stages that prefetch for the next (journal/cold-workers.md).
 
 // missedPiece is a piece of a window that the probe has not found.
 type missedPiece struct {

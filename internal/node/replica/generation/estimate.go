@@ -25,7 +25,7 @@ const (
 	// These are a node's CPU times beside its workers: to copy, verify and write the files, and to plan, attach and audit the documents.
 	nodeSecondsPerIndexByte = 4e-9
 	nodeSecondsPerDocument  = 2e-6
-	// contentionFactor is the CPU time of work on busy cores, over that of a sample. journal/build-estimate.md has the calibration.
+	// contentionFactor is the CPU time of work on busy cores, over that of a sample. journal/build-estimate.md has the errors.
 	contentionFactor = 1.2
 	// minBuildCores is what a build gets on a saturated node.
 	minBuildCores = 0.25
