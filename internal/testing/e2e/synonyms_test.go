@@ -23,7 +23,8 @@ func searchUntilFresh(f *fixture, org string, request client.SearchRequest) *cli
 }
 
 func TestSynonymsAndContentTypesSurviveSplitsRestartsAndRestores(t *testing.T) {
-	source := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	repositoryURL := "file://" + t.TempDir()
+	source := startParallelFixture(t, localcluster.Config{PartitionCount: 1, NodeArguments: []string{"--backup-root", repositoryURL}})
 	everyone := &client.ACL{Version: 1, Allow: []string{"everyone"}}
 	page := client.Document{Version: 1, Title: "<Title>", Body: "<p class=hidden>Single <b>sign</b> on</p>", ContentType: client.ContentTypeHTML, ACL: everyone}
 	require.NoError(t, discardResult(source.api.PutDocument(source.ctx, "acme", "page", page)))
@@ -79,6 +80,12 @@ func TestSynonymsAndContentTypesSurviveSplitsRestartsAndRestores(t *testing.T) {
 	target := startFixture(t, localcluster.Config{PartitionCount: 2, SplitOrgs: map[string]int{"acme": 2}})
 	restoreBackups(target, fullPath, source.exportBackup(fullPath))
 	checkState(target)
+
+	source.runClientCommand(0, "", "backup", "create", repositoryURL)
+	source.runClientCommand(0, "", "restore", repositoryURL, "--org", "acme", "--as", "copy", "--activate")
+	hits := searchUntilFresh(source, "copy", client.SearchRequest{Query: "sso"}).Hits
+	require.Len(t, hits, 1)
+	require.Equal(t, "Single sign on", hits[0].Snippet)
 
 	require.NoError(t, discardResult(target.api.EraseOrg(target.ctx, "acme")))
 	erased, err := target.api.GetSynonyms(target.ctx, "acme")
