@@ -21,7 +21,7 @@ func TestIncompleteErasureIsExportedOnlyByTheCursorOfItsOrg(t *testing.T) {
 
 func TestPageOfExpandingTextsEndsDirectlyBeforeTheFirstOmittedOne(t *testing.T) {
 	content := &pb.ContentState{Version: 1, Content: document.EncodeContent(nil, make([]byte, maxPageJSONBytes/4), nil)}
-	operation := &pb.Operation{State: &pb.RegisterState{Content: content}}
+	operation := &pb.Operation{Id: "ticket", State: &pb.RegisterState{Content: content}}
 	reply := &pb.ReadChangesResponse{ScannedTimestamp: 30, Changes: []*pb.Change{{Timestamp: 10, Operation: operation}, {Timestamp: 20, Operation: operation}}}
 	lines, readTimestamp, err := formatLines(&pb.CutCursor{}, reply, func(int64) error { return nil })
 	require.NoError(t, err)
