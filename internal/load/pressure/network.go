@@ -33,7 +33,7 @@ type networkBudget struct {
 
 // PaceSends returns a writer that passes a build's bytes to the connection output within the network's budget.
 func (c *Controller) PaceSends(ctx context.Context, output io.Writer) io.Writer {
-	return pacedWriter{output, func(byteCount int) error {
+	return pacedWriter{NewYieldingWriter(output), func(byteCount int) error {
 		defer c.network.sentBytes.Add(int64(byteCount))
 		return c.network.limiter.WaitN(ctx, byteCount)
 	}}

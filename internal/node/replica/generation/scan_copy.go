@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 const (
@@ -160,8 +161,8 @@ var fileBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, fi
 func copyFile(output io.Writer, input io.Reader) error {
 	buffer := fileBuffers.Get().(*bufio.Writer)
 	defer fileBuffers.Put(buffer)
-	// The wrapper hides the ReadFrom method of a file, which would bypass the buffer.
-	buffer.Reset(struct{ io.Writer }{output})
+	// The wrapper also hides the ReadFrom method of a file, which would bypass the buffer.
+	buffer.Reset(pressure.NewYieldingWriter(output))
 	_, err := buffer.ReadFrom(input)
 	return errors.Join(err, buffer.Flush())
 }
