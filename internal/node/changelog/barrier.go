@@ -10,8 +10,9 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog/readround"
 )
 
-// maxRequestedRounds overlap, so the cost in messages does not grow with the rate of queries beyond that.
-const maxRequestedRounds = 4
+// maxRequestedRounds overlap, so the cost in messages does not grow with the rate of queries beyond that. While no quorum
+// replies, one more starts in each Timing.HedgeInterval, up to maxStalledRounds: a voter that resumes then answers all waiting reads at once.
+const maxRequestedRounds, maxStalledRounds = 4, 64
 
 // readRound is one request for the bounds of a quorum, shared by all callers that arrived before it was sent. The round
 // of ConfirmState or of a proposal has no request.
@@ -23,14 +24,16 @@ type readRound struct {
 	isHedged  bool
 	// index is the entry that the round waits to be confirmed.
 	index uint64
-	// done is closed once err and endTime are set.
-	done    chan struct{}
-	err     error
-	endTime time.Time
+	// passed is closed once the bounds are applied, and index and passTime are set. It stays open after an earlier failure.
+	passed   chan struct{}
+	passTime time.Time
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
 }
 
 func (r *readRound) finishRound(err error) {
-	r.err, r.endTime = err, time.Now()
+	r.err = err
 	close(r.done)
 }
 
@@ -44,6 +47,8 @@ type readBarrier struct {
 	collecting *readRound
 	// The requested rounds wait for replies and for entries to be applied, and the confirming ones for digests.
 	requested, confirming []*readRound
+	// startTime is that of the last requested round.
+	startTime time.Time
 	// confirmedIndex is the greatest index that a round has passed. It is read without mutex.
 	confirmedIndex atomic.Uint64
 	// isHedgeScheduled means that the hedgeLoop will call hedgeRounds.
@@ -56,32 +61,54 @@ type readBarrier struct {
 //
 // The caller may then see later entries, which the next barrier on another replica can miss. So ConfirmState must follow its read.
 func (g *Group) WaitForReadBarrier(ctx context.Context) error {
-	return WaitForReadBarriers(ctx, []*Group{g}, nil)
+	round, err := g.barrier.joinReadRound()
+	if g.host.messenger.flushMessages(); err != nil {
+		return err
+	}
+	return g.waitForRound(ctx, round, nil)
+}
+
+// waitForRound returns early if passed, which may be nil, is closed.
+func (g *Group) waitForRound(ctx context.Context, round *readRound, passed <-chan struct{}) error {
+	select {
+	case <-passed:
+		return nil
+	case <-round.done:
+		return round.err
+	case <-ctx.Done():
+		return apierror.New(apierror.Unavailable, "read barrier of group %d: %v", g.id, ctx.Err())
+	}
+}
+
+// PassedBarrier describes a read barrier whose bounds are applied.
+type PassedBarrier struct {
+	Group *Group
+	// LastSender is the node whose reply came last.
+	LastSender NodeID
+	PassTime   time.Time
+	// AppliedIndex is the least argument of the ConfirmState that must follow the read.
+	AppliedIndex uint64
 }
 
 // WaitForReadBarriers is WaitForReadBarrier for one or more groups of a Host. Their messages to a node share one frame.
-// onPassed, if not nil, is told when each barrier was passed, and which node sent its last reply.
-func WaitForReadBarriers(ctx context.Context, groups []*Group, onPassed func(group *Group, peer NodeID, endTime time.Time)) (err error) {
+// It does not wait for the confirmation of the applied entries, which so overlaps the read.
+func WaitForReadBarriers(ctx context.Context, groups []*Group, onPassed func(PassedBarrier)) (err error) {
 	rounds := make([]*readRound, len(groups))
 	for i := 0; i < len(groups) && err == nil; i++ {
 		rounds[i], err = groups[i].barrier.joinReadRound()
 	}
 	groups[0].host.messenger.flushMessages()
 	for i := 0; i < len(groups) && err == nil; i++ {
-		select {
-		case <-rounds[i].done:
-			if err = rounds[i].err; err == nil && onPassed != nil {
-				onPassed(groups[i], rounds[i].GetLastSender().GetNodeID(), rounds[i].endTime)
-			}
-		case <-ctx.Done():
-			err = apierror.New(apierror.Unavailable, "read barrier of group %d: %v", groups[i].id, ctx.Err())
+		round := rounds[i]
+		if err = groups[i].waitForRound(ctx, round, round.passed); err == nil {
+			onPassed(PassedBarrier{groups[i], round.GetLastSender().GetNodeID(), round.passTime, round.index})
 		}
 	}
 	return err
 }
 
 // ConfirmState must precede an answer that may reflect the committed entry at index. It returns nil once a quorum has
-// applied that entry with the digest of this replica. Proposals and read barriers include it.
+// applied that entry with the digest of this replica. Proposals and WaitForReadBarrier include it.
 func (g *Group) ConfirmState(ctx context.Context, index uint64) error {
 	if index <= g.barrier.confirmedIndex.Load() {
 		return nil
@@ -117,7 +144,7 @@ func (b *readBarrier) joinReadRound() (round *readRound, _ error) {
 
 func (b *readBarrier) openReadRound() *readRound {
 	if b.collecting == nil {
-		b.collecting = &readRound{creationTick: b.group.tick, done: make(chan struct{})}
+		b.collecting = &readRound{creationTick: b.group.tick, passed: make(chan struct{}), done: make(chan struct{})}
 	}
 	return b.collecting
 }
@@ -139,7 +166,7 @@ func (b *readBarrier) awaitConfirmation(round *readRound, index uint64) {
 // advanceRounds runs at the end of every update.
 func (b *readBarrier) advanceRounds() {
 	g := b.group
-	if b.passRounds(); b.collecting != nil && len(b.requested) < maxRequestedRounds {
+	if b.passRounds(); b.collecting != nil && b.mayStartRound() {
 		b.startRound()
 		b.passRounds() // A sole voter needs no reply.
 	}
@@ -153,13 +180,20 @@ func (b *readBarrier) advanceRounds() {
 	})
 }
 
+func (b *readBarrier) mayStartRound() bool {
+	return len(b.requested) < maxRequestedRounds || len(b.requested) < maxStalledRounds && time.Since(b.startTime) >= b.group.timing.HedgeInterval
+}
+
 func (b *readBarrier) passRounds() {
 	g := b.group
 	b.requested = slices.DeleteFunc(b.requested, func(round *readRound) bool {
 		isPassed := !g.isRestoring() && round.IsPassed(g.state.Membership, entryID{Term: g.log.getTerm(g.appliedIndex), Index: g.appliedIndex})
 		if isPassed {
 			b.scheduleHedge(round)
-			b.awaitConfirmation(round, g.appliedIndex)
+			if b.awaitConfirmation(round, g.appliedIndex); round.err == nil {
+				round.passTime = time.Now()
+				close(round.passed)
+			}
 		}
 		return isPassed
 	})

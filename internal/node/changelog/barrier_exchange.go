@@ -37,7 +37,7 @@ func (b *readBarrier) startRound() {
 	g, round := b.group, b.collecting
 	b.roundCount++
 	round.Round, round.creationTick = readround.Round{Reader: g.memberID, Nonce: b.nonce, Number: b.roundCount, OwnBound: b.getBound()}, g.tick
-	b.requested, b.collecting = append(b.requested, round), nil
+	b.requested, b.collecting, b.startTime = append(b.requested, round), nil, time.Now()
 	if b.scheduleHedge(round); b.roundCount%broadcastInterval == 0 {
 		b.sendRequests(g.quorum.listOtherVoters())
 	} else {

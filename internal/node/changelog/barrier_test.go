@@ -159,6 +159,13 @@ func TestStateThatOtherBarriersMissIsNotConfirmed(t *testing.T) {
 		require.Error(t, err)
 		require.Equal(t, commitIndex+1, leader.GetStatus().AppliedIndex)
 		require.Empty(t, c.requireValues(1, nil, nodeB))
+		var passed PassedBarrier
+		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
+			message.CommitIndex = min(message.CommitIndex, commitIndex)
+			return getCommitIndex(message) == commitIndex
+		})
+		require.NoError(t, WaitForReadBarriers(t.Context(), []*Group{leader}, func(barrier PassedBarrier) { passed = barrier }))
+		require.Equal(t, commitIndex+1, passed.AppliedIndex, "the read may start, but must confirm the entry")
 		require.Error(t, leader.ConfirmState(t.Context(), commitIndex+1))
 	})
 }
@@ -176,6 +183,24 @@ func TestRoundIsSentWhileEarlierOneWaits(t *testing.T) {
 		require.NoError(t, group.WaitForReadBarrier(t.Context()))
 		require.NoError(t, <-firstResult)
 		require.Zero(t, time.Since(start))
+	})
+}
+
+func TestRoundsAreSentBeyondTheLimitWhileNoVoterReplies(t *testing.T) {
+	const readCount = 2 * maxRequestedRounds
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool { return message.GetBarrierRequest() == nil })
+		group, _ := c.findReplica(nodeA, 1)
+		results := make(chan error, readCount)
+		for range readCount {
+			go func() { results <- group.WaitForReadBarrier(t.Context()) }()
+			time.Sleep(testTiming.HedgeInterval)
+		}
+		group.update(func() { assert.Len(t, group.barrier.requested, readCount) })
+		c.network.filterMessage.Store(nil)
+		for range readCount {
+			require.NoError(t, <-results)
+		}
 	})
 }
 

@@ -36,18 +36,22 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 				barriers = append(barriers, group)
 			}
 		}
-		start := time.Now()
-		err := s.waitForReadBarriers(ctx, barriers, func(group *changelog.Group, voter changelog.NodeID, endTime time.Time) {
-			partition := timings[slices.Index(groups, group)]
-			partition.Barrier, partition.VoterNodeId = int64(endTime.Sub(start)), uint64(voter)
+		start, seenIndexes := time.Now(), make([]uint64, len(reads))
+		err := s.waitForReadBarriers(ctx, barriers, func(passed changelog.PassedBarrier) {
+			i := slices.Index(groups, passed.Group)
+			timings[i].Barrier, timings[i].VoterNodeId, seenIndexes[i] = int64(passed.PassTime.Sub(start)), uint64(passed.LastSender), passed.AppliedIndex
 		})
 		if err != nil {
 			return nil, err
 		}
 		err = read(replicas)
+		// These precede the first wait, during which the other partitions apply entries that the read has not seen.
+		for i, r := range replicas {
+			seenIndexes[i] = max(seenIndexes[i], r.(*replica).visibleIndex.Load())
+		}
 		for i, r := range replicas {
 			confirmationStart := time.Now()
-			err = r.(*replica).confirmRead(ctx, groups[i], err)
+			err = r.(*replica).confirmRead(ctx, groups[i], seenIndexes[i], err)
 			timings[i].Confirmation = int64(time.Since(confirmationStart))
 		}
 		return nil, err

@@ -190,24 +190,25 @@ func serveRequest[Response any](s *Service, partition uint32, handle func(*repli
 // before the request arrived.
 func serveRead[Response any](ctx context.Context, s *Service, partition uint32, handle func(*replica, *state) (*Response, error)) (*Response, error) {
 	return serveRequest(s, partition, func(r *replica, group *changelog.Group) (*Response, error) {
-		if err := s.waitForReadBarriers(ctx, []*changelog.Group{group}, nil); err != nil {
+		var barrierIndex uint64
+		if err := s.waitForReadBarriers(ctx, []*changelog.Group{group}, func(passed changelog.PassedBarrier) { barrierIndex = passed.AppliedIndex }); err != nil {
 			return nil, err
 		}
 		response, err := readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
-		return response, r.confirmRead(ctx, group, err)
+		return response, r.confirmRead(ctx, group, max(barrierIndex, r.visibleIndex.Load()), err)
 	})
 }
 
-// confirmRead follows a read, which may have seen records that are later than its barrier. An error such as a missing
+// confirmRead follows a read, which may have seen records up to index, beyond its barrier. An error such as a missing
 // document or a wrong range reflects those too, so it returns readErr only once they are confirmed.
-func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, readErr error) error {
+func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, index uint64, readErr error) error {
 	if fault.IsInjected(fault.SkipReadBarrier) || IsCorruption(readErr) || apierror.HasCode(readErr, apierror.Overloaded) || apierror.HasCode(readErr, apierror.ReplicaNotReady) {
 		return readErr
 	}
-	return cmp.Or(group.ConfirmState(ctx, r.visibleIndex.Load()), r.checkToken(ctx), readErr)
+	return cmp.Or(group.ConfirmState(ctx, index), r.checkToken(ctx), readErr)
 }
 
-func (s *Service) waitForReadBarriers(ctx context.Context, groups []*changelog.Group, onPassed func(*changelog.Group, changelog.NodeID, time.Time)) error {
+func (s *Service) waitForReadBarriers(ctx context.Context, groups []*changelog.Group, onPassed func(changelog.PassedBarrier)) error {
 	if len(groups) == 0 || fault.IsInjected(fault.SkipReadBarrier) {
 		return nil
 	}
