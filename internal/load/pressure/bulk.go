@@ -19,6 +19,9 @@ const (
 	// That outlasts the time for which routers avoid a node whose searches are delayed.
 	minSearchCount       = 3
 	servingIntervalCount = 30
+	// Within maxSearchGap of that, one search makes it serve for gapIntervalCount. An unpaced load would delay the next ones.
+	maxSearchGap     = 30 * time.Second
+	gapIntervalCount = 4
 	// Searches are delayed if their mean wait exceeds toleratedSearchWait plus twice the baseline. That is the least mean of
 	// an interval. It rises by baselineStep in each, up to maxBaselineWait.
 	toleratedSearchWait = 5 * time.Millisecond
@@ -56,6 +59,8 @@ type bulkBudget struct {
 	debtBytes float64
 	debtTime  time.Time
 	interval  bulkInterval
+	// servingTime is the end of the last interval with State.HasSearches.
+	servingTime time.Time
 	// growthCount is the number of intervals since the last delay, and servingCountdown that until the node is no longer serving.
 	growthCount, servingCountdown int
 	meanSearchCount, meanRate     float64
@@ -77,6 +82,9 @@ func newBulkBudget(coreCount int) *bulkBudget {
 func (c *Controller) RecordSearch(wait time.Duration) {
 	c.bulk.mutex.Lock()
 	defer c.bulk.mutex.Unlock()
+	if b := c.bulk; math.IsInf(b.bytesPerSecond, 1) && time.Since(b.servingTime) < maxSearchGap {
+		b.bytesPerSecond, b.servingCountdown = initialBulkBytesPerCore*b.coreCount, gapIntervalCount
+	}
 	c.bulk.interval.searchCount++
 	c.bulk.interval.totalWait += min(wait, sampleInterval)
 }
@@ -171,7 +179,7 @@ func (b *bulkBudget) adjustRate(next *State) {
 	b.meanRate = addToMean(b.meanRate, float64(interval.spentBytes)/sampleInterval.Seconds())
 	b.meanSearchCount = addToMean(b.meanSearchCount, float64(interval.searchCount))
 	if next.HasSearches = b.meanSearchCount >= minSearchCount; next.HasSearches {
-		b.servingCountdown = servingIntervalCount
+		b.servingCountdown, b.servingTime = servingIntervalCount, time.Now()
 	}
 	if interval.searchCount >= minSearchCount {
 		meanWait := interval.totalWait / time.Duration(interval.searchCount)

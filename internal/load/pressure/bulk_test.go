@@ -98,5 +98,10 @@ func TestBulkWorkIsUnlimitedOnlyWithoutSearchesAndRemoteDelays(t *testing.T) {
 
 		rates = simulatePacedLoad(t, c, 1, func(int64) time.Duration { return time.Millisecond })
 		require.Less(t, rates[0], int64(2*initialBulkBytesPerCore), "searches start during a load")
+
+		simulatePacedLoad(t, c, 5, func(int64) time.Duration { return 0 })
+		require.False(t, c.bulk.isServing())
+		c.RecordSearch(0)
+		require.True(t, c.bulk.isServing())
 	})
 }
