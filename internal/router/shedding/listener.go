@@ -43,7 +43,8 @@ func (s *Shedder) Accept() (net.Conn, error) {
 	}
 }
 
-// HasWaitingConnections reports whether the last poll has left new connections in the kernel's queue, which is in order of arrival.
+// HasWaitingConnections reports whether the last poll has left new connections in the kernel's queue, which is in order
+// of arrival, or requests on over maxWaitingConnections parked ones.
 func (s *Shedder) HasWaitingConnections() bool { return s.hasWaitingConnections.Load() }
 
 // Addr implements net.Listener.

@@ -26,6 +26,8 @@ const (
 	eventsPerPoll = 256
 	// New connections raise two events each, so more would accumulate on a saturated core.
 	newConnectionsPerPoll = eventsPerPoll / 2
+	// A client without a connection limit opens one for each request while refusals wait, so they wait only up to this number.
+	maxWaitingConnections = 10_000
 	// A connection without a request for one to two idleIntervals returns to the HTTP server, whose timeouts then apply.
 	idleInterval = 5 * time.Second
 	// handoverCapacity is the number of connections that can be on their way in each direction.
@@ -134,8 +136,8 @@ func (s *Shedder) pollConnections() {
 	for idleCheckTime := time.Now(); s.receiveParkedConnections(); {
 		clear(s.pending.ByOrg)
 		hasMoreConnections := s.parkNewConnections()
-		s.hasWaitingConnections.Store(hasMoreConnections)
 		count, _ := unix.EpollWait(s.epollDescriptor, events[:], 0) // After EINTR, the next poll gets the events.
+		s.hasWaitingConnections.Store(hasMoreConnections || count == len(events) && len(s.connections) > maxWaitingConnections)
 		for _, event := range events[:max(count, 0)] {
 			s.answerRequest(s.connections[int(event.Fd)], event.Events != unix.EPOLLIN)
 		}
