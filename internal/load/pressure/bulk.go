@@ -131,6 +131,16 @@ func (c *Controller) PauseAfterMerge(ctx context.Context, duration time.Duration
 	}
 }
 
+// PauseIfSearchesAreDelayed is PauseAfterMerge for the store, whose work cannot wait on every serving node. It acts for a second after a delay.
+func (c *Controller) PauseIfSearchesAreDelayed(duration time.Duration) {
+	c.bulk.mutex.Lock()
+	timeSinceDelay := time.Duration(c.bulk.growthCount) * sampleInterval
+	c.bulk.mutex.Unlock()
+	if timeSinceDelay < time.Second {
+		c.PauseAfterMerge(context.Background(), duration)
+	}
+}
+
 // pacedWriter calls waitForBudget before each write of up to sendChunkBytes.
 type pacedWriter struct {
 	output        io.Writer

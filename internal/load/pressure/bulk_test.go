@@ -85,7 +85,7 @@ func TestBulkWorkIsUnlimitedOnlyWithoutSearchesAndRemoteDelays(t *testing.T) {
 		require.EqualValues(t, minBulkBytesPerCore, rates[2])
 
 		start := time.Now()
-		c.PauseAfterMerge(t.Context(), time.Millisecond)
+		c.PauseIfSearchesAreDelayed(time.Millisecond)
 		require.Equal(t, pauseFactor*time.Millisecond, time.Since(start))
 		_, err := c.PaceReplicaCopy(t.Context(), io.Discard).Write(make([]byte, 100*sendChunkBytes))
 		require.NoError(t, err)

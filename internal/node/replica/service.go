@@ -124,6 +124,7 @@ func (c *Config) openStore() (*store.Store, error) {
 	return store.Open(store.Config{
 		FS: c.Pressure.WrapBackground(c.FS, pressure.Store), Directory: c.FS.PathJoin(c.Directory, storeName),
 		Logger: c.Logger, OnFatalError: c.OnFatalError, PurgeLog: c.PurgeLog, FetchText: c.fetchText,
+		PauseAfterWork: c.Pressure.PauseIfSearchesAreDelayed,
 		SpendDiskBudget: func(ctx context.Context, byteCount int64) error {
 			return c.Pressure.Spend(ctx, pressure.Merge, byteCount)
 		},

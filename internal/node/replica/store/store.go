@@ -44,6 +44,8 @@ type Config struct {
 	PurgeLog func(context.Context) error
 	// FetchText returns the result of ReadLocalRecord on another replica. Nil is equivalent to returning ErrNoOtherReplica.
 	FetchText func(key TextKey, encodedKey []byte) ([]byte, error)
+	// PauseAfterWork is that of kv.Config.
+	PauseAfterWork func(duration time.Duration)
 	// SpendDiskBudget waits until garbage collection may cause byteCount of I/O besides its writes. It may be nil.
 	SpendDiskBudget func(ctx context.Context, byteCount int64) error
 	// TextFileBytes is the size at which a text file is complete. The default is 64 MiB.
@@ -98,7 +100,7 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
 	}
 	db, err := kv.Open(kv.Config{
-		FS: config.FS, Directory: config.Directory, Logger: config.Logger, OnFatalError: config.OnFatalError, SyncTexts: texts.Sync, SyncCountKey: []byte{tableSyncCount},
+		FS: config.FS, Directory: config.Directory, Logger: config.Logger, OnFatalError: config.OnFatalError, SyncTexts: texts.Sync, PauseAfterWork: config.PauseAfterWork, SyncCountKey: []byte{tableSyncCount},
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), texts.Close())

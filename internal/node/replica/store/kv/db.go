@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -46,6 +47,8 @@ type Config struct {
 	OnFatalError func(error)
 	// SyncTexts makes durable the files that values refer to. It is called before any value becomes durable.
 	SyncTexts func() error
+	// PauseAfterWork, if set, is called after each few milliseconds of a flush or a compaction, unless a flush is awaited.
+	PauseAfterWork func(duration time.Duration)
 	// SyncCountKey is reserved for the number of the last Sync.
 	SyncCountKey []byte
 }
@@ -53,11 +56,12 @@ type Config struct {
 // DB is a Pebble database without a write-ahead log.
 type DB struct {
 	*pebble.DB
-	config     Config
-	filesystem filesystem
-	failure    failure
-	syncs      syncCounter
-	deferred   deferredWrites
+	config           Config
+	filesystem       filesystem
+	failure          failure
+	syncs            syncCounter
+	deferred         deferredWrites
+	flushWaiterCount atomic.Int32
 	// tableDamage is set once FindTableDamage or a compaction has met damage.
 	tableDamage atomic.Pointer[error]
 	// repairMutex makes the first report of damage the one that has repaired it.
@@ -66,7 +70,8 @@ type DB struct {
 
 // Open opens or creates the database in config.Directory. Call CheckSyncCount before the first Sync.
 func Open(config Config) (*DB, error) {
-	d := &DB{config: config, failure: newFailure(config.OnFatalError), filesystem: filesystem{config.FS, config.SyncTexts, logger{config.Logger}, &removal.Retrier{}}}
+	d := &DB{config: config, failure: newFailure(config.OnFatalError), filesystem: filesystem{config.FS, config.SyncTexts, logger{config.Logger}, &removal.Retrier{}, nil}}
+	d.filesystem.pauseAfterWork = d.pauseAfterWork
 	d.deferred.keyHashes = map[uint64]struct{}{}
 	err := removeOptionsFiles(config.FS, config.Directory)
 	if err == nil {
@@ -81,6 +86,12 @@ func Open(config Config) (*DB, error) {
 		err = errors.Join(textfile.ErrCorrupt, err)
 	}
 	return nil, err
+}
+
+func (d *DB) pauseAfterWork(duration time.Duration) {
+	if d.config.PauseAfterWork != nil && d.flushWaiterCount.Load() == 0 {
+		d.config.PauseAfterWork(duration)
+	}
 }
 
 // getCacheBytes grows with the cores, since memory does on most machines, and so that the nodes

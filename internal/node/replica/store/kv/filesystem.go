@@ -17,6 +17,7 @@ import (
 
 const (
 	writeRetryInterval = 100 * time.Millisecond
+	workSliceDuration  = 3 * time.Millisecond
 	manifestPrefix     = "MANIFEST-"
 	// A table leaves minFreeBytes to the change log and the manifest, which a flush that fails and is
 	// repeated would otherwise starve. It measures the disk after every spaceCheckBytes.
@@ -29,9 +30,10 @@ const (
 // no location is ever durable before its text.
 type filesystem struct {
 	vfs.FS
-	syncTexts func() error
-	logger    logger
-	removals  *removal.Retrier
+	syncTexts      func() error
+	logger         logger
+	removals       *removal.Retrier
+	pauseAfterWork func(time.Duration)
 }
 
 func (f filesystem) Unwrap() vfs.FS { return f.FS }
@@ -52,7 +54,7 @@ func (f filesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		case err != nil:
 			return nil, err
 		case isTable:
-			return &tableFile{File: file, filesystem: f.FS, logger: f.logger, path: name}, nil
+			return &tableFile{File: file, filesystem: f.FS, logger: f.logger, path: name, pauseAfterWork: f.pauseAfterWork, sliceStart: time.Now()}, nil
 		case strings.HasPrefix(f.PathBase(name), manifestPrefix):
 			// Pebble does not sync the directory before it creates the marker that names this file.
 			if err := statefile.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
@@ -92,6 +94,8 @@ type tableFile struct {
 	path           string
 	parity         pb.TableParity
 	uncheckedBytes int
+	pauseAfterWork func(time.Duration)
+	sliceStart     time.Time
 }
 
 func (f *tableFile) Write(data []byte) (int, error) {
@@ -100,6 +104,11 @@ func (f *tableFile) Write(data []byte) (int, error) {
 		if usage, err := diskspace.Measure(f.filesystem, f.filesystem.PathDir(f.path)); err == nil && usage.AvailableBytes < minFreeBytes+uint64(len(data)) {
 			return 0, delayError(syscall.ENOSPC)
 		}
+	}
+	// A longer time is mostly a wait for the disk.
+	if duration := time.Since(f.sliceStart); duration >= workSliceDuration {
+		f.pauseAfterWork(min(duration, 2*workSliceDuration))
+		f.sliceStart = time.Now()
 	}
 	extendParity(&f.parity, data)
 	count, err := f.File.Write(data)

@@ -98,6 +98,8 @@ func (d *DB) FlushUnlessCanceled(ctx context.Context) error {
 	if err := d.deferred.insertAll(); err != nil {
 		return err
 	}
+	d.flushWaiterCount.Add(1)
+	defer d.flushWaiterCount.Add(-1)
 	flushed, err := d.AsyncFlush()
 	if err != nil {
 		return err

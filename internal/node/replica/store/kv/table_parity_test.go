@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -17,7 +18,7 @@ import (
 func TestParityRepairsAdjacentPagesOrChangesNothing(t *testing.T) {
 	source, directory := rand.NewChaCha8([32]byte{1}), t.TempDir()
 	random, path := rand.New(source), filepath.Join(directory, "000001.sst")
-	tables := filesystem{FS: vfs.Default, logger: logger{slog.New(slog.DiscardHandler)}, removals: &removal.Retrier{}}
+	tables := filesystem{FS: vfs.Default, logger: logger{slog.New(slog.DiscardHandler)}, removals: &removal.Retrier{}, pauseAfterWork: func(time.Duration) {}}
 	for _, size := range []int{1, 100, parityPageBytes, parityBytes - 1, parityBytes, parityBytes + 1, 3 * parityBytes, 100_000, 300_001} {
 		original := make([]byte, size)
 		_, _ = source.Read(original) // It cannot fail.
