@@ -36,6 +36,19 @@ builder, which took 373 MiB and pushed the cache from 320 MiB to its minimum of 
 What remains is a cold cache. A search costs about 30 disk reads when warm and about twice that after a failover or a cutover, and a pasted paragraph reads a block for each term and segment.
 A build also still costs the cache about 100 MiB, which the second generation's heap takes. Replaying recent queries on a generation before its cutover, and on a replica before a planned stop, was not built.
 
+### The disk's queue
+
+Two more runs of that size, on a shared machine, had no kill and still missed the aim. The one disk of all three nodes does about 25,000 reads a second, and the searches alone need 12,000 to 26,000.
+
+| Run | Before | Rolling restart | Build |
+| --- | --- | --- | --- |
+| 4, not checked | p99 of 29 to 66 ms | 1 of 15 intervals of 2 s slow | 219 s, and 1,488 refusals. The disk wrote 1,146 MB/s at first, and a read took 2 to 12 ms in most of the first 15 s, against 0.2 before. |
+| 5: a paging node's budget starts low, and a worker queues 8 reads in place of 4,096. Traffic started right after the load, with half as much index cache. | 4 of 5 seconds slow | 45 of 53 | 30 of the first 41. A read took 0.2 to 0.4 ms. |
+| The code of run 5, with 600 MiB for 1 GB | 0 of 5 | 0 of 24 | 5 of 43 |
+
+The reads have no single cause. In 2 s of run 4's gate, 15% were dictionary blocks, 41% the starts of postings, 15% positions and 7% texts. They grow with an organization's segments, and a build halves the cache,
+since a worker takes up to 208 MiB. Fewer segments for large organizations, and smaller workers, are the next steps.
+
 ## Huge pages for the heap
 
 Two clusters ran `bench costs` at the same time on the same cores, with 60,000 documents. One advised and collapsed its heaps every 2 s.

@@ -1,7 +1,7 @@
 # What keeps goodput up under overload, and searches fast beside an import?
 
 All runs have three nodes and a router on **one core**, as in [the stress scenarios](../benchmarks/stress/README.md). They are single runs on a virtual machine whose host stole up to 30% of the time,
-so only figures in one row, which ran simultaneously, are comparable. That page has three later runs on an idle machine.
+so only figures in one row, which ran simultaneously, are comparable. That page has the current figures.
 
 ## Refusals
 
@@ -33,7 +33,47 @@ Phases of 5 s, with searches and writes in one pool of 8,000 connections:
 - **One organization's flood still delays another** on that core. The other's goodput was 33% of its load before, and 71 to 80% after, with a p99 of 1.3 s in place of 2.4. These runs were not simultaneous.
 - Refusals that are still delayed when an overload ends can lengthen it by a few seconds.
 
+## Refusing below the HTTP server
+
+This replaced the delays. A delay helps only against a bounded pool, and only until its requests time out. Any other client opens a new connection, which costs `net/http` about 200 µs.
+
+**The roofline,** measured with a server that does nothing else, beside a busy loop on its core:
+
+| Server | CPU time of a refusal |
+| --- | --- |
+| `net/http` with an empty handler | 46 µs |
+| A goroutine for each connection, and a constant response | 19 µs |
+| One `epoll` loop every 10 ms, outside the runtime's poller | 10.5 µs |
+
+A search costs about 700 µs. At 8 times the capacity, refusals thus take at least 10% of the core, and 35% with two retries each. **So a client that retries and shares a bounded pool cannot have both 80% of its goodput and
+prompt revocations on one core:** its revocations are prompt only if every refusal is.
+
+| Step, with two retries, 8,000 connections and phases of 10 to 20 s; one run each | Goodput, of that at the capacity | Revocations over 1 s, in their own pool |
+| --- | --- | --- |
+| The loop, with delays beyond 8,000 refusals a second | 54% | 1 of 152 |
+| It also accepts new connections, 128 in each poll | 69% | 76 of 158 |
+| It accepts all, and counts the requests that it has returned | 64% | 2 of 151 |
+| Returned connections wait for each poll. Removed. | 49% | 44 of 182 |
+| **No delays at all.** The Go scheduler gives the loop one time slice in each round, which paces it. A closed client's search is refused. | 50% | 0 of 204 |
+| **Flooding organizations get only refusals while connections wait to be accepted** | 60% | p99 of 652 ms |
+
+Once a bounded pool's queue is as old as its timeout, each request arrives nearly expired and on a new connection, at about 35 µs. That state limits the long runs.
+
+### One organization's flood
+
+| Step | Failed searches of another organization | Its p99 |
+| --- | --- | --- |
+| The loop | 79 of 1,570 | 3.8 s |
+| Only refusals while connections wait | 247 of 1,690 | 1.0 s |
+| The flood's limit falls in place of the common one | 44 of 1,010; 157 of 970 | 2.3 s; 1.8 s |
+| A burst of connections starts the loop, and a flood is remembered for 3 s | 0 of 800 | Up to 2.8 s |
+| **An idle organization starts with 128 searches a core, not 768** | 0 of 800; 0 of 1,390; 0 of 1,050 | 0.5 s; 0.5 s; 0.7 s |
+
+The wrong guess was that the steady state was unfair. Nearly all of the delay was the first 2 s, in which the router worked off what it had admitted before its first refusal.
+
 ## Bulk writes
+
+[A rate that starts low](bulk-pacing.md) has replaced the spacing below.
 
 During an import of new organizations, the write window stayed at its minimum, and the median search still took 90 ms. The window counts a record until the leader has applied it, but followers,
 indexing and compaction do most of the work later.
