@@ -41,8 +41,6 @@ func newRouterCommand() *cobra.Command {
 	command.Flags().StringVar(&config.CertificateFile, "tls-cert", "", "PEM `FILE` with the certificate chain for HTTPS; it is reread when it changes")
 	command.Flags().StringVar(&config.KeyFile, "tls-key", "", "PEM `FILE` with the private key of --tls-cert")
 	command.Flags().BoolVar(&config.AllowsPlainHTTP, "allow-plain-http", false, "listen beyond loopback without TLS, as behind a proxy that ends TLS")
-	command.Flags().Duration("batch-interval", 0, "has no effect")
-	command.Flags().Lookup("batch-interval").Hidden = true
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.MarkFlagsMutuallyExclusive("tls-cert", "allow-plain-http")
 	command.Flags().DurationVar(&config.SlowSearchThreshold, "slow-search", router.DefaultSlowSearchThreshold,
