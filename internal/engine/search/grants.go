@@ -111,6 +111,10 @@ func (b *maskBuilder) locateOrdinals(view *View) {
 	if b.canRead == nil {
 		return
 	}
+	// In a loop of their own, the cache misses overlap.
+	for _, ordinal := range b.grants.Ordinals {
+		view.locations.loadLocation(Ordinal(ordinal))
+	}
 	for _, ordinal := range b.grants.Ordinals {
 		if address, found := view.locateDocument(Ordinal(ordinal)); found {
 			b.addresses = append(b.addresses, address)

@@ -77,6 +77,9 @@ func (t *termTable) getEntries(termIndex int) []termEntry {
 // findTerms takes the entries from the cache, or else from the dictionaries.
 func (t *termTable) findTerms(id indexID, segments []snapshot, terms []queryTerm) {
 	t.entries, t.isCached = extendSlice(t.entries[:0], len(segments)*len(terms)), extendSlice(t.isCached[:0], len(terms))
+	for i := 1; i < len(terms) && len(segments) > 0; i++ {
+		prefetchCachedTerm(id, segments, terms[i].text)
+	}
 	for index, term := range terms {
 		entries := t.getEntries(index)
 		visitCachedTerm(id, segments, term.text, func(i int, cached *termEntry) { entries[i] = *cached })

@@ -69,13 +69,26 @@ func (s *termCacheSet) getGroupLocked(key termKey) *[slotsPerGroup]termEntry {
 	return &s.groups[way]
 }
 
+func (k termKey) getSet() *termCacheSet {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return &termCache[(k.termHash+uint64(k.indexID)*goldenRatio>>32+k.group)%termCacheSetCount]
+}
+
+// prefetchCachedTerm starts loading the keys that visitCachedTerm compares.
+func prefetchCachedTerm(id indexID, segments []snapshot, term []byte) {
+	key := termKey{indexID: id, termHash: maphash.Bytes(termHashSeed, term)}
+	for key.group = uint64(segments[0].slot / slotsPerGroup); key.group <= uint64(segments[len(segments)-1].slot/slotsPerGroup); key.group++ {
+		segment.Prefetch(key.getSet().lastUses[:])
+		segment.Prefetch(key.getSet().keys[:])
+	}
+}
+
 // visitCachedTerm calls visit for each of segments of one index, with its slot's entry for term. That may be of another segment.
 func visitCachedTerm(id indexID, segments []snapshot, term []byte, visit func(segmentIndex int, cached *termEntry)) {
 	key := termKey{indexID: id, termHash: maphash.Bytes(termHashSeed, term)}
 	for i := 0; i < len(segments); {
-		const goldenRatio = 0x9e3779b97f4a7c15
 		key.group = uint64(segments[i].slot / slotsPerGroup)
-		set := &termCache[(key.termHash+uint64(key.indexID)*goldenRatio>>32+key.group)%termCacheSetCount]
+		set := key.getSet()
 		set.mutex.Lock()
 		for group := set.getGroupLocked(key); i < len(segments) && uint64(segments[i].slot/slotsPerGroup) == key.group; i++ {
 			visit(i, &group[segments[i].slot%slotsPerGroup])
