@@ -17,7 +17,7 @@ type completedSearch struct {
 
 // visitCompleted calls visit for each occurrence of alternative, which has a prefix, in documents of s.source. It finds
 // the complete tokens of many documents first, so it decodes them once however many completions there are.
-func (s *searcher) visitCompleted(alternative *sequence, documents documentSet, visit func(document, start uint32)) error {
+func (s *matcher) visitCompleted(alternative *sequence, documents documentSet, visit func(document, start uint32)) error {
 	if len(alternative.tokens) == 0 {
 		return s.joinCompletions(alternative, documents, visit)
 	}
@@ -39,7 +39,7 @@ func (s *searcher) visitCompleted(alternative *sequence, documents documentSet, 
 }
 
 // collectStarts adds the occurrences of the complete tokens of alternative in the evaluator's batch to s.completed.
-func (s *searcher) collectStarts(alternative *sequence) error {
+func (s *matcher) collectStarts(alternative *sequence) error {
 	c, e := &s.completed, &s.evaluator
 	for i, next := range e.remaining {
 		base, err := e.findStarts(alternative, e.remaining[i:])
@@ -60,7 +60,7 @@ func (s *searcher) collectStarts(alternative *sequence) error {
 }
 
 // joinCompletions is visitCompleted for documents whose starts, if alternative has complete tokens, are in s.completed.
-func (s *searcher) joinCompletions(alternative *sequence, documents documentSet, visit func(document, start uint32)) error {
+func (s *matcher) joinCompletions(alternative *sequence, documents documentSet, visit func(document, start uint32)) error {
 	source, completion := s.source.segment, &s.postings[s.query.completionTerm]
 	var identifiers *segment.Postings // which the completions must not be in
 	isInIdentifier := func(position uint32) bool {

@@ -9,7 +9,7 @@ import (
 
 const (
 	// Seeking a deleted document costs as much as decoding positionsPerDelete positions.
-	positionsPerDelete = 128
+	positionsPerDelete = 48
 	// It also costs as much as counting chunksPerDelete elements of a chunk list.
 	chunksPerDelete = 256
 	// Up to maxSearchedDeletes deleted documents are searched for among the positions. For more, the positions' documents are found.

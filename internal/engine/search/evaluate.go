@@ -61,7 +61,7 @@ type evaluator struct {
 }
 
 func (e *evaluator) reset(lookup *Lookup, terms []termScorer, ranked []*termScorer) {
-	e.lookup, e.terms, e.ranked, e.expectsTerm = lookup, terms, ranked, true
+	e.lookup, e.terms, e.ranked = lookup, terms, ranked
 }
 
 // release drops e's references to the query and the view.

@@ -41,7 +41,7 @@ func (f *documentFilter) isCandidate(source *snapshot, document uint32) bool {
 }
 
 // selectCandidates removes the documents that are outside Options.Candidates.
-func (s *searcher) selectCandidates(documents []pendingDocument) []pendingDocument {
+func (s *planner) selectCandidates(documents []pendingDocument) []pendingDocument {
 	return slices.DeleteFunc(documents, func(next pendingDocument) bool {
 		return !s.filter.isCandidate(&s.lookup.view.segments[next.sourceIndex], next.document)
 	})

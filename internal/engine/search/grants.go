@@ -242,7 +242,7 @@ func (b *maskBuilder) translateSet(set *grant.Set, source *snapshot) translatedS
 }
 
 // getMask returns nil, or the mask of s.source if it pays for documentCount more documents.
-func (s *searcher) getMask(documentCount int) documentSet {
+func (s *planner) getMask(documentCount int) documentSet {
 	s.unmaskedCount += documentCount
 	if s.mask == nil && (s.masks.source != nil || s.masks.grants != nil) {
 		s.mask = s.masks.buildMask(s.lookup.view, s.sourceIndex, s.unmaskedCount)
@@ -254,7 +254,7 @@ func (s *searcher) getMask(documentCount int) documentSet {
 }
 
 // narrowMask removes the documents outside Options.Candidates from the mask of s.source.
-func (s *searcher) narrowMask() {
+func (s *planner) narrowMask() {
 	if s.isMaskNarrowed = true; s.mask == nil {
 		s.mask.resetFull(len(s.source.ordinals))
 	}
@@ -273,7 +273,7 @@ type documentRange struct{ first, end uint32 }
 
 // listReadableRanges returns increasing ranges of s.source that cover its mask, and start at multiples of 64. A further range
 // costs as much as rangeCost of the workCount units that reading the whole segment takes. The result is valid until the next call.
-func (s *searcher) listReadableRanges(workCount, rangeCost int) []documentRange {
+func (s *planner) listReadableRanges(workCount, rangeCost int) []documentRange {
 	documentCount := uint32(len(s.source.ordinals))
 	if s.ranges = s.ranges[:0]; workCount < 2*rangeCost || s.getMask(workCount/4) == nil {
 		s.ranges = append(s.ranges, documentRange{0, documentCount})
@@ -294,7 +294,7 @@ func (s *searcher) listReadableRanges(workCount, rangeCost int) []documentRange 
 }
 
 // removeImplausible removes the documents of s.source that are dead or outside its mask.
-func (s *searcher) removeImplausible(documents documentSet) {
+func (s *planner) removeImplausible(documents documentSet) {
 	if mask := s.getMask(documents.countDocuments()); mask != nil {
 		documents.retainAll(mask)
 	}
@@ -304,13 +304,13 @@ func (s *searcher) removeImplausible(documents documentSet) {
 }
 
 // isPlausible reports whether a document of s.source is inside its mask and Options.Candidates.
-func (s *searcher) isPlausible(document uint32) bool {
+func (s *planner) isPlausible(document uint32) bool {
 	mask := s.getMask(1)
 	return (mask == nil || mask.getBit(document) != 0) && s.filter.isCandidate(s.source, document)
 }
 
 // selectPlausible removes the documents of s.source that are outside its mask, or outside Options.Candidates.
-func (s *searcher) selectPlausible(documents []pendingDocument) []pendingDocument {
+func (s *planner) selectPlausible(documents []pendingDocument) []pendingDocument {
 	if s.filter.options.Candidates != nil && !s.isMaskNarrowed {
 		documents = s.selectCandidates(documents)
 	}

@@ -39,7 +39,7 @@ func (m *membership) addOrdinals(ordinals, documents documentSet) {
 }
 
 // matchSegment sets s.matches to the live matches of s.source that are inside its mask.
-func (s *searcher) matchSegment(acceptsEach bool) error {
+func (s *matcher) matchSegment(acceptsEach bool) error {
 	// Positions cost more than Options.Accept, which costs more than levels.
 	isConstrained := func(c *clause) bool { return slices.ContainsFunc(c.alternatives, sequence.isConstrained) }
 	if err := s.computeMatches(func(c *clause) bool { return !isConstrained(c) }); err != nil {
@@ -53,7 +53,7 @@ func (s *searcher) matchSegment(acceptsEach bool) error {
 }
 
 // removeRejected removes the documents of s.source that are dead or that Options.Accept rejects.
-func (s *searcher) removeRejected(documents documentSet) error {
+func (s *matcher) removeRejected(documents documentSet) error {
 	s.removeImplausible(documents)
 	s.plausible = slices.AppendSeq(s.plausible[:0], documents.listDocuments)
 	clear(documents)

@@ -18,8 +18,46 @@ type matchSet struct {
 	wordCounts            []uint16 // by document
 }
 
+// matcher finds the documents of the planner's current segment that satisfy clauses, whatever their scores.
+type matcher struct {
+	planner
+	evaluator    evaluator
+	reader       positionReader
+	scan         chunkScan
+	matches      matchSet
+	completed    completedSearch
+	selection    selection
+	batch        []uint32 // documents
+	plausible    []uint32 // of removeRejected
+	phraseTokens []sequenceToken
+	unbounded    []pendingDocument
+}
+
+// computeMatches sets s.matches to the documents of s.source that have the required terms and words, and
+// satisfy the selected clauses.
+func (s *matcher) computeMatches(isSelected func(*clause) bool) error {
+	s.resetMatches()
+	return cmp.Or(s.applyRequiredTerms(), s.applyClauses(isSelected), s.applyMinWordCount())
+}
+
+// resetMatches sets s.matches to the documents of s.source that may be accepted.
+func (s *matcher) resetMatches() {
+	documents, documentCount := &s.matches.documents, s.source.segment.GetDocumentCount()
+	switch {
+	case len(s.listed) > 0:
+		documents.resetEmpty(documentCount)
+	case s.getMask(documentCount/8) != nil:
+		documents.copyFrom(s.mask)
+	default:
+		documents.resetFull(documentCount)
+	}
+	for _, address := range s.listed {
+		documents.addDocument(uint32(address))
+	}
+}
+
 // applyRequiredTerms leaves the documents with every required term in s.matches.
-func (s *searcher) applyRequiredTerms() error {
+func (s *matcher) applyRequiredTerms() error {
 	for _, list := range s.lists {
 		if !list.term.isRequired || s.matches.documents.isEmpty() {
 			break
@@ -38,7 +76,7 @@ func (s *searcher) applyRequiredTerms() error {
 }
 
 // setPhraseCandidates sets s.matches to the documents that may contain phrase, which has the term of list.
-func (s *searcher) setPhraseCandidates(list *termList, phrase *sequence) error {
+func (s *matcher) setPhraseCandidates(list *termList, phrase *sequence) error {
 	clear(s.matches.documents)
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		positions = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
@@ -49,7 +87,7 @@ func (s *searcher) setPhraseCandidates(list *termList, phrase *sequence) error {
 }
 
 // applyClauses leaves the documents in s.matches that satisfy the selected clauses. It must follow applyRequiredTerms.
-func (s *searcher) applyClauses(isSelected func(*clause) bool) error {
+func (s *matcher) applyClauses(isSelected func(*clause) bool) error {
 	for i := range s.query.clauses {
 		c := &s.query.clauses[i]
 		if c.isImplied && len(c.alternatives) == 1 && !c.needsMatchSet() || !isSelected(c) {
@@ -63,7 +101,7 @@ func (s *searcher) applyClauses(isSelected func(*clause) bool) error {
 }
 
 // applyClause leaves the documents in s.matches that satisfy c.
-func (s *searcher) applyClause(c *clause) error {
+func (s *matcher) applyClause(c *clause) error {
 	m, err := &s.matches, s.findUnmatched(c)
 	if c.isExcluded {
 		m.documents, m.unmatched = m.unmatched, m.documents
@@ -74,7 +112,7 @@ func (s *searcher) applyClause(c *clause) error {
 }
 
 // applyMinWordCount leaves the documents with Query.minWordCount words in s.matches.
-func (s *searcher) applyMinWordCount() error {
+func (s *matcher) applyMinWordCount() error {
 	m, q := &s.matches, s.query
 	if q.minWordCount == 0 {
 		return nil
@@ -99,7 +137,7 @@ func (s *searcher) applyMinWordCount() error {
 }
 
 // findUnmatched sets s.matches.unmatched to the documents of s.matches without any alternative or conjunction of c.
-func (s *searcher) findUnmatched(c *clause) error {
+func (s *matcher) findUnmatched(c *clause) error {
 	m := &s.matches
 	m.unmatched.copyFrom(m.documents)
 	for i := 0; i < len(c.alternatives) && !m.unmatched.isEmpty(); i++ {
@@ -125,7 +163,7 @@ func (s *searcher) findUnmatched(c *clause) error {
 }
 
 // hasAllTerms reports whether s.source has each term that alternative needs.
-func (s *searcher) hasAllTerms(alternative *sequence) bool {
+func (s *matcher) hasAllTerms(alternative *sequence) bool {
 	for term := range alternative.listTerms {
 		if s.postings[term].GetCount() == 0 {
 			return false
@@ -135,7 +173,7 @@ func (s *searcher) hasAllTerms(alternative *sequence) bool {
 }
 
 // removeMatched removes the documents that contain alternative from s.matches.unmatched.
-func (s *searcher) removeMatched(alternative *sequence) error {
+func (s *matcher) removeMatched(alternative *sequence) error {
 	if !s.hasAllTerms(alternative) {
 		return nil
 	}
@@ -161,7 +199,7 @@ func (s *searcher) removeMatched(alternative *sequence) error {
 }
 
 // removeCompleted is removeMatched for the candidates of an alternative with a prefix.
-func (s *searcher) removeCompleted(alternative *sequence) error {
+func (s *matcher) removeCompleted(alternative *sequence) error {
 	m, completion := &s.matches, &s.postings[s.query.completionTerm]
 	if alternative.isConstrained() {
 		return s.visitCompleted(alternative, m.candidates, func(document, _ uint32) { m.unmatched.removeDocument(document) })
@@ -177,7 +215,7 @@ func (s *searcher) removeCompleted(alternative *sequence) error {
 }
 
 // removeVerified is removeMatched for increasing documents that have all terms of alternative, which has no prefix.
-func (s *searcher) removeVerified(alternative *sequence, documents []uint32) error {
+func (s *matcher) removeVerified(alternative *sequence, documents []uint32) error {
 	m, e := &s.matches, &s.evaluator
 	for range e.listBatches(s.selectByPhrase(s.listUnbounded(documents), alternative)) {
 		matched, err := e.findSequence(alternative, e.remaining)
@@ -192,7 +230,7 @@ func (s *searcher) removeVerified(alternative *sequence, documents []uint32) err
 }
 
 // collectSelected sets s.matches.postings to the documents of s.selection that have a term.
-func (s *searcher) collectSelected(postings *segment.Postings) error {
+func (s *matcher) collectSelected(postings *segment.Postings) error {
 	m := &s.matches
 	if m.postings = m.postings[:0]; postings.Levels == nil {
 		return s.visitSelected(postings, func(document uint32, _ []uint32) { m.postings = append(m.postings, document) })
@@ -206,7 +244,7 @@ func (s *searcher) collectSelected(postings *segment.Postings) error {
 }
 
 // intersectPostings removes the documents that lack a term.
-func (s *searcher) intersectPostings(documents documentSet, postings *segment.Postings) error {
+func (s *matcher) intersectPostings(documents documentSet, postings *segment.Postings) error {
 	if postings.Levels != nil {
 		documents.intersectLevels(postings.Levels)
 		return s.lookup.addWork(len(postings.Levels) / 8)

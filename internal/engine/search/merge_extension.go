@@ -28,12 +28,12 @@ type searchLoad struct {
 	startLookupCount uint64
 }
 
-func (s *searcher) addSegmentWork(sourceIndex uint32, work int) {
+func (s *planner) addSegmentWork(sourceIndex uint32, work int) {
 	s.segmentWork[int(sourceIndex)-s.lookup.firstSource] += work
 }
 
 // recordSegmentWork ends the accounting of a pass. Prefixes use no chunk lists, so they do not count.
-func (s *searcher) recordSegmentWork() {
+func (s *planner) recordSegmentWork() {
 	scorer := &s.query.scheme.Scorer
 	if last := &s.lookup.view.lookups.scorer; last.Load() != scorer {
 		last.Store(scorer)

@@ -168,7 +168,7 @@ func (s *searcher) setPrefixScores() {
 }
 
 // listUnbounded returns documents of s.source as pending ones, which are valid until the next call.
-func (s *searcher) listUnbounded(documents []uint32) []pendingDocument {
+func (s *matcher) listUnbounded(documents []uint32) []pendingDocument {
 	s.unbounded = s.unbounded[:0]
 	for _, document := range documents {
 		s.unbounded = append(s.unbounded, pendingDocument{s.sourceIndex, document, math.Inf(1)})

@@ -21,7 +21,7 @@ func (q *Query) findRequiredPhrase(term int) *sequence {
 }
 
 // orderPhrase sets s.phraseTokens to the complete tokens of phrase, from the rarest in a segment to the most frequent.
-func (s *searcher) orderPhrase(phrase *sequence, sourceIndex uint32) []sequenceToken {
+func (s *matcher) orderPhrase(phrase *sequence, sourceIndex uint32) []sequenceToken {
 	postings := s.lookup.getPostings(int(sourceIndex))
 	s.phraseTokens = append(s.phraseTokens[:0], phrase.tokens...)
 	slices.SortFunc(s.phraseTokens, func(left, right sequenceToken) int {
@@ -32,7 +32,7 @@ func (s *searcher) orderPhrase(phrase *sequence, sourceIndex uint32) []sequenceT
 
 // selectPhrasePositions returns one position inside each occurrence of tokens that has its first token of term at one of
 // positions, which it overwrites. It returns nothing once a checkpoint has failed.
-func (s *searcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceToken, term int, positions []uint32) []uint32 {
+func (s *matcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceToken, term int, positions []uint32) []uint32 {
 	source, postings := s.lookup.view.sources[sourceIndex], s.lookup.getPostings(int(sourceIndex))
 	known := slices.IndexFunc(tokens, func(token sequenceToken) bool { return token.term == term })
 	offset := tokens[known].offset
@@ -69,7 +69,7 @@ func (r *positionReader) selectByPairs(
 }
 
 // selectByPhrase removes most documents without phrase from band. Their segments must have its terms.
-func (s *searcher) selectByPhrase(band []pendingDocument, phrase *sequence) []pendingDocument {
+func (s *matcher) selectByPhrase(band []pendingDocument, phrase *sequence) []pendingDocument {
 	if len(phrase.tokens) < 2 {
 		return band
 	}

@@ -143,8 +143,32 @@ func sumBounds(lists []*termList) (sum float64) {
 	return sum
 }
 
+// planner knows, for each segment of a pass, the postings and bounds of the terms and which documents may be accepted.
+type planner struct {
+	lookup      *Lookup
+	query       *Query
+	table       termTable
+	allPostings []segment.Postings // the buffer of Lookup.postings
+	filter      documentFilter
+	masks       maskBuilder
+	ranges      []documentRange
+	collector   collector
+	terms       []termScorer // parallel to query.terms
+	// ranked holds the scored terms by descending chunk factor. Scores are summed in this order.
+	ranked      []*termScorer
+	saturations segment.FieldSaturations
+	// prefixBound bounds what prefixes add to the bound of a pending document.
+	prefixBound float64
+
+	plans        []segmentPlan
+	*segmentPlan            // of the segment that is being searched
+	termLists    []termList // for each segment of the pass and scored term
+	segmentWork  []int      // for each segment of the pass, as in membership.searchWork
+	listPointers []*termList
+}
+
 // readPostings sets the postings of the view's segments from first to end, except in those that lack a required term.
-func (s *searcher) readPostings(first, end int) {
+func (s *planner) readPostings(first, end int) {
 	l, terms, t := s.lookup, s.query.terms, &s.table
 	segments := l.view.segments[first:end]
 	t.findTerms(l.view.indexID, segments, terms)
@@ -188,12 +212,10 @@ func (p *segmentPlan) estimatePostingCount(q *Query) (count int) {
 }
 
 // planSegments sets s.plans to those of the view's segments from first to end that can hold an accepted match.
-func (s *searcher) planSegments(first, end int) {
+func (s *planner) planSegments(first, end int) {
 	l, q, postingCount := s.lookup, s.query, 0
 	s.readPostings(first, end)
 	s.segmentWork = resetSlice(s.segmentWork, end-first)
-	s.evaluator.reset(l, s.terms, s.ranked)
-	s.prefixBound = float64(q.scoredPrefixCount) * s.prefixes.getMaxScore()
 	s.termLists = extendSlice(s.termLists[:0], (end-first)*q.scoredCount)
 	s.listPointers = slices.Grow(s.listPointers[:0], len(s.termLists))
 	for i := first; i < end; i++ {
@@ -210,12 +232,12 @@ func (s *searcher) planSegments(first, end int) {
 }
 
 // getTermList returns the list of a scored term in one of the segments of the pass.
-func (s *searcher) getTermList(sourceIndex uint32, term int) *termList {
+func (s *planner) getTermList(sourceIndex uint32, term int) *termList {
 	return &s.termLists[(int(sourceIndex)-s.lookup.firstSource)*s.query.scoredCount+term]
 }
 
 // planLists sets plan.lists, and reports whether the segment can hold a match.
-func (s *searcher) planLists(plan *segmentPlan) bool {
+func (s *planner) planLists(plan *segmentPlan) bool {
 	q, start := s.query, len(s.listPointers)
 	titleStep, chunkStep := plan.source.segment.GetImpactSteps(&s.saturations)
 	for i := range q.scoredCount {
@@ -245,7 +267,7 @@ func (s *searcher) planLists(plan *segmentPlan) bool {
 }
 
 // visitSegments calls visit with each plan as s.segmentPlan.
-func (s *searcher) visitSegments(visit func() error) error {
+func (s *planner) visitSegments(visit func() error) error {
 	for i := range s.plans {
 		if s.segmentPlan = &s.plans[i]; i+2 < len(s.plans) {
 			s.plans[i+2].prefetchLists(s.getMinTermScore())
@@ -260,12 +282,13 @@ func (s *searcher) visitSegments(visit func() error) error {
 }
 
 // sortPlans puts the segments first that are likely to raise the threshold.
-func (s *searcher) sortPlans() {
+func (s *planner) sortPlans() {
 	slices.SortFunc(s.plans, func(left, right segmentPlan) int { return cmp.Compare(right.maxScore, left.maxScore) })
 }
 
 // rankDocuments offers every competitive match to the collector.
 func (s *searcher) rankDocuments() error {
+	s.prefixBound, s.evaluator.expectsTerm = float64(s.query.scoredPrefixCount)*s.prefixes.getMaxScore(), true
 	s.sortPlans()
 	if s.usesMatchSet {
 		return cmp.Or(s.visitSegments(s.searchTerms), s.searchPrefixesAlone(), s.visitSegments(s.searchUnscored))

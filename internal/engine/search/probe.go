@@ -11,7 +11,7 @@ import (
 var ruledOut = math.Inf(-1)
 
 // getMinTermScore returns a little less than what the terms must add to the score of a competitive document.
-func (s *searcher) getMinTermScore() float64 {
+func (s *planner) getMinTermScore() float64 {
 	return s.collector.threshold - s.prefixBound - roundingSlack
 }
 

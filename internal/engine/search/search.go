@@ -77,47 +77,18 @@ type termScorer struct {
 	index int // in Query.terms
 }
 
-// searcher holds the state and the buffers of one search.
+// searcher holds the state and the buffers of one search. To its matcher it adds the ranking of the matches.
 type searcher struct {
-	lookup      *Lookup
-	query       *Query
-	table       termTable
-	allPostings []segment.Postings // the buffer of Lookup.postings
-	filter      documentFilter
-	masks       maskBuilder
-	ranges      []documentRange
-	collector   collector
-	locator     documentLocator
-	evaluator   evaluator
-	reader      positionReader
-	terms       []termScorer // parallel to query.terms
-	// ranked holds the scored terms by descending chunk factor. Scores are summed in this order.
-	ranked      []*termScorer
-	saturations segment.FieldSaturations
-
-	plans        []segmentPlan
-	*segmentPlan            // of the segment that is being searched
-	termLists    []termList // for each segment of the pass and scored term
-	segmentWork  []int      // for each segment of the pass, as in membership.searchWork
-	listPointers []*termList
-
+	matcher
+	locator  documentLocator
 	prefixes prefixScorer
-	// prefixBound bounds what prefixes add to the bound of a pending document.
-	prefixBound float64
-	matches     matchSet
-	completed   completedSearch
 	// usesMatchSet means that ranking applies prefixes, nested clauses or Query.minWordCount to each band, which must be in one segment.
 	usesMatchSet bool
-	selection    selection
-	batch        []uint32 // documents
-	plausible    []uint32 // of removeRejected
-	phraseTokens []sequenceToken
 
 	// These are grouped by segment, and in the order of documents.
-	bounded, pending, band, unbounded    []pendingDocument
+	bounded, pending, band               []pendingDocument
 	consideredCount, nextEvaluationCount int
 	window                               window
-	scan                                 chunkScan
 	summer                               chunkSummer
 }
 
@@ -169,7 +140,7 @@ func (l *Lookup) runSearcher(ctx context.Context, options *Options, run func(*se
 }
 
 // visitPasses calls runPass for some of the view's segments at a time, which are then s.plans.
-func (s *searcher) visitPasses(runPass func() error) error {
+func (s *planner) visitPasses(runPass func() error) error {
 	segmentCount := len(s.lookup.view.segments)
 	for first, count := 0, s.query.countSegmentsPerPass(); first < segmentCount && s.lookup.checkpointError == nil; first += count {
 		s.planSegments(first, min(first+count, segmentCount))
@@ -181,32 +152,9 @@ func (s *searcher) visitPasses(runPass func() error) error {
 	return s.lookup.checkpointError
 }
 
-// computeMatches sets s.matches to the documents of s.source that have the required terms and words, and
-// satisfy the selected clauses.
-func (s *searcher) computeMatches(isSelected func(*clause) bool) error {
-	s.resetMatches()
-	return cmp.Or(s.applyRequiredTerms(), s.applyClauses(isSelected), s.applyMinWordCount())
-}
-
-// resetMatches sets s.matches to the documents of s.source that may be accepted.
-func (s *searcher) resetMatches() {
-	documents, documentCount := &s.matches.documents, s.source.segment.GetDocumentCount()
-	switch {
-	case len(s.listed) > 0:
-		documents.resetEmpty(documentCount)
-	case s.getMask(documentCount/8) != nil:
-		documents.copyFrom(s.mask)
-	default:
-		documents.resetFull(documentCount)
-	}
-	for _, address := range s.listed {
-		documents.addDocument(uint32(address))
-	}
-}
-
 func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 	q := l.query
-	s.lookup, s.query, s.consideredCount, s.nextEvaluationCount = l, q, 0, 0
+	s.lookup, s.query, s.consideredCount, s.nextEvaluationCount, s.prefixBound = l, q, 0, 0, 0
 	s.filter.reset(*options)
 	s.masks.reset(options.Grants)
 	s.collector.reset(options)
@@ -227,13 +175,14 @@ func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 		}
 	}
 	slices.SortStableFunc(s.ranked, func(left, right *termScorer) int { return cmp.Compare(right.chunk.factor, left.chunk.factor) })
+	s.evaluator.reset(l, s.terms, s.ranked)
 	s.prefixes.weight = newPrefixWeight(scorer, statistics)
 	s.saturations = segment.FieldSaturations{Title: s.prefixes.weight.title.Saturation, Chunk: s.prefixes.weight.chunk.Saturation}
 	s.usesMatchSet = len(q.prefixes)+q.minWordCount > 0 || q.isNested || q.matchesUnscored
 }
 
 // finishPass records the work of s.plans, and drops the references to their segments.
-func (s *searcher) finishPass() {
+func (s *planner) finishPass() {
 	s.recordSegmentWork()
 	clear(s.plans)
 	clear(s.termLists)

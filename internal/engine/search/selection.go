@@ -22,7 +22,7 @@ func (c *selection) reset(documents documentSet) {
 }
 
 // visitSelected visits the documents of s.selection that have a term, in increasing order.
-func (s *searcher) visitSelected(postings *segment.Postings, visit func(document uint32, positions []uint32)) error {
+func (s *matcher) visitSelected(postings *segment.Postings, visit func(document uint32, positions []uint32)) error {
 	c, source := &s.selection, s.source.segment
 	if c.count*positionsPerSeek < postings.GetCount() {
 		if len(c.list) == 0 {
@@ -52,7 +52,7 @@ func (s *searcher) visitSelected(postings *segment.Postings, visit func(document
 }
 
 // visitReadable is positionReader.visitParts for s.source, except that it may omit the documents outside the mask.
-func (s *searcher) visitReadable(list *segment.PositionList, visit func(positions []uint32) error) error {
+func (s *matcher) visitReadable(list *segment.PositionList, visit func(positions []uint32) error) error {
 	r, source := &s.reader, s.source.segment
 	maxPositionCount := uint32(min(uint64(source.GetPositionCount())*maxDecodedCount/uint64(list.GetCount()), 8*rangePositionCount))
 	if r.positions = r.positions[:0]; list.GetCount() <= maxDecodedCount {
