@@ -10,6 +10,12 @@ const (
 	IntervalYear    = "year"
 )
 
+// The values of RangeFacet.Unit.
+const (
+	UnitSeconds      = "seconds"
+	UnitMilliseconds = "milliseconds"
+)
+
 // RangeFacet counts matches by the ranges that an attribute is in. It has either Ranges or Interval.
 type RangeFacet struct {
 	// Ranges may overlap. Each counts the matches that it would select as a filter.
@@ -18,6 +24,8 @@ type RangeFacet struct {
 	Interval string `json:"interval,omitempty"`
 	// TimeZone is that of Interval: a name such as Europe/Berlin, or an offset such as -05:00. It defaults to UTC.
 	TimeZone string `json:"time_zone,omitempty"`
+	// Unit makes Interval count numbers as Unix times, in place of timestamps.
+	Unit string `json:"unit,omitempty"`
 }
 
 // RangeCount is one of RangeFacet.Ranges, or a period with a match. As a filter, Range selects the Count matches.

@@ -154,6 +154,9 @@ const (
 	IntervalQuarter = api.IntervalQuarter
 	IntervalYear    = api.IntervalYear
 
+	UnitSeconds      = api.UnitSeconds
+	UnitMilliseconds = api.UnitMilliseconds
+
 	OrderAscending  = api.OrderAscending
 	OrderDescending = api.OrderDescending
 

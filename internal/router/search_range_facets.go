@@ -47,10 +47,10 @@ func setRangeFacets(query *pb.SearchRequest, facets map[string]rangeFacetJSON, n
 	}
 	for _, name := range names {
 		facet := facets[name]
-		if err := facet.validateFields(name); err != nil {
+		built := &pb.RangeFacet{Attribute: name, Interval: facet.Interval, TimeZone: facet.TimeZone, Unit: facet.Unit}
+		if err := facet.validateFields(built); err != nil {
 			return err
 		}
-		built := &pb.RangeFacet{Attribute: name, Interval: facet.Interval, TimeZone: facet.TimeZone}
 		for i, bounds := range facet.Ranges {
 			encoded, err := json.Marshal(map[string]rangeJSON{name: bounds})
 			if err != nil {
@@ -71,18 +71,18 @@ func setRangeFacets(query *pb.SearchRequest, facets map[string]rangeFacetJSON, n
 	return nil
 }
 
-func (f *rangeFacetJSON) validateFields(name string) error {
-	switch {
+func (f *rangeFacetJSON) validateFields(built *pb.RangeFacet) error {
+	switch name := built.Attribute; {
 	case (f.Ranges == nil) == (f.Interval == ""):
 		return newInvalidError("range_facets.%s must have either ranges or interval", name)
 	case f.Ranges == nil:
-		if _, err := attribute.NewCalendar(f.Interval, f.TimeZone); err != nil {
+		if _, err := attribute.NewCalendar(built); err != nil {
 			return newInvalidError("range_facets.%s.%v", name, err)
 		}
 	case len(f.Ranges) == 0 || len(f.Ranges) > maxFacetRanges:
 		return newInvalidError("range_facets.%s.ranges has %d elements, expected 1 to %d", name, len(f.Ranges), maxFacetRanges)
-	case f.TimeZone != "":
-		return newInvalidError("range_facets.%s.time_zone requires interval. The bounds of ranges carry their own offsets", name)
+	case f.TimeZone != "" || f.Unit != "":
+		return newInvalidError("range_facets.%s: time_zone and unit require interval", name)
 	}
 	return nil
 }
@@ -114,25 +114,13 @@ func formatRanges(facet *pb.RangeFacet, counts map[int64]uint64) (formatted []ra
 }
 
 func formatPeriods(facet *pb.RangeFacet, counts map[int64]uint64) (formatted []rangeCountJSON, _ error) {
-	calendar, err := attribute.NewCalendar(facet.Interval, facet.TimeZone)
+	calendar, err := attribute.NewCalendar(facet)
 	if err != nil {
 		return nil, err
 	}
 	for _, seconds := range slices.Sorted(maps.Keys(counts)) {
 		start, end := calendar.FindPeriod(time.Unix(seconds, 0))
-		formatted = append(formatted, rangeCountJSON{rangeJSON{GTE: formatBound(start), LT: formatBound(end)}, counts[seconds]})
+		formatted = append(formatted, rangeCountJSON{rangeJSON{GTE: calendar.FormatBound(start), LT: calendar.FormatBound(end)}, counts[seconds]})
 	}
 	return formatted, nil
-}
-
-// formatBound returns nil for an instant outside the years that a timestamp can have.
-func formatBound(instant time.Time) jsontext.Value {
-	inUTC, _ := instant.UTC().MarshalJSON()
-	// RFC 3339 has no offsets with seconds, which some zones had until 1972.
-	if _, offset := instant.Zone(); offset%60 == 0 && inUTC != nil {
-		if local, err := instant.MarshalJSON(); err == nil {
-			return local
-		}
-	}
-	return inUTC
 }

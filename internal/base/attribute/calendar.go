@@ -2,11 +2,14 @@ package attribute
 
 import (
 	"fmt"
+	"math"
+	"strconv"
 	"time"
 	_ "time/tzdata" // A container may lack the database of time zones.
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // CheckPeriodCount limits the periods in which an attribute has matches. Errors are *apierror.Error.
@@ -23,28 +26,66 @@ type Calendar struct {
 	location *time.Location
 	// truncatedBits are the last bytes of a KeyPrefix: its minute and second, and for periods of days also its hour.
 	truncatedBits KeyPrefix
+	// If takesNumbers, times are Unix times, with fractionDigitCount digits below the second.
+	takesNumbers       bool
+	fractionDigitCount int
 }
 
-// NewCalendar takes the fields of an api.RangeFacet. An empty timeZone is UTC.
-func NewCalendar(interval, timeZone string) (Calendar, error) {
-	truncatedBits := KeyPrefix(0xffffff)
-	switch interval {
+// NewCalendar returns the calendar of a facet with an interval. Errors start with the name of a field.
+func NewCalendar(facet *pb.RangeFacet) (c Calendar, err error) {
+	c = Calendar{interval: facet.Interval, truncatedBits: 0xffffff, takesNumbers: facet.Unit != ""}
+	switch facet.Interval {
 	case api.IntervalHour:
-		truncatedBits >>= 8
+		c.truncatedBits >>= 8
 	case api.IntervalDay, api.IntervalWeek, api.IntervalMonth, api.IntervalQuarter, api.IntervalYear:
 	default:
-		return Calendar{}, fmt.Errorf("interval is %.40q, expected hour, day, week, month, quarter or year", interval)
+		return c, fmt.Errorf("interval is %.40q, expected hour, day, week, month, quarter or year", facet.Interval)
 	}
+	if facet.Unit == api.UnitMilliseconds {
+		c.fractionDigitCount = 3
+	} else if facet.Unit != api.UnitSeconds && facet.Unit != "" {
+		return c, fmt.Errorf("unit is %.40q, expected seconds or milliseconds", facet.Unit)
+	}
+	c.location, err = loadLocation(facet.TimeZone)
+	return c, err
+}
+
+// loadLocation returns UTC for an empty timeZone.
+func loadLocation(timeZone string) (*time.Location, error) {
 	if instant, err := time.Parse("Z07:00", timeZone); err == nil {
 		if _, offset := instant.Zone(); max(offset, -offset) < 24*3600 {
-			return Calendar{interval, time.FixedZone("", offset), truncatedBits}, nil
+			return time.FixedZone("", offset), nil
 		}
 	}
 	// The local time differs among processes.
 	if location, err := time.LoadLocation(timeZone); err == nil && timeZone != "Local" && timeZone != "localtime" {
-		return Calendar{interval, location, truncatedBits}, nil
+		return location, nil
 	}
-	return Calendar{}, fmt.Errorf("time_zone is %.40q, expected a name such as Europe/Berlin or an offset such as -05:00", timeZone)
+	return nil, fmt.Errorf("time_zone is %.40q, expected a name such as Europe/Berlin or an offset such as -05:00", timeZone)
+}
+
+// ConvertPrefix returns the prefix of a timestamp for that of a value, if c takes the value as a time.
+func (c *Calendar) ConvertPrefix(prefix KeyPrefix) (_ KeyPrefix, isTime bool) {
+	if c.takesNumbers {
+		prefix = prefix.convertUnixTime(c.fractionDigitCount)
+	}
+	return prefix, byte(prefix>>classShift) == timestampClass
+}
+
+// FormatBound returns the JSON of the value that stands for the start or the end of a period. It returns nil
+// for an instant outside the years that a timestamp can have.
+func (c *Calendar) FormatBound(instant time.Time) []byte {
+	if c.takesNumbers {
+		return strconv.AppendInt(nil, min(max(instant.Unix(), 0), 1e10)*int64(math.Pow10(c.fractionDigitCount)), 10)
+	}
+	inUTC, _ := instant.UTC().MarshalJSON()
+	// RFC 3339 has no offsets with seconds, which some zones had until 1972.
+	if _, offset := instant.Zone(); offset%60 == 0 && inUTC != nil {
+		if local, err := instant.MarshalJSON(); err == nil {
+			return local
+		}
+	}
+	return inUTC
 }
 
 // TruncatePrefix returns the prefix of the start of a timestamp's day in UTC, or of its hour if the periods are hours.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/testing/reference/lists"
 )
 
@@ -15,7 +16,7 @@ import (
 func TestPeriodsFollowTheClockAcrossChangesOfTheOffset(t *testing.T) {
 	for zone, year := range map[string]int{"America/Sao_Paulo": 2017, "America/Havana": 2026, "Australia/Lord_Howe": 2026, "Pacific/Apia": 2011, "Europe/Berlin": 2052} {
 		for _, interval := range []string{api.IntervalHour, api.IntervalDay, api.IntervalWeek, api.IntervalMonth, api.IntervalQuarter, api.IntervalYear} {
-			calendar, err := attribute.NewCalendar(interval, zone)
+			calendar, err := attribute.NewCalendar(&pb.RangeFacet{Interval: interval, TimeZone: zone})
 			require.NoError(t, err)
 			for _, start := calendar.FindPeriod(time.Date(year-1, 12, 25, 0, 0, 0, 0, time.UTC)); start.Year() <= year; {
 				actualStart, end := calendar.FindPeriod(start)
@@ -34,13 +35,13 @@ func TestPeriodsFollowTheClockAcrossChangesOfTheOffset(t *testing.T) {
 
 func TestCalendarTakesNamesAndOffsets(t *testing.T) {
 	for zone, expected := range map[string]string{"": "2026-07-01T00:00:00Z", "Z": "2026-07-01T00:00:00Z", "-05:30": "2026-06-01T00:00:00-05:30", "Europe/Berlin": "2026-07-01T00:00:00+02:00"} {
-		calendar, err := attribute.NewCalendar(api.IntervalMonth, zone)
+		calendar, err := attribute.NewCalendar(&pb.RangeFacet{Interval: api.IntervalMonth, TimeZone: zone})
 		require.NoError(t, err)
 		start, _ := calendar.FindPeriod(time.Date(2026, 7, 1, 1, 0, 0, 0, time.UTC))
 		require.Equal(t, expected, start.Format(time.RFC3339))
 	}
 	for _, zone := range []string{"Local", "Mars/Olympus", "+25:00", "+24:00", "Europe"} {
-		_, err := attribute.NewCalendar(api.IntervalMonth, zone)
+		_, err := attribute.NewCalendar(&pb.RangeFacet{Interval: api.IntervalMonth, TimeZone: zone})
 		require.ErrorContains(t, err, "time_zone is", zone)
 	}
 }

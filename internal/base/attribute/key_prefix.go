@@ -21,9 +21,6 @@ const (
 
 func getClassStart(class byte) KeyPrefix { return KeyPrefix(class) << classShift }
 
-// IsTimestamp reports whether p is that of a single timestamp.
-func (p KeyPrefix) IsTimestamp() bool { return byte(p>>classShift) == timestampClass }
-
 func loadKeyPart(key []byte, partIndex int) uint64 {
 	var padded [KeyPrefixBytes]byte
 	copy(padded[:], key[min(len(key), KeyPrefixBytes*partIndex):])
@@ -32,7 +29,7 @@ func loadKeyPart(key []byte, partIndex int) uint64 {
 
 // BuildKeyPart returns KeyPrefixBytes of the ascending key of the first element of value. Part 0 is a KeyPrefix.
 func (o *SortOrder) BuildKeyPart(value []byte, partIndex int) uint64 {
-	key, elementCount := o.buildAscendingKey(value)
+	key, elementCount := o.buildAscendingKey(value, KeyPrefixBytes*(partIndex+1))
 	if elementCount > 1 && partIndex == 0 {
 		return loadKeyPart(key, 0) | uint64(MultipleElementsFlag)
 	}
@@ -72,8 +69,28 @@ func BuildTimestampPrefix(instant time.Time) KeyPrefix {
 	case instant.Year() > maxYear:
 		return getClassStart(timestampClass + 1)
 	}
-	var text, key instantBuffer
-	return KeyPrefix(loadKeyPart(appendTimestampKey(key[:0], instant.AppendFormat(text[:0], time.RFC3339)[:secondBytes]), 0))
+	year, month, day := instant.Date()
+	hour, minute, second := instant.Clock()
+	prefix := KeyPrefix(timestampClass)
+	for _, pair := range [...]int{year / 100, year % 100, int(month), day, hour, minute, second} {
+		prefix = prefix<<8 | KeyPrefix(pair/10<<4|pair%10)
+	}
+	return prefix
+}
+
+// convertUnixTime returns the prefix of the timestamp that a number stands for, whose last fractionDigitCount whole digits are a
+// fraction of a second. It returns 0 unless p is that of a number from 0 to below 10^10 seconds, whose second it holds.
+func (p KeyPrefix) convertUnixTime(fractionDigitCount int) KeyPrefix {
+	const maxDigitCount = 10
+	class, digitCount := byte(p>>classShift), int(uint16(p>>(4*maxDigitCount)))+minExponent-fractionDigitCount
+	if class != tagZero && class != tagPositive || digitCount > maxDigitCount {
+		return 0
+	}
+	var seconds int64
+	for i := range digitCount {
+		seconds = 10*seconds + max(int64(p>>(4*(maxDigitCount-1-i))&15)-1, 0)
+	}
+	return BuildTimestampPrefix(time.Unix(seconds, 0))
 }
 
 // DecodeTimestamp is the inverse of BuildTimestampPrefix. isValid is false for a time that no calendar has, such as February 30.

@@ -2,7 +2,9 @@ package attribute
 
 import (
 	"bytes"
+	"math"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/collate"
 	"golang.org/x/text/language"
@@ -39,7 +41,7 @@ type SortOrder struct {
 
 // BuildKey returns the key of an encoded value, which is nil for an absent attribute. The key is valid until the next call on o.
 func (o *SortOrder) BuildKey(value []byte) []byte {
-	key, _ := o.buildAscendingKey(value)
+	key, _ := o.buildAscendingKey(value, math.MaxInt32)
 	if o.IsDescending {
 		invertBits(key)
 	}
@@ -47,12 +49,13 @@ func (o *SortOrder) BuildKey(value []byte) []byte {
 }
 
 // buildAscendingKey returns the key that the first element of value has in ascending order, and the number of elements.
-func (o *SortOrder) buildAscendingKey(value []byte) (key []byte, elementCount int) {
+// Only the first validBytes of the key need be right.
+func (o *SortOrder) buildAscendingKey(value []byte, validBytes int) (key []byte, elementCount int) {
 	if o.key = append(o.key[:0], highestClass); o.IsDescending {
 		o.key[0] = lowestClass
 	}
 	for element := range ListElements(value) {
-		o.elementKey = o.appendScalarKey(o.elementKey[:0], element)
+		o.elementKey = o.appendScalarKey(o.elementKey[:0], element, validBytes)
 		if elementCount++; elementCount == 1 || bytes.Compare(o.elementKey, o.key) > 0 == o.IsDescending {
 			o.key, o.elementKey = o.elementKey, o.key
 		}
@@ -60,14 +63,14 @@ func (o *SortOrder) buildAscendingKey(value []byte) (key []byte, elementCount in
 	return o.key, elementCount
 }
 
-func (o *SortOrder) appendScalarKey(key, scalar []byte) []byte {
+func (o *SortOrder) appendScalarKey(key, scalar []byte, validBytes int) []byte {
 	if scalar[0] != tagString {
 		return append(key, scalar...)
 	}
 	if text := normalizeScalar(scalar, &o.instant)[1:]; isNormalizedTimestamp(text) {
 		return appendTimestampKey(key, text)
 	}
-	return o.appendTextKey(key, scalar[1:min(len(scalar), 1+maxSortedStringBytes)])
+	return o.appendTextKey(key, scalar[1:min(len(scalar), 1+maxSortedStringBytes)], validBytes)
 }
 
 // isNormalizedTimestamp reports whether text has the form that normalizeScalar gives to timestamps.
@@ -109,18 +112,32 @@ func appendTimestampKey(key, text []byte) []byte {
 }
 
 // appendTextKey orders by the Unicode Collation Algorithm without case and accents, and then bytewise.
-func (o *SortOrder) appendTextKey(key, text []byte) []byte {
-	if o.collator == nil {
-		o.collator, o.collationBuffer = collate.New(language.Und, collate.Loose), new(collate.Buffer)
-	}
-	o.collationBuffer.Reset()
+func (o *SortOrder) appendTextKey(key, text []byte, validBytes int) []byte {
+	// A cut changes at most the weights of the last letters before it.
+	const maxChangedBytes = 12
 	o.text = appendSortableDigits(o.text[:0], text)
-	weights := o.collator.Key(o.collationBuffer, o.text)
+	end := min(validBytes+maxChangedBytes, len(o.text))
+	for end < len(o.text) && !utf8.RuneStart(o.text[end]) {
+		end++
+	}
+	weights := o.computeWeights(o.text[:end])
+	if end < len(o.text) && len(weights) < validBytes+maxChangedBytes {
+		weights = o.computeWeights(o.text)
+	}
 	key = append(append(append(key, textClass), weights[:min(len(weights), maxCollationKeyBytes)]...), 0, 0)
 	for _, next := range text {
 		key = append(key, next+1) // UTF-8 has no byte 0xff, so the terminator is below every byte.
 	}
 	return append(key, 0)
+}
+
+// computeWeights returns the collation key of text, which is valid until the next call.
+func (o *SortOrder) computeWeights(text []byte) []byte {
+	if o.collator == nil {
+		o.collator, o.collationBuffer = collate.New(language.Und, collate.Loose), new(collate.Buffer)
+	}
+	o.collationBuffer.Reset()
+	return o.collator.Key(o.collationBuffer, text)
 }
 
 // appendSortableDigits appends text with each run of digits after its length and without leading zeros, so that 9 sorts before 10.

@@ -2,6 +2,7 @@ package attribute
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -40,6 +41,23 @@ func TestSortKeysFollowValueOrder(t *testing.T) {
 		}
 		if !bytes.Equal(buildKey("[2, null, 3, 1]"), buildKey(first)) || !bytes.Equal(buildKey("[]"), order.BuildKey(nil)) || !bytes.Equal(buildKey("null"), order.BuildKey(nil)) {
 			t.Errorf("isDescending=%t: expected an array to sort as %s, and [] and null as absent", isDescending, first)
+		}
+	}
+}
+
+func TestKeyPartsOfLongTextsEqualThoseOfTheWholeKey(t *testing.T) {
+	random, order := rand.New(rand.NewPCG(1, 1)), SortOrder{IsDescending: true}
+	pieces := []string{"a", "ß", "й", "и", "\u0306", "\u0323\u0323\u0323", "l·", "เก", "東", "ﷺ", "한", "12", "0", " ", "\u200b\u200b\u200b\u200b"}
+	for range 2000 {
+		value := []byte{tagString}
+		for range random.IntN(60) {
+			value = append(value, pieces[random.IntN(len(pieces))]...)
+		}
+		key := bytes.Clone(order.BuildKey(value))
+		for partIndex := range 8 {
+			if actual, expected := order.BuildKeyPart(value, partIndex), order.CutKeyPart(key, partIndex); actual != expected {
+				t.Fatalf("part %d of %+q is %x, expected %x", partIndex, value[1:], actual, expected)
+			}
 		}
 	}
 }

@@ -27,9 +27,10 @@ type RangeFacet struct {
 	Attribute string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
 	// For each range, JSON that attribute.ParseFilter accepts.
 	Filters [][]byte `protobuf:"bytes,2,rep,name=filters,proto3" json:"filters,omitempty"`
-	// The arguments of attribute.NewCalendar.
+	// As in api.RangeFacet.
 	Interval      string `protobuf:"bytes,3,opt,name=interval,proto3" json:"interval,omitempty"`
 	TimeZone      string `protobuf:"bytes,4,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	Unit          string `protobuf:"bytes,5,opt,name=unit,proto3" json:"unit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +89,13 @@ func (x *RangeFacet) GetInterval() string {
 func (x *RangeFacet) GetTimeZone() string {
 	if x != nil {
 		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *RangeFacet) GetUnit() string {
+	if x != nil {
+		return x.Unit
 	}
 	return ""
 }
@@ -195,13 +203,14 @@ var File_listing_proto protoreflect.FileDescriptor
 
 const file_listing_proto_rawDesc = "" +
 	"\n" +
-	"\rlisting.proto\x12\fgenswitch.v1\"}\n" +
+	"\rlisting.proto\x12\fgenswitch.v1\"\x91\x01\n" +
 	"\n" +
 	"RangeFacet\x12\x1c\n" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x18\n" +
 	"\afilters\x18\x02 \x03(\fR\afilters\x12\x1a\n" +
 	"\binterval\x18\x03 \x01(\tR\binterval\x12\x1b\n" +
-	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\"\x87\x01\n" +
+	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\x12\x12\n" +
+	"\x04unit\x18\x05 \x01(\tR\x04unit\"\x87\x01\n" +
 	"\vRangeCounts\x12=\n" +
 	"\x06counts\x18\x01 \x03(\v2%.genswitch.v1.RangeCounts.CountsEntryR\x06counts\x1a9\n" +
 	"\vCountsEntry\x12\x10\n" +

@@ -77,7 +77,11 @@ func checkListCounts(t *testing.T, request *client.SearchRequest, expected lists
 		counts := map[int64]int64{}
 		for i, counted := range response.RangeFacets[name] {
 			key := int64(i)
-			if facet.Interval != "" {
+			if number, isNumber := counted.Range.GTE.(json.Number); isNumber && facet.Unit != "" {
+				start, err := number.Int64()
+				require.NoError(t, err)
+				key = start / map[string]int64{client.UnitSeconds: 1, client.UnitMilliseconds: 1000}[facet.Unit]
+			} else if facet.Interval != "" {
 				start, err := time.Parse(time.RFC3339, fmt.Sprint(counted.Range.GTE))
 				require.NoError(t, err)
 				key = start.Unix()

@@ -21,3 +21,9 @@ func (r AttributeReader) GetValue(ordinal Ordinal) []byte {
 	}
 	return r.extractor.FindValue(payload(encoded).getPackedAttributes())
 }
+
+// GetPayloadSize returns the bytes of a document's ACL and attributes, on which the cost of reading them depends.
+func (v *View) GetPayloadSize(ordinal Ordinal) int {
+	_, encoded := v.documents.getSlot(uint32(ordinal))
+	return len(encoded)
+}

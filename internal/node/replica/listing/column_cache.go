@@ -18,8 +18,8 @@ const (
 	// Computing fewer than minCachedCells cells of a block costs less than finding it in the cache and bringing it up to date.
 	minCachedCells = 8
 	wordsPerBlock  = catalog.BlockSize / 64
-	// workPerComputedCell is in the units of search.Lookup.AddWork, of which reading a cached cell takes one.
-	workPerComputedCell = 32
+	// workPerPayloadByte is in the units of search.Lookup.AddWork, of which reading a cached cell takes one.
+	workPerPayloadByte = 2
 )
 
 // ColumnCache holds the recently used blocks of columns. It is safe for concurrent use.
@@ -40,6 +40,11 @@ type cachedBlock struct {
 	validity catalog.Validity
 	// The length of cells is constant, and below catalog.BlockSize only in a small organization.
 	cells []uint64
+}
+
+func (b *cachedBlock) lockAtView(view *catalog.View, blockIndex int) {
+	b.mutex.Lock()
+	b.validity.Synchronize(view, blockIndex)
 }
 
 // NewColumnCache returns a cache of maxBytes.
@@ -99,8 +104,8 @@ type columnReader struct {
 	// err is the first error of addWork. From then on, columns have no blocks.
 	err error
 
-	missing       []catalog.Ordinal
-	uncachedCells [catalog.BlockSize]uint64
+	missing      []catalog.Ordinal
+	privateCells [catalog.BlockSize]uint64
 }
 
 func (r *columnReader) resetReader(cache *ColumnCache, view *catalog.View, addWork func(int) error) {
@@ -120,28 +125,45 @@ func (r *columnReader) readColumn(c column, documents *bitset.BitSet) iter.Seq[c
 			} else if !r.yieldBlock(c, block, count, yield) {
 				return
 			}
-			r.err = r.addWork(count + workPerComputedCell*len(r.missing))
+			r.err = r.addWork(count)
 		}
 	}
 }
 
 func (r *columnReader) yieldBlock(c column, block columnBlock, documentCount int, yield func(columnBlock) bool) bool {
-	if documentCount < minCachedCells || r.view.GetOrdinalCount() < minCachedDocuments {
-		block.cells = r.uncachedCells[:]
-		r.computeCells(c, block, new([wordsPerBlock]uint64))
-		return yield(block)
-	}
+	var validWords [wordsPerBlock]uint64
+	var cached *cachedBlock
 	index := int(block.first / catalog.BlockSize)
-	cached := r.cache.getBlock(blockKey{c.columnKey, r.view.GetTableID(), index}, 64*len(block.words))
-	cached.mutex.Lock()
-	defer cached.mutex.Unlock()
-	cached.validity.Synchronize(r.view, index)
-	block.cells = cached.cells
-	r.computeCells(c, block, &cached.validity.Words)
+	if documentCount >= minCachedCells && r.view.GetOrdinalCount() >= minCachedDocuments {
+		cached = r.cache.getBlock(blockKey{c.columnKey, r.view.GetTableID(), index}, 64*len(block.words))
+		cached.lockAtView(r.view, index)
+		if bitset.From(cached.validity.Words[:]).IsSuperSet(bitset.From(block.words)) {
+			defer cached.mutex.Unlock()
+			block.cells = cached.cells
+			return yield(block)
+		}
+		// Computing cells passes checkpoints, which may wait, so it happens in a copy.
+		validWords = cached.validity.Words
+		copy(r.privateCells[:], cached.cells)
+		cached.mutex.Unlock()
+	}
+	block.cells = r.privateCells[:]
+	if r.computeCells(c, block, &validWords); r.err != nil {
+		return false
+	}
+	if cached != nil {
+		cached.lockAtView(r.view, index)
+		for _, ordinal := range r.missing {
+			offset := ordinal - block.first
+			cached.cells[offset] = block.cells[offset]
+			cached.validity.Words[offset/64] |= 1 << (offset % 64)
+		}
+		cached.mutex.Unlock()
+	}
 	return yield(block)
 }
 
-// computeCells sets the cells of the documents of block that are not in validWords, and adds them to that.
+// computeCells sets r.missing to the documents of block that are not in validWords, and computes their cells.
 func (r *columnReader) computeCells(c column, block columnBlock, validWords *[wordsPerBlock]uint64) {
 	r.missing = r.missing[:0]
 	for i, word := range block.words {
@@ -150,9 +172,13 @@ func (r *columnReader) computeCells(c column, block columnBlock, validWords *[wo
 		}
 	}
 	catalog.PrefetchDocuments(r.view, r.missing)
-	for _, ordinal := range r.missing {
-		offset := ordinal - block.first
-		block.cells[offset] = c.computeCell(ordinal)
-		validWords[offset/64] |= 1 << (offset % 64)
+	for i := 0; i < len(r.missing) && r.err == nil; i++ {
+		block.cells[r.missing[i]-block.first] = c.computeCell(r.missing[i])
+		r.addDocumentWork(r.missing[i])
 	}
+}
+
+// addDocumentWork counts the decoding of a document's entry.
+func (r *columnReader) addDocumentWork(ordinal catalog.Ordinal) {
+	r.err = r.addWork(workPerPayloadByte * r.view.GetPayloadSize(ordinal))
 }

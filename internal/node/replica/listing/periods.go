@@ -34,7 +34,7 @@ type periodCounter struct {
 
 // countPeriods is countRanges for a facet with an interval.
 func (l *matchList) countPeriods(facet *pb.RangeFacet) (*pb.RangeCounts, error) {
-	calendar, err := attribute.NewCalendar(facet.Interval, facet.TimeZone)
+	calendar, err := attribute.NewCalendar(facet)
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidRequest, "range_facets.%s: %v", facet.Attribute, err)
 	}
@@ -72,9 +72,10 @@ func (c *periodCounter) addBlock(block *columnBlock, reader catalog.AttributeRea
 	}
 }
 
-// addTimestamp counts a match once in the period of prefix, if that is of a timestamp.
+// addTimestamp counts a match once in the period of prefix, if that is of a time.
 func (c *periodCounter) addTimestamp(prefix attribute.KeyPrefix, ordinal catalog.Ordinal) {
-	if !prefix.IsTimestamp() {
+	prefix, isTime := c.calendar.ConvertPrefix(prefix)
+	if !isTime {
 		return
 	}
 	// A multiplication by an odd number and a rotation are reversible, so hashes do not collide.

@@ -108,7 +108,7 @@ func (f *pageFiller) findCommonKey(documents *bitset.BitSet, partIndex int) []by
 func (f *pageFiller) offerEach(ordinals []uint) {
 	for i := 0; i < len(ordinals) && f.err == nil; i++ {
 		f.page.OfferDocument(f.order.BuildKey(f.values.GetValue(catalog.Ordinal(ordinals[i]))), search.Ordinal(ordinals[i]))
-		f.err = f.addWork(workPerComputedCell)
+		f.addDocumentWork(catalog.Ordinal(ordinals[i]))
 	}
 }
 

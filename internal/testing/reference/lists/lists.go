@@ -151,11 +151,11 @@ func newRangeLister(facet api.RangeFacet) func(value any) []int64 {
 			}
 		}
 		for _, element := range listScalars(value) {
-			if parsed := parseScalar(element); parsed.class == timestampClass && facet.Interval != "" {
-				if _, isKnown := starts[parsed.instant]; !isKnown {
-					starts[parsed.instant] = FindPeriodStart(facet.Interval, parsed.instant.In(location)).Unix()
+			if instant, isTime := parseScalar(element).getInstant(facet.Unit); isTime && facet.Interval != "" {
+				if _, isKnown := starts[instant]; !isKnown {
+					starts[instant] = FindPeriodStart(facet.Interval, instant.In(location)).Unix()
 				}
-				keys = append(keys, starts[parsed.instant])
+				keys = append(keys, starts[instant])
 			}
 		}
 		return keys

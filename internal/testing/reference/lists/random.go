@@ -23,7 +23,7 @@ func drawScalar(random *rand.Rand, name string) any {
 	case "priority":
 		return selectOne[json.Number](random, "-2.5", "-2", "0", "1", "1", "3", "10", "1e300")
 	case "updated":
-		return json.Number(fmt.Sprint(selectOne[int64](random, 1, 1, -1) * (selectOne[int64](random, 1767225600, 1<<60) + random.Int64N(2000))))
+		return json.Number(fmt.Sprint(selectOne[int64](random, 1, 1, -1) * (selectOne[int64](random, 1767224600, 1767225599000, 1<<60) + random.Int64N(2000))))
 	case "created":
 		// Clocks in Europe advance on 2026-03-29.
 		step := selectOne(random, 10*time.Millisecond, 15*time.Minute, 24*time.Hour)
@@ -113,6 +113,9 @@ func DrawRequest(random *rand.Rand) api.SearchRequest {
 			Interval: selectOne(random, api.IntervalHour, api.IntervalDay, api.IntervalWeek, api.IntervalMonth, api.IntervalQuarter, api.IntervalYear),
 			TimeZone: selectOne(random, "", "Europe/Berlin", "Asia/Kathmandu", "America/Havana"),
 		}}
+		request.RangeFacets[selectOne(random, "updated", "priority")] = api.RangeFacet{
+			Interval: api.IntervalHour, Unit: selectOne(random, api.UnitSeconds, api.UnitMilliseconds),
+		}
 		request.RangeFacets[name] = api.RangeFacet{Ranges: []api.Range{drawRange(random, name), drawRange(random, name)}}
 	}
 	return request

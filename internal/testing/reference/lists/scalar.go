@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/text/collate"
 	"golang.org/x/text/language"
+
+	"github.com/genswitch/genswitch/api"
 )
 
 // The classes of scalars, in the order of a sort.
@@ -80,6 +82,18 @@ func parseString(text string) *scalar {
 	padded := digitsPattern.ReplaceAllStringFunc(text, func(digits string) string { return fmt.Sprintf("%040s", digits) })
 	key := collate.New(language.Und, collate.Loose).KeyFromString(new(collate.Buffer), padded)
 	return &scalar{class: textClass, identity: `"` + text, text: text, collationKey: bytes.Clone(key)}
+}
+
+// getInstant returns the time that s stands for in a facet with unit.
+func (s *scalar) getInstant(unit string) (_ time.Time, isTime bool) {
+	if unit == "" || s.class != numberClass {
+		return s.instant, unit == "" && s.class == timestampClass
+	}
+	seconds, _ := s.number.Float64()
+	if unit == api.UnitMilliseconds {
+		seconds /= 1000
+	}
+	return time.Unix(int64(seconds), 0), seconds >= 0 && seconds < 1e10
 }
 
 // compareScalars gives the ascending order of a sort.

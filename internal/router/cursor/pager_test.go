@@ -1,0 +1,19 @@
+package cursor
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func TestCursorPastTheLimitOfGroupsIsRefused(t *testing.T) {
+	pager := Pager{Codec: NewCodec(make([]byte, 32), make([]byte, 32))}
+	query := &pb.SearchRequest{Org: "acme", Query: "vpn", GroupBy: "ticket"}
+	text, err := pager.Codec.EncodeCursor(query.Org, formatCursorScope(query), Position{After: &pb.SearchAfter{Groups: make([]uint64, maxPagedGroups)}})
+	require.NoError(t, err)
+	require.Less(t, len(text), 11*maxPagedGroups)
+	_, err = pager.ApplyCursor(t.Context(), query, text)
+	require.ErrorContains(t, err, "the first 10000 groups")
+}
