@@ -3,7 +3,6 @@ package search
 import (
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/genswitch/genswitch/internal/base/grant"
 )
@@ -23,58 +22,6 @@ const (
 	minListedDocuments        = 8
 )
 
-// wordRun is the equal words from first to end of a documentSet.
-type wordRun struct {
-	first, end uint32
-	word       uint64
-}
-
-func (d documentSet) addRuns(runs []wordRun) {
-	for _, run := range runs {
-		for index, words := 0, d[run.first:run.end]; index < len(words); index++ {
-			words[index] |= run.word
-		}
-	}
-}
-
-// translatedSet is the documents of one segment that are in a grant.Set. It is immutable.
-type translatedSet struct {
-	id          membershipID
-	recentCount uint32 // elements of grant.Set.Recent that it covers
-	runs        []wordRun
-}
-
-// translatedSets holds the sets that searches have used in the segments of one index. It is safe for concurrent use.
-type translatedSets struct {
-	mutex   sync.Mutex
-	version uint64
-	// byPrincipal has an element for each slot. A change replaces the slice.
-	byPrincipal map[uint32][]translatedSet
-}
-
-// appendSets appends the element of t.byPrincipal for each set of grants to the empty slice sets.
-func (t *translatedSets) appendSets(sets [][]translatedSet, grants *grant.Snapshot) [][]translatedSet {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if grants.Version > t.version {
-		t.version, t.byPrincipal = grants.Version, map[uint32][]translatedSet{}
-	}
-	for i := range grants.Sets {
-		if sets = append(sets, nil); grants.Version == t.version {
-			sets[i] = t.byPrincipal[grants.Sets[i].Principal]
-		}
-	}
-	return sets
-}
-
-func (t *translatedSets) storeSets(version uint64, principal uint32, bySlot []translatedSet) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if version == t.version {
-		t.byPrincipal[principal] = bySlot
-	}
-}
-
 // maskBuilder turns a user's grants into masks, which are the documents of a segment that the user may be able to read.
 type maskBuilder struct {
 	source grant.Source    // nil once it has been asked
@@ -84,16 +31,16 @@ type maskBuilder struct {
 	// addresses are the sorted documents of grants.Ordinals, each below its segment's index.
 	addresses []uint64
 	// unlocated has the readable ones that the index has changed or merged since the view, or lacks.
-	unlocated       grant.Set
-	translated      [][]translatedSet // parallel to grants.Sets, once a mask has been built
-	translatedCount int
-	words           []uint64 // of all masks
-	ordinals        documentSet
+	unlocated  grant.Set
+	translated [][]translatedSet // parallel to grants.Sets, once a mask has been built
+	words      []uint64          // of all masks
+	translator setTranslator
 }
 
 func (b *maskBuilder) reset(source grant.Source) {
 	clear(b.translated)
-	*b = maskBuilder{source: source, translated: b.translated[:0], addresses: b.addresses[:0], words: b.words[:0], ordinals: b.ordinals}
+	*b = maskBuilder{source: source, translated: b.translated[:0], addresses: b.addresses[:0], words: b.words[:0], translator: b.translator}
+	b.translator.reset()
 }
 
 func (b *maskBuilder) getGrants() *grant.Snapshot {
@@ -194,51 +141,23 @@ func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount in
 	for i := range b.grants.Sets {
 		set, bySlot := &b.grants.Sets[i], b.translated[i]
 		if int(source.slot) >= len(bySlot) || bySlot[source.slot].id != source.id || int(bySlot[source.slot].recentCount) < len(set.Recent) {
-			if b.translatedCount >= maxTranslatedDocuments {
+			if b.translator.work >= maxTranslatedDocuments {
 				b.words, b.grants = b.words[:start], nil
 				return nil
 			}
 			bySlot = extendSlice(slices.Clone(bySlot), int(source.slot)+1)
-			bySlot[source.slot], b.translated[i] = b.translateSet(set, source), bySlot
+			bySlot[source.slot], b.translated[i] = b.translator.translateSet(set, source, bySlot[source.slot]), bySlot
 			view.grants.storeSets(b.grants.Version, set.Principal, bySlot)
 		}
 		mask.addRuns(bySlot[source.slot].runs)
 	}
 	if b.locateOrdinals(view); len(b.unlocated.Ordinals) > 0 {
-		mask.addRuns(b.translateSet(&b.unlocated, source).runs)
+		mask.addRuns(b.translator.translateSet(&b.unlocated, source, translatedSet{}).runs)
 	}
 	for _, address := range b.getAddresses(sourceIndex) {
 		mask.addDocument(uint32(address))
 	}
 	return mask
-}
-
-// translateSet includes dead documents, so its result holds for every view.
-func (b *maskBuilder) translateSet(set *grant.Set, source *snapshot) translatedSet {
-	b.ordinals.copyFrom(set.Bitmap)
-	for _, list := range [...][]uint32{set.Ordinals, set.Recent} {
-		for _, ordinal := range list {
-			b.ordinals = append(b.ordinals, make(documentSet, max(int(ordinal/64)+1-len(b.ordinals), 0))...)
-			b.ordinals.addDocument(ordinal)
-		}
-	}
-	var runs []wordRun
-	members, ordinals := b.ordinals, source.ordinals
-	for first := 0; first < len(ordinals); first += 64 {
-		var word uint64
-		for i, ordinal := range ordinals[first:min(first+64, len(ordinals))] {
-			if int(ordinal/64) < len(members) {
-				word |= uint64(members.getBit(uint32(ordinal))) << (i & 63)
-			}
-		}
-		if index, last := uint32(first/64), len(runs)-1; last >= 0 && runs[last].end == index && runs[last].word == word {
-			runs[last].end++
-		} else if word != 0 {
-			runs = append(runs, wordRun{index, index + 1, word})
-		}
-	}
-	b.translatedCount += len(ordinals) + len(members)
-	return translatedSet{source.id, uint32(len(set.Recent)), runs}
 }
 
 // getMask returns nil, or the mask of s.source if it pays for documentCount more documents.

@@ -45,11 +45,14 @@ func (s *matcher) matchSegment(acceptsEach bool) error {
 	if err := s.computeMatches(func(c *clause) bool { return !isConstrained(c) }); err != nil {
 		return err
 	}
-	if !acceptsEach && !slices.ContainsFunc(s.query.clauses, func(c clause) bool { return isConstrained(&c) }) {
+	isUnverified := func(c *clause) bool {
+		return isConstrained(c) && (c.isExcluded || &c.alternatives[0] != s.matches.verifiedPhrase)
+	}
+	if !acceptsEach && !slices.ContainsFunc(s.query.clauses, func(c clause) bool { return isUnverified(&c) }) {
 		s.removeImplausible(s.matches.documents)
 		return nil
 	}
-	return cmp.Or(s.removeRejected(s.matches.documents), s.applyClauses(isConstrained))
+	return cmp.Or(s.removeRejected(s.matches.documents), s.applyClauses(isUnverified))
 }
 
 // removeRejected removes the documents of s.source that are dead or that Options.Accept rejects.

@@ -14,8 +14,11 @@ type matchSet struct {
 
 	// unmatched are the documents without the alternatives so far, and candidates those that may have the current one.
 	unmatched, candidates documentSet
+	marked                documentSet // of markSelected
 	postings              []uint32
 	wordCounts            []uint16 // by document
+	// verifiedPhrase, unless nil, is a required phrase that computeMatches has found in each of documents.
+	verifiedPhrase *sequence
 }
 
 // matcher finds the documents of the planner's current segment that satisfy clauses, whatever their scores.
@@ -37,6 +40,7 @@ type matcher struct {
 // satisfy the selected clauses.
 func (s *matcher) computeMatches(isSelected func(*clause) bool) error {
 	s.resetMatches()
+	s.matches.verifiedPhrase = nil
 	return cmp.Or(s.applyRequiredTerms(), s.applyClauses(isSelected), s.applyMinWordCount())
 }
 
@@ -77,12 +81,30 @@ func (s *matcher) applyRequiredTerms() error {
 
 // setPhraseCandidates sets s.matches to the documents that may contain phrase, which has the term of list.
 func (s *matcher) setPhraseCandidates(list *termList, phrase *sequence) error {
-	clear(s.matches.documents)
+	m, source := &s.matches, s.source.segment
+	if clear(m.documents); len(phrase.parts)+len(phrase.markers) == 0 && !phrase.hasPrefix() && !phrase.isTitleOnly {
+		m.verifiedPhrase = phrase
+	}
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
-		positions = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
-		s.reader.visitByDocument(s.source.segment, positions, false,
-			func(document uint32, _ []uint32) { s.matches.documents.addDocument(document) })
+		positions, offset := s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
+		s.reader.visitByDocument(source, positions, m.verifiedPhrase != nil, func(document uint32, positions []uint32) {
+			if m.verifiedPhrase == nil || s.isWithinField(document, positions, offset, phrase.lastOffset-offset) {
+				m.documents.addDocument(document)
+			}
+		})
 		return s.lookup.checkpointError
+	})
+}
+
+// isWithinField reports whether the title or the body of a document has countBefore positions before one of positions, and countAfter after it.
+func (s *matcher) isWithinField(document uint32, positions []uint32, countBefore, countAfter uint32) bool {
+	source := s.source.segment
+	bodyStart := s.evaluator.loadLayout(source, document).BodyStart
+	return slices.ContainsFunc(positions, func(position uint32) bool {
+		if position < bodyStart {
+			return position >= source.GetStart(document)+countBefore && position+countAfter < bodyStart
+		}
+		return position >= bodyStart+countBefore && position+countAfter < source.GetStart(document+1)
 	})
 }
 
@@ -205,13 +227,11 @@ func (s *matcher) removeCompleted(alternative *sequence) error {
 		return s.visitCompleted(alternative, m.candidates, func(document, _ uint32) { m.unmatched.removeDocument(document) })
 	}
 	s.selection.reset(m.candidates)
-	return s.reader.visitCompletions(s.source.segment, s.query.prefixes[alternative.prefix], 0, completion, func() error {
-		err := s.collectSelected(completion)
-		for _, document := range m.postings {
-			m.unmatched.removeDocument(document)
-		}
-		return err
-	})
+	m.marked.resetEmpty(len(s.source.ordinals))
+	err := s.reader.visitCompletions(s.source.segment, s.query.prefixes[alternative.prefix], 0, completion, func() error { return s.markSelected(completion) })
+	m.marked.retainAll(m.candidates)
+	m.unmatched.removeAll(m.marked)
+	return err
 }
 
 // removeVerified is removeMatched for increasing documents that have all terms of alternative, which has no prefix.
@@ -229,18 +249,26 @@ func (s *matcher) removeVerified(alternative *sequence, documents []uint32) erro
 	return nil
 }
 
-// collectSelected sets s.matches.postings to the documents of s.selection that have a term.
-func (s *matcher) collectSelected(postings *segment.Postings) error {
-	m := &s.matches
-	if m.postings = m.postings[:0]; postings.Levels == nil {
-		return s.visitSelected(postings, func(document uint32, _ []uint32) { m.postings = append(m.postings, document) })
-	}
-	for document := range s.selection.documents.listDocuments {
-		if postings.Levels.Get(document) != segment.AbsentLevel {
-			m.postings = append(m.postings, document)
+// markSelected adds the documents of s.selection that have a term to s.matches.marked. It may add other documents with the term too.
+func (s *matcher) markSelected(postings *segment.Postings) error {
+	r, marked := &s.reader, s.matches.marked
+	switch {
+	case postings.Levels != nil:
+		for i, word := range s.selection.documents {
+			if word&^marked[i] != 0 {
+				marked[i] |= postings.Levels.GetPresence(i)
+			}
 		}
+		return s.lookup.addWork(len(postings.Levels) / 8)
+	case s.selection.isSeekingCheaper(postings):
+		return s.visitSelected(postings, func(document uint32, _ []uint32) { marked.addDocument(document) })
 	}
-	return s.lookup.addWork(s.selection.count)
+	return s.decodeSelected(postings, func(positions []uint32) {
+		r.documents = s.source.segment.FindDocuments(r.documents, positions)
+		for _, document := range r.documents {
+			marked.addDocument(document)
+		}
+	})
 }
 
 // intersectPostings removes the documents that lack a term.
@@ -254,10 +282,8 @@ func (s *matcher) intersectPostings(documents documentSet, postings *segment.Pos
 		return s.lookup.addWork(int(postings.Counts.Chunks) + len(documents))
 	}
 	s.selection.reset(documents)
-	err := s.collectSelected(postings)
-	clear(documents)
-	for _, document := range s.matches.postings {
-		documents.addDocument(document)
-	}
+	s.matches.marked.resetEmpty(len(s.source.ordinals))
+	err := s.markSelected(postings)
+	documents.retainAll(s.matches.marked)
 	return err
 }

@@ -30,23 +30,23 @@ func (s *matcher) orderPhrase(phrase *sequence, sourceIndex uint32) []sequenceTo
 	return s.phraseTokens
 }
 
-// selectPhrasePositions returns one position inside each occurrence of tokens that has its first token of term at one of
+// selectPhrasePositions returns the position at offset in each occurrence of tokens that has its first token of term at one of
 // positions, which it overwrites. It returns nothing once a checkpoint has failed.
-func (s *matcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceToken, term int, positions []uint32) []uint32 {
+func (s *matcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceToken, term int, positions []uint32) (_ []uint32, offset uint32) {
 	source, postings := s.lookup.view.sources[sourceIndex], s.lookup.getPostings(int(sourceIndex))
 	known := slices.IndexFunc(tokens, func(token sequenceToken) bool { return token.term == term })
-	offset := tokens[known].offset
+	offset = tokens[known].offset
 	positions = s.reader.selectByPairs(source, postings, tokens, offset, positions)
 	for i, token := range tokens {
 		if len(positions) == 0 || s.lookup.addWork(positionCost*len(positions)) != nil {
-			return nil
+			return nil, 0
 		}
 		if i != known {
 			positions, offset = s.reader.selectPresent(source, &postings[token.term].PositionList, positions,
 				token.offset-offset), token.offset
 		}
 	}
-	return positions
+	return positions, offset
 }
 
 // selectByPairs removes most of the increasing positions, which are those of a token at offset, at which the phrase filter
@@ -85,7 +85,7 @@ func (s *matcher) selectByPhrase(band []pendingDocument, phrase *sequence) []pen
 		for r.positions = r.positions[:0]; count < len(requests) && len(r.positions) < maxDecodedCount; count++ {
 			r.positions = list.AppendRange(r.positions, requests[count].start, requests[count].end)
 		}
-		positions := s.selectPhrasePositions(sourceIndex, tokens, tokens[0].term, r.positions)
+		positions, _ := s.selectPhrasePositions(sourceIndex, tokens, tokens[0].term, r.positions)
 		for i := 0; i < count && len(positions) > 0; i++ {
 			if findPosition(positions, requests[i].start) < requests[i].end {
 				kept = append(kept, band[i])

@@ -24,13 +24,29 @@ func (c *selection) reset(documents documentSet) {
 // visitSelected visits the documents of s.selection that have a term, in increasing order.
 func (s *matcher) visitSelected(postings *segment.Postings, visit func(document uint32, positions []uint32)) error {
 	c, source := &s.selection, s.source.segment
-	if c.count*positionsPerSeek < postings.GetCount() {
+	if c.isSeekingCheaper(postings) {
 		if len(c.list) == 0 {
 			c.list = slices.AppendSeq(c.list, c.documents.listDocuments)
 		}
 		s.reader.visitDocuments(source, &postings.PositionList, c.list, visit)
 		return s.lookup.addWork(c.count * positionsPerSeek)
 	}
+	return s.decodeSelected(postings, func(positions []uint32) {
+		s.reader.visitByDocument(source, positions, s.query.scoredPrefixCount > 0, func(document uint32, positions []uint32) {
+			if c.documents.getBit(document) != 0 {
+				visit(document, positions)
+			}
+		})
+	})
+}
+
+func (c *selection) isSeekingCheaper(postings *segment.Postings) bool {
+	return c.count*positionsPerSeek < postings.GetCount()
+}
+
+// decodeSelected visits increasing positions of a term, which include those in the documents of s.selection.
+func (s *matcher) decodeSelected(postings *segment.Postings, visit func(positions []uint32)) error {
+	c, source := &s.selection, s.source.segment
 	if c.decodedCount += postings.GetCount(); len(c.granules) == 0 && 4*c.count < min(source.GetDocumentCount(), c.decodedCount) {
 		c.granules.Reset(source)
 		for document := range c.documents.listDocuments {
@@ -42,11 +58,7 @@ func (s *matcher) visitSelected(postings *segment.Postings, visit func(document 
 		if len(c.granules) > 0 {
 			positions = c.granules.SelectPositions(source, positions)
 		}
-		s.reader.visitByDocument(source, positions, s.query.scoredPrefixCount > 0, func(document uint32, positions []uint32) {
-			if c.documents.getBit(document) != 0 {
-				visit(document, positions)
-			}
-		})
+		visit(positions)
 		return s.lookup.addWork(positionCount)
 	})
 }

@@ -181,7 +181,7 @@ func (s *searcher) searchPositions(list *termList) error {
 	phrase := s.query.findRequiredPhrase(list.term.index)
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		if phrase != nil {
-			positions = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
+			positions, _ = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
 		}
 		r.documents, s.bounded = source.FindDocuments(r.documents, positions), extendSlice(s.bounded, len(positions))
 		count, last := uint32(0), uint32(segment.NoDocument)

@@ -10,6 +10,9 @@ import (
 // text that a snippet has to analyze.
 const checkpointInterval = 32
 
+// chunksPerSparseRun is the number of chunks for each position from which they are not all visited.
+const chunksPerSparseRun = 4
+
 // Columns of a chunk table, in stored order.
 const (
 	chunkStartColumn = iota
@@ -41,7 +44,9 @@ type Layout struct {
 	chunkPositions  packedArray // start, end and length columns, from the start of the document; starts and ends increase
 	byteOffsets     packedArray // chunk start column, chunk end column, checkpoints
 
-	runs        []chunkRun
+	runs []chunkRun
+	// runCounts has, for a chunk at which runs start or end, the number that have done so by then.
+	runCounts   []chunkRun
 	frequencies []ChunkFrequency
 }
 
@@ -247,8 +252,6 @@ func (l *Layout) ComputeChunkFrequencies(positions []uint32) []ChunkFrequency {
 		return nil
 	case l.chunkCount == 1:
 		l.frequencies = append(l.frequencies[:0], ChunkFrequency{0, l.maxChunkLength, uint32(len(positions))})
-	case l.regularLength != 0 && l.maxChunkLength <= 2*l.table.chunkStride:
-		l.frequencies = l.computeShallowFrequencies(positions)
 	case l.regularLength != 0:
 		l.frequencies = l.computeRegularFrequencies(positions)
 	default:
@@ -257,37 +260,47 @@ func (l *Layout) ComputeChunkFrequencies(positions []uint32) []ChunkFrequency {
 	return l.frequencies
 }
 
-// computeShallowFrequencies is for a regular document in which no position is in more than two chunks. It has no branch
-// that depends on the positions: each rewrites the elements of its chunks.
-func (l *Layout) computeShallowFrequencies(positions []uint32) []ChunkFrequency {
+// computeRegularFrequencies marks where each position's run of chunks starts and ends, and then subtracts
+// the marks. Neither loop has a branch that depends on the positions.
+func (l *Layout) computeRegularFrequencies(positions []uint32) []ChunkFrequency {
 	stride, size, lastChunk := l.table.chunkStride, l.maxChunkLength, uint32(l.chunkCount-1)
-	frequencies := resize(l.frequencies, min(2*len(positions), l.chunkCount)+2)
-	// A multiplication by the reciprocal is exact for every position, and faster than a division.
-	reciprocal, bodyStart, length := 1<<63/uint64(stride)+1, l.BodyStart, l.regularLength
-	var count, endChunk uint32
-	for _, position := range positions {
-		frequencies[count].Frequency, frequencies[count+1].Frequency = 0, 0
-		offset := position - bodyStart
-		first, _ := bits.Mul64(2*uint64((offset+stride-size)&^uint32(maskBelow(offset+stride, size))), reciprocal)
-		quotient, _ := bits.Mul64(2*uint64(offset), reciprocal)
-		last := uint32(quotient) + uint32(maskBelow(lastChunk, uint32(quotient)))
-		isInTwo := last - uint32(first)
-		count += last + 1 - endChunk - (uint32(first)-endChunk)&uint32(maskBelow(endChunk, uint32(first)))
-		earlier, later := &frequencies[count-1-isInTwo], &frequencies[count-1]
-		*earlier = ChunkFrequency{uint32(first), size, earlier.Frequency + isInTwo}
-		*later, endChunk = ChunkFrequency{last, size, later.Frequency + 1}, last+1
+	if len(positions) == 1 {
+		frequencies, offset := l.frequencies[:0], positions[0]-l.BodyStart
+		for chunk, last := (max(offset+stride, size)-size)/stride, min(offset/stride, lastChunk); chunk <= last; chunk++ {
+			frequencies = append(frequencies, ChunkFrequency{chunk, min(size, l.regularLength-chunk*stride), 1})
+		}
+		return frequencies
 	}
-	frequencies[count-1].Length = min(size, length-(endChunk-1)*stride)
+	// A multiplication by the reciprocal is exact for every position, and faster than a division.
+	l.runs = resize(l.runs, len(positions))
+	runs, reciprocal, bodyStart := l.runs[:len(positions)], 1<<63/uint64(stride)+1, l.BodyStart
+	for i, position := range positions {
+		first, _ := bits.Mul64(2*uint64(max(position-bodyStart+stride, size)-size), reciprocal)
+		last, _ := bits.Mul64(2*uint64(position-bodyStart), reciprocal)
+		runs[i] = chunkRun{uint32(first), min(uint32(last), lastChunk) + 1}
+	}
+	if len(runs)*chunksPerSparseRun < l.chunkCount {
+		return l.countSparseRuns(runs)
+	}
+	l.runCounts = resize(l.runCounts, l.chunkCount+1)
+	first, end, counts := runs[0].start, runs[len(runs)-1].end, l.runCounts
+	clear(counts[first:end])
+	for i, run := range runs {
+		counts[run.start].start, counts[run.end].end = uint32(i+1), uint32(i+1)
+	}
+	frequencies, length := resize(l.frequencies, l.chunkCount), l.regularLength
+	var count, startedCount, endedCount uint32
+	for chunk := first; chunk < end; chunk++ {
+		startedCount += (counts[chunk].start - startedCount) & uint32(maskBelow(0, counts[chunk].start))
+		endedCount += (counts[chunk].end - endedCount) & uint32(maskBelow(0, counts[chunk].end))
+		frequencies[count] = ChunkFrequency{chunk, min(size, length-chunk*stride), startedCount - endedCount}
+		count += (endedCount - startedCount) >> 31 // 1 unless the frequency is 0
+	}
 	return frequencies[:count]
 }
 
-// computeRegularFrequencies visits the run of chunks of each position. Their starts and ends never decrease.
-func (l *Layout) computeRegularFrequencies(positions []uint32) []ChunkFrequency {
-	l.runs = resize(l.runs, len(positions))
-	runs := l.runs[:len(positions)]
-	for i, position := range positions {
-		runs[i] = chunkRun{l.FindChunk(position), min((position-l.BodyStart)/l.table.chunkStride+1, uint32(l.chunkCount))}
-	}
+// countSparseRuns visits only the chunks of runs, whose starts and ends never decrease.
+func (l *Layout) countSparseRuns(runs []chunkRun) []ChunkFrequency {
 	frequencies, first := l.frequencies[:0], 0 // runs[first:] end after the current chunk
 	for last, run := range runs {
 		end := run.end

@@ -157,7 +157,7 @@ func convertRequest(t testing.TB, request *api.SearchRequest) *pb.SearchRequest 
 		converted.Sort = &pb.Sort{Attribute: request.Sort.Attribute, Descending: request.Sort.Order == api.OrderDescending}
 	}
 	for name, facet := range request.RangeFacets {
-		next := &pb.RangeFacet{Attribute: name, Interval: facet.Interval, TimeZone: facet.TimeZone}
+		next := &pb.RangeFacet{Attribute: name, Interval: facet.Interval, TimeZone: facet.TimeZone, Unit: facet.Unit}
 		for _, bounds := range facet.Ranges {
 			next.Filters = append(next.Filters, encodeJSON(map[string]any{name: bounds}))
 		}
