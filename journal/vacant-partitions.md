@@ -23,6 +23,7 @@ Organizations are placed by hash. Erasing small ones therefore thins all partiti
 - The controller waits for every replica, since one that has not applied a split may be the last copy of the child. It also waits for the home partition's erasure, because until then the feed and backups
   learn of the erasure from the other partitions.
 - A node deletes the replica only after it has stored the map without it. `recover` starts from the newest map of any node, and would otherwise look for a group that is gone.
+- A gap needs no copy. At first, a replica that had missed a split waited for one on another node, so it never caught up and kept the erased data. The [independent check](promise-check.md) found that.
 - A restore counts its lines. A line for a gap is sent to the home partition as a repetition of the erasure.
 
 ## What stays

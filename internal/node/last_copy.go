@@ -25,7 +25,8 @@ func (m *member) mayHoldLastCopy(ctx context.Context, id changelog.GroupID) bool
 	}
 	findsCopies := func(ctx context.Context) bool {
 		descriptions, survey := current.InspectNodes(ctx, m.pool)
-		return hasLaterCopies(keyspace.PartitionID(id), keyspace.DecodeRange(local.Range), descriptions, survey)
+		keys := keyspace.DecodeRange(local.Range)
+		return hasLaterCopies(keyspace.PartitionID(id), keys, current.ListGaps(keys), descriptions, survey)
 	}
 	firstContext, cancel := context.WithTimeout(ctx, firstSurveyTimeout)
 	defer cancel()
@@ -33,9 +34,9 @@ func (m *member) mayHoldLastCopy(ctx context.Context, id changelog.GroupID) bool
 }
 
 // hasLaterCopies reports whether each of keys, the range of a lagging replica of partition id, is in that partition's
-// leader, in a later partition or in the result of a split. So two lagging replicas never rely on each other.
-func hasLaterCopies(id keyspace.PartitionID, keys keyspace.Range, descriptions clustermap.Descriptions, survey *clustermap.Survey) bool {
-	var copies []keyspace.Range
+// leader, in a later partition, in the result of a split or in one of gaps. So two lagging replicas never rely on each other.
+func hasLaterCopies(id keyspace.PartitionID, keys keyspace.Range, gaps []keyspace.Range, descriptions clustermap.Descriptions, survey *clustermap.Survey) bool {
+	copies := slices.Clone(gaps)
 	for nodeID, node := range survey.Nodes {
 		for _, replica := range node.Replicas {
 			otherID, otherKeys := keyspace.PartitionID(replica.PartitionId), keyspace.DecodeRange(replica.Range)

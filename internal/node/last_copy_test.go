@@ -104,6 +104,6 @@ func TestLaterCopiesMustCoverEveryKeyOfLaggingReplica(t *testing.T) {
 			descriptions[1] = map[keyspace.PartitionID]*pb.GroupInfo{laggingID: {LeaderNodeId: 1}}
 		}
 		survey := clustermap.NewSurvey(map[clustermap.NodeID]*pb.GetStatusResponse{1: {Replicas: test.replicas}})
-		require.Equal(t, test.expected, hasLaterCopies(laggingID, newRange(10, 40), descriptions, survey), name)
+		require.Equal(t, test.expected, hasLaterCopies(laggingID, newRange(10, 40), nil, descriptions, survey), name)
 	}
 }

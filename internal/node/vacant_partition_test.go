@@ -49,7 +49,11 @@ func (c *testCluster) waitForReplicaCount(expected int, nodes ...*testNode) {
 }
 
 func TestOldDiskKeepsNoRemovedPartition(t *testing.T) {
-	for name, isRecovery := range map[string]bool{"disk from before the erasure rejoins": false, "recovery from a disk from before the splits": true} {
+	for name, test := range map[string]struct{ hasSplits, isRecovery bool }{
+		"disk from before the erasure rejoins":        {hasSplits: true},
+		"disk from before the splits rejoins":         {},
+		"recovery from a disk from before the splits": {isRecovery: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 3)
 			// This entry tells the copied log that the partition's first record is committed.
@@ -65,15 +69,15 @@ func TestOldDiskKeepsNoRemovedPartition(t *testing.T) {
 				return err
 			})
 			c.waitUntilPartitionCount(remainingCount + 2)
-			if c.waitForReplicaCount(remainingCount+2, c.nodes...); !isRecovery {
+			if c.waitForReplicaCount(remainingCount+2, c.nodes...); test.hasSplits {
 				restoreDisk = c.copyDisks(c.nodes[0])
 			}
 			c.erasePartitions(c.watcher.GetMap().FindPartitions(keyspace.GetOrgRange(erasedOrg)))
 			c.waitUntilPartitionCount(remainingCount)
-			if c.waitForReplicaCount(remainingCount, c.nodes...); isRecovery {
+			if c.waitForReplicaCount(remainingCount, c.nodes...); test.isRecovery {
 				stopNodes(c.nodes[1:]...)
 			}
-			if restoreDisk(); isRecovery {
+			if restoreDisk(); test.isRecovery {
 				c.waitUntil(func() error {
 					current, err := fetchClusterMap(t.Context(), c.pool, c.addresses[:1])
 					if err == nil && len(current.Encoded.RemovedPartitionIds) != 2 {
