@@ -162,9 +162,12 @@ type BackupManifest struct {
 	FullCost      uint64 `protobuf:"varint,14,opt,name=full_cost,json=fullCost,proto3" json:"full_cost,omitempty"`
 	IncrementCost uint64 `protobuf:"varint,15,opt,name=increment_cost,json=incrementCost,proto3" json:"increment_cost,omitempty"`
 	// The counts of the base, if this backup is the first to start from it.
-	NewBase       *ChunkInfo `protobuf:"bytes,16,opt,name=new_base,json=newBase,proto3" json:"new_base,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewBase *ChunkInfo `protobuf:"bytes,16,opt,name=new_base,json=newBase,proto3" json:"new_base,omitempty"`
+	// Those of the RouteChange that led to the route.
+	IsRolledBack        bool `protobuf:"varint,17,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	KeepsRejectedTarget bool `protobuf:"varint,18,opt,name=keeps_rejected_target,json=keepsRejectedTarget,proto3" json:"keeps_rejected_target,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BackupManifest) Reset() {
@@ -307,6 +310,20 @@ func (x *BackupManifest) GetNewBase() *ChunkInfo {
 		return x.NewBase
 	}
 	return nil
+}
+
+func (x *BackupManifest) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
+}
+
+func (x *BackupManifest) GetKeepsRejectedTarget() bool {
+	if x != nil {
+		return x.KeepsRejectedTarget
+	}
+	return false
 }
 
 type ChunkInfo struct {
@@ -541,7 +558,7 @@ const file_backup_proto_rawDesc = "" +
 	"\rrepository_id\x18\x01 \x01(\x06R\frepositoryId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12!\n" +
-	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\"\x8c\x05\n" +
+	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\"\xe6\x05\n" +
 	"\x0eBackupManifest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.genswitch.v1.ManifestKindR\x04kind\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -563,7 +580,9 @@ const file_backup_proto_rawDesc = "" +
 	"\rconfiguration\x18\r \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12\x1b\n" +
 	"\tfull_cost\x18\x0e \x01(\x04R\bfullCost\x12%\n" +
 	"\x0eincrement_cost\x18\x0f \x01(\x04R\rincrementCost\x122\n" +
-	"\bnew_base\x18\x10 \x01(\v2\x17.genswitch.v1.ChunkInfoR\anewBase\"\x87\x01\n" +
+	"\bnew_base\x18\x10 \x01(\v2\x17.genswitch.v1.ChunkInfoR\anewBase\x12$\n" +
+	"\x0eis_rolled_back\x18\x11 \x01(\bR\fisRolledBack\x122\n" +
+	"\x15keeps_rejected_target\x18\x12 \x01(\bR\x13keepsRejectedTarget\"\x87\x01\n" +
 	"\tChunkInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1d\n" +

@@ -56,6 +56,8 @@ func (m *BackupManifest) CloneVT() *BackupManifest {
 	r.FullCost = m.FullCost
 	r.IncrementCost = m.IncrementCost
 	r.NewBase = m.NewBase.CloneVT()
+	r.IsRolledBack = m.IsRolledBack
+	r.KeepsRejectedTarget = m.KeepsRejectedTarget
 	if rhs := m.Chunks; rhs != nil {
 		tmpContainer := make([]*ChunkInfo, len(rhs))
 		for k, v := range rhs {
@@ -293,6 +295,12 @@ func (this *BackupManifest) EqualVT(that *BackupManifest) bool {
 	if !this.NewBase.EqualVT(that.NewBase) {
 		return false
 	}
+	if this.IsRolledBack != that.IsRolledBack {
+		return false
+	}
+	if this.KeepsRejectedTarget != that.KeepsRejectedTarget {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -493,6 +501,30 @@ func (m *BackupManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsRejectedTarget {
+		i--
+		if m.KeepsRejectedTarget {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IsRolledBack {
+		i--
+		if m.IsRolledBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.NewBase != nil {
 		size, err := m.NewBase.MarshalToSizedBufferVT(dAtA[:i])
@@ -899,6 +931,12 @@ func (m *BackupManifest) SizeVT() (n int) {
 	if m.NewBase != nil {
 		l = m.NewBase.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRolledBack {
+		n += 3
+	}
+	if m.KeepsRejectedTarget {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1478,6 +1516,46 @@ func (m *BackupManifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsRejectedTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsRejectedTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -78,7 +78,10 @@ func writeFile(path string, content []byte, isExclusive bool) error {
 	if isExclusive {
 		publishFile = os.Link
 	}
-	if err := publishFile(file.Name(), path); err != nil {
+	if err := publishFile(file.Name(), path); errors.Is(err, fs.ErrNotExist) {
+		// An erasure has deleted the temporary file. The object itself must not count as missing.
+		return writeFile(path, content, isExclusive)
+	} else if err != nil {
 		return err
 	}
 	return statefile.SyncDirectory(vfs.Default, directory)

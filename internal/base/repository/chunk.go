@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -83,6 +84,11 @@ func (r *Repository) ListBaseDirectories(ctx context.Context) (sequences []uint6
 		}
 	}
 	return sequences, nil
+}
+
+// DeleteTemporaryChunks deletes what interrupted writes have left beside the chunks of an unfinished manifest.
+func (r *Repository) DeleteTemporaryChunks(ctx context.Context, kind pb.ManifestKind, sequence uint64) error {
+	return r.deleteSelected(ctx, formatChunkDirectory(kind, sequence), func(name string) (isDeleted, isLast bool) { return strings.HasSuffix(name, temporarySuffix), false })
 }
 
 // DeleteUnlistedChunks deletes what failed attempts have left beside the chunks of a committed manifest.

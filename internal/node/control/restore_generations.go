@@ -11,10 +11,10 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
-// mirrorGenerations takes a cluster that a restore has closed a step toward the generations and the route of source. It adds
+// mirrorGenerations takes a cluster that a restore has closed a step toward the generations and the route of manifest. It adds
 // the missing generations at once. Once those of the route are ready, it switches the route and drops all others.
-func mirrorGenerations(next *pb.ClusterMap, source *pb.Configuration) (isComplete bool, err error) {
-	configuration, localIDs := next.Configuration, map[uint64]uint64{}
+func mirrorGenerations(next *pb.ClusterMap, manifest *pb.BackupManifest) (isComplete bool, err error) {
+	source, configuration, localIDs := manifest.Configuration, next.Configuration, map[uint64]uint64{}
 	for _, generation := range source.Generations {
 		if localIDs[generation.Id], err = mirrorGeneration(configuration, generation); err != nil {
 			return false, apierror.New(apierror.RestoreConflict, "cannot restore generation %q: %v", generation.Name, err)
@@ -33,6 +33,7 @@ func mirrorGenerations(next *pb.ClusterMap, source *pb.Configuration) (isComplet
 	if route.Epoch, route.WithdrawnGenerationId = configuration.Route.Epoch, localIDs[route.WithdrawnGenerationId]; !route.EqualVT(configuration.Route) {
 		switchRoute(next, route, &pb.RouteChange{})
 	}
+	next.RouteChange.IsRollback, next.RouteChange.KeepsRejectedTarget = manifest.IsRolledBack, manifest.KeepsRejectedTarget
 	configuration.Generations = slices.DeleteFunc(configuration.Generations, func(local *pb.Generation) bool {
 		_, err := findGeneration(source, local.Name)
 		return err != nil

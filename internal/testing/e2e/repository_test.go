@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"maps"
 	neturl "net/url"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
@@ -84,6 +86,53 @@ func TestRepositoryRestoresDataGenerationsAndErasures(t *testing.T) {
 	require.ElementsMatch(t, []string{"", "shop-copy"}, slices.Collect(maps.Keys(countStoredLines(t, url))))
 }
 
+func TestResumedAndReplacedRepositoriesLoseNothing(t *testing.T) {
+	directory := t.TempDir()
+	url, secondURL := "file://"+directory+"/first", "file://"+directory+"/second"
+	testcluster.RunInParallel(t)
+	source, target := startSingleNodeWithBackups(t), startSingleNodeWithBackups(t)
+	shop := source.newOrganization("shop")
+	shop.loadDocuments(5)
+	source.runBackupCommand(0, "create", url)
+
+	// The backup omits the copy, and fails just before its commit. It resumes after the activation.
+	source.runClientCommand(0, "", "restore", url, "--org", "shop", "--as", "copy")
+	source.runBackupCommand(0, "create", secondURL)
+	require.NoError(t, os.RemoveAll(directory+"/second/backups"))
+	source.runClientCommand(0, "", "restore", "activate", "--org", "copy")
+	assert.Equal(t, []any{true, int64(10)}, describeBackup(source.runBackupCommand(0, "create", secondURL)))
+
+	// A node was killed while it wrote a chunk of a base, which is still unfinished at the erasure.
+	temporaryPath := directory + "/second/chunks/bases/000000000002/0000000000000001.1.tmp"
+	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(temporaryPath), 0o700), os.WriteFile(temporaryPath, nil, 0o600)))
+	source.newOrganization("copy").eraseOrg()
+	source.runBackupCommand(0, "create", secondURL)
+	assert.NoFileExists(t, temporaryPath)
+
+	// The target has backup 1 of a repository that has since been deleted and created again.
+	target.runClientCommand(0, "", "restore", url)
+	require.NoError(t, os.RemoveAll(directory+"/first"))
+	shop.writeRange(0, 5, shop.newChange)
+	source.buildNewGeneration()
+	source.cutOver()
+	source.rollBack()
+	source.runBackupCommand(0, "create", url)
+	require.Contains(t, target.runClientCommand(1, "", "restore", url, "--activate"), "has been replaced")
+	target.runClientCommand(0, "", "restore", "cancel")
+	target.runClientCommand(0, "", "restore", url, "--activate")
+	requireEqualRegisters(source, target)
+	route, err := target.api.GetRoute(target.ctx)
+	require.NoError(t, err)
+	require.True(t, route.RolledBack && route.RollbackTargetRejected, "route=%+v", route)
+}
+
+func startSingleNodeWithBackups(t *testing.T) *fixture {
+	cluster := testcluster.Start(t, allowBackups(localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 1}, "file:///"))
+	f := connectFixture(t, cluster.GetRouterURLs(), cluster.Token)
+	f.Cluster = cluster
+	return f
+}
+
 func describeBackup(task client.BackupTask) []any {
 	return []any{task.Backup.Full, task.Backup.LineCount}
 }
@@ -129,9 +178,7 @@ func TestRepositoryOfFirstFormatRestores(t *testing.T) {
 	directory, err := filepath.Abs("testdata/repositories/1")
 	require.NoError(t, err)
 	testcluster.RunInParallel(t)
-	cluster := testcluster.Start(t, allowBackups(localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 1}, "file:///"))
-	f := connectFixture(t, cluster.GetRouterURLs(), cluster.Token)
-	f.Cluster = cluster
+	f := startSingleNodeWithBackups(t)
 	f.runClientCommand(0, "", "restore", (&neturl.URL{Scheme: "file", Path: directory}).String(), "--activate")
 	require.Equal(t, readBackupStates(t, directory+".ndjson"), readBackupStates(t, f.exportBackup("")))
 }

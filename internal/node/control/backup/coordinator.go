@@ -21,7 +21,7 @@ type Config struct {
 	Opener   *repository.Opener
 	Pool     *transport.Pool
 	// MirrorGenerations takes next a step toward the generations and the route of source, and reports whether it has them.
-	MirrorGenerations func(next *pb.ClusterMap, source *pb.Configuration) (isComplete bool, err error)
+	MirrorGenerations func(next *pb.ClusterMap, source *pb.BackupManifest) (isComplete bool, err error)
 }
 
 // Coordinator lasts for one term of the controller. Its successor continues from the cluster map and the repositories.

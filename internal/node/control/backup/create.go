@@ -74,15 +74,20 @@ func (j *job) fillManifest(ctx context.Context, kind pb.ManifestKind, minSequenc
 				manifest = checkpoint
 			}
 		}
+		resumed, previouslyOmitted := manifest.DraftCursors, manifest.OmittedOrgs
+		manifest.DraftCursors, manifest.OmittedOrgs = nil, nil
 		for _, running := range current.Configuration.Restores {
 			if running.Org == "" {
 				return nil, apierror.NewRestoring("")
 			}
 			manifest.OmittedOrgs = mergeNames(manifest.OmittedOrgs, []string{running.Org})
 		}
-		resumed := manifest.DraftCursors
-		manifest.DraftCursors = nil
-		switch err := fill(j.newCutCopy(manifest), resumed); {
+		c := j.newCutCopy(manifest)
+		err := c.copyRestoredOrgs(ctx, previouslyOmitted)
+		if err == nil {
+			err = fill(c, resumed)
+		}
+		switch {
 		case apierror.HasCode(err, apierror.InvalidRequest) && resumed != nil:
 			resumes = false
 		case !apierror.HasCode(err, apierror.Restoring) || !ctxtime.TrySleep(ctx, retryDelay):
@@ -144,21 +149,27 @@ func (c *cutCopy) beginBackup(ctx context.Context, parent *pb.BackupManifest) (c
 		return c.beginCut(ctx, "", 0)
 	}
 	c.manifest.ParentCutId = parent.CutId
-	for _, org := range parent.OmittedOrgs {
-		if err == nil && !slices.Contains(c.manifest.OmittedOrgs, org) {
-			err = c.copyRestoredOrg(ctx, org)
-		}
+	if err != nil {
+		return nil, err
 	}
-	return parts, err
+	return parts, c.copyRestoredOrgs(ctx, parent.OmittedOrgs)
 }
 
-// copyRestoredOrg adds the lines of org that earlier backups have omitted. Like a base, the copy is completed by the cut that follows it.
-func (c *cutCopy) copyRestoredOrg(ctx context.Context, org string) error {
-	parts, err := c.beginCut(ctx, org, 0)
-	if err != nil {
-		return err
+// copyRestoredOrgs adds all lines of those of previouslyOmitted whose restores have ended. Like a base, the copy is completed by the cut that follows it.
+func (c *cutCopy) copyRestoredOrgs(ctx context.Context, previouslyOmitted []string) error {
+	for _, org := range previouslyOmitted {
+		if slices.Contains(c.manifest.OmittedOrgs, org) {
+			continue
+		}
+		parts, err := c.beginCut(ctx, org, 0)
+		if err == nil {
+			err = c.newCopier(parts, time.Now()).CopyDrafts(ctx)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return c.newCopier(parts, time.Now()).CopyDrafts(ctx)
+	return nil
 }
 
 func (j *job) commitBackup(ctx context.Context, manifest *pb.BackupManifest, end chainEnd) error {
@@ -168,6 +179,7 @@ func (j *job) commitBackup(ctx context.Context, manifest *pb.BackupManifest, end
 	}
 	configuration := current.Configuration
 	manifest.Configuration = &pb.Configuration{Generations: configuration.Generations, Route: configuration.Route, ClusterVersion: configuration.ClusterVersion}
+	manifest.IsRolledBack, manifest.KeepsRejectedTarget = current.RouteChange.GetIsRollback(), current.RouteChange.GetKeepsRejectedTarget()
 	switch cost := computeCost(manifest); {
 	case manifest.ParentCutId == 0:
 		manifest.FirstSequence, manifest.FullCost = manifest.Sequence, cost

@@ -80,7 +80,9 @@ func (j *job) redactManifest(ctx context.Context, kind pb.ManifestKind, sequence
 	manifest, err := j.repository.ReadManifest(ctx, kind, sequence)
 	if repository.IsDamaged(err) {
 		manifest = &pb.BackupManifest{Kind: kind, Sequence: sequence}
-		manifest.Chunks, err = j.repository.ListChunks(ctx, kind, sequence)
+		if err = j.repository.DeleteTemporaryChunks(ctx, kind, sequence); err == nil {
+			manifest.Chunks, err = j.repository.ListChunks(ctx, kind, sequence)
+		}
 	} else if err == nil {
 		err = j.repository.DeleteUnlistedChunks(ctx, manifest)
 	}

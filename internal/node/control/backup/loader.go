@@ -9,6 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
+	"github.com/genswitch/genswitch/internal/cluster/cut"
 	"github.com/genswitch/genswitch/internal/node/control/restore"
 )
 
@@ -91,6 +92,9 @@ func (l *loader) loadNextBackups(ctx context.Context, current *pb.Restore) (isCu
 	if err := l.readTarget(ctx, current.Source); err != nil {
 		return false, err
 	}
+	if err := l.checkLastBackup(current); err != nil {
+		return false, err
+	}
 	isMirrored, err := l.mirrorGenerations(ctx, current)
 	switch isLoaded := current.LastBackup.GetSequence() >= l.latest.Sequence; {
 	case err != nil:
@@ -123,6 +127,15 @@ func (l *loader) readTarget(ctx context.Context, source *pb.RestoreSource) (err 
 	return err
 }
 
+// checkLastBackup fails if latest shows that the repository no longer has the last backup of current. readChain covers a later one.
+func (l *loader) checkLastBackup(current *pb.Restore) error {
+	loaded, position := current.LastBackup.GetSequence(), cut.FormatPosition(l.latest.CutId, l.repository.Descriptor.ClusterId)
+	if loaded == l.latest.Sequence && current.Position != position || loaded > l.latest.Sequence && current.Source.Sequence == 0 {
+		return newBrokenChainError("backup %d has been replaced or deleted since it was loaded", loaded)
+	}
+	return nil
+}
+
 func (l *loader) mirrorGenerations(ctx context.Context, current *pb.Restore) (isComplete bool, err error) {
 	if err := l.checkVersion(l.latest); err != nil || current.Org != "" {
 		return true, err
@@ -132,7 +145,7 @@ func (l *loader) mirrorGenerations(ctx context.Context, current *pb.Restore) (is
 		if findRestore(next, l.restoreID) == nil {
 			return errRestoreEnded
 		}
-		isComplete, err = l.MirrorGenerations(next, l.latest.Configuration)
+		isComplete, err = l.MirrorGenerations(next, l.latest)
 		return err
 	})
 	return isComplete, err
