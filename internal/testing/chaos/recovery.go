@@ -93,7 +93,7 @@ func (r *run) waitForRecovery(ctx context.Context) error {
 }
 
 func (r *run) checkGate(ctx context.Context) error {
-	result, err := r.api.VerifyGeneration(ctx, initialGeneration)
+	result, err := r.api.VerifyGeneration(ctx, formatGenerationName(r.schedule.SharingJobCount))
 	if err != nil || result.Passed {
 		return err
 	}
@@ -114,7 +114,7 @@ func (r *run) checkFreshAnswers(ctx context.Context) error {
 		router := client.New([]string{url}, r.cluster.Token, client.WithoutRetries())
 		defer router.Close()
 		for _, org := range r.workload.GetSource().GetOrgs() {
-			for _, generation := range []string{initialGeneration, newGeneration} {
+			for _, generation := range []string{formatGenerationName(r.schedule.SharingJobCount), formatGenerationName(r.schedule.SharingJobCount + 1)} {
 				response, err := router.Search(ctx, org.Name, client.SearchRequest{Query: "recovery", User: "chaos", Generation: generation})
 				if err == nil && response.Stale {
 					err = errors.New("the answer is stale")

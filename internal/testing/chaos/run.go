@@ -223,12 +223,10 @@ func (r *run) runJob(ctx context.Context) error {
 	}()
 
 	ctxtime.TrySleep(ctx, r.schedule.WarmUpDuration)
-	_, err := r.workload.RunMainJob(ctx, workload.Job{
-		Generation: newGeneration, ProbeGate: true, ServeDuration: r.schedule.ServeDuration, Stages: r.stages,
-		OnPhase: func(phase workload.Phase) { r.startPhase(stepCtx, phase) },
-	})
-	if err != nil {
-		return fmt.Errorf("run the main job: %w", err)
+	for _, job := range r.planJobs(stepCtx) {
+		if _, err := r.workload.RunMainJob(ctx, job); err != nil {
+			return fmt.Errorf("run the main job for %s: %w", job.Generation, err)
+		}
 	}
 	r.steps.Wait()
 	r.workload.MarkPhase("recovery")

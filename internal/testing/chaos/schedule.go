@@ -54,6 +54,8 @@ type Schedule struct {
 	Erasure *Erasure
 	// RepairedOrgs maps the organizations of workload.Repairs to their numbers of partitions.
 	RepairedOrgs map[string]int
+	// SharingJobCount is the number of further main jobs, whose schemes have overrides and share indexes.
+	SharingJobCount int
 }
 
 // Erasure is the erasure of an organization at Offset from the start of Phase.

@@ -38,6 +38,8 @@ type Job struct {
 	Generation string
 	// SchemeJSON defaults to analysis.BenchmarkSchemeJSON.
 	SchemeJSON string
+	// SharesIndexes lets the generation use the indexes of others.
+	SharesIndexes bool
 	// ProbeGate creates the generation paused and requires that a cutover is refused before it
 	// resumes it. That time counts toward the build, so benchmarks leave it off.
 	ProbeGate bool
@@ -143,7 +145,8 @@ func (w *Workload) rollOut(ctx context.Context, name string, stages []history.St
 
 // buildGeneration returns the size of the snapshot once the generation is ready.
 func (w *Workload) buildGeneration(ctx context.Context, job Job) (int64, error) {
-	if err := w.CreateGeneration(ctx, job.Generation, job.SchemeJSON, job.ProbeGate); err != nil {
+	request := client.CreateGenerationRequest{Name: job.Generation, Scheme: []byte(job.SchemeJSON), Paused: job.ProbeGate, Full: !job.SharesIndexes}
+	if err := w.SendCreateRequest(ctx, request); err != nil {
 		return 0, err
 	}
 	if job.ProbeGate {
