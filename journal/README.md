@@ -28,6 +28,9 @@ are those of the commit and machine that an entry describes.
 | [A faster rebuild](faster-rebuild.md) | Why did a rebuild leave cores idle, and what did each change gain? |
 | [Shared indexes](shared-indexes.md) | How does a new scheme rebuild only what it changes? |
 | [Incremental gate](incremental-gate.md) | How does the gate read only what changed, and what does it no longer see? |
+| [Cold workers](cold-workers.md) | Why are short builds of real text slow, and what did each change gain? |
+| [Interrupted builds](interrupted-builds.md) | What does a power loss, a restart or a slow node cost a build? |
+| [Estimating a build](build-estimate.md) | How is a build's time predicted, and how wrong is it? |
 
 ## Text and the index
 
@@ -47,6 +50,9 @@ are those of the commit and machine that an entry describes.
 | [Block cache](block-cache.md) | Should a node map its index, or own a cache of it? |
 | [Extended segments](extended-segments.md) | What do an order by audience, chunk lists and a phrase filter gain and cost? |
 | [Pasted text](pasted-text.md) | How does a pasted ticket find itself? |
+| [Query expansion](query-expansion.md) | Where are synonyms stored, and how do partitions agree on a query? |
+| [Typos](typos.md) | How are typos corrected without revealing unreadable words, and at what cost? |
+| [Ranking](ranking.md) | Which boosts, spellings and parameters do the presets have? |
 
 ## Serving requests
 
@@ -71,6 +77,8 @@ are those of the commit and machine that an entry describes.
 | [Bulk window](bulk-window.md) | Why did a bulk load leave the cores idle? |
 | [Refused lines](refused-lines.md) | What may follow a line that was refused? |
 | [Deferred edits](deferred-edits.md) | How do puts and memberships alternate across partitions without a round trip each? |
+| [CPU time of serving](serving-cpu.md) | Where do the live load's cores go, and why would one message loop not reach 3 cores? |
+| [Pacing bulk work](bulk-pacing.md) | How do imports and returning nodes leave the cores to searches? |
 
 ## Storage and replication
 
@@ -121,6 +129,10 @@ are those of the commit and machine that an entry describes.
 | [Hundreds of routers](many-routers.md) | What grows with routers times nodes? |
 | [Memory budget](memory-budget.md) | How should a node divide its memory? |
 | [Import from OpenSearch](opensearch-import.md) | How does it resume while the index changes? |
+| [Backup repositories](repositories.md) | How do backups reach object storage, forget an erased organization, and feed a standby? |
+| [Certificate rotation](certificate-rotation.md) | How does the internal certificate change without a restart or new tokens? |
+| [Vacant partitions](vacant-partitions.md) | Which partitions can be removed after an erasure? |
+| [Bulk load on separate machines](bulk-machines.md) | What limits its rate? |
 
 ## Testing and reviews
 

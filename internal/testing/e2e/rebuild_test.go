@@ -30,7 +30,7 @@ func TestShrinkingEditLeavesNoOldChunk(t *testing.T) {
 	}
 	requireChunks := func(api *client.Client) {
 		t.Helper()
-		for generation := range schemeByGeneration {
+		for _, generation := range []string{oldGeneration, newGeneration} {
 			org.requireMatchingIDs(api, client.SearchRequest{Query: "lastchunk", Generation: generation}, longIDs...)
 			org.requireMatchingIDs(api, client.SearchRequest{Query: "firstchunk", Generation: generation}, ids...)
 		}

@@ -70,8 +70,9 @@ type scheduler struct {
 	// decrease before that, because the workers of a finished scan are warm.
 	scanCount int
 	scanBytes int64
-	// coreShare is builder.GetCoreShare at the start of those scans.
-	coreShare int
+	// coreShare is the result of getCoreShare at the start of those scans.
+	coreShare    int
+	getCoreShare func() int
 }
 
 type fairQueue struct {
@@ -114,7 +115,7 @@ func (h *jobHeap) Pop() any {
 }
 
 func startScheduler(coreCount int, getWorkerLimit func() int) *scheduler {
-	s := &scheduler{getWorkerLimit: getWorkerLimit, coreShare: builder.GetCoreShare(), queues: [jobClassCount]fairQueue{
+	s := &scheduler{getWorkerLimit: getWorkerLimit, coreShare: builder.GetCoreShare(), getCoreShare: builder.GetCoreShare, queues: [jobClassCount]fairQueue{
 		roundClass:          {maxRunningCount: coreCount},
 		taskClass:           {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
 		catchUpRoundClass:   {maxRunningCount: max(1, coreCount/2)},
@@ -208,7 +209,7 @@ func (s *scheduler) registerScan(textBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.scanCount == 0 {
-		s.coreShare = builder.GetCoreShare()
+		s.coreShare = s.getCoreShare()
 	}
 	s.scanCount, s.scanBytes = s.scanCount+1, s.scanBytes+textBytes
 	s.queues[claimClass].wakeup.Signal()

@@ -98,6 +98,7 @@ func TestScansGetWorkersInProportionToTheirText(t *testing.T) {
 				released <- struct{}{}
 			}
 		}
+		s.getCoreShare = func() int { return 1 }
 		s.registerScan(scanBytesPerWorker / 2)
 		checkRunningCount("one small scan", 1)
 		s.registerScan(2 * scanBytesPerWorker)
@@ -112,5 +113,9 @@ func TestScansGetWorkersInProportionToTheirText(t *testing.T) {
 		s.registerScan(scanBytesPerWorker)
 		finishJobs()
 		checkRunningCount("a later build", 2)
+		s.unregisterScan()
+		s.getCoreShare = func() int { return 4 }
+		s.registerScan(scanBytesPerWorker)
+		checkRunningCount("the same build with four idle cores", 4)
 	})
 }
