@@ -18,6 +18,8 @@ const (
 	workPerEvaluatedTerm = 128
 	// A smaller segment is soon merged again, and its lists are short.
 	minExtendedDocuments = 128
+	// An extended segment takes at most maxExtendedSizeRatio times Index.maxMergeBytes, which is below the limit of any segment.
+	maxExtendedSizeRatio = 3
 )
 
 // searchLoad is the work that searches have spent on one segment since startTime.
@@ -54,7 +56,8 @@ func (s *snapshot) gainsByRewrite(scorer *analysis.ScorerConfig) bool {
 func (x *Index) planExtension() *Merge {
 	now := time.Now()
 	for _, m := range x.slots {
-		if m == nil || m.isMerging || !m.gainsByRewrite(x.lookups.scorer.Load()) || m.live.Documents < minExtendedDocuments || m.estimateLiveBytes() > x.maxMergeBytes {
+		if m == nil || m.isMerging || !m.gainsByRewrite(x.lookups.scorer.Load()) || m.live.Documents < minExtendedDocuments ||
+			m.estimateLiveBytes() > x.maxMergeBytes || !x.canExtend(m) {
 			continue
 		}
 		work := m.searchWork.Load()
@@ -70,6 +73,16 @@ func (x *Index) planExtension() *Merge {
 		}
 	}
 	return nil
+}
+
+// canExtend reports whether the extended segment of members is small enough. Its chunk lists grow with the overlap of the
+// chunks, by up to 2 bytes for each token of each chunk.
+func (x *Index) canExtend(members ...*member) bool {
+	byteCount := 0
+	for _, m := range members {
+		byteCount += m.estimateLiveBytes() + 2*int(m.live.ChunkTokens) + int(m.segment.GetPositionCount())/2
+	}
+	return byteCount <= maxExtendedSizeRatio*x.maxMergeBytes
 }
 
 // getLookupRate returns the lookups a second of x since the start of m.load.
@@ -88,5 +101,5 @@ func (x *Index) keepsExtension(merge *Merge) bool {
 			balance -= int(m.segment.GetPositionCount())
 		}
 	}
-	return balance > 0
+	return balance > 0 && x.canExtend(merge.members...)
 }

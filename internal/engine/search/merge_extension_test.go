@@ -39,3 +39,19 @@ func TestASegmentIsExtendedOnlyWhileItsQueryRateRepaysIt(t *testing.T) {
 		require.False(t, searchAndMerge(10, 100*time.Hour, 300), "a rewrite without load must drop it")
 	})
 }
+
+func TestASegmentIsNotExtendedBeyondTheSizeLimit(t *testing.T) {
+	for overlap, isExpected := range map[int]bool{4: true, 30: false} {
+		scheme := mustParseScheme(t, fmt.Sprintf(`{"analyzer":{"tokenizer":"simple"},"chunker":{"type":"window","size":32,"overlap":%d}}`, overlap))
+		documents := make([]reference.Document, minExtendedDocuments)
+		for i := range documents {
+			documents[i] = reference.Document{ID: fmt.Sprint(i), Body: buildDistinctWords(500)}
+		}
+		index := buildIndex(scheme, documents...)
+		only := index.slots[0]
+		only.searchWork.Store(1 << 40)
+		index.maxMergeBytes = only.estimateLiveBytes()
+		require.Equal(t, isExpected, index.PlanMerge() != nil, "overlap=%d", overlap)
+		require.Equal(t, isExpected, extendSegment(t, only.segment).GetSize() < maxExtendedSizeRatio*index.maxMergeBytes)
+	}
+}
