@@ -151,12 +151,12 @@ func (e *environment) checkHistory(ctx context.Context) (*history.Report, error)
 	return e.checkRecordedAnswers(ctx)
 }
 
-// checkRecordedAnswers closes the workload. It sends no request to the cluster.
+// checkRecordedAnswers closes the workload. It sends no request to the cluster, and outlasts ctx, since the check cannot be repeated.
 func (e *environment) checkRecordedAnswers(ctx context.Context) (*history.Report, error) {
 	finished := e.workload
 	e.workload = nil
 	e.progress.printStep("Checking every answer against the promises")
-	return finished.CloseAndCheck(ctx)
+	return finished.CloseAndCheck(context.WithoutCancel(ctx))
 }
 
 func getMegabyteRate(byteCount int64, duration time.Duration) float64 {
