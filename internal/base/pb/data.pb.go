@@ -2052,9 +2052,11 @@ type ReplicaStatus struct {
 	// The memory of the documents' ACLs and attributes, and the weight of the memberships.
 	PayloadBytes uint64 `protobuf:"varint,31,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	// If set, the partition lies inside this erased organization, and will never have a register again.
-	VacatingOrg   string `protobuf:"bytes,135,opt,name=vacating_org,json=vacatingOrg,proto3" json:"vacating_org,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VacatingOrg string `protobuf:"bytes,135,opt,name=vacating_org,json=vacatingOrg,proto3" json:"vacating_org,omitempty"`
+	// The most text that one organization has in the partition.
+	LargestOrgBytes uint64 `protobuf:"varint,136,opt,name=largest_org_bytes,json=largestOrgBytes,proto3" json:"largest_org_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2169,6 +2171,13 @@ func (x *ReplicaStatus) GetVacatingOrg() string {
 		return x.VacatingOrg
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetLargestOrgBytes() uint64 {
+	if x != nil {
+		return x.LargestOrgBytes
+	}
+	return 0
 }
 
 type GetStatusResponse struct {
@@ -2513,7 +2522,7 @@ const file_data_proto_rawDesc = "" +
 	"\fis_replaying\x18\t \x01(\bR\visReplaying\x124\n" +
 	"\x16segment_document_count\x18\n" +
 	" \x01(\x04R\x14segmentDocumentCount\x12\"\n" +
-	"\fbytes_shared\x18\x96\x01 \x01(\x04R\vbytesShared\"\xe9\x03\n" +
+	"\fbytes_shared\x18\x96\x01 \x01(\x04R\vbytesShared\"\x96\x04\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
@@ -2528,7 +2537,8 @@ const file_data_proto_rawDesc = "" +
 	"isDiverged\x12#\n" +
 	"\raudit_failure\x18= \x01(\tR\fauditFailure\x12#\n" +
 	"\rpayload_bytes\x18\x1f \x01(\x04R\fpayloadBytes\x12\"\n" +
-	"\fvacating_org\x18\x87\x01 \x01(\tR\vvacatingOrg\"\xca\x01\n" +
+	"\fvacating_org\x18\x87\x01 \x01(\tR\vvacatingOrg\x12+\n" +
+	"\x11largest_org_bytes\x18\x88\x01 \x01(\x04R\x0flargestOrgBytes\"\xca\x01\n" +
 	"\x11GetStatusResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x12(\n" +
 	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytes\x12-\n" +

@@ -609,6 +609,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.AuditFailure = m.AuditFailure
 	r.PayloadBytes = m.PayloadBytes
 	r.VacatingOrg = m.VacatingOrg
+	r.LargestOrgBytes = m.LargestOrgBytes
 	if rhs := m.Generations; rhs != nil {
 		tmpContainer := make([]*GenerationStatus, len(rhs))
 		for k, v := range rhs {
@@ -1605,6 +1606,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.VacatingOrg != that.VacatingOrg {
+		return false
+	}
+	if this.LargestOrgBytes != that.LargestOrgBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3452,6 +3456,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LargestOrgBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestOrgBytes))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.VacatingOrg) > 0 {
 		i -= len(m.VacatingOrg)
 		copy(dAtA[i:], m.VacatingOrg)
@@ -4414,6 +4425,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	l = len(m.VacatingOrg)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LargestOrgBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestOrgBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8843,6 +8857,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VacatingOrg = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 136:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestOrgBytes", wireType)
+			}
+			m.LargestOrgBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestOrgBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

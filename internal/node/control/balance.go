@@ -19,8 +19,10 @@ const (
 	// The heaviest copyset sets the duration of a build. While one runs, only a large deviation is worth a move.
 	maxWeightDeviationPercent      = 3
 	maxBuildWeightDeviationPercent = 30
-	// minPartitionsPerCall partitions of any organization may share a node, so that its queries make fewer calls.
+	// minPartitionsPerCall partitions of any organization may share a node, so that its queries make fewer calls, unless they are costly to search.
 	minPartitionsPerCall = 2
+	// A node may always have costlyCallPercent of the search load of such a partition. With 100, three times as much data moved.
+	costlyCallPercent = 125
 	// lightCandidateCount is the number of the lightest nodes of each zone that are compared as the target of a move.
 	lightCandidateCount = 4
 )
@@ -32,13 +34,17 @@ type balanceLimits struct {
 }
 
 func (p *planner) computeLimits() balanceLimits {
-	var nodeCount, totalWeight, totalSearchLoad, maxSearchWeight, replicaCount int
+	var nodeCount, totalWeight, totalSearchLoad, maxCallWeight, replicaCount int
 	for _, node := range p.nodes {
 		nodeCount += convertToRank(!node.isLeaving)
 		totalWeight, totalSearchLoad, replicaCount = totalWeight+node.weight, totalSearchLoad+node.searchLoad, replicaCount+len(node.partitions)
 	}
 	for _, group := range p.groups {
-		maxSearchWeight = max(maxSearchWeight, group.searchWeight)
+		if group.isCostlyToSearch() {
+			maxCallWeight = max(maxCallWeight, group.searchWeight*costlyCallPercent/100)
+		} else {
+			maxCallWeight = max(maxCallWeight, minPartitionsPerCall*group.searchWeight)
+		}
 	}
 	nodeCount = max(nodeCount, 1)
 	isBuilding, deviationPercent := slices.ContainsFunc(p.next.Configuration.Generations, isIndexingUnready), maxWeightDeviationPercent
@@ -48,7 +54,7 @@ func (p *planner) computeLimits() balanceLimits {
 	totalDeviation := (totalWeight - replicaCount*minPartitionWeight) * deviationPercent / 100
 	return balanceLimits{
 		minWeight: (totalWeight - totalDeviation) / nodeCount, maxWeight: (totalWeight + totalDeviation) / nodeCount,
-		maxSearchLoad: max(totalSearchLoad*(100+maxSearchExcessPercent)/(100*nodeCount), minPartitionsPerCall*maxSearchWeight),
+		maxSearchLoad: max(totalSearchLoad*(100+maxSearchExcessPercent)/(100*nodeCount), maxCallWeight),
 		maxPeerCount:  2 * (int(p.next.ReplicaCount) - 1), isBuilding: isBuilding,
 	}
 }

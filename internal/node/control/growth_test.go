@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -98,7 +99,9 @@ func (model *growthModel) runSplitRound() bool {
 		replica := &pb.ReplicaStatus{PartitionId: uint32(partition.ID), Range: partition.Range.Encode()}
 		for _, org := range model.findOrgs(partition.Range) {
 			replica.TextBytes += uint64(org.getBytesWithin(partition.Range))
+			replica.LargestOrgBytes = max(replica.LargestOrgBytes, uint64(org.getBytesWithin(partition.Range)))
 		}
+		model.largestOrgBytes[replica.PartitionId] = replica.LargestOrgBytes
 		replica.DocumentCount, model.textBytes[replica.PartitionId] = replica.TextBytes/modelDocumentBytes, replica.TextBytes
 		for _, node := range partition.Replicas {
 			nodes[node.ID].Replicas = append(nodes[node.ID].Replicas, replica)
@@ -141,16 +144,23 @@ type growthFigures struct {
 	// movedShare is the moved bytes over those of all replicas, and heaviestRatio the heaviest node's bytes over the mean.
 	movedShare, heaviestRatio         float64
 	partitionsPerQuery, callsPerRound float64
+	// busiestRatio is the most bytes that a node searches in a unit of time, over the mean.
+	busiestRatio float64
 }
 
 func (model *growthModel) computeFigures() (figures growthFigures) {
 	replicaBytes, current := defaultReplicaCount*model.totalBytes, model.decodeMap()
 	_, greatest := model.getByteSpread()
 	figures.movedShare, figures.heaviestRatio = float64(model.movedBytes)/replicaBytes, float64(greatest*len(model.m.Nodes))/replicaBytes
+	searchedBytes, totalSearchedBytes := map[clustermap.NodeID]float64{}, 0.0
 	for _, org := range model.orgs {
+		totalSearchedBytes += defaultReplicaCount * org.bytes * org.bytes
 		// A router adds a partition to an earlier call if it can.
 		partitions, calledNodes := current.FindPartitions(org.keys), map[clustermap.NodeID]bool{}
 		for _, partition := range partitions {
+			for _, node := range partition.Replicas {
+				searchedBytes[node.ID] += org.bytes * org.getBytesWithin(partition.Range)
+			}
 			if !slices.ContainsFunc(partition.Replicas, func(node clustermap.Node) bool { return calledNodes[node.ID] }) {
 				calledNodes[partition.Replicas[0].ID] = true
 			}
@@ -158,6 +168,7 @@ func (model *growthModel) computeFigures() (figures growthFigures) {
 		figures.partitionsPerQuery += org.bytes / model.totalBytes * float64(len(partitions))
 		figures.callsPerRound += org.bytes / model.totalBytes * float64(len(calledNodes))
 	}
+	figures.busiestRatio = slices.Max(slices.Collect(maps.Values(searchedBytes))) * float64(len(current.Nodes)) / totalSearchedBytes
 	return figures
 }
 
@@ -166,6 +177,7 @@ func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
 	model.loadCorpus(100, false)
 	figures := model.computeFigures()
 	require.Less(t, figures.heaviestRatio, 1.05)
+	require.Less(t, figures.busiestRatio, 1.7)
 	require.Less(t, figures.movedShare, 0.15)
 	require.Less(t, figures.partitionsPerQuery, 2.0)
 	require.Less(t, model.getMeanPeerCount(), 3.0)
@@ -181,7 +193,7 @@ func BenchmarkGrowth(b *testing.B) {
 	for _, size := range []struct {
 		nodeCount, orgCount int
 		totalBytes          float64
-	}{{6, 200, 10e9}, {24, 550, 84e9}, {100, 2200, 333e9}, {100, 40_000, 6e12}} {
+	}{{6, 200, 10e9}, {9, 200, 20e9}, {24, 550, 84e9}, {100, 2200, 333e9}, {100, 40_000, 6e12}} {
 		for _, isSequential := range []bool{false, true} {
 			b.Run(fmt.Sprintf("nodes=%d,gigabytes=%.0f,sequential=%t", size.nodeCount, size.totalBytes/1e9, isSequential), func(b *testing.B) {
 				var model *growthModel
@@ -193,6 +205,7 @@ func BenchmarkGrowth(b *testing.B) {
 				for unit, value := range map[string]float64{
 					"partitions": float64(len(model.m.Partitions)), "moved": figures.movedShare, "heaviest/mean": figures.heaviestRatio, "settle/load": model.settleRatio,
 					"partitions/query": figures.partitionsPerQuery, "calls/round": figures.callsPerRound, "peers/node": model.getMeanPeerCount(),
+					"busiest/mean": figures.busiestRatio,
 				} {
 					b.ReportMetric(value, unit)
 				}

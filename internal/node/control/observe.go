@@ -71,7 +71,7 @@ type groupObservation struct {
 	// stalledTargets are the readers and the targets of moves that stalled recently.
 	stalledTargets []uint64
 	// dataBytes is the result of getDataBytes.
-	textBytes, dataBytes uint64
+	textBytes, dataBytes, largestOrgBytes uint64
 	// readRate is in reads per second, over all replicas. It is negative while it is unknown.
 	readRate float64
 }
@@ -84,6 +84,7 @@ type groupSample struct {
 	readRate             float64
 	move                 moveSample
 	textBytes, dataBytes uint64
+	largestOrgBytes      uint64
 	// readerProgressTimes holds when each reader was last found current or catching up.
 	readerProgressTimes map[clustermap.NodeID]time.Time
 }
@@ -205,11 +206,13 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 		replicas := s.getReplicas(group)
 		for _, replica := range replicas {
 			sample.textBytes, sample.dataBytes = max(sample.textBytes, replica.TextBytes), max(sample.dataBytes, getDataBytes(replica))
+			sample.largestOrgBytes = max(sample.largestOrgBytes, replica.LargestOrgBytes)
 		}
 		if len(replicas) == 0 {
 			sample.textBytes, sample.dataBytes = previous.textBytes, previous.dataBytes // A late answer must not look like an empty partition.
+			sample.largestOrgBytes = previous.largestOrgBytes
 		}
-		observed.textBytes, observed.dataBytes = sample.textBytes, sample.dataBytes
+		observed.textBytes, observed.dataBytes, observed.largestOrgBytes = sample.textBytes, sample.dataBytes, sample.largestOrgBytes
 		if target := group.MoveTarget; target != nil && leader != nil {
 			// The answers of one round are not simultaneous, so the previous round sets the index to reach.
 			info := descriptions[target.ID][group.ID]

@@ -129,13 +129,16 @@ func (p *planner) assignSearchWeights() {
 		if group.hasOrg {
 			group.searchWeight = group.weight * (orgWeights[group.org] - group.weight) / (minPartitionWeight * minPartitionWeight)
 		}
+		if orgWeight := int(group.largestOrgBytes >> 20); group.isCostlyToSearch() {
+			group.searchWeight += orgWeight * orgWeight / (minPartitionWeight * minPartitionWeight)
+		}
 	}
 }
 
 func (p *planner) addGroup(id uint32, placement *pb.Placement) *plannedGroup {
 	group := &plannedGroup{Placement: placement, groupObservation: p.observed.groups[id], id: id}
 	if group.placementVersion != placement.Version {
-		group.groupObservation = groupObservation{textBytes: group.textBytes, dataBytes: group.dataBytes, readRate: -1}
+		group.groupObservation = groupObservation{textBytes: group.textBytes, dataBytes: group.dataBytes, largestOrgBytes: group.largestOrgBytes, readRate: -1}
 	}
 	if !group.isControl() {
 		group.weight = max(minPartitionWeight, int(group.dataBytes>>20))

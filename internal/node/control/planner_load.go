@@ -14,6 +14,8 @@ const (
 	minPartitionWeight = 64
 	// documentOverheadBytes is the text that takes as much disk as a document does by itself.
 	documentOverheadBytes = 400
+	// Searching minCostlyOrgBytes of one organization takes several times the CPU time of a call.
+	minCostlyOrgBytes = 1 << 30
 )
 
 // getDataBytes estimates what a replica costs to store and to rebuild, in bytes of text.
@@ -90,13 +92,16 @@ type plannedGroup struct {
 	// weight is the partition's data in MiB, and at least minPartitionWeight.
 	weight int
 	// searchWeight is proportional to weight, times that of the other partitions of org. Every query searches all partitions of its
-	// organization, and a larger organization sends more queries, so this estimates the partition's load.
+	// organization, and a larger organization sends more queries, so this estimates the partition's load. If isCostlyToSearch, it also counts
+	// the queries that the partition's own part of the organization stands for.
 	searchWeight int
 	// plannedVoters are the voters after Move and QueuedMoves.
 	plannedVoters []*plannedNode
 }
 
 func (g *plannedGroup) isControl() bool { return g.id == uint32(clustermap.ControlGroupID) }
+
+func (g *plannedGroup) isCostlyToSearch() bool { return g.largestOrgBytes >= minCostlyOrgBytes }
 
 func (g *plannedGroup) hasNode(node *plannedNode) bool {
 	return slices.Contains(g.NodeIds, node.Id) || slices.Contains(g.ReaderNodeIds, node.Id) || g.Move.GetTargetNodeId() == node.Id

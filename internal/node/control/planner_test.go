@@ -24,6 +24,7 @@ type plannerModel struct {
 	downDurations        map[uint64]time.Duration
 	fullNodes, slowNodes map[uint64]bool
 	textBytes            map[uint32]uint64
+	largestOrgBytes      map[uint32]uint64
 	readRates            map[uint32]float64
 	// isCopyStalled keeps the targets of moves from becoming ready.
 	isCopyStalled bool
@@ -35,7 +36,7 @@ type plannerModel struct {
 
 func newPlannerModel(t testing.TB, nodeCount, zoneCount int, layout Layout) *plannerModel {
 	model := &plannerModel{t: t, zoneCount: zoneCount, downDurations: map[uint64]time.Duration{}, fullNodes: map[uint64]bool{},
-		textBytes: map[uint32]uint64{}, readRates: map[uint32]float64{}}
+		textBytes: map[uint32]uint64{}, largestOrgBytes: map[uint32]uint64{}, readRates: map[uint32]float64{}}
 	var nodes []*pb.NodeInfo
 	for range nodeCount {
 		nodes = append(nodes, model.createNode())
@@ -87,7 +88,7 @@ func (model *plannerModel) buildObservation() *observation {
 		isCopied := model.copyBytesPerRound == 0 || (model.m.Version+1-placement.Version)*model.copyBytesPerRound >= model.textBytes[id]
 		observed.groups[id] = groupObservation{
 			placementVersion: placement.Version, hasLeader: hasLeader, isSettled: hasLeader, textBytes: model.textBytes[id], dataBytes: model.textBytes[id],
-			readRate:      model.readRates[id],
+			readRate: model.readRates[id], largestOrgBytes: model.largestOrgBytes[id],
 			isTargetReady: hasLeader && isCopied && !model.isCopyStalled && observed.nodes[placement.Move.GetTargetNodeId()].isUp,
 		}
 	}

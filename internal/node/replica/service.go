@@ -241,6 +241,7 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 			status.Range, status.Clock, status.ConfigurationRevision = current.keys.Encode(), uint64(current.clock), current.configuration.Revision
 			status.DocumentCount, status.TextBytes = uint64(size.DocumentCount), uint64(size.TextBytes)
 			status.VacatingOrg = r.findVacatingOrg(current)
+			status.LargestOrgBytes = uint64(current.catalog.MeasureLargestOrg())
 			status.PayloadBytes = uint64(current.catalog.GetPayloadBytes())
 			for _, g := range current.generations {
 				status.Generations = append(status.Generations, g.GetStatus())

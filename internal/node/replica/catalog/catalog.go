@@ -87,6 +87,16 @@ func (c *Catalog) GetOrgs() []*Org {
 	return slices.Collect(maps.Values(c.orgs))
 }
 
+// MeasureLargestOrg returns the most text bytes that one organization has.
+func (c *Catalog) MeasureLargestOrg() (textBytes int64) {
+	for _, org := range c.GetOrgs() {
+		org.mutex.Lock()
+		textBytes = max(textBytes, org.size.TextBytes)
+		org.mutex.Unlock()
+	}
+	return textBytes
+}
+
 // GetView returns the current state of an organization, which is empty for an unknown one.
 func (c *Catalog) GetView(name string) *View {
 	if org := c.GetOrg(name); org != nil {
