@@ -30,6 +30,7 @@ func registerRunFlags(command *cobra.Command, config *bench.Config) {
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the corpus and the traffic (default a new one)")
 	flags.StringVar(&config.Binary, "binary", "", "`PATH` of the genswitch executable that runs the cluster (default this one)")
 	flags.StringVar(&config.TemporaryDirectory, "temp-dir", "", "`DIR` under which the run keeps its data (default $TMPDIR)")
+	flags.StringArrayVar(&config.NodeDirectories, "node-dir", nil, "`DIR` under which a node keeps its data; the nodes take repeated ones in turn (default --temp-dir)")
 	flags.BoolVar(&config.KeepData, "keep", false, "keep the history, the logs and the data")
 	command.PreRun = func(*cobra.Command, []string) {
 		if !flags.Changed("seed") {

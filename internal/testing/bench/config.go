@@ -175,6 +175,8 @@ type Config struct {
 	EnableProfiling bool
 	// TemporaryDirectory is the parent of the run's directory. The default is os.TempDir.
 	TemporaryDirectory string
+	// NodeDirectories, if set, are in turn the parents of the nodes' data, so that a run can span several filesystems.
+	NodeDirectories []string
 	// KeepData keeps the run's directory, with the history, the logs and the nodes' data.
 	KeepData bool
 	// Progress receives a line of text for each step and about every two seconds.

@@ -39,6 +39,8 @@ type environment struct {
 	machineNames        *machineNames // nil for an existing cluster
 	stopStalls          func() []SlowPeriod
 	cores               coreAssignment
+	// nodeDirectories were created under Config.NodeDirectories.
+	nodeDirectories []string
 }
 
 // runInEnvironment calls run with a started environment, and releases that afterwards, whatever
@@ -130,9 +132,13 @@ func (e *environment) describeCorpus() (history.Corpus, error) {
 func (e *environment) startCluster(ctx context.Context, largestOrg string, cores coreAssignment, fail context.CancelCauseFunc) (err error) {
 	profile := e.config.Profile
 	e.progress.printStep("Starting %d nodes and %d routers in %s (seed %d)", profile.NodeCount, profile.RouterCount, e.directory, e.config.Seed)
+	clusterDirectory := filepath.Join(e.directory, "cluster")
+	if err := e.linkNodeDirectories(clusterDirectory); err != nil {
+		return fmt.Errorf("create a directory under --node-dir: %w", err)
+	}
 	e.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary:          e.config.Binary,
-		DataDirectory:   filepath.Join(e.directory, "cluster"),
+		DataDirectory:   clusterDirectory,
 		NodeCount:       profile.NodeCount,
 		RouterCount:     profile.RouterCount,
 		PartitionCount:  profile.PartitionCount,
@@ -166,6 +172,26 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 	return nil
 }
 
+func (e *environment) linkNodeDirectories(clusterDirectory string) error {
+	parents := e.config.NodeDirectories
+	for index := 0; len(parents) > 0 && index < e.config.Profile.NodeCount; index++ {
+		parent, err := filepath.Abs(parents[index%len(parents)])
+		if err != nil {
+			return err
+		}
+		directory, err := os.MkdirTemp(parent, "genswitch-node-")
+		if err != nil {
+			return err
+		}
+		e.nodeDirectories = append(e.nodeDirectories, directory)
+		linkPath := filepath.Join(clusterDirectory, fmt.Sprintf("node%d", index+1))
+		if err := errors.Join(os.MkdirAll(clusterDirectory, 0o700), os.Symlink(directory, linkPath)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // releaseResources stops everything that startRun created, which may have failed at any step.
 func (e *environment) releaseResources() error {
 	var errs []error
@@ -186,7 +212,9 @@ func (e *environment) releaseResources() error {
 	if e.cluster != nil {
 		errs = append(errs, e.cluster.Destroy())
 	}
-	errs = append(errs, os.RemoveAll(e.directory))
+	for _, directory := range append(e.nodeDirectories, e.directory) {
+		errs = append(errs, os.RemoveAll(directory))
+	}
 	e.progress.printStep("Deleted %s", e.directory)
 	return errors.Join(errs...)
 }
