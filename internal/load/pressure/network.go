@@ -17,6 +17,8 @@ const (
 	// sendIncrement, which makes the rates of nodes that see the same delay converge.
 	sendGain      = 0.05
 	sendIncrement = 2 << 20
+	// The baseline follows a longer wait with a time constant of 100 s, also between copies: a node that sends none may be receiving some.
+	baselineRiseGain = 0.001
 	// sendChunkBytes bounds what a request's message can queue behind.
 	sendChunkBytes = 128 << 10
 	sendBurstBytes = 4 * sendChunkBytes
@@ -42,16 +44,19 @@ func (c *Controller) PaceSends(ctx context.Context, output io.Writer) io.Writer 
 // adjustRate ends an interval, and returns the new rate. medianWait is 0 if it had no request.
 func (n *networkBudget) adjustRate(medianWait time.Duration) float64 {
 	limit, sentRate := float64(n.limiter.Limit()), float64(n.sentBytes.Swap(0))/sampleInterval.Seconds()
-	// A delay that remains near the minimum rate has another cause, and so becomes the baseline.
-	isIdle := sentRate < sendIncrement/sendGain*decreaseFactor
-	if medianWait > 0 && (isIdle || medianWait < n.baselineWait) {
+	switch {
+	case n.baselineWait == 0:
+		n.baselineWait = medianWait
+	case medianWait > n.baselineWait:
+		n.baselineWait += time.Duration(baselineRiseGain * float64(medianWait-n.baselineWait))
+	case medianWait > 0:
 		n.baselineWait += time.Duration(sendGain * float64(medianWait-n.baselineWait))
 	}
 	headroom := 1 - float64(medianWait-n.baselineWait)/float64(max(toleratedWaitDelay, n.baselineWait/2))
 	switch isLimited := sentRate > decreaseFactor*limit; {
 	case isLimited && medianWait == 0:
 		limit *= maxGrowthFactor
-	case isLimited || !isIdle && headroom < 0:
+	case isLimited || headroom < 0:
 		limit += limit*sendGain*min(max(headroom, -2), 1) + sendIncrement
 	case sentRate == 0:
 		limit += sendGain * (initialBytesPerSecond - limit)
