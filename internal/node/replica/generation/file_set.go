@@ -10,7 +10,9 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/load/pressure"
@@ -20,6 +22,8 @@ const (
 	fileSuffix = ".seg"
 	// Freeing a file's blocks costs the disk about as much as writing 1/deletionCostDivisor of them.
 	deletionCostDivisor = 8
+	// A virtual machine that frees gigabytes of memory at once stalls its network for up to 100 ms at a time (journal/search-load.md).
+	releasedBytesPerSecond = 64 << 20
 )
 
 // storedFile is an open segment file. It is immutable.
@@ -87,9 +91,13 @@ func (x *Indexer) queueRelease(removed *storedFile) {
 }
 
 func (x *Indexer) releaseFile(removed *storedFile) {
-	_ = x.Pressure.Spend(x.context, pressure.Build, int64(removed.GetSize()/deletionCostDivisor)) // It fails only at Close.
+	byteCount := removed.GetSize()
+	_ = x.Pressure.Spend(x.context, pressure.Build, int64(byteCount/deletionCostDivisor)) // It fails only at Close.
 	if err := removed.Release(); err != nil {
 		x.Logger.Warn("cannot close a segment file", "path", removed.path, "error", err)
+	}
+	if state := x.Pressure.GetState(); state.HasSearches && !state.IsPaging && x.Pressure.HasSpace(pressure.Build) {
+		ctxtime.TrySleep(x.context, time.Duration(byteCount)*time.Second/releasedBytesPerSecond)
 	}
 }
 
