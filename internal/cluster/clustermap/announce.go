@@ -19,29 +19,37 @@ const (
 	maxAnnouncementCount = 5
 	// AnnouncementDelay is the time after its start in which a seed gets the maps of the processes that can reach it.
 	AnnouncementDelay = 3 * announcementInterval
-	// confirmationLifetime is for how long a router does not ask a seed again, unless the map changes or a poll fails.
-	// 300 routers would otherwise make 1,800 calls a second.
+	// confirmationLifetime is for how long a router does not ask a seed again, unless a poll fails. After a change of the map, it asks
+	// one seed in each interval. 300 routers would otherwise make 1,800 calls a second.
 	confirmationLifetime = time.Minute
 )
 
-// confirmations holds when each address was found to be a member with the map.
-type confirmations struct {
-	known           *Map
-	failedPollCount uint64
-	times           sync.Map
+// confirmation is when an address was found to be a member with a map.
+type confirmation struct {
+	time  time.Time
+	known *Map
 }
 
-// discardIfOutdated forgets all addresses if either argument has changed. A restore of the disks makes a poll fail.
-func (c *confirmations) discardIfOutdated(known *Map, failedPollCount uint64) {
-	if known != c.known || failedPollCount != c.failedPollCount {
-		c.known, c.failedPollCount = known, failedPollCount
-		c.times.Clear()
+// confirmations holds the last confirmation of each address.
+type confirmations struct {
+	failedPollCount uint64
+	byAddress       sync.Map
+}
+
+// discardIfOutdated forgets all addresses if failedPollCount has changed. A restore of the disks makes a poll fail.
+func (c *confirmations) discardIfOutdated(failedPollCount uint64) {
+	if failedPollCount != c.failedPollCount {
+		c.failedPollCount = failedPollCount
+		c.byAddress.Clear()
 	}
 }
 
-func (c *confirmations) isRecent(address string) bool {
-	confirmationTime, isFound := c.times.Load(address)
-	return isFound && time.Since(confirmationTime.(time.Time)) < confirmationLifetime
+// findRecentMap returns nil unless address was confirmed within confirmationLifetime.
+func (c *confirmations) findRecentMap(address string) *Map {
+	if last, isFound := c.byAddress.Load(address); isFound && time.Since(last.(confirmation).time) < confirmationLifetime {
+		return last.(confirmation).known
+	}
+	return nil
 }
 
 func (w *Watcher) isRouter() bool { return w.SupersedeMap != nil }
@@ -59,7 +67,7 @@ func (w *Watcher) updateSeeds(ctx context.Context) {
 		if err != nil || !ctxtime.TrySleep(ctx, announcementInterval) {
 			return
 		}
-		confirmed.discardIfOutdated(known, w.failedPollCount.Load())
+		confirmed.discardIfOutdated(w.failedPollCount.Load())
 		addresses, seeds := furtherAddresses, w.GetSeeds()
 		for range min(len(seeds), maxAnnouncementCount) {
 			addresses = append(addresses, seeds[next%len(seeds)])
@@ -68,18 +76,20 @@ func (w *Watcher) updateSeeds(ctx context.Context) {
 		var calls sync.WaitGroup
 		var memberAddress atomic.Pointer[string]
 		var isLost atomic.Bool
+		hasStartedCall := false
 		for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
-			if w.isRouter() && confirmed.isRecent(address) {
+			if recent := confirmed.findRecentMap(address); w.isRouter() && (recent == known || recent != nil && hasStartedCall) {
 				memberAddress.CompareAndSwap(nil, &address)
 				continue
 			}
+			hasStartedCall = true
 			calls.Go(func() {
 				isMember, isRefused := w.updateSeed(ctx, address, known)
 				if isLost.CompareAndSwap(false, isRefused); isMember {
 					memberAddress.CompareAndSwap(nil, &address)
 				}
 				if isMember && !isRefused {
-					confirmed.times.Store(address, time.Now())
+					confirmed.byAddress.Store(address, confirmation{time.Now(), known})
 				}
 			})
 		}

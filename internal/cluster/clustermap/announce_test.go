@@ -69,3 +69,26 @@ func TestRouterAsksASeedAgainOnlyAfterAChange(t *testing.T) {
 		require.EqualValues(t, 3, seed.mapVersion.Load(), "after a restart that no poll has noticed")
 	})
 }
+
+func TestRouterOffersANewMapToOneSeedInEachInterval(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		network, seed := transporttest.NewNetwork(t), &announcedSeed{}
+		var addresses []string
+		for range maxAnnouncementCount {
+			addresses = append(addresses, network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, seed) }))
+		}
+		watcher := NewWatcher(network.NewPartitionedPool(func(string) bool { return false }), addresses, slog.New(slog.DiscardHandler))
+		watcher.SupersedeMap = func(context.Context, *pb.ClusterMap) {}
+		seed.mapVersion.Store(2)
+		require.NoError(t, watcher.OfferMap(buildTestMap(2, addresses[0])))
+		go watcher.Run(t.Context())
+		time.Sleep(AnnouncementDelay + announcementInterval/2)
+		require.EqualValues(t, len(addresses), seed.describeCount.Swap(0))
+
+		require.NoError(t, watcher.OfferMap(buildTestMap(3, addresses[0])))
+		time.Sleep(2 * announcementInterval)
+		require.EqualValues(t, 1, seed.describeCount.Load())
+		time.Sleep(2 * maxAnnouncementCount * announcementInterval)
+		require.EqualValues(t, len(addresses), seed.describeCount.Load())
+	})
+}
