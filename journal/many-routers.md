@@ -8,7 +8,7 @@
 
 | Work | Grew with | Now |
 | --- | --- | --- |
-| Offering the map to seeds | 6 calls a second for each router: 1,800, as many as the queries | A router asks a seed again after a new map, a failed poll or a minute. |
+| Offering the map to seeds | 6 calls a second for each router: 1,800, as many as the queries | A router asks a seed again after a failed poll or a minute, and one seed a second after a new map. |
 | A slow renewal of a router's token lease | Routers × partitions × replicas. One router had 309 such calls running. | At most 8 partitions, on different nodes, and first the one that answered last |
 | Requests that wait for that lease | 20 wake-ups a second each: 8% of the cluster's CPU time in overload | One at the end of each renewal |
 | Probes and leader lookups | A further connection, and so a TLS handshake, for each pair. Handshakes were 14% of the CPU time in overload. | They use the link of the requests, and failed probes back off to 1 s. |
@@ -44,7 +44,7 @@ the reads and writes for a query fell from 73 to 52, and the routers' cores for 
 
 ## What remains
 
-- A router that no member answers within a second offers its map to every node, once a second.
+- A router whose polls of the map fail offers its map to every node, once a second.
 - Each pair can have three connections: for requests, for bulk writes and for the map.
 - An idle router wakes 10 times a second to choose its number of processors.
 - `wide` has not run at 50 million documents since [0.1.0](wide-profile.md).
