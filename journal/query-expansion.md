@@ -29,7 +29,14 @@ A synonym's terms take the higher of their own and the typed word's document fre
 `strip_html` had to guess whether `<help@example.com>` is markup. A put now declares it, in two spare bits of the stored title length, so the digest, the log, snapshots and builders needed no new field.
 Deleting the guesser would change the terms of released generations, so it remains for texts without a declaration.
 
-## Open
+## Which names are attributes
 
-- A mistaken huge version of the synonyms cannot be repaired.
-- `name:value` is a condition if any document has that attribute, so it reveals the name. Deciding it for each user would need a scan of the readable documents.
+At first `name:value` was a condition if any document had that attribute. An unreadable document could then turn a user's hits into none, or into a 400.
+
+| Option | Verdict |
+| --- | --- |
+| Always a condition | `error:timeout` would stop finding that text. Not built. |
+| For each document, the condition or else the text | The evaluator would need a disjunction of a filter and a term. Not built. |
+| A condition if a readable document has the name | Chosen. A scan of the user's grants stops at the first such document. |
+
+In a split organization it takes no further round if the home partition has such a document, and up to two otherwise.

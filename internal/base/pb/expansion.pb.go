@@ -26,7 +26,7 @@ type Expansion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The organization's sets that have an entry in the query.
 	Synonyms []*SynonymSet `protobuf:"bytes,1,rep,name=synonyms,proto3" json:"synonyms,omitempty"`
-	// The names in items such as status:open that are attributes of the organization. Sorted.
+	// The names in items such as status:open that are attributes of a document that the user may read. Sorted.
 	AttributeNames []string `protobuf:"bytes,2,rep,name=attribute_names,json=attributeNames,proto3" json:"attribute_names,omitempty"`
 	// The corrected words, each with its chosen candidates from the best.
 	Corrections []*Correction `protobuf:"bytes,3,rep,name=corrections,proto3" json:"corrections,omitempty"`

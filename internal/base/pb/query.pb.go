@@ -1250,7 +1250,9 @@ type StatisticsRequest struct {
 	// Unless search has a generation_id, the generation of every partition except the home partition.
 	GuessedGenerationId uint64 `protobuf:"varint,4,opt,name=guessed_generation_id,json=guessedGenerationId,proto3" json:"guessed_generation_id,omitempty"`
 	// If set, the answers have corrections and no statistics.
-	Candidates    *CandidateRequest `protobuf:"bytes,120,opt,name=candidates,proto3" json:"candidates,omitempty"`
+	Candidates *CandidateRequest `protobuf:"bytes,120,opt,name=candidates,proto3" json:"candidates,omitempty"`
+	// Outside the home partition, only documents that these may read add attribute names to the expansion. If unset, all do.
+	Principals    *Principals `protobuf:"bytes,121,opt,name=principals,proto3" json:"principals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1316,6 +1318,13 @@ func (x *StatisticsRequest) GetGuessedGenerationId() uint64 {
 func (x *StatisticsRequest) GetCandidates() *CandidateRequest {
 	if x != nil {
 		return x.Candidates
+	}
+	return nil
+}
+
+func (x *StatisticsRequest) GetPrincipals() *Principals {
+	if x != nil {
+		return x.Principals
 	}
 	return nil
 }
@@ -2023,7 +2032,7 @@ const file_query_proto_rawDesc = "" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\x12.\n" +
-	"\x13max_write_timestamp\x18\x03 \x01(\x06R\x11maxWriteTimestamp\"\x94\x02\n" +
+	"\x13max_write_timestamp\x18\x03 \x01(\x06R\x11maxWriteTimestamp\"\xce\x02\n" +
 	"\x11StatisticsRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
@@ -2033,7 +2042,10 @@ const file_query_proto_rawDesc = "" +
 	"\x15guessed_generation_id\x18\x04 \x01(\x04R\x13guessedGenerationId\x12>\n" +
 	"\n" +
 	"candidates\x18x \x01(\v2\x1e.genswitch.v1.CandidateRequestR\n" +
-	"candidates\"\x8a\x04\n" +
+	"candidates\x128\n" +
+	"\n" +
+	"principals\x18y \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
+	"principals\"\x8a\x04\n" +
 	"\x13PartitionStatistics\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2166,37 +2178,38 @@ var file_query_proto_depIdxs = []int32{
 	10, // 17: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
 	3,  // 18: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
 	27, // 19: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
-	24, // 20: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	0,  // 21: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	28, // 22: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	29, // 23: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
-	12, // 24: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	8,  // 25: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	10, // 26: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 27: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	28, // 28: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	9,  // 29: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	8,  // 30: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	4,  // 31: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	16, // 32: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	3,  // 33: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	5,  // 34: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	28, // 35: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	18, // 36: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	8,  // 37: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	3,  // 38: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	11, // 39: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	14, // 40: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	17, // 41: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	9,  // 42: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	13, // 43: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	15, // 44: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	19, // 45: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	42, // [42:46] is the sub-list for method output_type
-	38, // [38:42] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	28, // 20: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
+	24, // 21: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	0,  // 22: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	28, // 23: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	29, // 24: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
+	12, // 25: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	8,  // 26: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	10, // 27: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 28: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	28, // 29: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	9,  // 30: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	8,  // 31: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	4,  // 32: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	16, // 33: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	3,  // 34: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	5,  // 35: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	28, // 36: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	18, // 37: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	8,  // 38: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	3,  // 39: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	11, // 40: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	14, // 41: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	17, // 42: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	9,  // 43: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	13, // 44: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	15, // 45: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	19, // 46: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	43, // [43:47] is the sub-list for method output_type
+	39, // [39:43] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }

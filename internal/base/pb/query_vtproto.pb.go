@@ -402,6 +402,7 @@ func (m *StatisticsRequest) CloneVT() *StatisticsRequest {
 	r.Search = m.Search.CloneVT()
 	r.GuessedGenerationId = m.GuessedGenerationId
 	r.Candidates = m.Candidates.CloneVT()
+	r.Principals = m.Principals.CloneVT()
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionRead, len(rhs))
 		for k, v := range rhs {
@@ -1260,6 +1261,9 @@ func (this *StatisticsRequest) EqualVT(that *StatisticsRequest) bool {
 		return false
 	}
 	if !this.Candidates.EqualVT(that.Candidates) {
+		return false
+	}
+	if !this.Principals.EqualVT(that.Principals) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2857,6 +2861,18 @@ func (m *StatisticsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Principals != nil {
+		size, err := m.Principals.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.Candidates != nil {
 		size, err := m.Candidates.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3974,6 +3990,10 @@ func (m *StatisticsRequest) SizeVT() (n int) {
 	}
 	if m.Candidates != nil {
 		l = m.Candidates.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Principals != nil {
+		l = m.Principals.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7502,6 +7522,42 @@ func (m *StatisticsRequest) UnmarshalVT(dAtA []byte) error {
 				m.Candidates = &CandidateRequest{}
 			}
 			if err := m.Candidates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Principals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Principals == nil {
+				m.Principals = &Principals{}
+			}
+			if err := m.Principals.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -11,7 +11,11 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
+
+// conditionOperators has a character of every operator.
+const conditionOperators = ":<>"
 
 var (
 	// conditionPattern captures the name and the operator of status:open, created>2022-01-01 and created:>2022-01-01.
@@ -27,6 +31,11 @@ type attributeCondition struct {
 	isQuoted bool
 }
 
+// MayHaveCondition returns false only if no attribute can change the meaning of the query of request.
+func MayHaveCondition(request *pb.SearchRequest) bool {
+	return !request.IsPlain && strings.ContainsAny(request.Query, conditionOperators)
+}
+
 // HasRelativeTime reports whether text may have a condition such as created>now-7d.
 func HasRelativeTime(text string) bool {
 	return strings.ContainsAny(text, "<>") && strings.Contains(text, "now")
@@ -34,7 +43,7 @@ func HasRelativeTime(text string) bool {
 
 // cutCondition returns the condition that starts text and what follows it, or nil.
 func (s *itemScanner) cutCondition(text string) (_ *attributeCondition, rest string) {
-	if word, _ := cutBefore(text, isItemDelimiter); s.expander == nil || !strings.ContainsAny(word, ":<>") {
+	if word, _ := cutBefore(text, isItemDelimiter); s.expander == nil || !strings.ContainsAny(word, conditionOperators) {
 		return nil, ""
 	}
 	match := conditionPattern.FindStringSubmatch(text)
@@ -127,13 +136,13 @@ func (q *Query) extractConditions(e *expression) *expression {
 	return joinOperands(e.operator, slices.DeleteFunc(e.operands, func(operand *expression) bool { return operand == nil }))
 }
 
-// GetError returns an *apierror.Error if q has no meaning. It must not be searched then.
-func (q *Query) GetError() error { return q.err }
-
 // ExtendFilter returns the JSON of a filter that requires both filter, which may be empty, and the conditions of q.
+// It returns an *apierror.Error if q has no meaning.
 func (q *Query) ExtendFilter(filter []byte) ([]byte, error) {
 	members := slices.Clip(q.conditions)
-	if len(members) == 0 {
+	if q.err != nil {
+		return nil, q.err
+	} else if len(members) == 0 {
 		return filter, nil
 	} else if len(filter) > 0 {
 		members = append(members, jsontext.Value(filter))

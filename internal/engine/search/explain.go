@@ -72,6 +72,9 @@ type TermExplanation struct {
 // Explain scores one document under statistics. Matches and Score come from the same code as a
 // search, on an index of that document alone. The parts are counted from its tokens. recency is as for Lookup.GetTime.
 func (q *Query) Explain(ctx context.Context, text segment.Document, recency float64, statistics Statistics) (*Explanation, error) {
+	if q.err != nil {
+		return nil, q.err
+	}
 	builder, index := segment.NewBuilder(q.scheme), NewIndex()
 	text.TextTimestamp = 1
 	builder.Add(text)

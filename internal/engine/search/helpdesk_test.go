@@ -187,9 +187,9 @@ func TestConditionsBecomeAFilter(t *testing.T) {
 		found, query := searchBodies(t, getPreset(t, "english"), request, environment, "vpn", "error: timeout")
 		filter, err := query.ExtendFilter(nil)
 		require.NoError(t, err)
-		require.NoError(t, query.GetError())
 		assert.Equal(t, test.filter, string(filter), test.query)
 		assert.Equal(t, test.expected, found, test.query)
 	}
-	require.ErrorContains(t, ParseRequest(getPreset(t, "english"), &pb.SearchRequest{Query: "vpn OR status:open"}, environment).GetError(), `"status"`)
+	_, err := ParseRequest(getPreset(t, "english"), &pb.SearchRequest{Query: "vpn OR status:open"}, environment).ExtendFilter(nil)
+	require.ErrorContains(t, err, `"status"`)
 }

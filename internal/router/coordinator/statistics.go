@@ -6,6 +6,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/typo"
 )
 
@@ -38,8 +39,8 @@ func (s *Search) CollectStatistics(guessedGenerationID uint64) (*pb.PartitionSta
 			return nil, err
 		}
 		plan, err := s.sumStatistics(answers, corrections)
-		// With an equal timestamp, the principals were current while the candidates were counted.
-		if err != nil || len(corrections) == 0 || plan.Principals.MembershipTimestamp == home.Principals.MembershipTimestamp {
+		// With an equal timestamp, the principals were current while other partitions added to the expansion.
+		if err != nil || plan.Statistics.Expansion.EqualVT(home.Statistics.GetExpansion()) || plan.Principals.MembershipTimestamp == home.Principals.MembershipTimestamp {
 			return plan, err
 		}
 		s.requireBarriers()
@@ -95,16 +96,15 @@ func (s *Search) sumStatistics(answers []*pb.PartitionStatistics, corrections []
 }
 
 // unifyExpansions replaces the answers that are nil, from another generation or for another expansion than that of the home
-// partition with corrections and the attribute names of all. Those names only grow, and the query has few.
+// partition with corrections and the attribute names that the user may read in any. Those names only grow, and the query has few.
 func (s *Search) unifyExpansions(answers []*pb.PartitionStatistics, corrections []*pb.Correction) error {
 	expansion, empty := cmp.Or(answers[0].Statistics.GetExpansion().CloneVT(), &pb.Expansion{}), &pb.Expansion{}
 	expansion.Corrections = corrections
+	var principals *pb.Principals
+	if search.MayHaveCondition(s.query) {
+		principals = answers[0].Principals
+	}
 	for requestedNameCount := -1; ; {
-		for _, answer := range answers {
-			expansion.AttributeNames = append(expansion.AttributeNames, answer.GetStatistics().GetExpansion().GetAttributeNames()...)
-		}
-		slices.Sort(expansion.AttributeNames)
-		expansion.AttributeNames = slices.Compact(expansion.AttributeNames)
 		var outdated []*part
 		for i, answer := range answers {
 			if answer == nil || answer.GenerationId != s.generationID || !expansion.EqualVT(cmp.Or(answer.Statistics.GetExpansion(), empty)) {
@@ -115,17 +115,24 @@ func (s *Search) unifyExpansions(answers []*pb.PartitionStatistics, corrections 
 			return nil
 		} else if requestedNameCount == len(expansion.AttributeNames) {
 			return apierror.New(apierror.Unavailable, "partition %d did not answer from generation %d with the requested expansion", outdated[0].ID, s.generationID)
-		} else if outdated[0] == s.parts[0] {
-			outdated[0].token = 0 // Behind a barrier, the home partition resolves the user again.
 		}
-		replacements, err := s.requestStatistics(outdated, &pb.StatisticsRequest{Search: s.buildNamedQuery(expansion)})
+		for _, p := range outdated {
+			// Behind a barrier, the home partition resolves the user again, and no ACL of the others is older than principals.
+			if p == s.parts[0] || principals != nil {
+				p.token = 0
+			}
+		}
+		replacements, err := s.requestStatistics(outdated, &pb.StatisticsRequest{Search: s.buildNamedQuery(expansion), Principals: principals})
 		if err != nil {
 			return err
 		}
+		requestedNameCount = len(expansion.AttributeNames)
 		for i, p := range outdated {
 			answers[slices.Index(s.parts, p)] = replacements[i]
+			expansion.AttributeNames = append(expansion.AttributeNames, replacements[i].Statistics.GetExpansion().GetAttributeNames()...)
 		}
-		requestedNameCount = len(expansion.AttributeNames)
+		slices.Sort(expansion.AttributeNames)
+		expansion.AttributeNames = slices.Compact(expansion.AttributeNames)
 	}
 }
 

@@ -32,7 +32,10 @@ func (r *searchRounds) IsOverdue() bool { return time.Since(r.startTime) > exact
 func (r *searchRounds) CollectStatistics(round *pb.StatisticsRequest) ([]*pb.PartitionStatistics, error) {
 	return runRound(r, api.RoundStatistics, &r.classes.statistics, round.Partitions, isFresh[*pb.PartitionStatistics], pb.QueryClient.CollectStatistics,
 		func(reads []*pb.PartitionRead, isHedge bool) *pb.StatisticsRequest {
-			return &pb.StatisticsRequest{Partitions: reads, IsHedge: isHedge, Search: round.Search, GuessedGenerationId: round.GuessedGenerationId, Candidates: round.Candidates}
+			return &pb.StatisticsRequest{
+				Partitions: reads, IsHedge: isHedge, Search: round.Search, GuessedGenerationId: round.GuessedGenerationId,
+				Candidates: round.Candidates, Principals: round.Principals,
+			}
 		})
 }
 

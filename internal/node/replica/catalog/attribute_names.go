@@ -3,6 +3,8 @@ package catalog
 import (
 	"bytes"
 	"slices"
+
+	"github.com/bits-and-blooms/bitset"
 )
 
 // attributeNameBytes is the memory of an element of Org.attributeCounts, without its name.
@@ -13,6 +15,50 @@ func (v *View) HasAttribute(name string) bool {
 	v.org.mutex.Lock()
 	defer v.org.mutex.Unlock()
 	return v.org.attributeCounts[name] > 0
+}
+
+// HasReadableAttribute reports whether the subject may read a document that has the named attribute. It calls checkpoint
+// between units of work, and returns its first error.
+func (m *Matcher) HasReadableAttribute(name string, checkpoint func() error) (bool, error) {
+	const documentsPerCheckpoint = 4096
+	reader, visitedCount := m.view.NewAttributeReader(name), 0
+	for ordinal := range m.yieldGrantedOrdinals {
+		if visitedCount%documentsPerCheckpoint == 0 {
+			if err := checkpoint(); err != nil {
+				return false, err
+			}
+		}
+		if visitedCount++; reader.GetValue(ordinal) != nil && m.CanRead(uint32(ordinal)) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// yieldGrantedOrdinals yields at least the documents that the subject may read, and may repeat them.
+func (m *Matcher) yieldGrantedOrdinals(yield func(Ordinal) bool) {
+	grants := m.GetGrants()
+	if grants == nil {
+		// The last documents are the likeliest to have an attribute that the organization has added.
+		for end := m.view.GetOrdinalCount(); end > 0 && yield(end-1); {
+			end--
+		}
+		return
+	}
+	isLast := func(ordinal uint32) bool { return !yield(Ordinal(ordinal)) }
+	if slices.ContainsFunc(grants.Ordinals, isLast) {
+		return
+	}
+	for _, set := range grants.Sets {
+		if slices.ContainsFunc(set.Recent, isLast) || slices.ContainsFunc(set.Ordinals, isLast) {
+			return
+		}
+		for ordinal := range bitset.From(set.Bitmap).EachSet() {
+			if !yield(Ordinal(ordinal)) {
+				return
+			}
+		}
+	}
 }
 
 // countAttributesLocked updates o.attributeCounts for a document whose payload changes.

@@ -19,7 +19,11 @@ func getRecencyTime(now time.Time) int64 {
 }
 
 func (v *view) getEnvironment() search.Environment {
-	return search.Environment{Synonyms: v.Catalog.Synonyms, Attributes: v.Catalog, RecencyTime: v.recencyTime}
+	environment := search.Environment{Synonyms: v.Catalog.Synonyms, Attributes: v.Catalog, RecencyTime: v.recencyTime}
+	if v.attributes != nil {
+		environment.Attributes = v.attributes
+	}
+	return environment
 }
 
 // setRecencySource lets lookup read the attribute by which query ranks recent documents, if there is one.

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -28,9 +27,9 @@ func (w *worker) collectStatistics(v *view, encodedRequest string, candidates *p
 			}
 			statistics, err := lookup.CollectStatistics()
 			if err == nil {
-				// Only the next round reports awaiting documents, and that must not depend on their words.
+				// Only the next round reports awaiting documents and invalid conditions, and that must not depend on unreadable words.
 				answer.Statistics, answer.HasNoMatch = w.encodeStatistics(statistics), !w.query.CanMatch(statistics) && v.Catalog.GetAwaitingCount() == 0 &&
-					!v.mayHaveDocumentID(w.request.Org, w.query)
+					!v.mayHaveDocumentID(w.request.Org, w.query) && !search.MayHaveCondition(w.request)
 			}
 			return err
 		})
@@ -60,8 +59,10 @@ func (w *worker) collectStatistics(v *view, encodedRequest string, candidates *p
 func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 	if err := w.acquireSlot(v.generation, v.getEnvironment()); err != nil {
 		return nil, err
+	} else if v.attributes != nil && v.attributes.err != nil {
+		return nil, v.attributes.err
 	}
-	if err := cmp.Or(w.query.GetError(), w.chargeLookup(v.Index.EstimateLookupBytes(w.query))); err != nil {
+	if err := w.chargeLookup(v.Index.EstimateLookupBytes(w.query)); err != nil {
 		return nil, err
 	}
 	lookup := v.Index.NewLookup(w.query)
@@ -72,6 +73,7 @@ func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 
 // searchPartition answers a query of the home partition alone.
 func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
+	w.limitAttributeNames(v, nil)
 	if w.request.CorrectsTypos {
 		if err := w.correctTypos(v); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/listing"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -124,12 +125,17 @@ func (s *Server) CollectStatistics(ctx context.Context, request *pb.StatisticsRe
 		if err := c.pinViews(request.GuessedGenerationId); err != nil {
 			return err
 		}
-		// Statistics are the same for all users, filters and pages.
-		encoded := c.encodeForCache(statisticsCall, &pb.SearchRequest{
+		// Statistics are the same for all filters and pages, and without conditions for all users.
+		key := &pb.StatisticsRequest{Principals: request.Principals, Search: &pb.SearchRequest{
 			Org: c.request.Org, Query: c.request.Query, IsPlain: c.request.IsPlain, MatchAny: c.request.MatchAny, MinMatchingWords: c.request.MinMatchingWords,
 			Expansion: c.request.Expansion, AttributeScope: c.request.AttributeScope,
-		})
+		}}
+		if search.MayHaveCondition(c.request) {
+			key.Search.User = c.request.User
+		}
+		encoded := c.encodeForCache(statisticsCall, key)
 		return c.runTasks(func(w *worker, i int) (err error) {
+			w.limitAttributeNames(&c.views[i], request.Principals)
 			answers[i], err = w.collectStatistics(&c.views[i], encoded, request.Candidates)
 			return err
 		})

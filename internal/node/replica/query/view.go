@@ -113,6 +113,8 @@ type view struct {
 	// generation is nil, and View is unset, after a wrong guess.
 	generation  *composite.Generation
 	recencyTime int64
+	// attributes is nil unless worker.limitAttributeNames has set it.
+	attributes *readableAttributes
 }
 
 // pinViews sets c.views. It holds no slot, because it may wait for the indexer.
