@@ -17,9 +17,10 @@ const (
 	OpSetSynonyms = "set_synonyms"
 
 	// Only the feed has these. They mean that a repair has discarded the value of a register.
-	OpResetContent = "reset_content"
-	OpResetACL     = "reset_acl"
-	OpResetMember  = "reset_member"
+	OpResetContent  = "reset_content"
+	OpResetACL      = "reset_acl"
+	OpResetMember   = "reset_member"
+	OpResetSynonyms = "reset_synonyms"
 )
 
 // Operation is one line of a bulk request, or one change of the feed.

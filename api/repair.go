@@ -6,6 +6,7 @@ const (
 	RegisterContent    = "content"
 	RegisterACL        = "acl"
 	RegisterMembership = "membership"
+	RegisterSynonyms   = "synonyms"
 )
 
 // Register names one versioned value of an organization.

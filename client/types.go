@@ -94,6 +94,7 @@ const (
 	OpResetContent  = api.OpResetContent
 	OpResetACL      = api.OpResetACL
 	OpResetMember   = api.OpResetMember
+	OpResetSynonyms = api.OpResetSynonyms
 
 	TyposAuto   = api.TyposAuto
 	SyntaxPlain = api.SyntaxPlain
@@ -104,6 +105,7 @@ const (
 	RegisterContent    = api.RegisterContent
 	RegisterACL        = api.RegisterACL
 	RegisterMembership = api.RegisterMembership
+	RegisterSynonyms   = api.RegisterSynonyms
 
 	ResultApplied    = api.ResultApplied
 	ResultDuplicate  = api.ResultDuplicate

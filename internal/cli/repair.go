@@ -15,9 +15,9 @@ import (
 
 func newRepairCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "repair ORG (--document ID | --group NAME --principal P) --stuck-version N --min-stuck-version M -- COMMAND...",
+		Use:   "repair ORG (--document ID | --group NAME --principal P | --synonyms) --stuck-version N --min-stuck-version M -- COMMAND...",
 		Short: "Replace a value that is stuck at a mistaken version",
-		Long: `Discard a document's content and ACL, or a membership, where they have the stuck version. Then run COMMAND,
+		Long: `Discard a document's content and ACL, a membership or the synonyms, where they have the stuck version. Then run COMMAND,
 which prints the source system's current value as bulk lines, and write that. In between, the register is closed
 and gives nobody access.
 
@@ -33,14 +33,18 @@ With --list, show the registers that are closed, and the documents that await a 
 	command.Flags().StringVar(&target.ID, "document", "", "the document's `ID`")
 	command.Flags().StringVar(&target.Group, "group", "", "the `NAME` of the membership's group, without group:")
 	command.Flags().StringVar(&target.Principal, "principal", "", "the `MEMBER`, such as user:ann")
+	isSynonyms := command.Flags().Bool("synonyms", false, "repair the organization's synonyms")
 	stuckVersions := command.Flags().Int64Slice("stuck-version", nil, "the mistaken `VERSION`; repeat it if content and ACL have different ones")
 	minVersions := command.Flags().Int64Slice("min-stuck-version", nil, "the lowest `VERSION` that may be a mistake, once for each --stuck-version")
 	isListing := command.Flags().Bool("list", false, "only list the unfinished repairs")
-	command.MarkFlagsOneRequired("document", "group", "list")
-	command.MarkFlagsMutuallyExclusive("document", "group", "list")
+	command.MarkFlagsOneRequired("document", "group", "synonyms", "list")
+	command.MarkFlagsMutuallyExclusive("document", "group", "synonyms", "list")
 	command.MarkFlagsMutuallyExclusive("stuck-version", "list")
 	command.MarkFlagsRequiredTogether("group", "principal")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
+		if *isSynonyms {
+			target.Kind = client.RegisterSynonyms
+		}
 		r := &repair{api: call.client, org: call.arguments[0], target: target, stuckVersions: *stuckVersions, minVersions: *minVersions, tokens: map[string]string{}}
 		if *isListing && len(call.arguments) == 1 {
 			return r.printList(ctx, call.printer)
@@ -72,11 +76,11 @@ func newOrgRepairCommand() *cobra.Command {
 	}}
 }
 
-// repair is the repair of one membership, or of both registers of one document.
+// repair is the repair of one membership, of the synonyms, or of both registers of one document.
 type repair struct {
 	api *client.Client
 	org string
-	// target has no Kind.
+	// target has a Kind only for the synonyms.
 	target client.Register
 	// minVersions has the start of the fence for each of stuckVersions.
 	stuckVersions, minVersions []int64
@@ -88,6 +92,8 @@ func (r *repair) getStates(ctx context.Context) (states []client.RegisterState, 
 	kinds := []string{client.RegisterContent, client.RegisterACL}
 	if r.target.Group != "" {
 		kinds = []string{client.RegisterMembership}
+	} else if r.target.Kind != "" {
+		kinds = []string{r.target.Kind}
 	}
 	for _, kind := range kinds {
 		register := r.target

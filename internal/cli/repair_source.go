@@ -67,7 +67,7 @@ func (m lineMembers) setString(name, value string) {
 
 var registerKindsByOp = map[string]string{
 	client.OpPut: client.RegisterContent, client.OpDelete: client.RegisterContent, client.OpSetACL: client.RegisterACL,
-	client.OpAddMember: client.RegisterMembership, client.OpRemoveMember: client.RegisterMembership,
+	client.OpAddMember: client.RegisterMembership, client.OpRemoveMember: client.RegisterMembership, client.OpSetSynonyms: client.RegisterSynonyms,
 }
 
 // parseSourceLines returns the lines in the order of writing: a register opens only once the other has its current value.
@@ -84,7 +84,7 @@ func (r *repair) parseSourceLines(output []byte) (lines []sourceLine, err error)
 		}
 	}
 	var completions []sourceLine
-	for _, kind := range []string{client.RegisterContent, client.RegisterACL, client.RegisterMembership} {
+	for _, kind := range []string{client.RegisterContent, client.RegisterACL, client.RegisterMembership, client.RegisterSynonyms} {
 		text, err := json.Marshal(linesByKind[kind], json.Deterministic(true), jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true))
 		switch _, hasLine := linesByKind[kind]; {
 		case err != nil:
@@ -112,7 +112,7 @@ func (r *repair) decodeSourceLines(output []byte) (map[string]lineMembers, error
 		}
 		kind := registerKindsByOp[line.getString("op")]
 		if kind == "" {
-			return nil, fmt.Errorf("op is %.40q, expected put, delete, set_acl, add_member or remove_member", line.getString("op"))
+			return nil, fmt.Errorf("op is %.40q, expected put, delete, set_acl, add_member, remove_member or set_synonyms", line.getString("op"))
 		} else if linesByKind[kind] != nil {
 			return nil, fmt.Errorf("two lines have a value of the %s", kind)
 		}

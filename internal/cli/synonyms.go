@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,8 +41,13 @@ FILE is like the output: each line has one set of words and phrases, separated b
 		if err != nil {
 			return newUsageError("%w", err)
 		}
-		if synonyms.Version++; command.Flags().Changed("version") {
+		switch {
+		case command.Flags().Changed("version"):
 			synonyms.Version = *version
+		case synonyms.Version == math.MaxInt64:
+			return &exitError{exitRefused, fmt.Errorf("the synonyms have the highest version, %d: discard it with `genswitch repair --synonyms`", synonyms.Version)}
+		default:
+			synonyms.Version++
 		}
 		result, err := call.client.SetSynonyms(ctx, call.arguments[0], *synonyms)
 		if err != nil {

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/identifier"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/synonym"
 )
@@ -190,7 +192,7 @@ func (l *lineJSON) buildLineOperation() (*pb.Operation, error) {
 		return &pb.Operation{Kind: kind, Org: l.Org}, nil
 	}
 	if kind == kindSetSynonyms {
-		return synonymsJSON{l.Version, l.Sets}.buildOperation(l.Org)
+		return synonymsJSON{l.Version, l.Sets, l.Epoch}.buildOperation(l.Org)
 	}
 	if isMembership(kind) {
 		operation := &pb.Operation{Kind: kind, Org: l.Org, Id: getValue(l.Group), Principal: getValue(l.Principal), Version: int64(l.Version), Epoch: l.Epoch}
@@ -237,7 +239,7 @@ func (l *lineJSON) checkFields(kind pb.OperationKind) error {
 		{"awaited_attributes_version", l.AwaitedAttributesVersion != 0, kind == kindSetACL || kind == kindAwaitText},
 		{"refused_edits", l.RefusedEdits != nil, kind == kindSetACL || kind == kindAwaitText},
 		{"exact_text", l.ExactText, kind == kindSetACL},
-		{"epoch", l.Epoch != 0, kind != kindEraseOrg && kind != kindSetSynonyms},
+		{"epoch", l.Epoch != 0, kind != kindEraseOrg},
 	} {
 		if field.isPresent && !field.isAllowed {
 			return newInvalidError("unknown field %q for op %s", field.name, l.Op)
@@ -281,6 +283,10 @@ func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 	case kindSetSynonyms:
 		line.ID = nil
 		line.Sets, err = synonym.DecodeSets(operation.Content.GetAttributes())
+	case kindResetContent:
+		if operation.Id == keyspace.SynonymsID {
+			line.Op, line.ID = api.OpResetSynonyms, nil
+		}
 	case kindEraseOrg:
 		line.ID = nil
 	case kindAddMember, kindRemoveMember, kindResetMember:

@@ -23,6 +23,7 @@ var beginKinds = map[string]pb.OperationKind{
 	api.RegisterContent:    pb.OperationKind_OPERATION_KIND_BEGIN_CONTENT_REPAIR,
 	api.RegisterACL:        pb.OperationKind_OPERATION_KIND_BEGIN_ACL_REPAIR,
 	api.RegisterMembership: pb.OperationKind_OPERATION_KIND_BEGIN_MEMBER_REPAIR,
+	api.RegisterSynonyms:   pb.OperationKind_OPERATION_KIND_BEGIN_CONTENT_REPAIR,
 }
 
 // buildRegisterName accepts the prefixed IDs that version 0.1.0 stored, since those registers can be stuck too.
@@ -30,13 +31,17 @@ func buildRegisterName(register api.Register) (*pb.RegisterName, error) {
 	name := &pb.RegisterName{Kind: register.Kind, Id: cmp.Or(register.ID, register.Group), Principal: register.Principal}
 	switch _, isKnown := beginKinds[register.Kind]; {
 	case !isKnown:
-		return nil, newInvalidError("register is %.40q, expected content, acl or membership", register.Kind)
+		return nil, newInvalidError("register is %.40q, expected content, acl, membership or synonyms", register.Kind)
+	case register.Kind == api.RegisterSynonyms:
+		if name.Id == keyspace.SynonymsID && name.Principal == "" {
+			return name, nil
+		}
 	case register.Kind == api.RegisterMembership && register.ID == "":
 		return name, cmp.Or(identifier.Validate("group", register.Group), identifier.ValidatePrincipal("principal", register.Principal))
 	case register.Kind != api.RegisterMembership && register.Group == "" && register.Principal == "":
 		return name, identifier.Validate("id", register.ID)
 	}
-	return nil, newInvalidError("the register membership takes only group and principal, and content and acl take only id")
+	return nil, newInvalidError("the register membership takes only group and principal, content and acl take only id, and synonyms takes none")
 }
 
 func formatRepairToken(token uint64) string { return fmt.Sprintf("%016x", token) }
@@ -50,6 +55,8 @@ func formatRegisterStatus(status *pb.RegisterStatus) api.RegisterState {
 	}
 	if state.Kind == api.RegisterMembership {
 		state.Register = api.Register{Kind: state.Kind, Group: name.Id, Principal: name.Principal}
+	} else if state.ID == keyspace.SynonymsID {
+		state.Kind = api.RegisterSynonyms
 	}
 	if status.GetRepair().GetIsRepairing() {
 		state.RepairToken = formatRepairToken(status.Repair.Token)
@@ -167,8 +174,8 @@ func (r *completeRepairJSON) buildOperation(org string) (*pb.Operation, error) {
 		return nil, err
 	case operation.Org != org:
 		return nil, newInvalidError("write.org is %q, expected %q", operation.Org, org)
-	case operation.Kind == kindSetAttributes || operation.Kind == kindAwaitText || operation.Kind == kindEraseOrg || operation.Kind == kindSetSynonyms:
-		return nil, newInvalidError("write.op is %s, expected put, delete, set_acl, add_member or remove_member", r.Write.Op)
+	case operation.Kind == kindSetAttributes || operation.Kind == kindAwaitText || operation.Kind == kindEraseOrg:
+		return nil, newInvalidError("write.op is %s, expected put, delete, set_acl, add_member, remove_member or set_synonyms", r.Write.Op)
 	}
 	if operation.RepairToken = token; isMembership(operation.Kind) {
 		// The token shows that the register exists, whatever its name.

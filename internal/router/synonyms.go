@@ -13,12 +13,14 @@ import (
 type synonymsJSON struct {
 	Version version      `json:"version"`
 	Sets    synonym.Sets `json:"sets"`
+	Epoch   uint64       `json:"epoch"`
 }
 
 func (j synonymsJSON) buildOperation(org string) (*pb.Operation, error) {
 	encoded, err := j.Sets.Encode()
-	return &pb.Operation{Kind: kindSetSynonyms, Org: org, Id: keyspace.SynonymsID, Version: int64(j.Version), Content: &pb.Content{Attributes: encoded}},
-		cmp.Or(requireVersion("version", j.Version), err)
+	return &pb.Operation{
+		Kind: kindSetSynonyms, Org: org, Id: keyspace.SynonymsID, Version: int64(j.Version), Epoch: j.Epoch, Content: &pb.Content{Attributes: encoded},
+	}, cmp.Or(requireVersion("version", j.Version), err)
 }
 
 func handleSetSynonyms(s *server, ctx context.Context, x *exchange) (response, error) {

@@ -30,7 +30,7 @@ func FormatLine(operation *pb.Operation) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		line.Op, line.Version, line.Sets = opSetSynonyms, state.Attributes.GetVersion(), sets
+		line.Op, line.Version, line.Sets, line.Repair = opSetSynonyms, state.Attributes.GetVersion(), sets, formatRepair(state.Content.GetRepair())
 	default:
 		line.ID = operation.Id
 		if err := line.setContent(state); err != nil {

@@ -38,7 +38,10 @@ func (l *lineJSON) buildOperation() (*pb.Operation, error) {
 	case opSetSynonyms:
 		encoded, err := l.Sets.Encode()
 		operation.Id, operation.State = keyspace.SynonymsID, &pb.RegisterState{Attributes: &pb.AttributesState{Version: l.Version, Attributes: encoded}}
-		return operation, cmp.Or(err, checkVersion(l.Version, true))
+		if l.Repair != nil {
+			operation.State.Content = &pb.ContentState{Repair: l.Repair.buildState()}
+		}
+		return operation, cmp.Or(err, checkVersion(l.Version, l.Repair == nil || !l.Repair.IsRepairing || len(l.Sets) > 0))
 	case opPut, opDelete, opSetAttributes, opSetACL, opSetBounds:
 		operation.Id, operation.State = l.ID, &pb.RegisterState{}
 		return operation, cmp.Or(identifier.Validate("id", l.ID), l.parseContent(operation.State), l.parsePermissions(operation.State))
@@ -62,7 +65,7 @@ func (l *lineJSON) checkFields() error {
 		{"sets", l.Sets != nil && l.Op != opSetSynonyms},
 		{"attributes", l.Attributes != nil && l.Op != opPut && l.Op != opSetAttributes},
 		{"allow or deny", (l.Allow != nil || l.Deny != nil) && l.Op != opSetACL},
-		{"repair_state", l.Repair != nil && !isContent && !isMembership && l.Op != opSetACL},
+		{"repair_state", l.Repair != nil && !isContent && !isMembership && l.Op != opSetACL && l.Op != opSetSynonyms},
 		{"attribute_update", l.AttributeUpdate != nil && !isContent},
 		{"acl", l.ACL != nil && !isContent && l.Op != opSetAttributes},
 	} {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -96,4 +97,40 @@ func TestSynonymsAndContentTypesSurviveSplitsRestartsAndRestores(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, []string{client.CodeOrgErased, client.ResultApplied}, []string{bulk.Items[0].Code, bulk.Items[1].Result})
+}
+
+func TestStuckSynonymsAreRepaired(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 2, SplitOrgs: map[string]int{"acme": 2}})
+	ticket := client.Document{Version: 1, Body: "notebook", ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}}}
+	require.NoError(t, discardResult(f.api.PutDocument(f.ctx, "acme", "ticket", ticket)))
+	mistake := client.Synonyms{Version: math.MaxInt64, Sets: [][]string{{"mistake", "notebook"}}}
+	require.NoError(t, discardResult(f.api.SetSynonyms(f.ctx, "acme", mistake)))
+	checkChange := func(expected map[string]any) {
+		t.Helper()
+		feed := f.sendRead(recordedRead{Method: "GET", Path: "/v1/changes?org=acme"}).Response["changes"].([]any)
+		require.Len(t, feed, 2)
+		delete(feed[1].(map[string]any), "position")
+		require.Equal(t, expected, feed[1])
+	}
+	stuckPath := f.exportBackup("")
+
+	repair := []string{"repair", "acme", "--synonyms", "--stuck-version", "9223372036854775807", "--min-stuck-version", "1000",
+		"--url", f.GetRouterURLs()[0], "--token", f.Token, "--", "sh", "-c", "cat"}
+	f.runClientCommand(4, "", repair...)
+	require.Regexp(t, `synonyms +0 +1 +closed`, f.runClientCommand(0, "", "repair", "acme", "--list"))
+	require.Empty(t, searchUntilFresh(f, "acme", client.SearchRequest{Query: "mistake"}).Hits)
+	checkChange(map[string]any{"op": "reset_synonyms", "org": "acme", "version": 1.0, "epoch": 1.0})
+	closedPath := f.exportBackup(stuckPath)
+
+	f.runClientCommand(0, `{"op": "set_synonyms", "version": 2, "sets": [["laptop", "notebook"]]}`, repair...)
+	checkChange(map[string]any{"op": "set_synonyms", "org": "acme", "version": 2.0, "epoch": 1.0, "sets": []any{[]any{"laptop", "notebook"}}})
+	restored := startFixture(t, localcluster.Config{PartitionCount: 1})
+	restoreBackups(restored, stuckPath, closedPath, f.exportBackup(closedPath))
+	for _, f := range []*fixture{f, restored} {
+		requireCode(t, discardResult(f.api.SetSynonyms(f.ctx, "acme", mistake)), client.CodeVersionFenced)
+		require.Len(t, searchUntilFresh(f, "acme", client.SearchRequest{Query: "laptop"}).Hits, 1)
+		require.NotContains(t, f.runClientCommand(0, "", "repair", "acme", "--list"), "synonyms")
+		require.NoError(t, discardResult(f.api.SetSynonyms(f.ctx, "acme", client.Synonyms{Version: 1000, Epoch: 1, Sets: [][]string{}})))
+		require.Empty(t, searchUntilFresh(f, "acme", client.SearchRequest{Query: "laptop"}).Hits)
+	}
 }

@@ -44,8 +44,9 @@ func Merge(state State, operation *pb.Operation, timestamp uint64) (State, *pb.W
 		incoming.Value = NewAttributesValue(operation.Version, operation.Content.GetAttributes())
 		result.Outcome = state.mergeAttributes(&incoming)
 	case pb.OperationKind_OPERATION_KIND_SET_SYNONYMS:
-		incoming.Value, target = NewAttributesValue(operation.Version, operation.Content.GetAttributes()), &state.Attributes
-		result.Outcome = state.mergeAttributes(&incoming)
+		incoming.Value = NewAttributesValue(operation.Version, operation.Content.GetAttributes())
+		result.Outcome = state.mergeSynonyms(&incoming)
+		target = &Register{state.Attributes.Value, state.Content.Repair, state.Attributes.Timestamp}
 	case pb.OperationKind_OPERATION_KIND_SET_ACL:
 		incoming.Value, target = NewACLValue(operation.Acl), &state.ACL
 		result.Outcome = state.mergeACL(operation, &incoming, operation.AwaitedVersion)
@@ -145,6 +146,20 @@ func (s *State) mergeAttributes(incoming *write) pb.Outcome {
 		return fenced
 	}
 	return s.Attributes.applyWrite(incoming, outcome, false)
+}
+
+// mergeSynonyms is mergeAttributes for a write that can complete a repair.
+func (s *State) mergeSynonyms(incoming *write) pb.Outcome {
+	if incoming.repairToken == 0 {
+		return s.mergeAttributes(incoming)
+	} else if incoming.repairToken != s.Content.Repair.GetToken() {
+		return epochConflict
+	}
+	outcome := s.mergeAttributes(&write{Value: incoming.Value, epoch: s.Content.Repair.Epoch, timestamp: incoming.timestamp})
+	if !isRefusal(outcome) && s.Content.Repair.IsRepairing {
+		s.Content.copyRepair(incoming.timestamp).IsRepairing = false
+	}
+	return outcome
 }
 
 // CountPositions returns the number of timestamps that an operation with installed, which may be nil, uses. A position

@@ -132,6 +132,9 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 	// The feed has no upper bounds, so it treats an ACL that is meant only for an earlier text as closed.
 	withholdsACL := document.IsACLClosed() || document.IsLive() && awaited.ExactTextVersion != 0 && document.Version > awaited.ExactTextVersion
 	isACL := document.AclTimestamp == timestamp || awaited.ExactTextVersion != 0 && document.Acl.GetVersion() != 0
+	// The content of the synonyms' row has only the state of their repair, which is a change while they have no value.
+	isSynonyms := document.ID == keyspace.SynonymsID
+	isContent = isContent && (!isSynonyms || document.GetVisibleVersion() == 0)
 	switch {
 	case isContent && document.IsContentClosed():
 		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_RESET_CONTENT, max(int64(change.Epoch), 1)
@@ -160,7 +163,7 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 	case isUpdate:
 		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, document.AttributeUpdate.Version
 		change.Content = &pb.Content{Attributes: document.AttributeUpdate.Attributes}
-		if document.ID == keyspace.SynonymsID {
+		if isSynonyms {
 			change.Kind = pb.OperationKind_OPERATION_KIND_SET_SYNONYMS
 		}
 		err = admit(change.SizeVT())
