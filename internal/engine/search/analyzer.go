@@ -23,13 +23,14 @@ const (
 // textAnalyzer analyzes queries and the surroundings of matches.
 type textAnalyzer struct {
 	workMeter
-	pool      *sync.Pool
-	analyzer  *analysis.Analyzer
-	field     analysis.Field
-	tokens    []textToken
-	matches   []textMatch
-	finder    occurrenceFinder
-	positions []uint32
+	pool          *sync.Pool
+	analyzer      *analysis.Analyzer
+	field         analysis.Field
+	tokens        []textToken
+	matches       []textMatch
+	finder        occurrenceFinder
+	positions     []uint32
+	prefixIndexes []int
 	// folded and selected have the length of the text that is being analyzed.
 	folded, selected []byte
 }
@@ -58,7 +59,9 @@ func (q *Query) getAnalyzerPool() *sync.Pool {
 
 func (q *Query) acquireAnalyzer(checkpoint func() error) *textAnalyzer {
 	h := &q.highlighter
-	h.prepareOnce.Do(func() { h.analyzerPool, h.sourcePrefixes = q.getAnalyzerPool(), q.buildSourcePrefixes() })
+	h.prepareOnce.Do(func() {
+		h.analyzerPool, h.sourcePrefixes, h.prefixesByTerm = q.getAnalyzerPool(), q.buildSourcePrefixes(), q.indexPrefixes()
+	})
 	a := h.analyzerPool.Get().(*textAnalyzer)
 	a.workMeter = workMeter{Checkpoint: checkpoint, ctx: context.Background()}
 	return a

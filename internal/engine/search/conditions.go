@@ -1,11 +1,12 @@
 package search
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
+	"unicode"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -41,26 +42,36 @@ func HasRelativeTime(text string) bool {
 	return strings.ContainsAny(text, "<>") && strings.Contains(text, "now")
 }
 
-// cutCondition returns the condition that starts text and what follows it, or nil.
-func (s *itemScanner) cutCondition(text string) (_ *attributeCondition, rest string) {
-	if word, _ := cutBefore(text, isItemDelimiter); s.expander == nil || !strings.ContainsAny(word, conditionOperators) {
-		return nil, ""
+// cutConditionName removes the name of an attribute and its operator from the start of text. It returns a condition without
+// a value, or nil and text. hasForm is true even if the name is no attribute.
+func (s *itemScanner) cutConditionName(text string) (_ *attributeCondition, rest string, hasForm bool) {
+	if word, _ := cutBefore(text, isItemDelimiter); !strings.ContainsAny(word, conditionOperators) {
+		return nil, text, false
 	}
 	match := conditionPattern.FindStringSubmatch(text)
-	if match == nil {
-		return nil, ""
+	if match == nil || strings.HasPrefix(text[len(match[1]):], "://") {
+		return nil, text, false
 	}
-	condition, text := &attributeCondition{name: match[1], operator: match[2]}, text[len(match[0]):]
-	if first, _ := utf8.DecodeRuneInString(text); isQuotationMark(first) {
-		condition.value, rest = cutQuoted(text)
-		condition.isQuoted = true
-	} else if condition.value, rest = cutBefore(text, isItemDelimiter); condition.value == "" {
-		return nil, ""
+	if rest, hasForm = cutOperator(text, match[0], unicode.IsSpace); !hasForm || !s.isAttribute(match[1]) {
+		return nil, text, hasForm
 	}
-	if !s.expander.isAttribute(condition.name) {
-		return nil, ""
+	return &attributeCondition{name: match[1], operator: match[2]}, rest, true
+}
+
+// setCondition makes the word or the phrase of i, or each one in its group, the value of a copy of condition.
+func (i *queryItem) setCondition(condition attributeCondition) {
+	for index := range i.members {
+		if member := &i.members[index]; !member.isPlainWord() || !isKeyword(member.text) {
+			member.setCondition(condition)
+		}
 	}
-	return condition, rest
+	if i.isGroup {
+		return
+	}
+	if condition.value, condition.isQuoted = i.text, i.isQuoted; !i.isQuoted {
+		condition.value = cmp.Or(strings.TrimRight(i.text, ",;"), i.text, "*")
+	}
+	i.condition, i.text, i.isPrefix = &condition, "", false
 }
 
 // buildValue returns the condition of a filter that c stands for. A date stands for its whole day.
@@ -133,7 +144,11 @@ func (q *Query) extractConditions(e *expression) *expression {
 	for i, operand := range e.operands {
 		e.operands[i] = q.extractConditions(operand)
 	}
-	return joinOperands(e.operator, slices.DeleteFunc(e.operands, func(operand *expression) bool { return operand == nil }))
+	rest := joinOperands(e.operator, slices.DeleteFunc(e.operands, func(operand *expression) bool { return operand == nil }))
+	if rest != nil && e.operator == andOperator {
+		rest.isJoinedToCondition = true
+	}
+	return rest
 }
 
 // ExtendFilter returns the JSON of a filter that requires both filter, which may be empty, and the conditions of q.

@@ -7,10 +7,13 @@ import (
 	"github.com/genswitch/genswitch/internal/base/identifier"
 )
 
-// GetDocumentID returns the ID that the whole text of q may be, as in 48213, #48213 or faq-vpn, or "". That document is a match.
+// GetDocumentID returns the ID that the whole text of q may be, as in 48213, #48213, 48213* or "faq-vpn", or "". That document is a match.
 func (q *Query) GetDocumentID() string {
-	text := strings.TrimPrefix(strings.TrimSpace(q.text), "#")
-	if len(text) > identifier.MaxBytes || !strings.ContainsAny(text, "0123456789-_") || strings.ContainsFunc(text, unicode.IsSpace) || q.scoredCount == 0 {
+	if !strings.ContainsAny(q.text, "0123456789-_") || !q.hasScores() {
+		return ""
+	}
+	text := strings.TrimPrefix(strings.Trim(strings.TrimRight(strings.TrimSpace(q.text), "*"), quotationMarks), "#")
+	if len(text) > identifier.MaxBytes || strings.ContainsFunc(text, unicode.IsSpace) {
 		return ""
 	}
 	return text

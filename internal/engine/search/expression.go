@@ -30,6 +30,8 @@ type expression struct {
 	operator  operator
 	operands  []*expression
 	isNegated bool
+	// isJoinedToCondition marks what remains of an AND without its conditions.
+	isJoinedToCondition bool
 
 	// The remaining fields are those of a leaf.
 	item                              *queryItem
@@ -80,7 +82,7 @@ func (e *expression) hasIncludedLeaf() (isFound bool) {
 
 // isRequired reports whether a list needs e under the operator "or" too.
 func (e *expression) isRequired() bool {
-	return e.isNegated || e.isQuoted || e.operator == andOperator || slices.ContainsFunc(e.operands, (*expression).isRequired)
+	return e.isNegated || e.isQuoted || e.operator == andOperator || e.isJoinedToCondition || slices.ContainsFunc(e.operands, (*expression).isRequired)
 }
 
 // expressionParser builds a syntax tree without the words and phrases that have no term.
@@ -200,6 +202,8 @@ func (p *expressionParser) parseLeaf(item *queryItem) *expression {
 	isStar := item.isPrefix && item.text == "" && !p.isTitleOnly
 	switch {
 	case p.isExcluded:
+		// -assignee:* lists documents even if none has an assignee.
+		p.startsFromAll = p.startsFromAll || item.hasConditionForm
 	case isStar:
 		p.startsFromAll = true
 	default:

@@ -154,10 +154,11 @@ func TestTyposAreCorrectedAndExactMatchesRankFirst(t *testing.T) {
 }
 
 func TestSynonymsMatchAsPhrasesInBothDirections(t *testing.T) {
-	environment := Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{{"SSO", "single sign on"}, {"segfault", "segmentation fault"}})}
-	bodies := []string{"SSO fails", "Single sign-on fails", "Sign a single form on Monday", "Segmentation faults", "default"}
+	environment := Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{{"SSO", "single sign on"}, {"segfault", "segmentation fault"}, {"wifi", "wlan"}})}
+	bodies := []string{"SSO fails", "Single sign-on fails", "Sign a single form on Monday", "Segmentation faults", "default", "WLAN"}
 	for query, expected := range map[string][]int{
 		"sso": {0, 1}, "single sign-on fails": {0, 1}, "single sign on": {0, 1, 2}, `"sso"`: {0}, "fails -sso": {}, "segfault": {3}, "single OR sign on": {1, 2},
+		"wifi": {5}, "Wi-Fi": {5},
 	} {
 		found, _ := searchBodies(t, getPreset(t, "english"), &pb.SearchRequest{Query: query, CorrectsTypos: true}, environment, bodies...)
 		assert.ElementsMatch(t, expected, found, query)
@@ -181,6 +182,10 @@ func TestConditionsBecomeAFilter(t *testing.T) {
 		{"created:2022-01-01", `{"created":{"gte":"2022-01-01","lt":"2022-01-02"}}`, []int{0, 1}},
 		{"vpn (priority>=3 OR priority:1)", `{"or":[{"priority":{"gte":3}},{"priority":["1",1]}]}`, []int{0}},
 		{"-(status:open OR created<now-7d)", `{"and":[{"status":{"not":"open"}},{"created":{"not":{"lt":"now-7d"}}}]}`, []int{0, 1}},
+		{`vpn status:(new OR "on hold")`, `{"or":[{"status":"new"},{"status":"on hold"}]}`, []int{0}},
+		{"-status:(new OR (open -spam))", `{"and":[{"status":{"not":"new"}},{"or":[{"status":{"not":"open"}},{"status":"spam"}]}]}`, []int{0, 1}},
+		{"status:open, vpn", `{"status":"open"}`, []int{0}}, {"vpn status:open*", `{"status":"open"}`, []int{0}},
+		{"-assignee:*", "", []int{0, 1}}, {"-error:timeout", "", []int{0}}, {"title:status:open", "", []int{}}, {"status://open", "", []int{}},
 		{"error:timeout", "", []int{1}}, {`"status:open"`, "", []int{}}, {"status: open", "", []int{}}, {"salary>5", "", []int{}},
 	} {
 		request := &pb.SearchRequest{Query: test.query, AttributeScope: []string{"status", "created", "priority", "error"}}
@@ -192,4 +197,45 @@ func TestConditionsBecomeAFilter(t *testing.T) {
 	}
 	_, err := ParseRequest(getPreset(t, "english"), &pb.SearchRequest{Query: "vpn OR status:open"}, environment).ExtendFilter(nil)
 	require.ErrorContains(t, err, `"status"`)
+}
+
+func TestAWordThatANDJoinsToAConditionIsRequired(t *testing.T) {
+	request := &pb.SearchRequest{Query: "printer vpn AND status:open", MatchAny: true}
+	found, _ := searchBodies(t, getPreset(t, "english"), request, Environment{Attributes: attributeNames{"status"}}, "vpn", "printer")
+	assert.Equal(t, []int{0}, found)
+}
+
+func TestADocumentIDMayBeQuotedOrTypedAsAPrefix(t *testing.T) {
+	for query, expected := range map[string]string{
+		" #48213 ": "48213", "48213*": "48213", `"ticket:9"`: "ticket:9", "“#48213”": "48213", "##77": "#77", "printer": "", "-faq-vpn": "", "48213 vpn": "",
+	} {
+		assert.Equal(t, expected, ParseQuery(getPreset(t, "english"), query, false).GetDocumentID(), query)
+	}
+}
+
+func TestSynonymsEndAtTheFirstSetThatExceedsTheLimit(t *testing.T) {
+	large := []string{"large"}
+	for i := 1; i < synonym.MaxSetSize; i++ {
+		large = append(large, fmt.Sprint("entry", i))
+	}
+	scheme, request := getPreset(t, "simple"), &pb.SearchRequest{Query: strings.Repeat("large ", 5) + "laptop", MatchAny: true}
+	found, query := searchBodies(t, scheme, request, Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{large, {"laptop", "notebook"}})}, "entry1", "notebook")
+	assert.Equal(t, []int{0}, found)
+	request.Expansion = query.GetExpansion()
+	assert.Equal(t, query.terms, ParseRequest(scheme, request, Environment{}).terms)
+}
+
+func TestAbsentPrefixesChangeNoPassage(t *testing.T) {
+	const body, text = "The battery leaks.\n\nPrint the printer's batteries.\n\nHello.", "pri* printer* batteries* leaking*"
+	scheme := getPreset(t, "english")
+	view := buildIndex(scheme, reference.Document{ID: "a", Body: body}).GetView()
+	buildPassages := func(text string) []*pb.Passage {
+		query := ParseQuery(scheme, text, true)
+		statistics, err := view.NewLookup(query).CollectStatistics()
+		require.NoError(t, err)
+		return mustBuildPassages(t, query, statistics, body, document.PlainText)
+	}
+	expected := buildPassages(text)
+	require.Len(t, expected, 2)
+	assert.Equal(t, expected, buildPassages(text+" za* zb* zc* zd* ze* zf* zg* zh* hells*"))
 }

@@ -24,6 +24,43 @@ type highlighter struct {
 	analyzerPool *sync.Pool
 	// sourcePrefixes is the result of buildSourcePrefixes.
 	sourcePrefixes [][]byte
+	// prefixesByTerm has the indexes of the scored prefixes by their texts and stems. It is nil up to maxScannedTerms prefixes.
+	prefixesByTerm map[string][]int
+}
+
+func (q *Query) indexPrefixes() map[string][]int {
+	if q.scoredPrefixCount <= maxScannedTerms {
+		return nil
+	}
+	byTerm := map[string][]int{}
+	for i, prefix := range q.prefixes[:q.scoredPrefixCount] {
+		if byTerm[prefix.text] = append(byTerm[prefix.text], i); prefix.stem != prefix.text {
+			byTerm[prefix.stem] = append(byTerm[prefix.stem], i)
+		}
+	}
+	return byTerm
+}
+
+// findPrefixes returns the indexes of the scored prefixes that term completes. They may repeat, and are valid until the next call.
+func (a *textAnalyzer) findPrefixes(q *Query, term []byte) []int {
+	a.prefixIndexes = a.prefixIndexes[:0]
+	addIfMatching := func(index int) {
+		if q.prefixes[index].matchesTerm(term) {
+			a.prefixIndexes = append(a.prefixIndexes, index)
+		}
+	}
+	if q.highlighter.prefixesByTerm == nil {
+		for index := range q.scoredPrefixCount {
+			addIfMatching(index)
+		}
+		return a.prefixIndexes
+	}
+	for end := range len(term) + 1 {
+		for _, index := range q.highlighter.prefixesByTerm[string(term[:end])] {
+			addIfMatching(index)
+		}
+	}
+	return a.prefixIndexes
 }
 
 // textToken is an occurrence of a term of the query, or of a completion, in an analyzed text.
@@ -103,7 +140,7 @@ func (a *textAnalyzer) collectTokens(q *Query, text []byte, contentType document
 		index := findTerm(q, term)
 		exists := index != noTerm
 		term = bytes.TrimPrefix(term, []byte{byte(analysis.InitialMarker)})
-		if exists || slices.ContainsFunc(q.prefixes[:q.scoredPrefixCount], func(p queryPrefix) bool { return p.matchesTerm(term) }) {
+		if exists || q.scoredPrefixCount > 0 && len(a.findPrefixes(q, term)) > 0 {
 			a.tokens = append(a.tokens, textToken{start: start, end: end, position: position, id: id, term: int32(index), isMatch: exists && q.terms[index].isStandalone})
 		}
 	}

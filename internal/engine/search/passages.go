@@ -105,10 +105,8 @@ func (b *PassageBuilder) scoreChunk(a *textAnalyzer, tokens []textToken, length 
 		if token.term != noTerm && int(token.term) < q.scoredCount {
 			score += b.weights[token.term].computeWeight(frequency, length)
 		}
-		for j, prefix := range q.prefixes[:q.scoredPrefixCount] {
-			if prefix.matchesTerm(a.analyzer.GetTerm(token.id)) {
-				b.prefixScores[j] = max(b.prefixScores[j], q.prefixWeights[j]*b.prefixWeight.computeWeight(frequency, length))
-			}
+		for _, j := range a.findPrefixes(q, a.analyzer.GetTerm(token.id)) {
+			b.prefixScores[j] = max(b.prefixScores[j], q.prefixWeights[j]*b.prefixWeight.computeWeight(frequency, length))
 		}
 		frequency = 0
 	}

@@ -37,6 +37,8 @@ type queryItem struct {
 	// offset is that of a bare word in the query.
 	offset    int
 	condition *attributeCondition // replaces text
+	// hasConditionForm is also true if the name is no attribute.
+	hasConditionForm bool
 }
 
 func (i *queryItem) isPlainWord() bool {
@@ -60,8 +62,10 @@ func ValidateQuery(text string) error {
 	if len(matchParentheses(text)) <= maxGroupDepth {
 		return nil
 	}
-	if _, depth := splitItems(text, nil); depth > maxGroupDepth {
-		return fmt.Errorf("query nests parentheses more than %d deep", maxGroupDepth)
+	for _, areNamesAttributes := range [...]bool{false, true} {
+		if _, depth := splitItems(text, func(string) bool { return areNamesAttributes }); depth > maxGroupDepth {
+			return fmt.Errorf("query nests parentheses more than %d deep", maxGroupDepth)
+		}
 	}
 	return nil
 }
@@ -70,9 +74,9 @@ func ValidateQuery(text string) error {
 type itemScanner struct {
 	query string
 	// pairs has the balanced parentheses outside quotes, by the offset of the opening one.
-	pairs    map[int]parenthesisPair
-	maxDepth int
-	expander *expander // nil if no item is a condition
+	pairs       map[int]parenthesisPair
+	maxDepth    int
+	isAttribute func(name string) bool
 }
 
 // parenthesisPair has the offsets of the text between two parentheses, and of what follows the closing one.
@@ -80,16 +84,16 @@ type parenthesisPair struct{ contentStart, contentEnd, end int }
 
 // splitItems cuts text at whitespace, quotes and the parentheses of groups. A quote opens a phrase wherever it stands,
 // and an unclosed phrase ends with text. Groups deeper than maxGroupDepth are empty.
-func splitItems(text string, x *expander) (items []queryItem, depth int) {
-	scanner := itemScanner{query: text, pairs: matchParentheses(text), expander: x}
-	items = scanner.scanItems(0, len(text), 0)
+func splitItems(text string, isAttribute func(name string) bool) (items []queryItem, depth int) {
+	scanner := itemScanner{query: text, pairs: matchParentheses(text), isAttribute: isAttribute}
+	items = scanner.scanItems(0, len(text), 0, false)
 	return items, scanner.maxDepth
 }
 
 // splitQuery is splitItems, or if isPlain returns only words.
 func splitQuery(text string, isPlain bool, x *expander) (items []queryItem) {
 	if !isPlain {
-		items, _ = splitItems(text, x)
+		items, _ = splitItems(text, x.isAttribute)
 		return items
 	}
 	end := 0
@@ -131,8 +135,9 @@ func startsEmoticon(text string) bool {
 	return size == 0 || unicode.IsSpace(previous)
 }
 
-// scanItems returns the items of s.query[start:end], which is inside depth groups.
-func (s *itemScanner) scanItems(start, end, depth int) (items []queryItem) {
+// scanItems returns the items of s.query[start:end], which is inside depth groups. If isQualified, one of those
+// follows title: or the name of an attribute.
+func (s *itemScanner) scanItems(start, end, depth int, isQualified bool) (items []queryItem) {
 	s.maxDepth = max(s.maxDepth, depth)
 	for text := s.query[start:end]; ; {
 		if text = strings.TrimLeftFunc(text, unicode.IsSpace); text == "" || depth > maxGroupDepth {
@@ -144,22 +149,27 @@ func (s *itemScanner) scanItems(start, end, depth int) (items []queryItem) {
 				return next == '-' || unicode.IsSpace(next) || negativeNumberPattern.MatchString(text)
 			})
 		text, item.isTitleOnly = cutOperator(text, titleQualifier, unicode.IsSpace)
+		var condition *attributeCondition
+		if !isQualified && !item.isTitleOnly {
+			condition, text, item.hasConditionForm = s.cutConditionName(text)
+		}
 		offset := end - len(text)
 		if first, _ := utf8.DecodeRuneInString(text); isQuotationMark(first) {
 			item.text, text = cutQuoted(text)
 			item.isQuoted = true
-		} else if condition, rest := s.cutCondition(text); condition != nil {
-			item.condition, text = condition, rest
 		} else if rest, isGroup := s.cutGroup(offset, end); isGroup {
 			pair := s.pairs[offset]
-			item.members, item.isGroup, text = s.scanItems(pair.contentStart, pair.contentEnd, depth+1), true, rest
+			item.members = s.scanItems(pair.contentStart, pair.contentEnd, depth+1, isQualified || item.isTitleOnly || condition != nil)
+			item.isGroup, text = true, rest
 		} else if keyword := s.findKeywordBeforeGroup(offset, end); keyword != "" && item.isPlainWord() {
 			item.text, text = keyword, text[len(keyword):]
 		} else {
 			word, _ := cutBefore(text, isItemDelimiter)
 			item.text, item.isPrefix, text = strings.TrimRight(word, "*"), strings.HasSuffix(word, "*"), text[len(word):]
 		}
-		item.offset = offset
+		if item.offset = offset; condition != nil {
+			item.setCondition(*condition)
+		}
 		items = append(items, item)
 	}
 }

@@ -21,26 +21,56 @@ const (
 type thesaurus struct {
 	sets [][]string
 	// sequences is parallel to sets. Entries without a term, and repeated ones, have none.
-	sequences   [][]analysis.Sequence
-	byFirstTerm map[string][]thesaurusEntry
+	sequences [][]analysis.Sequence
+	// children and entries form a trie of the sequences' terms. A node is an index in entries, and the root is 0.
+	children map[trieEdge]int
+	entries  [][]thesaurusEntry
+}
+
+type trieEdge struct {
+	parent int
+	term   string
 }
 
 type thesaurusEntry struct{ set, sequence int }
 
 func newThesaurus(scheme *analysis.Scheme, sets [][]string) *thesaurus {
-	t := &thesaurus{sets, make([][]analysis.Sequence, len(sets)), map[string][]thesaurusEntry{}}
+	t := &thesaurus{sets, make([][]analysis.Sequence, len(sets)), map[trieEdge]int{}, make([][]thesaurusEntry, 1)}
 	for i, set := range sets {
 		for _, entry := range set {
 			analyzed := scheme.AnalyzeQuery(entry, false).Alternatives
 			if len(analyzed) == 0 || slices.ContainsFunc(t.sequences[i], func(s analysis.Sequence) bool { return slices.Equal(s.Terms, analyzed[0].Terms) }) {
 				continue
 			}
-			first := analyzed[0].Terms[0].Text
-			t.byFirstTerm[first] = append(t.byFirstTerm[first], thesaurusEntry{i, len(t.sequences[i])})
 			t.sequences[i] = append(t.sequences[i], analyzed[0])
+		}
+		for j := 0; j < len(t.sequences[i]) && len(t.sequences[i]) > 1; j++ {
+			t.insertEntry(thesaurusEntry{i, j})
 		}
 	}
 	return t
+}
+
+func (t *thesaurus) insertEntry(entry thesaurusEntry) {
+	node := 0
+	for _, term := range t.sequences[entry.set][entry.sequence].Terms {
+		edge := trieEdge{node, term.Text}
+		if t.children[edge] == 0 {
+			t.children[edge], t.entries = len(t.entries), append(t.entries, nil)
+		}
+		node = t.children[edge]
+	}
+	t.entries[node] = append(t.entries[node], entry)
+}
+
+// findNode returns the node that terms lead to from node, or 0.
+func (t *thesaurus) findNode(node int, terms []analysis.QueryTerm) int {
+	for _, term := range terms {
+		if node = t.children[trieEdge{node, term.Text}]; node == 0 {
+			break
+		}
+	}
+	return node
 }
 
 // compoundThesauri is like synonym.Value.Analyzed, for the compounds of schemes.
@@ -96,36 +126,41 @@ func (e *expression) isBareWord() bool {
 	return len(e.text.Alternatives) > 0 && !e.isQuoted && e.text.Alternatives[0].Prefix == ""
 }
 
-// countMatchingWords returns the number of leading words that together have exactly terms, or 0.
-func countMatchingWords(words []*expression, terms []analysis.QueryTerm) int {
-	for i, word := range words {
-		typed := word.text.Alternatives[0].Terms
-		if len(typed) > len(terms) || !slices.EqualFunc(typed, terms[:len(typed)], func(a, b analysis.QueryTerm) bool { return a.Text == b.Text }) {
-			break
-		} else if terms = terms[len(typed):]; len(terms) == 0 {
-			return i + 1
-		}
-	}
-	return 0
-}
-
-// addSynonyms gives each word of an entry that starts words the other entries of its set as variants. That needs no
-// nested clause, since (a AND b) OR c equals (a OR c) AND (b OR c).
+// addSynonyms expands the entries that start words, from the shortest. A single word also matches in its other spellings.
 func (m *synonymMatcher) addSynonyms(words []*expression) {
 	if m.thesaurus == nil {
 		return
 	}
-	for _, entry := range m.byFirstTerm[words[0].text.Alternatives[0].Terms[0].Text] {
-		sequences := m.sequences[entry.set]
-		wordCount := countMatchingWords(words, sequences[entry.sequence].Terms)
-		if wordCount == 0 || len(sequences) == 1 || m.addedCount+len(sequences)-1 > maxSynonymCount {
+	firstUsed := len(m.usedSets)
+	for i, node := 0, 0; i < len(words); i++ {
+		if node = m.findNode(node, words[i].text.Alternatives[0].Terms); node == 0 {
+			break
+		}
+		m.addVariants(words[:i+1], m.entries[node], nil)
+	}
+	for _, spelling := range words[0].text.Alternatives[1:] {
+		if len(spelling.Parts) == 0 {
+			m.addVariants(words[:1], m.entries[m.findNode(0, spelling.Terms)], m.usedSets[firstUsed:])
+		}
+	}
+}
+
+// addVariants gives each of words, which together match entries, the other entries of those sets as variants. That needs no
+// nested clause, since (a AND b) OR c equals (a OR c) AND (b OR c).
+func (m *synonymMatcher) addVariants(words []*expression, entries []thesaurusEntry, skippedSets []int) {
+	for _, entry := range entries {
+		if m.addedCount > maxSynonymCount {
+			return
+		} else if slices.Contains(skippedSets, entry.set) {
 			continue
 		}
+		// The set that exceeds the limit counts as used, so that the recorded sets exceed it at the same word.
+		sequences := m.sequences[entry.set]
 		m.addedCount, m.usedSets = m.addedCount+len(sequences)-1, append(m.usedSets, entry.set)
-		for i, other := range sequences {
-			for j := 0; j < wordCount && i != entry.sequence; j++ {
-				weight := min(float64(len(sequences[entry.sequence].Terms))/float64(len(other.Terms)), 1)
-				words[j].variants = append(words[j].variants, variant{other, weight})
+		for i := 0; i < len(sequences) && m.addedCount <= maxSynonymCount; i++ {
+			for j := 0; j < len(words) && i != entry.sequence; j++ {
+				weight := min(float64(len(sequences[entry.sequence].Terms))/float64(len(sequences[i].Terms)), 1)
+				words[j].variants = append(words[j].variants, variant{sequences[i], weight})
 			}
 		}
 	}

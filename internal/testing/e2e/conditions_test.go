@@ -50,6 +50,7 @@ func TestOnlyReadableDocumentsMakeANameACondition(t *testing.T) {
 		checkConditions("private")
 		_, err := f.api.Search(f.ctx, org, client.SearchRequest{Query: "absent secret0>now-7x", User: readerUser})
 		requireCode(t, err, client.CodeInvalidRequest)
+		assert.ErrorContains(t, err, `query has an invalid condition: secret0: "now-7x"`)
 		require.NoError(t, discardResult(f.api.RemoveMember(f.ctx, org, "board", "user:"+readerUser, 2)))
 		checkConditions("text")
 	}

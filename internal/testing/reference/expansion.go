@@ -84,7 +84,7 @@ func expandWords(scheme *analysis.Scheme, request Request, runs [][]*word) {
 	}
 }
 
-// addSynonyms expands the spans that start words.
+// addSynonyms expands the spans that start words. A set that has none may have another spelling of the first word.
 func addSynonyms(sets [][]analysis.Sequence, words []*word) {
 	var spans []string
 	joined := ""
@@ -93,6 +93,12 @@ func addSynonyms(sets [][]analysis.Sequence, words []*word) {
 		spans = append(spans, joined)
 	}
 	for _, set := range sets {
+		spans := spans
+		for _, spelling := range words[0].Alternatives[1:] {
+			if spelling.Parts == nil && !slices.ContainsFunc(set, func(s analysis.Sequence) bool { return slices.Contains(spans, joinTerms(s)) }) {
+				spans = []string{joinTerms(spelling)}
+			}
+		}
 		for i, typed := range set {
 			for _, w := range words[:slices.Index(spans, joinTerms(typed))+1] {
 				for _, other := range slices.Concat(set[:i], set[i+1:]) {

@@ -2,6 +2,7 @@ package reference
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -75,6 +76,9 @@ func (b *treeBuilder) buildNode(s syntax, isTitleOnly, isExcluded bool) []node {
 	return nodes
 }
 
+// conditionForm matches a word such as error:timeout, whose exclusion lists the other documents as NOT does.
+var conditionForm = regexp.MustCompile(`^[\pL\pM\pN_.-]+(:?[<>]([^=]|=.)|:([^<>/]|/$|/[^/]))`)
+
 func (b *treeBuilder) buildLeaf(s syntax, isTitleOnly, isExcluded bool) []node {
 	text, isPrefix := s.text, !s.isQuoted && strings.HasSuffix(s.text, "*")
 	if isPrefix {
@@ -82,6 +86,7 @@ func (b *treeBuilder) buildLeaf(s syntax, isTitleOnly, isExcluded bool) []node {
 	}
 	isStar := isPrefix && text == "" && !isTitleOnly
 	b.hasStarOrNot, b.hasTextToFind = b.hasStarOrNot || isStar && !isExcluded, b.hasTextToFind || !isStar && !isExcluded
+	b.hasStarOrNot = b.hasStarOrNot || isExcluded && !isTitleOnly && !s.isQuoted && conditionForm.MatchString(s.text)
 	if isStar && !s.hasHyphen {
 		// Every document lacks a term that is not UTF-8.
 		absent := analysis.QueryText{Alternatives: []analysis.Sequence{{Terms: []analysis.QueryTerm{{Text: "\xfe*"}}}}}

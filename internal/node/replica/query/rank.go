@@ -3,6 +3,7 @@ package query
 import (
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -171,7 +172,8 @@ func parseFilter(request *pb.SearchRequest, query *search.Query) (*attribute.Fil
 	}
 	filter, err := attribute.ParseFilter(filterJSON, time.UnixMilli(request.FilterTime))
 	if err != nil {
-		return nil, apierror.New(apierror.InvalidRequest, "filter: %v", err)
+		// The router has validated request.Filter.
+		return nil, apierror.New(apierror.InvalidRequest, "query has an invalid condition: %s", strings.TrimPrefix(apierror.Convert(err).Detail, "filter."))
 	}
 	return filter, nil
 }
