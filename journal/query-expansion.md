@@ -40,3 +40,13 @@ At first `name:value` was a condition if any document had that attribute. An unr
 | A condition if a readable document has the name | Chosen. A scan of the user's grants stops at the first such document. |
 
 In a split organization it takes no further round if the home partition has such a document, and up to two otherwise.
+Among 100,000 documents, of which the user read 90,000, a common name cost about as much as the equivalent `filter`. A name of one old document took 10.7 ms in place of 4.8 (medians of 15 searches, one run on a busy machine).
+
+The first version restarted until the user's memberships stood still. Under about 2,700 changes of them a second, one search took 5.5 s. It now settles for a stale answer, by the rule of the scoring rounds.
+
+## Costs that multiplied
+
+| Input | Before | After | Change |
+| --- | --- | --- | --- |
+| 16,000 entries with one first word, and a query that repeats it 8,000 times | 4.5 s without yielding | 0.02 to 0.09 s | A trie of the entries' terms |
+| Passages of a 2 MB body for 2,500 prefixes | 503 after 7.5 s | 0.38 s | A map of the prefixes |

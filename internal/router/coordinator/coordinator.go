@@ -120,11 +120,16 @@ func (s *Search) FindPage(guessedGenerationID uint64) (*pb.SearchResponse, error
 			continue
 		}
 		principals = confirmed
-		for _, p := range s.parts {
-			p.baseline = max(p.baseline, p.token)
-		}
-		s.requireBarriers()
+		s.restartWithLaterPrincipals()
 	}
+}
+
+// restartWithLaterPrincipals prepares the rounds for principals whose barrier begins after all current tokens.
+func (s *Search) restartWithLaterPrincipals() {
+	for _, p := range s.parts {
+		p.baseline = max(p.baseline, p.token)
+	}
+	s.requireBarriers()
 }
 
 // advanceBaselines makes the first tokens the baselines, if the home partition has found principals unchanged during a scoring round.

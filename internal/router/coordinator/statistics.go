@@ -20,6 +20,7 @@ func (s *Search) CollectStatistics(guessedGenerationID uint64) (*pb.PartitionSta
 		parts = parts[:1]
 	}
 	for attempt := 1; ; attempt++ {
+		s.acceptsStale = attempt >= minExactRounds && s.cluster.IsOverdue()
 		answers, err := s.requestStatistics(parts, &pb.StatisticsRequest{Search: s.query, GuessedGenerationId: guessedGenerationID})
 		if err != nil {
 			return nil, err
@@ -29,7 +30,7 @@ func (s *Search) CollectStatistics(guessedGenerationID uint64) (*pb.PartitionSta
 		if err := parts[0].checkPrincipals(home.Principals); err != nil || s.query.Statistics != nil {
 			return home, err
 		}
-		if len(home.Corrections) > 0 && attempt >= minExactRounds && s.cluster.IsOverdue() {
+		if s.acceptsStale {
 			home.Corrections, home.Stale = nil, true
 		}
 		corrections, err := typo.FindCorrections(home.Corrections, func(words []*pb.Correction, editCount int) ([]*pb.Correction, error) {
@@ -40,10 +41,11 @@ func (s *Search) CollectStatistics(guessedGenerationID uint64) (*pb.PartitionSta
 		}
 		plan, err := s.sumStatistics(answers, corrections)
 		// With an equal timestamp, the principals were current while other partitions added to the expansion.
-		if err != nil || plan.Statistics.Expansion.EqualVT(home.Statistics.GetExpansion()) || plan.Principals.MembershipTimestamp == home.Principals.MembershipTimestamp {
+		if err != nil || s.acceptsStale || plan.Statistics.Expansion.EqualVT(home.Statistics.GetExpansion()) ||
+			plan.Principals.MembershipTimestamp == home.Principals.MembershipTimestamp {
 			return plan, err
 		}
-		s.requireBarriers()
+		s.restartWithLaterPrincipals()
 	}
 }
 

@@ -17,9 +17,9 @@ func (v *View) HasAttribute(name string) bool {
 	return v.org.attributeCounts[name] > 0
 }
 
-// HasReadableAttribute reports whether the subject may read a document that has the named attribute. It calls checkpoint
-// between units of work, and returns its first error.
-func (m *Matcher) HasReadableAttribute(name string, checkpoint func() error) (bool, error) {
+// HasReadableAttribute reports whether the subject may read a document that has the named attribute, and was last written up to
+// maxWriteTimestamp unless that is 0. It calls checkpoint between units of work, and returns its first error.
+func (m *Matcher) HasReadableAttribute(name string, maxWriteTimestamp uint64, checkpoint func() error) (bool, error) {
 	const documentsPerCheckpoint = 4096
 	reader, visitedCount := m.view.NewAttributeReader(name), 0
 	for ordinal := range m.yieldGrantedOrdinals {
@@ -28,7 +28,8 @@ func (m *Matcher) HasReadableAttribute(name string, checkpoint func() error) (bo
 				return false, err
 			}
 		}
-		if visitedCount++; reader.GetValue(ordinal) != nil && m.CanRead(uint32(ordinal)) {
+		if visitedCount++; reader.GetValue(ordinal) != nil && m.CanRead(uint32(ordinal)) &&
+			(maxWriteTimestamp == 0 || uint64(m.view.GetDocument(ordinal).WriteTimestamp) <= maxWriteTimestamp) {
 			return true, nil
 		}
 	}

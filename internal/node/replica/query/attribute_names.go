@@ -11,8 +11,10 @@ type readableAttributes struct {
 	catalog    *catalog.View
 	getSubject func() *catalog.Subject
 	checkpoint func() error
-	matcher    *catalog.Matcher // nil until a name needs it
-	byName     map[string]bool
+	// maxWriteTimestamp is that of pb.PartitionRead.
+	maxWriteTimestamp uint64
+	matcher           *catalog.Matcher // nil until a name needs it
+	byName            map[string]bool
 	// err is the first error of checkpoint, after which no result is valid.
 	err error
 }
@@ -23,18 +25,18 @@ func (a *readableAttributes) HasAttribute(name string) bool {
 		if a.matcher == nil {
 			a.matcher, a.byName = a.catalog.NewMatcher(a.getSubject(), nil), map[string]bool{}
 		}
-		a.byName[name], a.err = a.matcher.HasReadableAttribute(name, a.checkpoint)
+		a.byName[name], a.err = a.matcher.HasReadableAttribute(name, a.maxWriteTimestamp, a.checkpoint)
 	}
 	return a.byName[name]
 }
 
 // limitAttributeNames makes only readable documents decide which names in the query are attributes. Outside the home
 // partition, that takes principals. If they are nil, all documents decide, and the router treats the result as a guess.
-func (w *worker) limitAttributeNames(v *view, principals *pb.Principals) {
+func (w *worker) limitAttributeNames(v *view, principals *pb.Principals, maxWriteTimestamp uint64) {
 	if !search.MayHaveCondition(w.request) || principals == nil && !v.isHome(w.request.Org) {
 		return
 	}
-	v.attributes = &readableAttributes{catalog: v.Catalog, checkpoint: w.yieldIfDue, getSubject: func() *catalog.Subject {
+	v.attributes = &readableAttributes{catalog: v.Catalog, checkpoint: w.yieldIfDue, maxWriteTimestamp: maxWriteTimestamp, getSubject: func() *catalog.Subject {
 		if v.isHome(w.request.Org) {
 			return v.Catalog.ResolveUser(w.request.User)
 		}

@@ -17,11 +17,12 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/listing"
 )
 
-// collectStatistics takes the value of cacheKey.request. candidates may be nil.
-func (w *worker) collectStatistics(v *view, encodedRequest string, candidates *pb.CandidateRequest) (*pb.PartitionStatistics, error) {
-	answer := &pb.PartitionStatistics{}
+// collectStatistics takes the value of cacheKey.request.
+func (w *worker) collectStatistics(v *view, request *pb.StatisticsRequest, encodedRequest string, limits rankLimits) (*pb.PartitionStatistics, error) {
+	answer, candidates := &pb.PartitionStatistics{}, request.Candidates
+	w.limitAttributeNames(v, request.Principals, limits.maxWriteTimestamp)
 	if v.generation != nil && w.request.Statistics == nil && candidates == nil {
-		err := w.fillCached(v.buildCacheKey(encodedRequest, rankLimits{}), v, answer, func() error {
+		err := w.fillCached(v.buildCacheKey(encodedRequest, limits), v, answer, func() error {
 			lookup, err := w.startLookup(v)
 			if err != nil {
 				return err
@@ -74,7 +75,7 @@ func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 
 // searchPartition answers a query of the home partition alone.
 func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
-	w.limitAttributeNames(v, nil)
+	w.limitAttributeNames(v, nil, 0)
 	if w.request.CorrectsTypos {
 		if err := w.correctTypos(v); err != nil {
 			return err

@@ -135,8 +135,7 @@ func (s *Server) CollectStatistics(ctx context.Context, request *pb.StatisticsRe
 		}
 		encoded := c.encodeForCache(statisticsCall, key)
 		return c.runTasks(func(w *worker, i int) (err error) {
-			w.limitAttributeNames(&c.views[i], request.Principals)
-			answers[i], err = w.collectStatistics(&c.views[i], encoded, request.Candidates)
+			answers[i], err = w.collectStatistics(&c.views[i], request, encoded, rankLimits{maxWriteTimestamp: c.reads[i].MaxWriteTimestamp})
 			return err
 		})
 	})
