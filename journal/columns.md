@@ -41,10 +41,15 @@ Each figure is the median of five searches. The two versions alternated three ti
 | The same with a total of 25,000 tickets | | 6.1; 5.3; 5.9 | 26 |
 | The same by four statuses | | 12; 10; 14 | 33 |
 
-On 1,000 documents every row takes 0.5 to 1 ms, and `s*` 2.2. The `search` command takes 40 ms on either organization.
+On 1,000 documents every row takes 0.5 to 1.0 ms, and `s*` 2.2. The `search` command takes 40 ms on either organization.
 
 Lists in the engine benchmark's `helpdesk` traffic fell from 3.8 to 1.1 ms, and in another pair of runs from 5.1 to 1.5, with equal results.
-MIXES
+
+| Cores of nodes and routers for the live load, seeds 21 to 23 | `standard` | `helpdesk` | Ratio | Target |
+| --- | --- | --- | --- | --- |
+| `bench rebuild --cores 6 --nodes 3 --documents 150000 --organizations 20`, with two generations | 2.11; 2.30; 2.13 | 2.32; 2.24; 1.92 | 1.10; 0.97; 0.90 | 1.5 |
+
+Larger organizations were not run in a cluster, and neither was the earlier code.
 
 Columns cost no index bytes and no build time. **The first sort by a string is up to seven times slower than before,** because of the collation, and so is every such sort if the cache is too small for the node's busy lists.
 
@@ -56,6 +61,8 @@ Documents are spread by their IDs, so a group can have matches in every partitio
 | --- | --- | --- |
 | A later page must omit earlier groups | Ranking all earlier pages again repeats a group once its documents change. Asking the other partitions for better hits takes further rounds. | The cursor carries a hash of each group, up to 10,000. |
 | The total counts distinct groups | Sending every hash takes up to 4 MB for each partition. Refusing large totals would fail the first page of a broad search. | Each partition sends the hashes below a cutoff. The total is exact if none is cut, and otherwise marked as an estimate. |
+
+In one run on 20 partitions, 130,000 groups were estimated as 129,878, and 70,000 were counted exactly.
 
 ## What failed
 
