@@ -13,7 +13,7 @@ They agree within 2% for equal code, but have colder CPU caches.
 | Three alternating runs | a47f7d4 | 3ba1ef93 | Now | Over a47f7d4 | Target |
 | --- | --- | --- | --- | --- | --- |
 | µs a query on 4.05 GB, extended | 1,285; 1,435; 1,382 | 351; 412; 368 | 412; 333; 309 | **0.32; 0.23; 0.22** | 0.125 |
-| The same with plain segments | 1,241; 1,132; 1,475 | Not run | 516; 530 | 0.42; 0.47 | |
+| The same with plain segments | 1,241; 1,132; 1,475 | Not run | 516; 530; 515 | 0.42; 0.47; 0.35 | |
 
 Paired, that is 0.96 of 3ba1ef93's time. The result hash was the same in every run. The segment format is unchanged, so no change here costs index bytes or build time.
 
