@@ -140,7 +140,7 @@ class FanoutWorkload(Workload):
     def probe_freshness(self, generator: random.Random) -> None:
         """Follows each acknowledgement by the same search on another router. No other document has the term."""
         name = str(next(self.serial_numbers))
-        document = {"org": "probed", "id": name}
+        document = {"org": "probed", "id": f"probe{name}"}  # A query also finds the document whose ID it is.
         for version, (line, is_visible) in enumerate([
                 (document | {"op": "put", "body": name, "acl": {"version": 1, "allow": [f"user:{name}"]}}, True),
                 (document | {"op": "set_acl", "allow": [f"group:{name}"]}, False),
@@ -154,7 +154,7 @@ class FanoutWorkload(Workload):
             if not self.acknowledge_lines(writer, [line | {"version": version}]):
                 return
             self.send_search(generator, "probed", {"query": name, "user": name, "limit": 10}, "page", reader,
-                             sequence_id=next(self.serial_numbers), expected_ids=[name] * is_visible)
+                             sequence_id=next(self.serial_numbers), expected_ids=[document["id"]] * is_visible)
 
     def read_final_state(self, generator: random.Random) -> None:
         """Reads every document that each user may read, in both generations."""
