@@ -480,6 +480,8 @@ type CutCursor struct {
 	// The changes after read_timestamp, up to marker_clock, remain to be read.
 	ReadTimestamp uint64 `protobuf:"fixed64,8,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	MarkerClock   uint64 `protobuf:"fixed64,9,opt,name=marker_clock,json=markerClock,proto3" json:"marker_clock,omitempty"`
+	// The range is a gap in the cluster map, so no partition has the marker.
+	IsGap         bool `protobuf:"varint,10,opt,name=is_gap,json=isGap,proto3" json:"is_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +579,13 @@ func (x *CutCursor) GetMarkerClock() uint64 {
 	return 0
 }
 
+func (x *CutCursor) GetIsGap() bool {
+	if x != nil {
+		return x.IsGap
+	}
+	return false
+}
+
 var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
@@ -612,7 +621,7 @@ const file_cut_proto_rawDesc = "" +
 	"\fomitted_orgs\x18\x04 \x03(\tR\vomittedOrgs\"|\n" +
 	"\tCutResult\x12/\n" +
 	"\x06marker\x18\x01 \x01(\v2\x17.genswitch.v1.CutMarkerR\x06marker\x12>\n" +
-	"\x0eparent_markers\x18\x02 \x03(\v2\x17.genswitch.v1.CutMarkerR\rparentMarkers\"\xa9\x02\n" +
+	"\x0eparent_markers\x18\x02 \x03(\v2\x17.genswitch.v1.CutMarkerR\rparentMarkers\"\xc0\x02\n" +
 	"\tCutCursor\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x12\x15\n" +
@@ -624,7 +633,9 @@ const file_cut_proto_rawDesc = "" +
 	"\x03org\x18\x06 \x01(\tR\x03org\x12,\n" +
 	"\x05range\x18\a \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12%\n" +
 	"\x0eread_timestamp\x18\b \x01(\x06R\rreadTimestamp\x12!\n" +
-	"\fmarker_clock\x18\t \x01(\x06R\vmarkerClock*\x9f\x01\n" +
+	"\fmarker_clock\x18\t \x01(\x06R\vmarkerClock\x12\x15\n" +
+	"\x06is_gap\x18\n" +
+	" \x01(\bR\x05isGap*\x9f\x01\n" +
 	"\tCutAction\x12\x1a\n" +
 	"\x16CUT_ACTION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15CUT_ACTION_MARK_DRAFT\x10\x01\x12\x19\n" +

@@ -162,6 +162,7 @@ func (m *CutCursor) CloneVT() *CutCursor {
 	r.Range = m.Range.CloneVT()
 	r.ReadTimestamp = m.ReadTimestamp
 	r.MarkerClock = m.MarkerClock
+	r.IsGap = m.IsGap
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -399,6 +400,9 @@ func (this *CutCursor) EqualVT(that *CutCursor) bool {
 		return false
 	}
 	if this.MarkerClock != that.MarkerClock {
+		return false
+	}
+	if this.IsGap != that.IsGap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -786,6 +790,16 @@ func (m *CutCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsGap {
+		i--
+		if m.IsGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.MarkerClock != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MarkerClock))
@@ -1023,6 +1037,9 @@ func (m *CutCursor) SizeVT() (n int) {
 	}
 	if m.MarkerClock != 0 {
 		n += 9
+	}
+	if m.IsGap {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1997,6 +2014,26 @@ func (m *CutCursor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MarkerClock = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3004,6 +3041,26 @@ func (m *CutCursor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MarkerClock = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -77,6 +77,12 @@ func (c Coordinator) runOnSection(ctx context.Context, parts Section, attempt fu
 		if err := checkHistory(parts[0], current); err != nil {
 			return err
 		}
+		for _, part := range parts {
+			// Another router may have marked the section with a later map.
+			if keys := keyspace.DecodeRange(part.Range); part.IsGap && current.FindPartition(keys.First).Range.Overlaps(keys) {
+				return apierror.New(apierror.WrongRange, "the cluster map still has a removed partition in the range %s", keys)
+			}
+		}
 		return attempt(ctx, current)
 	})
 }
@@ -120,7 +126,7 @@ func (c Coordinator) markSection(ctx context.Context, current *clustermap.Map, p
 	}
 	for _, gap := range current.ListGaps(previous.getKeys()) {
 		empty := next[0].CloneVT()
-		empty.Range, empty.ReadTimestamp, empty.MarkerClock = gap.Encode(), 0, 0
+		empty.Range, empty.ReadTimestamp, empty.MarkerClock, empty.IsGap = gap.Encode(), 0, 0, true
 		index, _ := slices.BinarySearchFunc(next, gap.First, func(part *pb.CutCursor, key keyspace.Key) int {
 			return keyspace.DecodeKey(part.Range.First).Compare(key)
 		})
