@@ -53,6 +53,8 @@ are those of the commit and machine that an entry describes.
 | [Query expansion](query-expansion.md) | Where are synonyms stored, and how do partitions agree on a query? |
 | [Typos](typos.md) | How are typos corrected without revealing unreadable words, and at what cost? |
 | [Ranking](ranking.md) | Which boosts, spellings and parameters do the presets have? |
+| [Columns](columns.md) | How are filters, sorts, totals, facets and groups answered for every match? |
+| [The engine's worst cases](engine-gaps.md) | What fixed them, and what failed to lower the mean? |
 
 ## Serving requests
 
