@@ -13,6 +13,10 @@ const (
 	// A Yielder reads the clock at every callsPerClockRead-th call, and may sleep once in each sliceDuration.
 	callsPerClockRead = 128
 	sliceDuration     = 2 * time.Millisecond
+	// From its start, it lets the runtime poll the network after each pollInterval. On a saturated node it
+	// then runs for 1/pollWaitDivisor of the time that it has waited, up to sliceDuration.
+	pollInterval    = 300 * time.Microsecond
+	pollWaitDivisor = 4
 	// A loop that ends within initialRunDuration never sleeps, as in a build of long documents.
 	initialRunDuration = 10 * time.Millisecond
 	// It sleeps for delayFactor times the slice's run queue delay, and at most maxYieldSleep, so the loop
@@ -40,6 +44,7 @@ type Yielder struct {
 	SleepFactor int
 
 	callCount     int
+	pollTime      time.Time
 	start         threadSample
 	sleepDuration time.Duration
 }
@@ -57,7 +62,10 @@ func (y *Yielder) Yield() {
 	if y == nil {
 		return
 	}
-	if y.callCount++; y.callCount%callsPerClockRead != 0 || time.Since(y.start.time) < sliceDuration {
+	if y.callCount++; y.callCount%callsPerClockRead != 0 {
+		return
+	}
+	if y.waitForPollIfDue(); time.Since(y.start.time) < sliceDuration {
 		return
 	}
 	if y.start.time.IsZero() {
@@ -75,6 +83,18 @@ func (y *Yielder) Yield() {
 		end = sampleThread()
 	}
 	y.start = end
+}
+
+// waitForPollIfDue matters because a build or a gate starts the loops of all partitions at once.
+func (y *Yielder) waitForPollIfDue() {
+	start := time.Now()
+	if start.Before(y.pollTime) {
+		return
+	}
+	if !y.pollTime.IsZero() {
+		_ = pollPipe.waitForPoll() // Without a pipe, the loop only sleeps.
+	}
+	y.pollTime = time.Now().Add(min(max(pollInterval, time.Since(start)/pollWaitDivisor), sliceDuration))
 }
 
 // GetSleepDuration returns the total time that Yield has slept.
