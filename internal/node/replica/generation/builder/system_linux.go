@@ -39,7 +39,7 @@ func startWithTimerSlack(process *exec.Cmd) error {
 
 // lowerPriority moves every thread to SCHED_IDLE or SCHED_BATCH. A new thread inherits its creator's policy, so
 // the second pass catches those that were created during the first.
-func lowerPriority(priority Priority) error {
+func lowerPriority(processID int, priority Priority) error {
 	inherited, err := unix.SchedGetAttr(0, 0)
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func lowerPriority(priority Priority) error {
 		attributes = unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(inherited.Nice+lowPriorityNice, maxNice)}
 	}
 	setAttributes := func(id int) error { return unix.SchedSetAttr(id, &attributes, 0) }
-	return errors.Join(visitThreads(os.Getpid(), setAttributes), visitThreads(os.Getpid(), setAttributes))
+	return errors.Join(visitThreads(processID, setAttributes), visitThreads(processID, setAttributes))
 }
 
 // visitThreads ignores the threads that exit meanwhile.

@@ -20,11 +20,11 @@ func getExecutable() string {
 // newProcessAttributes has no parent-death signal to request: a worker ends at the end of its input.
 func newProcessAttributes() *syscall.SysProcAttr { return nil }
 
-func lowerPriority(priority Priority) error {
+func lowerPriority(processID int, priority Priority) error {
 	if priority == LowPriority {
-		return unix.Setpriority(unix.PRIO_PROCESS, 0, lowPriorityNice)
+		return unix.Setpriority(unix.PRIO_PROCESS, processID, lowPriorityNice)
 	}
-	return unix.Setpriority(unix.PRIO_PROCESS, 0, maxNice)
+	return unix.Setpriority(unix.PRIO_PROCESS, processID, maxNice)
 }
 
 func requestHugePages() {}

@@ -59,7 +59,7 @@ func RunIfWorker() {
 		return
 	}
 	if priority != NormalPriority {
-		if err := lowerPriority(priority); err != nil {
+		if err := lowerPriority(os.Getpid(), priority); err != nil {
 			fmt.Fprintln(os.Stderr, "build worker keeps its normal priority:", err)
 		}
 	}
@@ -102,6 +102,10 @@ func StartWorker(priority Priority) (*Worker, error) {
 	if err := errors.Join(inputErr, outputErr, startChild(stopped, process)); err != nil {
 		stop()
 		return nil, fmt.Errorf("start a build worker: %w", err)
+	}
+	if priority == IdlePriority {
+		// A build starts a worker on every core at once, and each initializes all packages before RunIfWorker.
+		_ = lowerPriority(process.Process.Pid, priority) // RunIfWorker repeats it, and reports a failure.
 	}
 	growPipe(input)
 	growPipe(output)
