@@ -71,6 +71,7 @@ are those of the commit and machine that an entry describes.
 | [Awaited text](awaited-text.md) | How does a revocation get past a refused edit? |
 | [Isolation](isolation.md) | What do four floods, or one impaired node, cost the other organizations? |
 | [Slow clients](slow-clients.md) | How does a router keep stalled uploads and floods from locking others out? |
+| [Stalling machines](stalling-machines.md) | What sets the p99 while machines stall, and during a build? |
 | [Server choice](server-choice.md) | Which router and which replica get a search? |
 | [Slow routers](slow-routers.md) | How does a load balancer find a slow router? |
 | [Two rounds](two-rounds.md) | How few rounds can a split organization's search take? |

@@ -47,7 +47,7 @@ Only one run kept every guard, and none met the target of 50 ms. In the run with
 so probably both slow machines held replicas of the same partitions. The third replica is then slow too, and has many requests waiting in barriers, so routers moved reads to the stalling ones.
 
 Nodes now report their own lateness, which multiplies their cost by 16, and their load omits the requests in barriers. **That change has only a unit test:** its one comparison, with 2 of 3 machines slow, had a
-p99 of 2.6 s before and 3.4 s after, while the host stole three times the CPU time that the cluster used.
+p99 of 2.6 s before and 3.4 s after, while the host stole three times the CPU time that the cluster used. [Probes](stalling-machines.md) later replaced that report.
 
 ## What failed
 
