@@ -18,14 +18,14 @@ import (
 func TestStallingRoutersDoNotSetTheTail(t *testing.T) {
 	const searchCount, usualLatency, stallPeriod = 6000, 7 * time.Millisecond, 90 * time.Millisecond
 	fakeclock.RunTest(t, func(t *testing.T) {
-		var stallDuration, requestCount, probeCount atomic.Int64
+		var stallDuration, requestCount, probeCount, stallingSearchCount atomic.Int64
 		origin, urls := time.Now(), formatRouterURLs("router", 6)
 		c := New(urls, "token", WithHTTPClient(&http.Client{Transport: handlerTransport(func(request *http.Request) string {
 			latency := usualLatency
 			if request.URL.Path == "/healthz" {
 				probeCount.Add(1)
-			} else {
-				requestCount.Add(1)
+			} else if requestCount.Add(1); request.Host < "router2" && stallDuration.Load() > 0 {
+				stallingSearchCount.Add(1)
 			}
 			if request.Host < "router2" {
 				latency += max(0, time.Duration(stallDuration.Load())-time.Since(origin)%stallPeriod)
@@ -51,7 +51,7 @@ func TestStallingRoutersDoNotSetTheTail(t *testing.T) {
 		require.Equal(t, usualLatency, latencies[searchCount*99/100])
 		require.LessOrEqual(t, latencies[searchCount*999/1000], 3*usualLatency)
 		require.Less(t, slices.Max(answerCounts[:]), searchCount*27/100, "the fast routers get equal shares")
-		require.Less(t, answerCounts[0]+answerCounts[1], searchCount/500, "only probes test the stalling routers")
+		require.Less(t, int(stallingSearchCount.Load()), searchCount/300, "only probes test the stalling routers")
 		_, answerCounts = measureSearches(0)
 		require.Greater(t, slices.Min(answerCounts[:]), searchCount/10, "the recovered routers are used again")
 		require.Less(t, int(requestCount.Load()), 3*searchCount*103/100)
