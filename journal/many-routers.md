@@ -33,6 +33,20 @@ On one machine, 300 runnable routers also take the cores of the 24 nodes that th
 The gain of each change by itself was not measured. One pair of runs of `bench costs` with 75 routers and 12 nodes had the first change together with [copysets](copysets.md):
 the reads and writes for a query fell from 73 to 52, and the routers' cores for the live load from 1.2 to 0.8.
 
+### The start of a build
+
+Later runs had all 40,000 organizations, on 12 cores of which the live load takes 7. Other work ran on the machine's remaining cores. One run each; the last two were stopped after a profile.
+
+| Offers of the map; documents | Worst query p99 of 2 s | Outcome |
+| --- | --- | --- |
+| To all nodes after a timeout, and to five seeds a second; 1.5 million | 3.0 s | It recovered after 7 s, with no violation. |
+| To all nodes only after a failed poll, and to one seed a second; 1.5 million | Over 13 s | **It had not recovered after 200 s.** Routers took 9 cores, and 93% of the requests failed. No answer was wrong. |
+| The same; 500,000 | 0.4 s | It recovered. |
+| The same; 2 million | 3.0 s | It was recovering after 7 s. |
+
+So fewer offers showed no gain, and **the cause of the collapse is unknown:** that run has no profile. At the start of a build, the nodes scan their stores and plan their units at the priority of requests, which fills the cores.
+Routers then add leader lookups and probes. Those are bounded for each group and each node, which is no bound for a router with a few requests a second.
+
 ## The controller with 1,000 nodes
 
 `go test ./internal/node/control -run '^$' -bench 'Controller/nodes=1000' -benchtime 3x`, on 8 cores that the simulated nodes share:
