@@ -82,6 +82,7 @@ are those of the commit and machine that an entry describes.
 | [Deferred edits](deferred-edits.md) | How do puts and memberships alternate across partitions without a round trip each? |
 | [CPU time of serving](serving-cpu.md) | Where do the live load's cores go, and why would one message loop not reach 3 cores? |
 | [Pacing bulk work](bulk-pacing.md) | How do imports and returning nodes leave the cores to searches? |
+| [Search load on nine machines](search-load.md) | What delays searches during a build? |
 
 ## Storage and replication
 
