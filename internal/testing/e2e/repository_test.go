@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -124,6 +125,28 @@ func TestResumedAndReplacedRepositoriesLoseNothing(t *testing.T) {
 	route, err := target.api.GetRoute(target.ctx)
 	require.NoError(t, err)
 	require.True(t, route.RolledBack && route.RollbackTargetRejected, "route=%+v", route)
+}
+
+func TestPruningDuringAVerificationIsNoDamage(t *testing.T) {
+	directory := t.TempDir()
+	url, manifestPath := "file://"+directory, directory+"/backups/999999999998-1"
+	testcluster.RunInParallel(t)
+	f := startSingleNodeWithBackups(t)
+	f.runBackupCommand(0, "create", url)
+	f.runBackupCommand(0, "create", url, "--full")
+	// The verification waits in its read of the first manifest until the pipe is closed.
+	require.NoError(t, errors.Join(os.Remove(manifestPath), syscall.Mkfifo(manifestPath, 0o600)))
+	verified := make(chan error, 1)
+	go func() { verified <- discardResult(runJSONCommand[client.BackupTask](f, 0, "backup", "verify", url)) }()
+	var pipe *os.File
+	waitUntil(t, "the verification reads the manifest", func() (err error) {
+		pipe, err = os.OpenFile(manifestPath, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return err
+	})
+	require.NoError(t, os.Remove(manifestPath))
+	f.runBackupCommand(0, "prune", url, "--keep", "0")
+	require.NoError(t, pipe.Close())
+	require.NoError(t, <-verified)
 }
 
 func startSingleNodeWithBackups(t *testing.T) *fixture {

@@ -42,6 +42,14 @@ func (j *job) verifyBackups(ctx context.Context, sequence uint64, result *pb.Bac
 	if err := v.verifyObjects(ctx, first, last); err != nil {
 		return err
 	}
+	if v.problemCount > 0 {
+		// A concurrent pruning may have deleted the objects.
+		if j.repository, err = j.Opener.OpenRepository(ctx, j.repository.URL); err != nil {
+			return err
+		} else if j.repository.Descriptor.MinSequence > first {
+			return j.verifyBackups(ctx, sequence, result)
+		}
+	}
 	restorable := v.listRestorable(first, max(first, sequence), last)
 	if result.BackupCount, result.Problems = uint64(len(restorable)), slices.Sorted(slices.Values(v.problems)); len(restorable) > 0 {
 		result.Backup, err = j.summarizeBackup(ctx, restorable[len(restorable)-1])
