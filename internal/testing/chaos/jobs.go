@@ -63,13 +63,15 @@ func (r *run) drawScheme(random *rand.Rand) string {
 
 // retireGeneration pauses a generation, unless it is still the rollback target, and drops it. Each follows delay, and excuses nothing.
 func (r *run) retireGeneration(ctx context.Context, name string, delay time.Duration) {
-	ctxtime.TrySleep(ctx, delay)
-	err := r.workload.PauseGeneration(ctx, name)
-	if err == nil || client.HasCode(err, client.CodeGenerationInUse) {
+	for _, change := range []func(context.Context, string) error{r.workload.PauseGeneration, r.workload.DropGeneration} {
 		ctxtime.TrySleep(ctx, delay)
-		err = r.workload.DropGeneration(ctx, name)
-	}
-	if err != nil && ctx.Err() == nil {
-		r.abort(err)
+		err := change(ctx, name)
+		// A switch of the main job can overtake the request.
+		for client.HasCode(err, client.CodeEpochConflict) {
+			err = change(ctx, name)
+		}
+		if err != nil && ctx.Err() == nil && !client.HasCode(err, client.CodeGenerationInUse) {
+			r.abort(err)
+		}
 	}
 }
