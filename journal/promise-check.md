@@ -232,3 +232,56 @@ An organization of 40,000 documents and 40 groups was compared with a brute-forc
 a47f7d4, a rebuild in audience order, a kill that zeroed a block of or truncated each segment file, and a split, each with 6,305 later changes. Two seeds had no difference; only one cut over to the rebuilt generation.
 
 The scripts of seven known issues that these changes closed pass unchanged. No run had a memory limit or lost unsynced writes.
+
+## Repositories, shared indexes and removed partitions
+
+A model that had written none of these changes read them and recorded histories, at a machine load of 20 to 330. It wrote the fixes below, which no other model has checked.
+
+| Promise | Check |
+| --- | --- |
+| A backup has every earlier write, and a standby or a restore equals it: registers, synonyms, content types, schemes, the route and scores | A seeded script mixes writes, splits, erasures, `restore --as` and generations with overrides under a 1 s schedule, while it kills and pauses nodes of both clusters. It is not part of this repository. |
+| No restore brings back an erased organization, and no chunk keeps its text | The same script restores an earlier backup and decompresses every chunk. A directed run did the latter on MinIO, which was killed during the erasure. |
+| A promotion needs no repository. Rotating certificates keeps tokens and writes. | One directed run: MinIO was paused, and a process restarted after each step of two rotations. |
+| Generations that share indexes answer as full builds do, and either can be paused or dropped | `chaos.TestSharedIndexesBreakNoPromise`, and directed runs of `recover` from a disk from before a drop |
+| Removing a partition changes no answer, and stops no replica or export | The history checker, which erases split organizations, and the same runs of `recover` |
+
+| Checker | Seeds | Server | Result |
+| --- | --- | --- | --- |
+| The separate history checker | 51, all faults; 52, old disks, moves and splits | 7e355b73 | **Finding 1** in both |
+| | 53, stalls and lossy links | 7e355b73 | Passed |
+| | 54 and 55, as 51 and 52 | 215aeea1 | Passed |
+| | 56, lost majorities | 215aeea1 | **Finding 2** |
+| | 57, lost majorities and cut-off routers; 58, lagging voters and planned reboots | ddde856f with the fix of 2 | Passed |
+| `chaos` | 3101 to 3112 | 915e1795 | Passed |
+| `chaos` with shared indexes | 3001 to 3004; 3005 to 3011 | 7e355b73; 9d9447a1 | Passed |
+| | 3012 | 9d9447a1 | **Failed** without a violation: a cutover overtook the test's pause, which got the documented `epoch_conflict`. The test now repeats the pause. |
+| `checks/promises` | Conformance; 511, `mixed` | 215aeea1 | Passed |
+| | 511, `fanout` | 215aeea1 | **377 unexpected hits,** all of a current, readable document whose ID was the query. That is now a documented match, so the probes got other IDs. |
+| | 511, `fanout` with those IDs | ddde856f with the fix of 2 | Passed |
+| The script for backups | 1; 2 | 7e355b73 | Passed; **finding 5** |
+| | 3 and 4 | 215aeea1 | Passed |
+
+The history checker still sorted `tag10` before `tag9`, and so reported 3,314 violations in seeds 51 to 53. With the documented collation, the same records have none of those.
+
+All findings are fixed, each with a test. Directed runs confirmed 3, 4, 6 and 7, which came from reading the code.
+
+1. A replica that had missed a split waited for a copy of the removed child. It never caught up, and kept the erased data.
+2. A router with an earlier map asked a removed partition for an export's marker, and the export failed.
+3. A backup that resumed after the activation of a restored organization omitted it.
+4. After a repository was deleted and created again, `restore --activate` took its backup 1 for the one that it had loaded, and opened with a deleted document.
+5. A restored route lost `rolled_back`, so the console would have offered the rejected generation as the rollback target.
+6. An erasure kept the temporary chunks of an unfinished manifest. And a rewrite whose temporary file another erasure had deleted counted as done.
+7. `verify` reported the objects that a concurrent `prune` deleted as damage.
+
+Two mutants ran in the short test of shared indexes. It detected one that ignores overrides when it chooses an index. It **missed** one in which a paused
+generation pauses the index that it shares, probably since its pauses are far shorter than the 5 s limit.
+
+No run covered a rolling upgrade, a memory limit or overload.
+
+| Changed test | Verdict |
+| --- | --- |
+| `TestUnknownCorpusEndsBalancedInFewCopysets` lets 25% of the data move, not 15% | Weaker. The planner now moves 10 to 19% on purpose, and the test also bounds the busiest node. |
+| `TestRefusalsAreDelayedOnlyBeyondTheirRate` and those of the batch clock | Deleted with their code. |
+| `TestFilesThatAPowerLossHasTornAreIndexedAgain` tears only unsynced files | Narrower, as a power loss is, and it adds an unwritten sector. |
+| CI runs only the concurrent tests of `engine/search` under the race detector | Weaker, for five minutes of CI. |
+| All others, up to 9d9447a1 | As strict. |
