@@ -21,9 +21,6 @@ func (c *Client) sendHedged(ctx context.Context, firstIndex int, outgoing reques
 	first := c.routers[firstIndex]
 	delay, results := outgoing.class.GetHedgeDelay(&first.load), make(chan hedgeResult, 1)
 	timer := time.AfterFunc(delay, func() {
-		if first.load.AdmitProbe(true) {
-			go first.measureRoundTrip()
-		}
 		hedge := c.sendHedge(ctx, firstIndex, outgoing)
 		if results <- hedge; hedge.index >= 0 && hedge.err == nil {
 			cancel()
@@ -60,6 +57,9 @@ func (c *Client) sendHedge(ctx context.Context, firstIndex int, outgoing request
 	target := c.routers[hedge.index]
 	if hedge.index == firstIndex || target.isUnready.Load() || !c.budget.AllowHedge() {
 		return hedgeResult{index: -1}
+	}
+	if first := c.routers[firstIndex]; first.load.AdmitProbe(true) {
+		go first.measureRoundTrip()
 	}
 	startTime := time.Now()
 	outgoing.isRepeated = true

@@ -6,6 +6,7 @@ package balance
 
 import (
 	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 )
@@ -70,7 +71,8 @@ type Candidate struct {
 
 // ChooseCandidate returns the first index from startIndex on, wrapping around, whose cost is within CostTolerance of the
 // lowest. It returns -1 if all are excluded. With the lowest cost alone, all callers would choose the same server.
-// It calls sendProbe as StallDetector.AdmitProbe requires, for slow or stalling servers that miss their turn.
+// It calls sendProbe as StallDetector.AdmitProbe requires, for one of the slow or stalling servers that miss their turn.
+// In an overload those can be hundreds.
 func ChooseCandidate(candidates []Candidate, startIndex int, sendProbe func(index int)) int {
 	minCost := math.Inf(1)
 	for _, candidate := range candidates {
@@ -79,17 +81,23 @@ func ChooseCandidate(candidates []Candidate, startIndex int, sendProbe func(inde
 	if math.IsInf(minCost, 1) {
 		return -1
 	}
+	probedIndex, avoidedCount := 0, 0
 	for index := startIndex % len(candidates); ; index = (index + 1) % len(candidates) {
 		if candidates[index].Cost <= CostTolerance*minCost {
+			if avoidedCount > 0 && candidates[probedIndex].Server.AdmitProbe(false) {
+				sendProbe(probedIndex)
+			}
 			return index
 		}
 		if skipped := candidates[index].Server; skipped != nil && skipped.recordMissedTurn() {
-			sendProbe(index)
+			if avoidedCount++; rand.IntN(avoidedCount) == 0 {
+				probedIndex = index
+			}
 		}
 	}
 }
 
-func (s *Server) recordMissedTurn() (needsProbe bool) {
+func (s *Server) recordMissedTurn() (isAvoided bool) {
 	switch {
 	case s.IsStalling():
 		s.slownessBits.Store(0) // The stalls explain the latency, and probes will find their end.
@@ -98,5 +106,5 @@ func (s *Server) recordMissedTurn() (needsProbe bool) {
 	default:
 		return false
 	}
-	return s.AdmitProbe(false)
+	return true
 }

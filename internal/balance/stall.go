@@ -55,7 +55,7 @@ func (d *StallDetector) addSampleLocked(roundTrip time.Duration) {
 }
 
 // AdmitProbe reports whether the caller must send a request that the server answers at once, and then call EndProbe.
-// isOverdue means that a request has outlasted its hedge delay.
+// isOverdue means that a request is being hedged.
 func (d *StallDetector) AdmitProbe(isOverdue bool) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

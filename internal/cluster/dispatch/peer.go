@@ -131,8 +131,8 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 }
 
 // checkNode tells a node whose answer takes long from one that stalls or has stopped.
-func (d *Dispatcher) checkNode(node clustermap.Node) {
-	if d.getPeer(node.ID).AdmitProbe(true) {
+func (d *Dispatcher) checkNode(node clustermap.Node, isOverdue bool) {
+	if peer := d.getPeer(node.ID); !peer.suspected.Load() && peer.AdmitProbe(isOverdue) {
 		go d.measureRoundTrip(node)
 	}
 }

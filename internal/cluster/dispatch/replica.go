@@ -220,7 +220,7 @@ func (c *readCall[Reply]) planNextAttempt(index int, mayShareCall bool) error {
 	isHedge := slices.ContainsFunc(state.running, func(node clustermap.Node) bool { return !d.getPeer(node.ID).isUnready.Load() })
 	if isHedge && state.isLong {
 		for _, node := range state.running {
-			d.checkNode(node)
+			d.checkNode(node, true)
 		}
 		state.hedgeTime = time.Time{}
 		c.scheduleWake(state, time.Now().Add(probeInterval))
@@ -293,7 +293,7 @@ func (c *readCall[Reply]) recordHedgeOutcome(state *targetState, answer batchRes
 		}
 		if peer := d.getPeer(node.ID); isFirstOfCall {
 			if peer.RecordFailure(); peer.IsSlow() {
-				d.checkNode(node)
+				d.checkNode(node, true)
 			}
 		}
 	}
@@ -369,11 +369,12 @@ func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
 // those: the read is probably waiting for such a replica in its barrier, which further work there would delay.
 func (c *readCall[Reply]) admitEarlyHedge(index int) bool {
 	d, running := c.dispatcher, c.states[index].running
-	for _, node := range running {
-		d.checkNode(node)
-	}
 	replicas, _ := d.getReplicas(c.Targets[index].PartitionID) // planNextAttempt reports the error.
-	return d.findMinStallFactor(replicas, running) <= balance.CostTolerance*d.findMinStallFactor(running, nil) && d.budget.AllowHedge()
+	isAdmitted := d.findMinStallFactor(replicas, running) <= balance.CostTolerance*d.findMinStallFactor(running, nil) && d.budget.AllowHedge()
+	for _, node := range running {
+		d.checkNode(node, isAdmitted) // In an overload, a probe for each late read would double the calls.
+	}
+	return isAdmitted
 }
 
 // handleTimeout fails unless every target has some reply.
