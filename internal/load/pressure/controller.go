@@ -37,6 +37,8 @@ type State struct {
 	SyncDelay time.Duration
 	// DiskBytesPerSecond is the budget of background work.
 	DiskBytesPerSecond float64
+	// ExpectedDiskBytesPerSecond is that budget, or the recently measured throughput if that is higher, as after a stall.
+	ExpectedDiskBytesPerSecond float64
 	// SpentBytes is each class's total.
 	SpentBytes [classCount]int64
 	// NetworkBytesPerSecond is the budget of the copies that a build sends.

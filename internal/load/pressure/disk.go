@@ -29,6 +29,8 @@ const (
 	// That rate decays by sustainedDecay in each interval, and is discarded once a late sync ends in overloadedShare of the intervals.
 	sustainedDecay  = 0.999
 	overloadedShare = 0.42
+	// throughputDecay halves a measured throughput in 14 s.
+	throughputDecay = 0.995
 
 	// Work proceeds in steps of stepDuration at the current rate, so a sync queues behind at most maxStepCount of them.
 	stepDuration = 4 * time.Millisecond
@@ -69,6 +71,8 @@ type diskBudget struct {
 	peakRate, logRate float64
 	// meanRate is that of background work, and sustainedRate its decaying maximum since the last overload.
 	meanRate, sustainedRate float64
+	// throughput is the decaying maximum of meanRate, which an overload does not reset.
+	throughput float64
 	// lateShare is the recent share of intervals in which a late sync ended.
 	lateShare float64
 }
@@ -260,6 +264,7 @@ func (d *diskBudget) adjustRate(next *State, areReadsLate bool) (isLogStalled bo
 	d.bytesPerSecond = max(d.bytesPerSecond, d.getMinRate())
 	next.SyncDelay = max(d.interval.longestSync, d.getOldestSyncAge())
 	next.DiskBytesPerSecond, next.SpentBytes = d.bytesPerSecond, d.spentBytes
+	next.ExpectedDiskBytesPerSecond = max(d.bytesPerSecond, d.throughput)
 	d.interval = diskInterval{}
 	return d.isLate(d.getOldestSyncAge() - sampleInterval)
 }
@@ -271,6 +276,7 @@ func (d *diskBudget) updateSustainedRate() {
 		d.lateShare = addToMean(d.lateShare, 0)
 	}
 	d.meanRate = addToMean(d.meanRate, float64(d.interval.spentBytes)/sampleInterval.Seconds())
+	d.throughput = max(throughputDecay*d.throughput, d.meanRate)
 	if d.sustainedRate = max(sustainedDecay*d.sustainedRate, d.meanRate); d.lateShare > overloadedShare {
 		d.meanRate, d.sustainedRate = 0, 0
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// The unsynced files of a node's scans are at most what its disk budget writes in maxWritebackDuration, and 1/unsyncedMemoryDivisor
+	// The unsynced files of a node's scans are at most what its disk is expected to write in maxWritebackDuration, and 1/unsyncedMemoryDivisor
 	// of its memory. Beyond about twice that, Linux would write them back by itself, and without regard for the log.
 	maxWritebackDuration  = 15 * time.Second
 	unsyncedMemoryDivisor = 32
@@ -39,7 +39,7 @@ func (x *Indexer) GetUnsyncedBytes() int64 { return x.writeback.unsyncedBytes.Lo
 // reserveUnsyncedBytes waits until the queue is below its limit.
 func (x *Indexer) reserveUnsyncedBytes(ctx context.Context, byteCount int64) (err error) {
 	for queued := &x.writeback.unsyncedBytes; err == nil; {
-		limit := min(int64(x.Pressure.GetState().DiskBytesPerSecond*maxWritebackDuration.Seconds()), pressure.GetMemoryLimit()/unsyncedMemoryDivisor)
+		limit := min(int64(x.Pressure.GetState().ExpectedDiskBytesPerSecond*maxWritebackDuration.Seconds()), pressure.GetMemoryLimit()/unsyncedMemoryDivisor)
 		if current := queued.Load(); current >= limit {
 			err = ctxtime.Sleep(ctx, writebackPollInterval)
 		} else if queued.CompareAndSwap(current, current+byteCount) {
