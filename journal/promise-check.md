@@ -252,9 +252,10 @@ A model that had written none of these changes read them and recorded histories,
 | | 54 and 55, as 51 and 52 | 215aeea1 | Passed |
 | | 56, lost majorities | 215aeea1 | **Finding 2** |
 | | 57, lost majorities and cut-off routers; 58, lagging voters and planned reboots | ddde856f with the fix of 2 | Passed |
+| | 59 to 61, as 51 to 53, after all fixes | 82ab1ba4 | Passed |
 | `chaos` | 3101 to 3112 | 915e1795 | Passed |
 | `chaos` with shared indexes | 3001 to 3004; 3005 to 3011 | 7e355b73; 9d9447a1 | Passed |
-| | 3012 | 9d9447a1 | **Failed** without a violation: a cutover overtook the test's pause, which got the documented `epoch_conflict`. The test now repeats the pause. |
+| | 3012 | 9d9447a1 | **Failed** without a violation: a cutover overtook the test's pause, which got the documented `epoch_conflict`. The test now repeats the pause, and the seed then passed. |
 | `checks/promises` | Conformance; 511, `mixed` | 215aeea1 | Passed |
 | | 511, `fanout` | 215aeea1 | **377 unexpected hits,** all of a current, readable document whose ID was the query. That is now a documented match, so the probes got other IDs. |
 | | 511, `fanout` with those IDs | ddde856f with the fix of 2 | Passed |
