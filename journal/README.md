@@ -31,6 +31,7 @@ are those of the commit and machine that an entry describes.
 | [Cold workers](cold-workers.md) | Why are short builds of real text slow, and what did each change gain? |
 | [Interrupted builds](interrupted-builds.md) | What does a power loss, a restart or a slow node cost a build? |
 | [Estimating a build](build-estimate.md) | How is a build's time predicted, and how wrong is it? |
+| [Stalled writeback](stalled-writeback.md) | Why were cores idle in builds with slow syncs? |
 
 ## Text and the index
 

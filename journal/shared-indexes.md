@@ -48,3 +48,15 @@ as the rewrite costs. That reads no text, and reuses the rule that extends segme
 | The analyzer for 1% of the documents | 0.58 s | 0.97 s (3.6%) | 13 MB | 15 MB |
 
 Half of the override's CPU time is what any change costs: the gate reads all rows of the store.
+
+Three runs of `bench sharing --profile standard --warm-up 10s --serve 5s` at b3eb483d, on a machine of their own. All exited with 0.
+
+| Change | Create to cutover, s | CPU time, s | New files |
+| --- | --- | --- | --- |
+| Everything | 20.0; 21.0; 40.5 | 35; 151; 0 | 10.5 GB |
+| `title_boost` | 0.48; 0.67; 0.46 | 3.0; 3.0; 2.8 | 0 |
+| The analyzer for 1% of the documents | 0.92; 0.91; 0.85 | 5.2; 5.1; 5.6 | 0.1 GB |
+
+**The CPU times of the full builds are too low.** The warm-up was too short: the baseline that is subtracted probably still had the merges of the load. Against the highest of them, the override takes 3.3 to 3.7%,
+so the target of 3% is not shown. The query p99 of that warm-up, directly after the load, was 181, 129 and 201 ms, which breaks the guard twice. This benchmark judges only the phase after the first cutover.
+In alternating runs, 5e41b744 took 20.2, 27.8 and 22.0 s for the full build.

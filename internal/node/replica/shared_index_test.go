@@ -45,6 +45,11 @@ func TestIndexHoldsExactlyTheOrgsThatAGenerationUsesItFor(t *testing.T) {
 	waitForDocuments(generations[2].GetIndex(splitOrg), documentCount)
 	waitForDocuments(generations[3].GetIndex("other"), 0)
 
+	paused := newGeneration(3, "other")
+	paused.Ready, paused.Paused = false, true
+	configure(first, overridden, paused)
+	require.True(t, shared.GetSettings().Ready && !shared.GetSettings().Paused, "another generation needs the index")
+
 	configure(overridden)
 	_, err := shared.PinView(t.Context(), splitOrg, time.Millisecond)
 	require.ErrorIs(t, err, generation.ErrCatchingUp, "a query of the dropped generation must not get an empty index")
