@@ -40,9 +40,11 @@ func surveyReachableNodes(ctx context.Context, pool *transport.Pool, seeds []str
 	isAsked := map[string]bool{}
 	for addresses := seeds; len(addresses) > 0; {
 		// The lost nodes are expected to fail.
-		responses, err := callEachAddress(addresses, func(address string) (*pb.InspectNodeResponse, error) {
-			return inspectNode(ctx, pool, transport.Target{Address: address}, inspectionTimeout)
-		})
+		responses, err := inspectAddresses(ctx, pool, addresses, inspectionTimeout)
+		if len(answers) == 0 && cmp.Or(responses...) == nil {
+			// The only survivor may be overloaded.
+			responses, err = inspectAddresses(ctx, pool, addresses, recoveryCallTimeout)
+		}
 		var mapAddresses []string
 		for i, response := range responses {
 			if isAsked[addresses[i]] = true; response == nil {
@@ -76,6 +78,12 @@ func surveyReachableNodes(ctx context.Context, pool *transport.Pool, seeds []str
 		}
 	}
 	return s, s.repeatInspections(ctx, pool)
+}
+
+func inspectAddresses(ctx context.Context, pool *transport.Pool, addresses []string, timeout time.Duration) ([]*pb.InspectNodeResponse, error) {
+	return callEachAddress(addresses, func(address string) (*pb.InspectNodeResponse, error) {
+		return inspectNode(ctx, pool, transport.Target{Address: address}, timeout)
+	})
 }
 
 func inspectNode(ctx context.Context, pool *transport.Pool, target transport.Target, timeout time.Duration) (*pb.InspectNodeResponse, error) {

@@ -105,8 +105,8 @@ type slowMapServer struct {
 	encoded *pb.ClusterMap
 }
 
-func (s slowMapServer) InspectNode(context.Context, *pb.InspectNodeRequest) (*pb.InspectNodeResponse, error) {
-	return &pb.InspectNodeResponse{Node: s.encoded.Nodes[0], MapVersion: s.encoded.Version}, nil
+func (s slowMapServer) InspectNode(ctx context.Context, _ *pb.InspectNodeRequest) (*pb.InspectNodeResponse, error) {
+	return &pb.InspectNodeResponse{Node: s.encoded.Nodes[0], MapVersion: s.encoded.Version}, ctxtime.Sleep(ctx, inspectionTimeout+time.Second)
 }
 
 func (s slowMapServer) WatchMap(ctx context.Context, _ *pb.WatchMapRequest) (*pb.WatchMapResponse, error) {
