@@ -168,7 +168,7 @@ func (a *audit) describeCatalogDamage(name string, view *catalog.View, actual, e
 
 // compareGeneration checks the documents that have not changed since the record, and returns the
 // ordinals to index again.
-func (a *audit) compareGeneration(g *generation.Generation, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
+func (a *audit) compareGeneration(g *generation.Index, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
 	name := g.GetSettings().Name
 	seen := bitset.New(uint(view.GetOrdinalCount()))
 	pinned := g.PinIndex(org)

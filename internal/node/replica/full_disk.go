@@ -118,7 +118,7 @@ func (r *replica) dropGenerationsEarly(latest *pb.Configuration) {
 	}
 	next := *previous
 	next.indexes, next.generations = maps.Clone(previous.indexes), nil
-	var dropped []*generation.Generation
+	var dropped []*generation.Index
 	for key, g := range previous.indexes {
 		if isDropped(latest, key) {
 			delete(next.indexes, key)

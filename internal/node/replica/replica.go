@@ -165,9 +165,9 @@ func (r *replica) reloadState(damaged *catalog.Catalog) error {
 // configureGenerations opens, updates and drops the generations of next to match configuration.
 func (r *replica) configureGenerations(next *state, configuration *pb.Configuration) (err error) {
 	previous := next.indexes
-	var dropped []*generation.Generation
+	var dropped []*generation.Index
 	next.configuration = configuration
-	next.indexes, dropped, err = previous.ApplyConfiguration(configuration, func(settings generation.Settings) (*generation.Generation, error) {
+	next.indexes, dropped, err = previous.ApplyConfiguration(configuration, func(settings generation.Settings) (*generation.Index, error) {
 		return r.registry.indexer.Open(r.id, r, next.catalog, next.clock, settings)
 	})
 	if err == nil {
@@ -183,13 +183,13 @@ func (r *replica) configureGenerations(next *state, configuration *pb.Configurat
 	return nil
 }
 
-func (r *replica) deleteGenerations(dropped []*generation.Generation, configuration *pb.Configuration) {
+func (r *replica) deleteGenerations(dropped []*generation.Index, configuration *pb.Configuration) {
 	for _, g := range dropped {
 		g.Close()
 	}
 	isDeleted := func(key generation.Key) bool {
 		// The ID of a generation from a lost history can exceed LastGenerationId.
-		return isDropped(configuration, key) || slices.ContainsFunc(dropped, func(g *generation.Generation) bool { return g.GetKey() == key })
+		return isDropped(configuration, key) || slices.ContainsFunc(dropped, func(g *generation.Index) bool { return g.GetKey() == key })
 	}
 	if err := r.deleteFiles(dropped, isDeleted); err != nil {
 		r.registry.config.Logger.Error("cannot delete a dropped generation", "partition", r.id, "error", err)
@@ -214,7 +214,7 @@ func (r *replica) retryDeletion(err error, isDeleted func(generation.Key) bool) 
 }
 
 // deleteFiles deletes the generations that isDeleted selects, and unmaps closed, which frees their disk blocks.
-func (r *replica) deleteFiles(closed []*generation.Generation, isDeleted func(generation.Key) bool) error {
+func (r *replica) deleteFiles(closed []*generation.Index, isDeleted func(generation.Key) bool) error {
 	err := r.registry.indexer.DeleteFiles(r.id, isDeleted)
 	for _, g := range closed {
 		g.ReleaseFiles()
@@ -273,7 +273,7 @@ func (r *replica) Destroy() error {
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	r.isDestroyed = true
-	var generations []*generation.Generation
+	var generations []*generation.Index
 	if current := r.state.Load(); current != nil {
 		generations = slices.Collect(maps.Values(current.indexes))
 	}

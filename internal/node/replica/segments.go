@@ -47,7 +47,7 @@ func (r *replica) Download(ctx context.Context, node generation.NodeID, request 
 }
 
 // serveGeneration runs handle on a generation of a local replica, without a read barrier.
-func serveGeneration[Response any](s *Service, partition uint32, id uint64, uuid []byte, handle func(*generation.Generation) (*Response, error)) (*Response, error) {
+func serveGeneration[Response any](s *Service, partition uint32, id uint64, uuid []byte, handle func(*generation.Index) (*Response, error)) (*Response, error) {
 	return serveRequest(s, partition, func(r *replica, _ *changelog.Group) (*Response, error) {
 		// The lock waits for a record that is creating the generation.
 		r.applyMutex.RLock()
@@ -65,14 +65,14 @@ func serveGeneration[Response any](s *Service, partition uint32, id uint64, uuid
 
 // ClaimUnit implements pb.SegmentsServer.
 func (s *Service) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest) (*pb.ClaimUnitResponse, error) {
-	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Generation) (*pb.ClaimUnitResponse, error) {
+	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*pb.ClaimUnitResponse, error) {
 		return g.ClaimUnit(request), nil
 	})
 }
 
 // ListUnits implements pb.SegmentsServer.
 func (s *Service) ListUnits(_ context.Context, request *pb.ListUnitsRequest) (*pb.ListUnitsResponse, error) {
-	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Generation) (*pb.ListUnitsResponse, error) {
+	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*pb.ListUnitsResponse, error) {
 		return g.ListUnits(), nil
 	})
 }
@@ -103,7 +103,7 @@ func (s *Service) SendSegments(ctx context.Context, encoded []byte, response io.
 	if err := request.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	_, err := serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Generation) (*struct{}, error) {
+	_, err := serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*struct{}, error) {
 		return nil, g.SendSegments(ctx, request, response)
 	})
 	return err

@@ -28,7 +28,7 @@ func TestIndexHoldsExactlyTheOrgsThatAGenerationUsesItFor(t *testing.T) {
 		revision := r.state.Load().configuration.Revision + 1
 		n.applyRecord(r, &pb.Record{Configuration: &pb.Configuration{Revision: revision, LastGenerationId: 3, Generations: generations}})
 	}
-	waitForDocuments := func(index *generation.Generation, expectedCount uint64) {
+	waitForDocuments := func(index *generation.Index, expectedCount uint64) {
 		t.Helper()
 		require.Eventually(t, func() bool {
 			status := index.GetStatus()

@@ -19,16 +19,16 @@ func TestFilesOfAnotherAnalysisVersionAreIndexedAgain(t *testing.T) {
 		option        string
 		expectedCount int
 	}{{`"strip_html":false,`, 200}, {`"strip_html":true,`, 0}} {
-		f.generation.Close()
+		f.index.Close()
 		settings := newSettings(true)
 		settings.Scheme = []byte(strings.Replace(analysis.BenchmarkSchemeJSON, `"filters"`, test.option+`"filters"`, 1))
 		var err error
-		f.generation, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), settings)
+		f.index, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), settings)
 		require.NoError(t, err)
-		if status := f.generation.GetStatus(); int(status.DocumentsDone) != test.expectedCount {
+		if status := f.index.GetStatus(); int(status.DocumentsDone) != test.expectedCount {
 			t.Fatalf("%s status = %v, expected %d indexed documents", test.option, status, test.expectedCount)
 		}
 	}
-	f.generation.SetSettings(newSettings(false))
+	f.index.SetSettings(newSettings(false))
 	f.requireIndexEqualsStore()
 }

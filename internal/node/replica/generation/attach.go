@@ -17,7 +17,7 @@ func (x *Indexer) getPartitionDirectory(partition keyspace.PartitionID) string {
 	return x.FS.PathJoin(x.Directory, strconv.FormatUint(uint64(partition), 10))
 }
 
-func (x *Indexer) getGenerationDirectory(partition keyspace.PartitionID, key Key) string {
+func (x *Indexer) getIndexDirectory(partition keyspace.PartitionID, key Key) string {
 	return x.FS.PathJoin(x.getPartitionDirectory(partition), key.formatDirectoryName())
 }
 
@@ -30,36 +30,36 @@ func (x *Indexer) DeleteFiles(partition keyspace.PartitionID, isDropped func(Key
 	}
 	for _, name := range names {
 		if key, parseErr := parseDirectoryName(name); parseErr == nil && isDropped(key) {
-			err = errors.Join(err, x.FS.RemoveAll(x.getGenerationDirectory(partition, key)))
+			err = errors.Join(err, x.FS.RemoveAll(x.getIndexDirectory(partition, key)))
 		}
 	}
 	return err
 }
 
 // ReleaseFiles closes the files of a closed generation, once its views have been released.
-func (g *Generation) ReleaseFiles() {
-	files, _ := g.files.listFiles()
-	g.files.removeFiles(files)
+func (ix *Index) ReleaseFiles() {
+	files, _ := ix.files.listFiles()
+	ix.files.removeFiles(files)
 }
 
-func (g *Generation) attachFiles(files []*storedFile) {
+func (ix *Index) attachFiles(files []*storedFile) {
 	for _, file := range files {
-		g.attachFile(file, nil)
-		g.resumeSync(file)
+		ix.attachFile(file, nil)
+		ix.resumeSync(file)
 	}
 }
 
 // attachFile takes a nil yielder if requests wait for it.
-func (g *Generation) attachFile(file *storedFile, yielder *pressure.Yielder) {
+func (ix *Index) attachFile(file *storedFile, yielder *pressure.Yielder) {
 	var attached catalog.Size
 	for _, entry := range file.entries {
-		if org := g.catalog.GetOrg(entry.Org); org != nil {
-			attached.Add(g.getOrgIndex(org).attachSegment(entry.Segment, yielder))
+		if org := ix.catalog.GetOrg(entry.Org); org != nil {
+			attached.Add(ix.getOrgIndex(org).attachSegment(entry.Segment, yielder))
 		}
 	}
-	g.files.addFile(file)
-	g.needsSweep.Store(true)
-	g.recordScanProgress(attached, 0)
+	ix.files.addFile(file)
+	ix.needsSweep.Store(true)
+	ix.recordScanProgress(attached, 0)
 }
 
 // currentDocument is a document of a segment, with its catalog entry. That is zero for a superseded text.
@@ -84,7 +84,7 @@ func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pressure.Yiel
 	})
 	if err != nil {
 		// The next round finds these documents missing, and indexes them.
-		o.generation.indexer.Logger.Error("segment is unreadable", "org", o.org.Name, "error", err)
+		o.owner.indexer.Logger.Error("segment is unreadable", "org", o.org.Name, "error", err)
 		clear(documents)
 	}
 	if slices.Contains(documents, currentDocument{}) {

@@ -64,9 +64,9 @@ func (c *idleCache[Item]) takeIdleItems(timeout time.Duration) (taken []Item) {
 }
 
 // runWorker calls use with a worker process, which is kept for later if use succeeds.
-func (g *Generation) runWorker(priority builder.Priority, use func(*builder.Worker) error) (err error) {
-	key := string(priority) + g.schemeKey
-	worker, found := g.indexer.workers.takeItem(key)
+func (ix *Index) runWorker(priority builder.Priority, use func(*builder.Worker) error) (err error) {
+	key := string(priority) + ix.schemeKey
+	worker, found := ix.indexer.workers.takeItem(key)
 	if !found {
 		if worker, err = builder.StartWorker(priority); err != nil {
 			return errors.Join(errNoWorker, err)
@@ -76,6 +76,6 @@ func (g *Generation) runWorker(priority builder.Priority, use func(*builder.Work
 		worker.Stop()
 		return err
 	}
-	g.indexer.workers.putItem(key, worker)
+	ix.indexer.workers.putItem(key, worker)
 	return nil
 }

@@ -24,19 +24,19 @@ func TestEstimateIsNearTheSizeOfTheBuiltGeneration(t *testing.T) {
 			f.applyOperation(storetest.NewPut(fmt.Sprint("org", random.IntN(1+random.IntN(30))), fmt.Sprint(document), 1, body.String(), nil))
 		}
 		f.reopenGeneration(true)
-		estimate, err := f.indexer.EstimateBuild(t.Context(), &pb.EstimateBuildRequest{Scheme: f.generation.GetSettings().Scheme, IsDiskOnly: true},
-			[]*catalog.Catalog{f.generation.catalog}, 1)
+		estimate, err := f.indexer.EstimateBuild(t.Context(), &pb.EstimateBuildRequest{Scheme: f.index.GetSettings().Scheme, IsDiskOnly: true},
+			[]*catalog.Catalog{f.index.catalog}, 1)
 		require.NoError(t, err)
-		require.Zero(t, f.generation.files.getTotalBytes())
+		require.Zero(t, f.index.files.getTotalBytes())
 		buildOnReplicas(false, f)
-		require.InEpsilon(t, f.generation.files.getTotalBytes(), estimate.DiskBytes, 0.1, "vocabularySize=%d", vocabularySize)
+		require.InEpsilon(t, f.index.files.getTotalBytes(), estimate.DiskBytes, 0.1, "vocabularySize=%d", vocabularySize)
 		require.Positive(t, estimate.Seconds)
 	}
 }
 
 func TestEstimateLeavesOutSharedIndexes(t *testing.T) {
 	f := newReplicaSet(t, 1, 40).replicas[0]
-	planned := &pb.Generation{Id: 2, Scheme: f.generation.GetSettings().Scheme, Indexes: []*pb.IndexUse{{Id: 1}, {Id: 2, Orgs: []string{"small4"}}}}
+	planned := &pb.Generation{Id: 2, Scheme: f.index.GetSettings().Scheme, Indexes: []*pb.IndexUse{{Id: 1}, {Id: 2, Orgs: []string{"small4"}}}}
 	request := &pb.EstimateBuildRequest{Generation: planned, IsDiskOnly: true}
 	estimate, err := f.indexer.EstimateBuild(t.Context(), request, []*catalog.Catalog{f.catalog}, 1)
 	require.NoError(t, err)

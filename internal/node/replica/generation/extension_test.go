@@ -22,7 +22,7 @@ func TestQueriesMakeAWorkerExtendASegmentAndOrderItByAudience(t *testing.T) {
 	f := newFixture(t)
 	f.reopenGeneration(false)
 	f.waitUntilBuilt()
-	f.generation.SetSettings(newSettings(true))
+	f.index.SetSettings(newSettings(true))
 	for i := range documentCount {
 		var body strings.Builder
 		for j := range 1200 {
@@ -30,13 +30,13 @@ func TestQueriesMakeAWorkerExtendASegmentAndOrderItByAudience(t *testing.T) {
 		}
 		f.applyOperation(storetest.NewPut(org, fmt.Sprint(i), 1, body.String(), &pb.ACL{Version: 1, Allow: []string{fmt.Sprint("group:", i%5)}}))
 	}
-	f.generation.SetSettings(newSettings(false))
+	f.index.SetSettings(newSettings(false))
 	// The lookups of the absent words make the merge into one segment due.
 	text := `"common word"`
 	for i := range 2000 {
 		text += fmt.Sprintf(" -zz%c%c%c", 'a'+i%26, 'a'+i/26%26, 'a'+i/676)
 	}
-	query := search.ParseQuery(f.generation.Scheme, text, false)
+	query := search.ParseQuery(f.index.Scheme, text, false)
 	searchIndex := func() (hits []search.Hit, first *segment.Segment) {
 		index := f.pinFreshView().Index
 		lookup := index.NewLookup(query)
@@ -51,7 +51,7 @@ func TestQueriesMakeAWorkerExtendASegmentAndOrderItByAudience(t *testing.T) {
 	expected, first := searchIndex()
 	for deadline := time.Now().Add(testTimeout); !first.IsExtended() || first.GetDocumentCount() < documentCount; _, first = searchIndex() {
 		require.False(t, time.Now().After(deadline), "the segment was not extended")
-		f.generation.getOrgIndex(f.catalog.GetOrg(org)).startMerges(false)
+		f.index.getOrgIndex(f.catalog.GetOrg(org)).startMerges(false)
 	}
 	f.requireIndexEqualsStore()
 	actual, _ := searchIndex()

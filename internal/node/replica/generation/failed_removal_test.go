@@ -29,7 +29,7 @@ func TestFailedRemovalOfUnusedSegmentFileIsRetried(t *testing.T) {
 	const content = "erased content"
 	reopenWithFile := func(name string) func(*fixture) {
 		return func(f *fixture) {
-			require.NoError(f, os.WriteFile(filepath.Join(f.generation.files.directory, name), []byte(content), 0o600))
+			require.NoError(f, os.WriteFile(filepath.Join(f.index.files.directory, name), []byte(content), 0o600))
 			f.reopenGeneration(false)
 			f.waitUntilBuilt()
 		}
@@ -38,7 +38,7 @@ func TestFailedRemovalOfUnusedSegmentFileIsRetried(t *testing.T) {
 		"incomplete file": reopenWithFile("00000000000000ff.seg.tmp"),
 		"damaged file":    reopenWithFile("00000000000000ff.seg"),
 		"failed write": func(f *fixture) {
-			_, err := f.generation.files.writeFile(func(output io.Writer) error {
+			_, err := f.index.files.writeFile(func(output io.Writer) error {
 				_, err := io.WriteString(output, content)
 				require.NoError(f, err)
 				return syscall.EIO
@@ -52,13 +52,13 @@ func TestFailedRemovalOfUnusedSegmentFileIsRetried(t *testing.T) {
 			f.buildSmallGeneration()
 			filesystem.isFailing.Store(true)
 			createUnusedFile(f)
-			g := f.generation
+			ix := f.index
 			sweepCount := 0
 			expireSweepInterval := func() {
-				g.mutex.Lock()
-				defer g.mutex.Unlock()
-				if !g.isPersisting && !g.sweepTime.IsZero() {
-					g.sweepTime = time.Time{}
+				ix.mutex.Lock()
+				defer ix.mutex.Unlock()
+				if !ix.isPersisting && !ix.sweepTime.IsZero() {
+					ix.sweepTime = time.Time{}
 					sweepCount++
 				}
 			}

@@ -31,7 +31,7 @@ func TestFileThatCannotBeMappedIsKeptAndTheErrorNamesTheLimit(t *testing.T) {
 	}
 	f := newFixture(t)
 	f.buildSmallGeneration()
-	f.generation.Close()
+	f.index.Close()
 	path := f.listFiles()[0]
 	// The content is a hole, and only the trailer is valid.
 	trailer := binary.LittleEndian.AppendUint64(make([]byte, contentBytes/4096*4), contentBytes)

@@ -29,7 +29,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 }
 
 func (f *fixture) listFiles() []string {
-	paths, err := filepath.Glob(filepath.Join(f.generation.files.directory, "*"))
+	paths, err := filepath.Glob(filepath.Join(f.index.files.directory, "*"))
 	require.NoError(f, err)
 	return paths
 }
@@ -73,9 +73,9 @@ func TestFailureOtherThanDamageStopsOpenAndDeletesNothing(t *testing.T) {
 	} {
 		f := newFixture(t)
 		f.buildSmallGeneration()
-		f.generation.Close()
+		f.index.Close()
 		require.NoError(t, prepareFile(f.listFiles()[0]))
-		require.NoError(t, os.WriteFile(filepath.Join(f.generation.files.directory, "00000000000000ff.seg.tmp"), nil, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(f.index.files.directory, "00000000000000ff.seg.tmp"), nil, 0o600))
 		paths := f.listFiles()
 		_, err := f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(false))
 		if !errors.Is(err, expected) || !slices.Equal(f.listFiles(), paths) {
@@ -119,17 +119,17 @@ func TestTextOfAnErasedOrMovedOrganizationLeavesAllFiles(t *testing.T) {
 	for name, removeOrg := range map[string]func(*fixture){
 		"idle": func(f *fixture) { f.applyOperation(erasure) },
 		"paused": func(f *fixture) {
-			f.generation.SetSettings(newSettings(true))
+			f.index.SetSettings(newSettings(true))
 			f.applyOperation(erasure)
 		},
 		"restarted and paused": func(f *fixture) {
-			f.generation.Close()
+			f.index.Close()
 			f.writer.ApplyOperation(erasure)
 			f.reopenGeneration(true)
 		},
 		"moved by a split": func(f *fixture) {
 			clock := keyspace.Timestamp(f.writer.State.Clock + 1)
-			f.generation.NotifySplit(f.catalog.RemoveSuffix(keyspace.GetHomeKey(removedOrg), clock), clock)
+			f.index.NotifySplit(f.catalog.RemoveSuffix(keyspace.GetHomeKey(removedOrg), clock), clock)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -142,11 +142,11 @@ func TestTextOfAnErasedOrMovedOrganizationLeavesAllFiles(t *testing.T) {
 			}
 			removeOrg(f)
 			f.waitUntil("no file has the text", func() bool { return !f.hasFileWith(secret) })
-			if status := f.generation.GetStatus(); status.DocumentsDone != 200 || status.DocumentsTotal != 200 {
+			if status := f.index.GetStatus(); status.DocumentsDone != 200 || status.DocumentsTotal != 200 {
 				t.Fatalf("status = %v, expected 200 of 200 documents", status)
 			}
 			f.reopenGeneration(true)
-			if status := f.generation.GetStatus(); status.DocumentsDone != 200 {
+			if status := f.index.GetStatus(); status.DocumentsDone != 200 {
 				t.Fatalf("status = %v, expected 200 documents in the files", status)
 			}
 		})

@@ -26,12 +26,12 @@ const (
 // refreshHotDocuments returns minView or a later view, if possible the one whose hot documents it has indexed.
 // The current view would already reject those that have changed during the pass.
 func (o *orgIndex) refreshHotDocuments(ctx context.Context, minView *catalog.View) *catalog.View {
-	ctx, cancel := context.WithTimeout(ctx, o.generation.indexer.maxHotWait)
+	ctx, cancel := context.WithTimeout(ctx, o.owner.indexer.maxHotWait)
 	defer cancel()
 	// The view of a pass that is already running can be older than minView. That of the next pass cannot.
 	for range 2 {
 		backlog := o.getScheduledBacklog()
-		if !backlog.IsAfter(scanTimestamp) || backlog.GetAge() < minLagForHotDocuments || o.generation.isBlocked(roundClass) {
+		if !backlog.IsAfter(scanTimestamp) || backlog.GetAge() < minLagForHotDocuments || o.owner.isBlocked(roundClass) {
 			break
 		}
 		select {
@@ -48,15 +48,15 @@ func (o *orgIndex) refreshHotDocuments(ctx context.Context, minView *catalog.Vie
 
 // runHotPass always returns a *catalog.View. The round of its documents reports any error that persists.
 func (o *orgIndex) runHotPass() (any, error) {
-	g, view := o.generation, o.org.GetView()
-	g.mutex.Lock()
-	if g.isClosed {
-		g.mutex.Unlock()
+	ix, view := o.owner, o.org.GetView()
+	ix.mutex.Lock()
+	if ix.isClosed {
+		ix.mutex.Unlock()
 		return view, nil
 	}
-	g.running.Add(1)
-	g.mutex.Unlock()
-	defer g.running.Done()
+	ix.running.Add(1)
+	ix.mutex.Unlock()
+	defer ix.running.Done()
 	return view, o.indexHotDocuments(view, maxHotIndexingDuration)
 }
 

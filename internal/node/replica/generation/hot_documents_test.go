@@ -58,7 +58,7 @@ func newHotFixture(t *testing.T, documentCount int) (*fixture, *orgIndex) {
 	holdRound(o)
 	f.replaceTexts(documentCount, 2, "edited")
 	f.replaceTexts(documentCount, 3, "edited again")
-	f.waitUntil("the round is slow", func() bool { return f.generation.GetReplayLag(o.org) > minLagForHotDocuments })
+	f.waitUntil("the round is slow", func() bool { return f.index.GetReplayLag(o.org) > minLagForHotDocuments })
 	return f, o
 }
 
@@ -70,7 +70,7 @@ func TestStaleViewHasDocumentsThatChangeDuringThePass(t *testing.T) {
 	for range 10 {
 		views := make(chan View, 1)
 		go func() {
-			view, err := f.generation.PinView(t.Context(), org, 0)
+			view, err := f.index.PinView(t.Context(), org, 0)
 			assert.NoError(t, err)
 			views <- view
 		}()
@@ -112,7 +112,7 @@ func TestQueryAnswersStaleDuringASlowPass(t *testing.T) {
 		<-ctx.Done()
 		return o.org.GetView(), nil
 	})
-	view, err := f.generation.PinView(t.Context(), org, 0)
+	view, err := f.index.PinView(t.Context(), org, 0)
 	require.NoError(t, errors.Join(err, ctx.Err()))
 	defer view.Release()
 	require.True(t, view.IsStale)

@@ -1,4 +1,4 @@
-// Package generation keeps the index generations of a partition replica in step with its catalog.
+// Package generation keeps the indexes of a partition replica in step with its catalog.
 //
 // Building, catching up and staying live are one loop. For each organization, a round takes the
 // documents whose text changed since the last round, indexes their current text, and publishes the
@@ -6,7 +6,7 @@
 // whatever they hold that the catalog still lists counts as done. A bulk scan produces most of those
 // files ahead of the first rounds, once for all replicas.
 //
-// The lock order is: orgIndex.mutex, orgIndex.scheduleMutex, Generation.mutex, fileSet.mutex, scheduler.mutex.
+// The lock order is: orgIndex.mutex, orgIndex.scheduleMutex, Index.mutex, fileSet.mutex, scheduler.mutex.
 package generation
 
 import (
@@ -80,9 +80,9 @@ type Indexer struct {
 	// isMemoryExhausted pauses builds, as isDiskFull does.
 	isMemoryExhausted atomic.Bool
 
-	mutex       sync.Mutex
-	generations map[*Generation]struct{}
-	sendSlots   map[NodeID]*semaphore.Weighted
+	mutex     sync.Mutex
+	indexes   map[*Index]struct{}
+	sendSlots map[NodeID]*semaphore.Weighted
 
 	context context.Context
 	stop    context.CancelFunc
@@ -99,14 +99,14 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 		IndexerConfig: config, cache: blockcache.New(), scheduler: startScheduler(coreCount, config.Pressure.GetWorkerLimit),
 		sendSlots:          map[NodeID]*semaphore.Weighted{},
 		initialTaskTimeout: workerTaskTimeout, maxHotWait: defaultMaxHotWait,
-		maxHeapBytes: min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), generations: map[*Generation]struct{}{},
+		maxHeapBytes: min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), indexes: map[*Index]struct{}{},
 	}
 	config.Pressure.SetIndexCache(x.cache)
 	x.space = diskspace.NewReservationTracker(config.FS, config.Directory)
 	x.context, x.stop = context.WithCancel(context.Background())
 	x.units, x.writeback.turns = newUnitCapacity(x.scheduler, coreCount), semaphore.NewWeighted(concurrentSyncCount)
 	x.freeBatchBytes.Store(int64(coreCount) * batchBytesPerCore)
-	x.maintainGenerations()
+	x.maintainIndexes()
 	x.stopped.Go(x.runScrubber)
 	x.stopped.Go(x.runPreloader)
 	x.stopped.Go(func() {
@@ -114,7 +114,7 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 			x.builders.takeIdleItems(builderIdleTimeout)
 			x.stopIdleWorkers(workerIdleTimeout)
 			x.recentSegments.dropOldSegments()
-			x.maintainGenerations()
+			x.maintainIndexes()
 		}
 	})
 	return x, nil
@@ -140,45 +140,45 @@ func (x *Indexer) isHeapAbove(factor int64) bool { return x.heapBytes.Load() > f
 // GetRoundDelay returns how long the rounds of ready generations wait for their turn.
 func (x *Indexer) GetRoundDelay() time.Duration { return x.scheduler.getQueueDelay(roundClass) }
 
-func (x *Indexer) maintainGenerations() {
-	generations := x.getGenerations()
-	x.heapBytes.Store(x.limitHeap(generations))
+func (x *Indexer) maintainIndexes() {
+	indexes := x.getIndexes()
+	x.heapBytes.Store(x.limitHeap(indexes))
 	if isDiskFull := !x.Pressure.HasSpace(pressure.Build); x.isDiskFull.Swap(isDiskFull) != isDiskFull {
 		x.Logger.Warn("disk space crossed the limit for builds", "builds_paused", isDiskFull)
 	}
 	if isExhausted := x.Pressure.GetState().Memory.IsExhausted; x.isMemoryExhausted.Swap(isExhausted) != isExhausted {
 		x.Logger.Warn("available memory crossed the limit for builds", "builds_paused", isExhausted)
 	}
-	for _, g := range generations {
-		g.startBatchedRounds(maxBatchAge)
-		g.resumeJobs()
-		g.startPersistIfDue()
+	for _, ix := range indexes {
+		ix.startBatchedRounds(maxBatchAge)
+		ix.resumeJobs()
+		ix.startPersistIfDue()
 	}
 }
 
 // limitHeap starts writing the generations with the most heap segments, until the others are within
 // maxHeapBytes. It returns the size of all heap segments.
-func (x *Indexer) limitHeap(generations []*Generation) (totalBytes int64) {
-	for _, g := range generations {
-		totalBytes += g.heapBytes.Load()
+func (x *Indexer) limitHeap(indexes []*Index) (totalBytes int64) {
+	for _, ix := range indexes {
+		totalBytes += ix.heapBytes.Load()
 	}
 	if totalBytes <= x.maxHeapBytes {
 		return totalBytes
 	}
-	slices.SortFunc(generations, func(a, b *Generation) int { return cmp.Compare(b.heapBytes.Load(), a.heapBytes.Load()) })
-	for i, excessBytes := 0, totalBytes-x.maxHeapBytes; i < len(generations) && excessBytes > 0; i++ {
+	slices.SortFunc(indexes, func(a, b *Index) int { return cmp.Compare(b.heapBytes.Load(), a.heapBytes.Load()) })
+	for i, excessBytes := 0, totalBytes-x.maxHeapBytes; i < len(indexes) && excessBytes > 0; i++ {
 		// The largest segments hold most of the bytes, and the small ones will soon be merged.
-		writtenBytes := generations[i].heapBytes.Load() * 3 / 4
-		generations[i].startPersist(writtenBytes)
+		writtenBytes := indexes[i].heapBytes.Load() * 3 / 4
+		indexes[i].startPersist(writtenBytes)
 		excessBytes -= writtenBytes
 	}
 	return totalBytes
 }
 
-func (x *Indexer) getGenerations() []*Generation {
+func (x *Indexer) getIndexes() []*Index {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return slices.Collect(maps.Keys(x.generations))
+	return slices.Collect(maps.Keys(x.indexes))
 }
 
 func (x *Indexer) stopIdleWorkers(timeout time.Duration) {

@@ -3,21 +3,21 @@ package generation
 import "github.com/genswitch/genswitch/internal/base/fault"
 
 // submitJob queues a job that waits while the generation is blocked, and is discarded by Close.
-func (g *Generation) submitJob(submitted job) {
+func (ix *Index) submitJob(submitted job) {
 	guarded := submitted
-	guarded.class, guarded.flow = g.selectQueue(submitted)
+	guarded.class, guarded.flow = ix.selectQueue(submitted)
 	guarded.run = func() {
-		if g.admitJob(submitted) {
-			defer g.running.Done()
+		if ix.admitJob(submitted) {
+			defer ix.running.Done()
 			submitted.run()
 		}
 	}
-	g.indexer.scheduler.submitJob(guarded)
+	ix.indexer.scheduler.submitJob(guarded)
 }
 
 // selectQueue keeps the backlog of one generation from delaying the rounds of another.
-func (g *Generation) selectQueue(submitted job) (class jobClass, flow string) {
-	switch settings := g.GetSettings(); {
+func (ix *Index) selectQueue(submitted job) (class jobClass, flow string) {
+	switch settings := ix.GetSettings(); {
 	case !settings.Ready && submitted.class == roundClass:
 		return catchUpRoundClass, settings.Name
 	case !settings.Ready && submitted.class == taskClass:
@@ -30,31 +30,31 @@ func (g *Generation) selectQueue(submitted job) (class jobClass, flow string) {
 }
 
 // admitJob reports whether a job may run now. Otherwise it parks the job, or discards it after Close.
-func (g *Generation) admitJob(admitted job) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.isClosed {
+func (ix *Index) admitJob(admitted job) bool {
+	ix.mutex.Lock()
+	defer ix.mutex.Unlock()
+	if ix.isClosed {
 		return false
 	}
-	if g.isBlocked(admitted.class) {
-		g.parked[admitted.class] = append(g.parked[admitted.class], admitted)
+	if ix.isBlocked(admitted.class) {
+		ix.parked[admitted.class] = append(ix.parked[admitted.class], admitted)
 		return false
 	}
-	g.running.Add(1)
+	ix.running.Add(1)
 	return true
 }
 
-func (g *Generation) isBlocked(class jobClass) bool {
-	settings, x := g.GetSettings(), g.indexer
+func (ix *Index) isBlocked(class jobClass) bool {
+	settings, x := ix.GetSettings(), ix.indexer
 	switch {
 	case class == persistClass:
 		return false
-	case settings.Paused || g.isStalledByFault(class):
+	case settings.Paused || ix.isStalledByFault(class):
 		return true
 	case class == idleMergeClass && x.isScanning():
 		// It would slow down the build, for a generation that will probably be replaced.
 		return true
-	case (x.isDiskFull.Load() || x.isMemoryExhausted.Load()) && (!settings.Ready || class == claimClass && g.bulk.isBuild.Load()):
+	case (x.isDiskFull.Load() || x.isMemoryExhausted.Load()) && (!settings.Ready || class == claimClass && ix.bulk.isBuild.Load()):
 		return true
 	case class == roundClass && settings.Ready:
 		// Blocking these makes every edited organization stale, so it is the last resort.
@@ -74,25 +74,25 @@ func (x *Indexer) getRewriteBytes() int {
 	return maxRewriteBytes
 }
 
-func (g *Generation) isStalledByFault(class jobClass) bool {
-	if g.GetSettings().IsActive {
+func (ix *Index) isStalledByFault(class jobClass) bool {
+	if ix.GetSettings().IsActive {
 		return class == roundClass && fault.IsInjected(fault.StallActiveReplay)
 	}
 	isScan := class == backgroundClass || class == claimClass
-	stallsScan := fault.IsInjected(fault.StallScan) || fault.IsInjected(fault.StallOddPartitionScans) && g.partition%2 == 1
+	stallsScan := fault.IsInjected(fault.StallScan) || fault.IsInjected(fault.StallOddPartitionScans) && ix.partition%2 == 1
 	return isScan && stallsScan || class == roundClass && fault.IsInjected(fault.StallReplay)
 }
 
 // resumeJobs submits the parked jobs that are no longer blocked.
-func (g *Generation) resumeJobs() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+func (ix *Index) resumeJobs() {
+	ix.mutex.Lock()
+	defer ix.mutex.Unlock()
 	for class := range jobClassCount {
-		if len(g.parked[class]) > 0 && !g.isBlocked(class) {
-			for _, resumed := range g.parked[class] {
-				g.submitJob(resumed)
+		if len(ix.parked[class]) > 0 && !ix.isBlocked(class) {
+			for _, resumed := range ix.parked[class] {
+				ix.submitJob(resumed)
 			}
-			g.parked[class] = nil
+			ix.parked[class] = nil
 		}
 	}
 }

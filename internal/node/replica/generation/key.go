@@ -20,8 +20,8 @@ type Key struct {
 // GetKey returns the key of description.
 func GetKey(description *pb.Generation) Key { return Key{ID(description.Id), string(description.Uuid)} }
 
-// GetKey returns the key of g.
-func (g *Generation) GetKey() Key { return g.key }
+// GetKey returns the key of ix.
+func (ix *Index) GetKey() Key { return ix.key }
 
 func (k Key) formatDirectoryName() string {
 	if k.UUID == "" {

@@ -27,7 +27,7 @@ const (
 // startMerges queues all merges that are due, or runs the small ones if mayRun is set.
 func (o *orgIndex) startMerges(mayRun bool) {
 	for {
-		pinned := o.generation.files.pinFiles()
+		pinned := o.owner.files.pinFiles()
 		o.mutex.Lock()
 		merge := o.index.PlanMerge()
 		o.mutex.Unlock()
@@ -51,15 +51,15 @@ func isIdleMerge(merge *search.Merge) bool { return merge.GetInputBytes() > minI
 
 // queueMerge does not wait for the end of a pause, which would keep deleted files open until then.
 func (o *orgIndex) queueMerge(merge *search.Merge, pinned *fileVersion) {
-	g := o.generation
-	g.running.Go(func() {
-		err := g.indexer.scheduler.runJob(g.context, job{mergeClass, o.org.Name, int64(merge.GetInputBytes()), func() {
+	ix := o.owner
+	ix.running.Go(func() {
+		err := ix.indexer.scheduler.runJob(ix.context, job{mergeClass, o.org.Name, int64(merge.GetInputBytes()), func() {
 			start := time.Now()
-			if o.runMerge(merge, pinned) && !g.GetSettings().Paused {
+			if o.runMerge(merge, pinned) && !ix.GetSettings().Paused {
 				o.startMerges(true)
 			}
 			if merge.GetInputBytes() <= maxNodeMergeBytes {
-				g.indexer.Pressure.PauseAfterMerge(g.context, time.Since(start))
+				ix.indexer.Pressure.PauseAfterMerge(ix.context, time.Since(start))
 			}
 		}})
 		if err != nil {
@@ -70,8 +70,8 @@ func (o *orgIndex) queueMerge(merge *search.Merge, pinned *fileVersion) {
 
 // queueIdleMerge may wait for minutes, so it pins no file. reserved only keeps its inputs from other merges until then.
 func (o *orgIndex) queueIdleMerge(reserved *search.Merge) {
-	o.generation.submitJob(job{idleMergeClass, o.org.Name, int64(reserved.GetInputBytes()), func() {
-		pinned := o.generation.files.pinFiles()
+	o.owner.submitJob(job{idleMergeClass, o.org.Name, int64(reserved.GetInputBytes()), func() {
+		pinned := o.owner.files.pinFiles()
 		o.mutex.Lock()
 		o.index.FinishMerge(reserved)
 		merge := o.index.PlanMerge()
@@ -87,20 +87,20 @@ func (o *orgIndex) queueIdleMerge(reserved *search.Merge) {
 // startMergesForQueries covers an organization that is searched but not edited, and so has no rounds.
 func (o *orgIndex) startMergesForQueries() {
 	if published := o.published.Load(); published.isComplete && published.index.ClaimMergeCheck() {
-		o.generation.submitJob(job{class: mergeClass, flow: o.org.Name, run: func() { o.startMerges(true) }})
+		o.owner.submitJob(job{class: mergeClass, flow: o.org.Name, run: func() { o.startMerges(true) }})
 	}
 }
 
 // runMerge releases pinned, which must be from before the merge was planned.
 func (o *orgIndex) runMerge(merge *search.Merge, pinned *fileVersion) (succeeded bool) {
 	defer pinned.release()
-	g := o.generation
+	ix := o.owner
 	var file *storedFile
 	var err error
 	if merge.GetInputBytes() > maxNodeMergeBytes {
 		view := o.org.GetView()
 		merge.GetAudienceKey = func(ordinal search.Ordinal) uint32 { return view.GetAudienceKey(catalog.Ordinal(ordinal)) }
-		err = g.indexer.writeOutsideReserve(merge.GetInputBytes(), func() (err error) {
+		err = ix.indexer.writeOutsideReserve(merge.GetInputBytes(), func() (err error) {
 			file, err = o.mergeInWorker(merge)
 			return err
 		})
@@ -109,7 +109,7 @@ func (o *orgIndex) runMerge(merge *search.Merge, pinned *fileVersion) (succeeded
 	}
 	if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); err != nil && !isCorrupt {
 		// The inputs stay reserved meanwhile, so that a full disk does not repeat the merge after every round.
-		ctxtime.TrySleep(g.context, persistRetryInterval)
+		ctxtime.TrySleep(ix.context, persistRetryInterval)
 	}
 	o.mutex.Lock()
 	o.index.FinishMerge(merge)
@@ -118,24 +118,24 @@ func (o *orgIndex) runMerge(merge *search.Merge, pinned *fileVersion) (succeeded
 	if err != nil && !errors.Is(err, diskspace.ErrReserved) {
 		o.handleIndexError(err)
 	} else if file != nil {
-		g.files.addFile(file)
-		g.needsSweep.Store(true)
+		ix.files.addFile(file)
+		ix.needsSweep.Store(true)
 	}
 	return err == nil
 }
 
 // mergeInWorker runs merge, and returns the committed file that holds its output.
 func (o *orgIndex) mergeInWorker(merge *search.Merge) (file *storedFile, err error) {
-	g := o.generation
-	ctx, cancel := context.WithTimeout(g.context, workerMergeTimeout)
+	ix := o.owner
+	ctx, cancel := context.WithTimeout(ix.context, workerMergeTimeout)
 	defer cancel()
 	priority := builder.LowPriority
 	if isIdleMerge(merge) {
 		priority = builder.IdlePriority
 	}
 	err = merge.RunWith(func(inputs []segment.MergeInput) (_ *segment.Segment, numbers [][]uint32, err error) {
-		file, err = g.files.createFile(func(path string) error {
-			return g.runWorker(priority, func(worker *builder.Worker) (err error) {
+		file, err = ix.files.createFile(func(path string) error {
+			return ix.runWorker(priority, func(worker *builder.Worker) (err error) {
 				numbers, err = worker.MergeToFile(ctx, o.org.Name, inputs, path)
 				return err
 			})
@@ -143,7 +143,7 @@ func (o *orgIndex) mergeInWorker(merge *search.Merge) (file *storedFile, err err
 		if err != nil {
 			return nil, nil, err
 		}
-		return file.entries[0].Segment, numbers, g.files.commitFile(file, g.getDiskClass())
+		return file.entries[0].Segment, numbers, ix.files.commitFile(file, ix.getDiskClass())
 	})
 	return file, err
 }

@@ -22,10 +22,10 @@ func TestGenerationCatchesUpAndAuditsRunWhileMergesAreBusy(t *testing.T) {
 	defer close(release)
 	building := newSettings(true)
 	building.Paused = false
-	f.generation.SetSettings(building)
+	f.index.SetSettings(building)
 	f.waitUntilBuilt()
 	for range runtime.GOMAXPROCS(0) {
-		f.generation.submitJob(job{class: mergeClass, run: func() { <-release }})
+		f.index.submitJob(job{class: mergeClass, run: func() { <-release }})
 	}
 
 	f.applyOperation(storetest.NewPut(org, "second", 1, "common word", nil))
@@ -48,7 +48,7 @@ func TestLargeMergeRunsInAWorkerAndSurvivesARestart(t *testing.T) {
 	f.reopenGeneration(false)
 	f.waitUntilBuilt()
 	// The edits of a paused generation become one segment.
-	f.generation.SetSettings(newSettings(true))
+	f.index.SetSettings(newSettings(true))
 	for i := range documentCount {
 		var body strings.Builder
 		for j := range 5000 {
@@ -56,17 +56,17 @@ func TestLargeMergeRunsInAWorkerAndSurvivesARestart(t *testing.T) {
 		}
 		f.applyOperation(storetest.NewPut(org, fmt.Sprint(i), 1, body.String(), nil))
 	}
-	f.generation.SetSettings(newSettings(false))
+	f.index.SetSettings(newSettings(false))
 	getSegments := func() []*segment.Segment { return slices.Collect(f.pinFreshView().Index.GetSegments()) }
 	if segments := getSegments(); len(segments) != 1 || segments[0].GetSize() <= maxNodeMergeBytes {
 		t.Fatalf("the index has %d segments, expected one above %d bytes", len(segments), maxNodeMergeBytes)
 	}
 
-	f.generation.SetSettings(newSettings(true))
+	f.index.SetSettings(newSettings(true))
 	for i := range deletedCount {
 		f.applyOperation(storetest.NewDelete(org, fmt.Sprint(2*i), 2))
 	}
-	f.generation.SetSettings(newSettings(false))
+	f.index.SetSettings(newSettings(false))
 	for deadline := time.Now().Add(testTimeout); getSegments()[0].GetDocumentCount() != documentCount-deletedCount; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the segment with deleted documents was not merged")
@@ -76,12 +76,12 @@ func TestLargeMergeRunsInAWorkerAndSurvivesARestart(t *testing.T) {
 		t.Fatal("the merged segment is on the heap, expected it in a file")
 	}
 	f.requireIndexEqualsStore()
-	statistics, err := f.pinFreshView().Index.NewLookup(search.ParseQuery(f.generation.Scheme, "common", false)).CollectStatistics()
+	statistics, err := f.pinFreshView().Index.NewLookup(search.ParseQuery(f.index.Scheme, "common", false)).CollectStatistics()
 	if err != nil || statistics.DocumentCount != documentCount-deletedCount || statistics.ChunkFrequencies[0] != statistics.ChunkCount {
 		t.Fatalf("statistics = %+v, error = %v, expected the term in every chunk of %d documents", statistics, err, documentCount-deletedCount)
 	}
 	f.reopenGeneration(true)
-	if status := f.generation.GetStatus(); status.DocumentsDone != documentCount-deletedCount {
+	if status := f.index.GetStatus(); status.DocumentsDone != documentCount-deletedCount {
 		t.Fatalf("status = %v, expected %d documents on disk", status, documentCount-deletedCount)
 	}
 }
@@ -89,7 +89,7 @@ func TestLargeMergeRunsInAWorkerAndSurvivesARestart(t *testing.T) {
 func TestIdleMergeWaitsForTheUnitsOfABuild(t *testing.T) {
 	f := newFixture(t)
 	f.buildSmallGeneration()
-	g, o := f.generation, f.generation.getOrgIndex(f.catalog.GetOrg(org))
+	ix, o := f.index, f.index.getOrgIndex(f.catalog.GetOrg(org))
 	o.mutex.Lock()
 	for document := range o.index.GetView().GetDocuments() {
 		if document.Ordinal != 0 {
@@ -101,9 +101,9 @@ func TestIdleMergeWaitsForTheUnitsOfABuild(t *testing.T) {
 	f.indexer.activeUnitCount.Add(1)
 	o.queueIdleMerge(reserved)
 	f.waitUntil("the merge is parked", func() bool {
-		g.mutex.RLock()
-		defer g.mutex.RUnlock()
-		return len(g.parked[idleMergeClass]) == 1
+		ix.mutex.RLock()
+		defer ix.mutex.RUnlock()
+		return len(ix.parked[idleMergeClass]) == 1
 	})
 	f.indexer.activeUnitCount.Add(-1)
 	f.waitUntil("the segment is rewritten", func() bool {

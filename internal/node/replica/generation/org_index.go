@@ -18,7 +18,7 @@ import (
 
 // orgIndex is one organization in one generation.
 type orgIndex struct {
-	generation   *Generation
+	owner        *Index
 	org          *catalog.Org
 	subscription *catalog.Subscription
 	published    atomic.Pointer[publication]
@@ -69,8 +69,8 @@ type publication struct {
 	replaced chan struct{}
 }
 
-func newOrgIndex(g *Generation, org *catalog.Org, since keyspace.Timestamp) *orgIndex {
-	o := &orgIndex{generation: g, org: org, subscription: org.Subscribe(since), index: search.NewIndex()}
+func newOrgIndex(ix *Index, org *catalog.Org, since keyspace.Timestamp) *orgIndex {
+	o := &orgIndex{owner: ix, org: org, subscription: org.Subscribe(since), index: search.NewIndex()}
 	o.index.LimitMergeMemory(pressure.GetWorkerBytes())
 	if since == scanTimestamp {
 		// The first round is held until the bulk scan releases it.
@@ -92,8 +92,8 @@ func (o *orgIndex) publishLocked() {
 			heapBytes += int64(live.GetSize())
 		}
 	}
-	o.generation.recordChange(heapBytes - o.heapBytes)
-	o.generation.segmentDocumentCount.Add(documentCount - o.segmentDocumentCount)
+	o.owner.recordChange(heapBytes - o.heapBytes)
+	o.owner.segmentDocumentCount.Add(documentCount - o.segmentDocumentCount)
 	o.heapBytes, o.segmentDocumentCount = heapBytes, documentCount
 	isComplete := o.subscription.GetBacklog().IsAfter(scanTimestamp)
 	close(o.published.Swap(&publication{o.index.GetView(), o.exactView, isComplete, make(chan struct{})}).replaced)
@@ -144,7 +144,7 @@ func (o *orgIndex) scheduleRoundLocked() {
 		start = o.startBatchedRound
 	}
 	if o.claimRoundLocked() {
-		o.generation.submitJob(job{class: roundClass, flow: o.org.Name, run: start})
+		o.owner.submitJob(job{class: roundClass, flow: o.org.Name, run: start})
 	}
 }
 
@@ -155,7 +155,7 @@ func (o *orgIndex) claimRoundLocked() bool {
 		o.dueTime = time.Now()
 	}
 	if o.hasRound = hasBacklog; hasBacklog != wasBusy {
-		o.generation.setBusy(o, hasBacklog)
+		o.owner.setBusy(o, hasBacklog)
 	}
 	return hasBacklog
 }
@@ -174,15 +174,15 @@ func (o *orgIndex) getScheduledBacklog() (backlog catalog.Backlog) {
 
 // handleIndexError discards the corrupt segment that err names, and indexes its documents again.
 func (o *orgIndex) handleIndexError(err error) {
-	if o.generation.context.Err() != nil {
+	if o.owner.context.Err() != nil {
 		// The generation is closed, and may have released its files.
 		return
 	}
-	o.generation.indexer.Logger.Error("index failure", "directory", o.generation.files.directory, "org", o.org.Name, "error", err)
+	o.owner.indexer.Logger.Error("index failure", "directory", o.owner.files.directory, "org", o.org.Name, "error", err)
 	if corruption, found := errors.AsType[*segment.CorruptionError](err); found {
 		o.repairIndex(func() []search.Ordinal { return o.index.RemoveSegment(corruption.Segment) })
-		o.generation.files.markDamaged(corruption.Segment.GetFile())
-		o.generation.needsSweep.Store(true)
+		o.owner.files.markDamaged(corruption.Segment.GetFile())
+		o.owner.needsSweep.Store(true)
 	}
 }
 

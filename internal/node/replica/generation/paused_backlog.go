@@ -37,31 +37,31 @@ func (b *pausedBacklog) getAge() time.Duration {
 
 // recordPausedChange keeps the first nonzero timestamp of a pause. Deferred files may hold the change, so
 // recordMissingTexts decides once they are attached.
-func (g *Generation) recordPausedChange(timestamp keyspace.Timestamp) {
-	settings := g.GetSettings()
-	if !settings.Paused || timestamp == 0 || g.deferred.Load() != nil {
+func (ix *Index) recordPausedChange(timestamp keyspace.Timestamp) {
+	settings := ix.GetSettings()
+	if !settings.Paused || timestamp == 0 || ix.deferred.Load() != nil {
 		return
 	}
 	// No text has waited since before the generation's creation.
-	if g.pausedBacklog.timestamp.CompareAndSwap(0, max(uint64(timestamp), settings.SnapshotTimestamp)) {
-		g.running.Go(g.savePausedBacklog)
+	if ix.pausedBacklog.timestamp.CompareAndSwap(0, max(uint64(timestamp), settings.SnapshotTimestamp)) {
+		ix.running.Go(ix.savePausedBacklog)
 	}
 }
 
-func (g *Generation) recordBacklogAtPause() {
-	if backlog := g.getScheduledBacklog(); !backlog.IsEmpty() {
+func (ix *Index) recordBacklogAtPause() {
+	if backlog := ix.getScheduledBacklog(); !backlog.IsEmpty() {
 		// The clock of a log that is being replayed is the earlier one.
-		g.recordPausedChange(keyspace.Timestamp(min(uint64(backlog.AppliedAt.UnixNano()), g.clock.Load())))
+		ix.recordPausedChange(keyspace.Timestamp(min(uint64(backlog.AppliedAt.UnixNano()), ix.clock.Load())))
 	}
 }
 
 // recordMissingTexts records the oldest text that the attached files of a paused generation lack, as on a new replica.
-func (g *Generation) recordMissingTexts() {
-	if !g.GetSettings().Paused || g.deferred.Load() != nil || g.pausedBacklog.timestamp.Load() != 0 {
+func (ix *Index) recordMissingTexts() {
+	if !ix.GetSettings().Paused || ix.deferred.Load() != nil || ix.pausedBacklog.timestamp.Load() != 0 {
 		return
 	}
 	var oldest keyspace.Timestamp
-	for _, o := range g.getOrgIndexes() {
+	for _, o := range ix.getOrgIndexes() {
 		view := o.getDocumentsInScope()
 		o.mutex.Lock()
 		for ordinal := range view.GetOrdinalCount() {
@@ -71,40 +71,40 @@ func (g *Generation) recordMissingTexts() {
 		}
 		o.mutex.Unlock()
 	}
-	g.recordPausedChange(oldest)
+	ix.recordPausedChange(oldest)
 }
 
-func (g *Generation) clearPausedBacklog() {
-	if g.pausedBacklog.timestamp.Swap(0) != 0 {
-		g.running.Go(g.savePausedBacklog)
+func (ix *Index) clearPausedBacklog() {
+	if ix.pausedBacklog.timestamp.Swap(0) != 0 {
+		ix.running.Go(ix.savePausedBacklog)
 	}
 }
 
-func (g *Generation) getPausedBacklogPath() string {
-	return g.indexer.FS.PathJoin(g.files.directory, pausedBacklogName)
+func (ix *Index) getPausedBacklogPath() string {
+	return ix.indexer.FS.PathJoin(ix.files.directory, pausedBacklogName)
 }
 
-func (g *Generation) loadPausedBacklog() {
+func (ix *Index) loadPausedBacklog() {
 	stored := &pb.PausedBacklog{}
-	if err := statefile.Read(g.indexer.FS, g.getPausedBacklogPath(), pausedBacklogMagic, stored); err == nil {
-		g.pausedBacklog.timestamp.Store(stored.Timestamp)
+	if err := statefile.Read(ix.indexer.FS, ix.getPausedBacklogPath(), pausedBacklogMagic, stored); err == nil {
+		ix.pausedBacklog.timestamp.Store(stored.Timestamp)
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		g.indexer.Logger.Warn("cannot read the lag of a paused generation", "error", err)
+		ix.indexer.Logger.Warn("cannot read the lag of a paused generation", "error", err)
 	}
 }
 
 // savePausedBacklog syncs, so apply must not wait for it.
-func (g *Generation) savePausedBacklog() {
-	g.pausedBacklog.fileMutex.Lock()
-	defer g.pausedBacklog.fileMutex.Unlock()
-	filesystem, path := g.indexer.FS, g.getPausedBacklogPath()
+func (ix *Index) savePausedBacklog() {
+	ix.pausedBacklog.fileMutex.Lock()
+	defer ix.pausedBacklog.fileMutex.Unlock()
+	filesystem, path := ix.indexer.FS, ix.getPausedBacklogPath()
 	var err error
-	if timestamp := g.pausedBacklog.timestamp.Load(); timestamp == 0 {
+	if timestamp := ix.pausedBacklog.timestamp.Load(); timestamp == 0 {
 		err = filesystem.RemoveAll(path)
-	} else if err = statefile.CreateDirectory(filesystem, g.files.directory); err == nil {
+	} else if err = statefile.CreateDirectory(filesystem, ix.files.directory); err == nil {
 		err = statefile.Write(filesystem, path, pausedBacklogMagic, &pb.PausedBacklog{Timestamp: timestamp})
 	}
 	if err != nil {
-		g.indexer.Logger.Warn("cannot store the lag of a paused generation", "path", path, "error", err)
+		ix.indexer.Logger.Warn("cannot store the lag of a paused generation", "path", path, "error", err)
 	}
 }

@@ -17,7 +17,7 @@ func TestPausedGenerationReportsAgeOfChangesFromBeforeRestart(t *testing.T) {
 		f.writer.State.Clock = uint64(time.Now().Add(-age).UnixNano())
 		f.applyOperation(storetest.NewPut(org, id, 1, "text", nil))
 	}
-	getLagHours := func() int { return int(f.generation.GetStatus().LagSeconds / time.Hour.Seconds()) }
+	getLagHours := func() int { return int(f.index.GetStatus().LagSeconds / time.Hour.Seconds()) }
 	putDocument("indexed", 9*time.Hour)
 	f.reopenGeneration(false)
 	f.waitUntilBuilt()
@@ -30,11 +30,11 @@ func TestPausedGenerationReportsAgeOfChangesFromBeforeRestart(t *testing.T) {
 	f.reopenGeneration(true)
 	require.Equal(t, 5, getLagHours(), "the changes are loaded from the store")
 
-	f.generation.SetSettings(newSettings(false))
+	f.index.SetSettings(newSettings(false))
 	f.waitUntilBuilt()
-	f.generation.SetSettings(newSettings(true))
+	f.index.SetSettings(newSettings(true))
 	require.Zero(t, getLagHours())
-	f.generation.NotifyEdit(f.catalog.GetOrg(org), keyspace.Timestamp(time.Now().Add(-time.Hour-time.Minute).UnixNano()), 1)
+	f.index.NotifyEdit(f.catalog.GetOrg(org), keyspace.Timestamp(time.Now().Add(-time.Hour-time.Minute).UnixNano()), 1)
 	require.Equal(t, 1, getLagHours(), "a single edit is replayed from the log")
 }
 
@@ -49,22 +49,22 @@ func TestRestartKeepsLagOfPausedGenerationWhoseOldestChangeIsNotStored(t *testin
 				f.writer.State.Clock = uint64(time.Now().Add(-age).UnixNano())
 				f.applyOperation(operation)
 			}
-			getLagHours := func(g *Generation) int { return int(g.GetStatus().LagSeconds / time.Hour.Seconds()) }
+			getLagHours := func(ix *Index) int { return int(ix.GetStatus().LagSeconds / time.Hour.Seconds()) }
 			applyAtAge(storetest.NewPut(org, "ticket", 1, "text", nil), 9*time.Hour)
 			f.reopenGeneration(false)
 			f.waitUntilBuilt()
 			f.reopenGeneration(true)
-			require.Zero(t, f.generation.GetStatus().LagSeconds, "no change is waiting")
+			require.Zero(t, f.index.GetStatus().LagSeconds, "no change is waiting")
 
 			applyAtAge(oldest, 5*time.Hour+time.Minute)
 			applyAtAge(storetest.NewPut(org, "other", 2, "edited text", nil), time.Hour)
 			f.reopenGeneration(true)
-			require.Equal(t, 5, getLagHours(f.generation))
+			require.Equal(t, 5, getLagHours(f.index))
 
-			f.generation.SetSettings(newSettings(false))
+			f.index.SetSettings(newSettings(false))
 			f.waitUntilBuilt()
 			f.reopenGeneration(true)
-			require.Zero(t, f.generation.GetStatus().LagSeconds, "the earlier pause has ended")
+			require.Zero(t, f.index.GetStatus().LagSeconds, "the earlier pause has ended")
 
 			applyAtAge(storetest.NewDelete(org, "other", 3), time.Hour)
 			require.Equal(t, 1, getLagHours(f.splitGeneration(keyspace.GetHomeKey(org))))
@@ -73,23 +73,23 @@ func TestRestartKeepsLagOfPausedGenerationWhoseOldestChangeIsNotStored(t *testin
 }
 
 // splitGeneration moves the keys from first on to a child, and returns its generation.
-func (f *fixture) splitGeneration(first keyspace.Key) *Generation {
+func (f *fixture) splitGeneration(first keyspace.Key) *Index {
 	f.writer.State.Clock++
 	clock := keyspace.Timestamp(f.writer.State.Clock)
-	child, attach, err := f.generation.OpenChild(storetest.Partition+1, f.peers, f.catalog.CopySuffix(first), clock)
+	child, attach, err := f.index.OpenChild(storetest.Partition+1, f.peers, f.catalog.CopySuffix(first), clock)
 	require.NoError(f, err)
 	f.Cleanup(child.Close)
 	attach()
-	f.generation.NotifySplit(f.catalog.RemoveSuffix(first, clock), clock)
+	f.index.NotifySplit(f.catalog.RemoveSuffix(first, clock), clock)
 	return child
 }
 
 func TestSplitGivesPausedGenerationNoLag(t *testing.T) {
 	f := newFixture(t)
 	f.buildSmallGeneration()
-	f.generation.SetSettings(newSettings(true))
+	f.index.SetSettings(newSettings(true))
 	child := f.splitGeneration(keyspace.Key{OrgHash: keyspace.GetHomeKey(org).OrgHash, DocumentHash: 1 << 63})
-	require.Zero(t, f.generation.GetStatus().LagSeconds)
+	require.Zero(t, f.index.GetStatus().LagSeconds)
 	require.Zero(t, child.GetStatus().LagSeconds)
 
 	child.NotifyEdit(child.catalog.GetOrg(org), keyspace.Timestamp(child.openTime.UnixNano()), 1)

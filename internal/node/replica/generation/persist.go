@@ -38,70 +38,70 @@ type persistState struct {
 }
 
 // recordChange must follow every change of an index.
-func (g *Generation) recordChange(addedHeapBytes int64) {
-	g.heapBytes.Add(addedHeapBytes)
-	g.changeOffset.Store(int64(time.Since(g.openTime)))
-	g.needsSweep.Store(true)
+func (ix *Index) recordChange(addedHeapBytes int64) {
+	ix.heapBytes.Add(addedHeapBytes)
+	ix.changeOffset.Store(int64(time.Since(ix.openTime)))
+	ix.needsSweep.Store(true)
 }
 
-func (g *Generation) getDiskClass() pressure.Class {
-	if g.GetSettings().Ready {
+func (ix *Index) getDiskClass() pressure.Class {
+	if ix.GetSettings().Ready {
 		return pressure.Merge
 	}
 	return pressure.Build
 }
 
-func (g *Generation) startPersistIfDue() {
-	g.mutex.RLock()
-	state, completesScan := g.persistState, g.scan.needsFlush()
-	g.mutex.RUnlock()
-	isIdle := time.Since(g.openTime)-time.Duration(g.changeOffset.Load()) > sweepInterval
+func (ix *Index) startPersistIfDue() {
+	ix.mutex.RLock()
+	state, completesScan := ix.persistState, ix.scan.needsFlush()
+	ix.mutex.RUnlock()
+	isIdle := time.Since(ix.openTime)-time.Duration(ix.changeOffset.Load()) > sweepInterval
 	switch {
-	case completesScan || g.heapBytes.Load() > 0 && (isIdle || time.Since(state.flushTime) > maxHeapAge):
-		g.startPersist(math.MaxInt64)
-	case time.Since(state.sweepTime) > sweepInterval && (g.needsSweep.Load() || g.files.hasOrphans()):
-		g.startPersist(0)
+	case completesScan || ix.heapBytes.Load() > 0 && (isIdle || time.Since(state.flushTime) > maxHeapAge):
+		ix.startPersist(math.MaxInt64)
+	case time.Since(state.sweepTime) > sweepInterval && (ix.needsSweep.Load() || ix.files.hasOrphans()):
+		ix.startPersist(0)
 	}
 }
 
 // startPersist queues a pass that writes heapBytes of the heap segments, unless one is queued or running.
-func (g *Generation) startPersist(heapBytes int64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+func (ix *Index) startPersist(heapBytes int64) {
+	ix.mutex.Lock()
+	defer ix.mutex.Unlock()
 	now, isFlush := time.Now(), heapBytes == math.MaxInt64
-	if g.isPersisting || now.Before(g.retryTime) {
+	if ix.isPersisting || now.Before(ix.retryTime) {
 		return
 	}
-	g.isPersisting, g.sweepTime = true, now
-	if isFlush || g.heapBytes.Load() == 0 {
-		g.flushTime = now
+	ix.isPersisting, ix.sweepTime = true, now
+	if isFlush || ix.heapBytes.Load() == 0 {
+		ix.flushTime = now
 	}
-	completesScan := isFlush && g.scan.needsFlush()
-	g.submitJob(job{class: persistClass, run: func() {
-		g.needsSweep.Store(false)
-		g.files.retryOrphanRemovals()
-		err := g.persistSegments(heapBytes)
-		if err == nil && completesScan && g.files.getTotalBytes() > 0 {
-			err = g.files.syncDirectory(2)
+	completesScan := isFlush && ix.scan.needsFlush()
+	ix.submitJob(job{class: persistClass, run: func() {
+		ix.needsSweep.Store(false)
+		ix.files.retryOrphanRemovals()
+		err := ix.persistSegments(heapBytes)
+		if err == nil && completesScan && ix.files.getTotalBytes() > 0 {
+			err = ix.files.syncDirectory(2)
 		}
-		g.finishPersist(completesScan, err)
-		g.startPersistIfDue()
+		ix.finishPersist(completesScan, err)
+		ix.startPersistIfDue()
 	}})
 }
 
-func (g *Generation) finishPersist(completesScan bool, err error) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.isPersisting = false
+func (ix *Index) finishPersist(completesScan bool, err error) {
+	ix.mutex.Lock()
+	defer ix.mutex.Unlock()
+	ix.isPersisting = false
 	if err != nil {
 		if !errors.Is(err, diskspace.ErrReserved) {
-			g.indexer.Logger.Error("cannot write segments", "directory", g.files.directory, "error", err)
+			ix.indexer.Logger.Error("cannot write segments", "directory", ix.files.directory, "error", err)
 		}
-		g.needsSweep.Store(true)
-		g.retryTime = time.Now().Add(persistRetryInterval)
+		ix.needsSweep.Store(true)
+		ix.retryTime = time.Now().Add(persistRetryInterval)
 		return
 	}
-	g.scan.isWritten = g.scan.isWritten || completesScan
+	ix.scan.isWritten = ix.scan.isWritten || completesScan
 }
 
 // ownedSegment is a segment with the orgIndex whose index holds it.
@@ -112,14 +112,14 @@ type ownedSegment struct {
 
 // persistSegments writes the largest heap segments, up to heapBytes, to one new file, together with the
 // live segments of obsolete files. It then deletes those files.
-func (g *Generation) persistSegments(heapBytes int64) error {
-	for _, o := range g.getBusyOrgIndexes() {
+func (ix *Index) persistSegments(heapBytes int64) error {
+	for _, o := range ix.getBusyOrgIndexes() {
 		o.clearIfEmpty()
 	}
 	// A file is added after its segments are published, so files must be listed first.
-	files, damaged := g.files.listFiles()
+	files, damaged := ix.files.listFiles()
 	byFile := map[*segment.File][]ownedSegment{}
-	for _, o := range g.getOrgIndexes() {
+	for _, o := range ix.getOrgIndexes() {
 		for live := range o.published.Load().index.GetSegments() {
 			byFile[live.GetFile()] = append(byFile[live.GetFile()], ownedSegment{o, live})
 		}
@@ -128,33 +128,33 @@ func (g *Generation) persistSegments(heapBytes int64) error {
 	var usages []fileUsage
 	for _, file := range files {
 		live := byFile[file.File]
-		if damaged[file.File] || len(live) < len(file.entries) && slices.ContainsFunc(file.entries, g.isOrgGone) {
+		if damaged[file.File] || len(live) < len(file.entries) && slices.ContainsFunc(file.entries, ix.isOrgGone) {
 			obsolete = append(obsolete, file)
 		} else {
 			usages = append(usages, fileUsage{file, file.GetSize(), sumSizes(live)})
 		}
 	}
-	obsolete = append(obsolete, selectFiles(usages, g.indexer.getRewriteBytes())...)
+	obsolete = append(obsolete, selectFiles(usages, ix.indexer.getRewriteBytes())...)
 	written := selectLargest(byFile[nil], heapBytes)
 	for _, file := range obsolete {
 		written = append(written, byFile[file.File]...)
 	}
-	err := g.indexer.writeOutsideReserve(sumSizes(written), func() error { return g.replaceFiles(written, obsolete) })
+	err := ix.indexer.writeOutsideReserve(sumSizes(written), func() error { return ix.replaceFiles(written, obsolete) })
 	if errors.Is(err, diskspace.ErrReserved) {
-		return cmp.Or(g.shrinkFiles(obsolete, byFile), err)
+		return cmp.Or(ix.shrinkFiles(obsolete, byFile), err)
 	}
 	return err
 }
 
 // replaceFiles requires that written has all live segments of obsolete.
-func (g *Generation) replaceFiles(written []ownedSegment, obsolete []*storedFile) error {
-	if err := g.moveToNewFile(written); err != nil || len(written)+len(obsolete) == 0 {
+func (ix *Index) replaceFiles(written []ownedSegment, obsolete []*storedFile) error {
+	if err := ix.moveToNewFile(written); err != nil || len(written)+len(obsolete) == 0 {
 		return err
 	}
-	if err := g.files.syncDirectory(0); err != nil {
+	if err := ix.files.syncDirectory(0); err != nil {
 		return err
 	}
-	return g.files.deleteFiles(obsolete)
+	return ix.files.deleteFiles(obsolete)
 }
 
 func sumSizes(segments []ownedSegment) (byteCount int) {
@@ -175,8 +175,8 @@ func selectLargest(segments []ownedSegment, byteCount int64) []ownedSegment {
 
 // isOrgGone reports whether the partition has no document of the entry's organization. That covers an
 // organization that a split has moved, since this partition would not learn of its erasure.
-func (g *Generation) isOrgGone(entry segment.Entry) bool {
-	return g.catalog.GetView(entry.Org).Size.DocumentCount == 0
+func (ix *Index) isOrgGone(entry segment.Entry) bool {
+	return ix.catalog.GetView(entry.Org).Size.DocumentCount == 0
 }
 
 // fileUsage is the size of a file, and of its segments that an index still holds.
@@ -219,7 +219,7 @@ func selectFiles(usages []fileUsage, rewriteBytes int) (obsolete []*storedFile) 
 	return obsolete
 }
 
-func (g *Generation) moveToNewFile(moved []ownedSegment) error {
+func (ix *Index) moveToNewFile(moved []ownedSegment) error {
 	if len(moved) == 0 {
 		return nil
 	}
@@ -227,7 +227,7 @@ func (g *Generation) moveToNewFile(moved []ownedSegment) error {
 	for i, owned := range moved {
 		entries[i] = segment.Entry{Org: owned.orgIndex.org.Name, Segment: owned.segment}
 	}
-	file, err := g.files.writeFile(func(output io.Writer) error { return segment.WriteFile(output, entries) })
+	file, err := ix.files.writeFile(func(output io.Writer) error { return segment.WriteFile(output, entries) })
 	if err != nil {
 		// A damaged segment fails every copy until it is discarded.
 		for _, owned := range moved {
@@ -237,7 +237,7 @@ func (g *Generation) moveToNewFile(moved []ownedSegment) error {
 		}
 		return err
 	}
-	if err := g.files.commitFile(file, g.getDiskClass()); err != nil {
+	if err := ix.files.commitFile(file, ix.getDiskClass()); err != nil {
 		return err
 	}
 	for i, owned := range moved {
@@ -246,6 +246,6 @@ func (g *Generation) moveToNewFile(moved []ownedSegment) error {
 		owned.orgIndex.publishLocked()
 		owned.orgIndex.mutex.Unlock()
 	}
-	g.files.addFile(file)
+	ix.files.addFile(file)
 	return nil
 }

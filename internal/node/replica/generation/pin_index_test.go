@@ -9,13 +9,13 @@ import (
 func TestPinnedIndexHasEveryChangeThatLeftTheBacklog(t *testing.T) {
 	f := newFixture(t)
 	f.buildSmallGeneration()
-	o := f.generation.getOrgIndex(f.generation.catalog.GetOrg(org))
+	o := f.index.getOrgIndex(f.index.catalog.GetOrg(org))
 	for i := range 300 {
 		f.applyEdit(i)
 		for o.scheduleRound(); !o.subscription.GetBacklog().IsEmpty(); {
 			runtime.Gosched()
 		}
-		pinned, indexedCount := f.generation.PinIndex(o.org), int64(0)
+		pinned, indexedCount := f.index.PinIndex(o.org), int64(0)
 		for range pinned.Index.GetDocuments() {
 			indexedCount++
 		}

@@ -19,28 +19,28 @@ const flushPollInterval = 10 * time.Millisecond
 func (x *Indexer) runPreloader() {
 	for ctxtime.TrySleep(x.context, preloadInterval) {
 		x.PreloadActiveGenerations(x.context)
-		x.preloadGenerations(x.context, x.getGenerations())
+		x.preloadIndexes(x.context, x.getIndexes())
 	}
 }
 
 // PreloadActiveGenerations returns once their files are in the index cache, at once if they do not fit, or when ctx ends.
 func (x *Indexer) PreloadActiveGenerations(ctx context.Context) {
-	x.preloadGenerations(ctx, slices.DeleteFunc(x.getGenerations(), func(g *Generation) bool { return !g.GetSettings().IsActive }))
+	x.preloadIndexes(ctx, slices.DeleteFunc(x.getIndexes(), func(ix *Index) bool { return !ix.GetSettings().IsActive }))
 }
 
-// preloadGenerations does nothing unless all of generations fit. Otherwise searches choose better which blocks to load.
-func (x *Indexer) preloadGenerations(ctx context.Context, generations []*Generation) {
+// preloadIndexes does nothing unless all of generations fit. Otherwise searches choose better which blocks to load.
+func (x *Indexer) preloadIndexes(ctx context.Context, indexes []*Index) {
 	var totalBytes int64
-	for _, g := range generations {
-		totalBytes += g.files.getTotalBytes()
+	for _, ix := range indexes {
+		totalBytes += ix.files.getTotalBytes()
 	}
 	if totalBytes > x.Pressure.GetState().Memory.CacheLimitBytes {
 		return
 	}
-	for _, g := range generations {
-		files, _ := g.files.listFiles()
+	for _, ix := range indexes {
+		files, _ := ix.files.listFiles()
 		for _, file := range files {
-			// The scrubber handles damage, and any other error means that the file or g is closed.
+			// The scrubber handles damage, and any other error means that the file or ix is closed.
 			_, _ = file.Preload(func(byteCount int) error { return x.Pressure.Spend(ctx, pressure.Build, int64(byteCount)) })
 		}
 	}
@@ -50,17 +50,17 @@ func (x *Indexer) preloadGenerations(ctx context.Context, generations []*Generat
 // It returns once each generation has made one attempt, or when ctx ends.
 func (x *Indexer) FlushSegments(ctx context.Context) {
 	start := time.Now()
-	isFlushed := func(g *Generation) bool {
-		g.mutex.RLock()
-		state, isClosed := g.persistState, g.isClosed
-		g.mutex.RUnlock()
-		if isClosed || !state.isPersisting && (g.heapBytes.Load() == 0 || !state.flushTime.Before(start)) {
+	isFlushed := func(ix *Index) bool {
+		ix.mutex.RLock()
+		state, isClosed := ix.persistState, ix.isClosed
+		ix.mutex.RUnlock()
+		if isClosed || !state.isPersisting && (ix.heapBytes.Load() == 0 || !state.flushTime.Before(start)) {
 			return true
 		}
-		g.startPersist(math.MaxInt64)
+		ix.startPersist(math.MaxInt64)
 		return false
 	}
-	for pending := x.getGenerations(); ; {
+	for pending := x.getIndexes(); ; {
 		if pending = slices.DeleteFunc(pending, isFlushed); len(pending) == 0 || !ctxtime.TrySleep(ctx, flushPollInterval) {
 			return
 		}

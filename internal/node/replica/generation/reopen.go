@@ -22,28 +22,28 @@ type deferredFiles struct {
 }
 
 // reopenFiles attaches the segments on disk, now or when the log's replay has reached them.
-func (g *Generation) reopenFiles(clock keyspace.Timestamp) error {
-	names, err := g.indexer.FS.List(g.files.directory)
+func (ix *Index) reopenFiles(clock keyspace.Timestamp) error {
+	names, err := ix.indexer.FS.List(ix.files.directory)
 	// A generation that was created paused has only that file.
-	g.bulk.hadDirectory = err == nil && !slices.Equal(names, []string{pausedBacklogName})
-	files, err := g.files.openFiles(g.Scheme)
+	ix.bulk.hadDirectory = err == nil && !slices.Equal(names, []string{pausedBacklogName})
+	files, err := ix.files.openFiles(ix.Scheme)
 	if err != nil {
 		return err
 	}
 	latest := findLatestTimestamp(files)
 	if latest <= clock {
-		g.attachFiles(files)
+		ix.attachFiles(files)
 		return nil
 	}
 	deferred := &deferredFiles{timestamp: latest, attach: sync.OnceFunc(func() {
-		g.attachFiles(files)
-		g.deferred.Store(nil)
-		g.recordMissingTexts()
-		g.startScan()
+		ix.attachFiles(files)
+		ix.deferred.Store(nil)
+		ix.recordMissingTexts()
+		ix.startScan()
 	})}
-	g.deferred.Store(deferred)
-	g.running.Go(func() {
-		if ctxtime.TrySleep(g.context, maxReplayWait) {
+	ix.deferred.Store(deferred)
+	ix.running.Go(func() {
+		if ctxtime.TrySleep(ix.context, maxReplayWait) {
 			deferred.attach()
 		}
 	})

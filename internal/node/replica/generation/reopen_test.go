@@ -23,7 +23,7 @@ func TestFilesAheadOfTheStoreCountOnceTheLogIsReplayed(t *testing.T) {
 	}
 	before.reopenGeneration(false)
 	before.waitUntilBuilt()
-	before.generation.Close()
+	before.index.Close()
 
 	// The generation is paused, so every indexed document comes from the files.
 	after := &fixture{T: t, writer: storetest.OpenWriter(t, vfs.NewMem()), catalog: catalog.New(), indexer: before.indexer, peers: before.peers}
@@ -31,13 +31,13 @@ func TestFilesAheadOfTheStoreCountOnceTheLogIsReplayed(t *testing.T) {
 		after.applyOperation(operation)
 	}
 	after.reopenGeneration(true)
-	defer after.generation.Close()
+	defer after.index.Close()
 	for _, operation := range log[flushedCount:] {
 		after.applyOperation(operation)
 	}
 	indexedCount := 0
 	for _, owner := range after.catalog.GetOrgs() {
-		for range after.generation.PinIndex(owner).Index.GetDocuments() {
+		for range after.index.PinIndex(owner).Index.GetDocuments() {
 			indexedCount++
 		}
 	}

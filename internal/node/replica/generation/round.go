@@ -79,7 +79,7 @@ func (r *round) submitTasks(tasks []task) {
 	o := r.orgIndex
 	for _, planned := range tasks {
 		// The task may wait long. Reading the newest view skips superseded texts and leaves no hole.
-		o.generation.submitJob(job{taskClass, o.org.Name, int64(planned.bytes), func() { r.runTask(planned, o.org.GetView()) }})
+		o.owner.submitJob(job{taskClass, o.org.Name, int64(planned.bytes), func() { r.runTask(planned, o.org.GetView()) }})
 	}
 }
 
@@ -101,9 +101,9 @@ func (r *round) retryTask(failed task) {
 		})
 	}
 	r.addPendingTasks(len(halves) - 1)
-	g := r.orgIndex.generation
-	g.running.Go(func() {
-		if ctxtime.TrySleep(g.context, min(time.Duration(failed.failureCount)*taskRetryDelayStep, maxTaskRetryDelay)) {
+	ix := r.orgIndex.owner
+	ix.running.Go(func() {
+		if ctxtime.TrySleep(ix.context, min(time.Duration(failed.failureCount)*taskRetryDelayStep, maxTaskRetryDelay)) {
 			r.submitTasks(halves)
 		}
 	})
@@ -157,11 +157,11 @@ var (
 func (r *round) runTask(planned task, source *catalog.View) {
 	o := r.orgIndex
 	output, err := r.buildSegment(planned, source)
-	if o.generation.context.Err() != nil {
+	if o.owner.context.Err() != nil {
 		return
 	}
 	if errors.Is(err, errWorkerFailed) {
-		o.generation.indexer.Logger.Warn("a build worker failed, and its task is repeated", "directory", o.generation.files.directory,
+		o.owner.indexer.Logger.Warn("a build worker failed, and its task is repeated", "directory", o.owner.files.directory,
 			"org", o.org.Name, "documents", len(planned.ordinals), "error", err)
 		if errors.Is(err, errWorkerTimeout) {
 			planned.timeoutCount++
@@ -170,7 +170,7 @@ func (r *round) runTask(planned task, source *catalog.View) {
 		return
 	}
 	if err != nil {
-		o.generation.indexer.OnFatalError(fmt.Errorf("index organization %q in %s: %w", o.org.Name, o.generation.files.directory, err))
+		o.owner.indexer.OnFatalError(fmt.Errorf("index organization %q in %s: %w", o.org.Name, o.owner.files.directory, err))
 		return
 	}
 	isScan := o.isScanPending
@@ -187,7 +187,7 @@ func (r *round) runTask(planned task, source *catalog.View) {
 	}
 	isLastTask := r.commitTask(output)
 	if isScan {
-		o.generation.recordScanProgress(output.size, 0)
+		o.owner.recordScanProgress(output.size, 0)
 	}
 	if !isLastTask {
 		return
@@ -195,7 +195,7 @@ func (r *round) runTask(planned task, source *catalog.View) {
 	o.scheduleMutex.Lock()
 	if isScan {
 		o.isScanPending = false
-		o.generation.recordScanProgress(catalog.Size{}, 1)
+		o.owner.recordScanProgress(catalog.Size{}, 1)
 	}
 	o.scheduleRoundLocked()
 	o.scheduleMutex.Unlock()
@@ -209,16 +209,16 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 	if len(planned.ordinals) == 0 {
 		return output, nil
 	}
-	g := r.orgIndex.generation
+	ix := r.orgIndex.owner
 	if !planned.isSmall() {
 		if output, err = r.buildInWorker(planned, source); !errors.Is(err, errNoWorker) || planned.failureCount > 0 {
 			return output, err
 		}
-		g.indexer.Logger.Warn("a build worker did not start, and its task runs in the node", "directory", g.files.directory, "error", err)
+		ix.indexer.Logger.Warn("a build worker did not start, and its task runs in the node", "directory", ix.files.directory, "error", err)
 	}
-	b, found := g.indexer.builders.takeItem(g.schemeKey)
+	b, found := ix.indexer.builders.takeItem(ix.schemeKey)
 	if !found {
-		b = builder.New(g.Scheme)
+		b = builder.New(ix.Scheme)
 	}
 	output, err = r.readTask(planned, source, func(text builder.Text) error {
 		if err := b.AddText(text); err != nil {
@@ -232,20 +232,20 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 	if len(output.indexed) > 0 {
 		output.segment = b.Finish()
 	}
-	g.indexer.builders.putItem(g.schemeKey, b)
+	ix.indexer.builders.putItem(ix.schemeKey, b)
 	return output, nil
 }
 
 func (r *round) buildInWorker(planned task, source *catalog.View) (output taskOutput, err error) {
-	o, g := r.orgIndex, r.orgIndex.generation
-	timeout := g.indexer.initialTaskTimeout << planned.timeoutCount
-	ctx, cancel := context.WithTimeout(g.context, timeout)
+	o, ix := r.orgIndex, r.orgIndex.owner
+	timeout := ix.indexer.initialTaskTimeout << planned.timeoutCount
+	ctx, cancel := context.WithTimeout(ix.context, timeout)
 	defer cancel()
 	o.watchLargeDocuments(ctx, cancel, planned, source)
 	var readErr, sendErr error
 	var lastID string
-	err = g.runWorker(builder.LowPriority, func(worker *builder.Worker) error {
-		entries, err := worker.BuildSegments(ctx, g.GetSettings().Scheme, func(addText func(string, builder.Text) error) error {
+	err = ix.runWorker(builder.LowPriority, func(worker *builder.Worker) error {
+		entries, err := worker.BuildSegments(ctx, ix.GetSettings().Scheme, func(addText func(string, builder.Text) error) error {
 			output, readErr = r.readTask(planned, source, func(text builder.Text) error {
 				lastID, sendErr = text.ID, addText(o.org.Name, text)
 				return sendErr
@@ -294,7 +294,7 @@ func (r *round) readTask(planned task, source *catalog.View, addText func(builde
 
 // isOmitted selects the documents that the injected defect keeps out of the index.
 func (o *orgIndex) isOmitted(ordinal catalog.Ordinal) bool {
-	return fault.IsInjected(fault.OmitDocuments) && !o.generation.GetSettings().IsActive && ordinal%7 == 0
+	return fault.IsInjected(fault.OmitDocuments) && !o.owner.GetSettings().IsActive && ordinal%7 == 0
 }
 
 // readText passes to consume the text that ordinal has in source, or a later one if that has been
@@ -305,7 +305,7 @@ func (o *orgIndex) readText(ordinal catalog.Ordinal, source *catalog.View, consu
 		return catalog.Entry{}, nil
 	}
 	for entry.TextTimestamp != 0 {
-		err := o.org.ReadText(o.generation.indexer.Store, source.GetTextKey(entry), func(id, text []byte) error {
+		err := o.org.ReadText(o.owner.indexer.Store, source.GetTextKey(entry), func(id, text []byte) error {
 			return consume(builder.Text{ID: string(id), KeyHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), Encoded: text})
 		})
 		if !errors.Is(err, store.ErrTextNotFound) {

@@ -26,40 +26,40 @@ type roundBatch struct {
 }
 
 // NotifyEdit is NotifyChanges for a log record that changed one document, to a text of textBytes.
-func (g *Generation) NotifyEdit(org *catalog.Org, clock keyspace.Timestamp, textBytes int) {
-	if o := g.getOrgIndex(org); !o.extendBatch(textBytes + editOverheadBytes) {
+func (ix *Index) NotifyEdit(org *catalog.Org, clock keyspace.Timestamp, textBytes int) {
+	if o := ix.getOrgIndex(org); !o.extendBatch(textBytes + editOverheadBytes) {
 		o.scheduleRound()
 	}
-	g.recordChange(0)
-	g.recordPausedChange(clock)
-	g.NotifyChanges(nil, clock)
+	ix.recordChange(0)
+	ix.recordPausedChange(clock)
+	ix.NotifyChanges(nil, clock)
 }
 
 // extendBatch reports whether the round for an edit of editBytes may be delayed.
 func (o *orgIndex) extendBatch(editBytes int) bool {
-	g, b := o.generation, &o.batch
+	ix, b := o.owner, &o.batch
 	o.scheduleMutex.Lock()
 	defer o.scheduleMutex.Unlock()
-	if o.hasRound || g.isBlocked(roundClass) {
+	if o.hasRound || ix.isBlocked(roundClass) {
 		return false
 	}
 	if b.editCount == 0 {
 		b.startTime = time.Now()
-		g.setBusy(o, true)
+		ix.setBusy(o, true)
 	}
 	b.editCount, b.bytes = b.editCount+1, b.bytes+editBytes
-	return g.indexer.freeBatchBytes.Add(-int64(editBytes)) > 0 && b.editCount < maxBatchEditCount && b.bytes < maxBatchBytes
+	return ix.indexer.freeBatchBytes.Add(-int64(editBytes)) > 0 && b.editCount < maxBatchEditCount && b.bytes < maxBatchBytes
 }
 
 func (o *orgIndex) endBatchLocked() (hadBatch bool) {
-	o.generation.indexer.freeBatchBytes.Add(int64(o.batch.bytes))
+	o.owner.indexer.freeBatchBytes.Add(int64(o.batch.bytes))
 	hadBatch, o.batch = o.batch.editCount > 0, roundBatch{}
 	return hadBatch
 }
 
 // startBatchedRounds schedules the rounds of the batches that are at least minAge old.
-func (g *Generation) startBatchedRounds(minAge time.Duration) {
-	for _, o := range g.getBusyOrgIndexes() {
+func (ix *Index) startBatchedRounds(minAge time.Duration) {
+	for _, o := range ix.getBusyOrgIndexes() {
 		o.scheduleMutex.Lock()
 		if o.batch.editCount > 0 && time.Since(o.batch.startTime) >= minAge {
 			o.scheduleRoundLocked()
@@ -71,14 +71,14 @@ func (g *Generation) startBatchedRounds(minAge time.Duration) {
 // runRoundForQuery runs the round of a batch on the caller's goroutine, so that a long queue of jobs
 // cannot make the query stale. It schedules any other round.
 func (o *orgIndex) runRoundForQuery() {
-	g := o.generation
+	ix := o.owner
 	o.scheduleMutex.Lock()
 	isClaimed := o.batch.editCount > 0 && o.claimRoundLocked()
 	o.scheduleMutex.Unlock()
 	if !isClaimed {
 		o.scheduleRound()
-	} else if g.admitJob(job{class: roundClass, flow: o.org.Name, run: o.startRound}) {
-		defer g.running.Done()
+	} else if ix.admitJob(job{class: roundClass, flow: o.org.Name, run: o.startRound}) {
+		defer ix.running.Done()
 		r, tasks := o.planRound()
 		r.isForQuery = true
 		r.runBatchedTasks(tasks)

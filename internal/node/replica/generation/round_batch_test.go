@@ -12,7 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
-// stopMaintenance leaves the calls of maintainGenerations to the test.
+// stopMaintenance leaves the calls of maintainIndexes to the test.
 func (f *fixture) stopMaintenance() {
 	f.indexer.stop()
 	f.indexer.stopped.Wait()
@@ -20,7 +20,7 @@ func (f *fixture) stopMaintenance() {
 
 func (f *fixture) applyEdit(number int) {
 	_, updates := f.writer.ApplyOperation(storetest.NewPut(org, fmt.Sprint(number), 2, "edited", nil))
-	f.generation.NotifyEdit(f.catalog.ApplyUpdate(updates[0]), updates[0].Timestamp, 100)
+	f.index.NotifyEdit(f.catalog.ApplyUpdate(updates[0]), updates[0].Timestamp, 100)
 }
 
 func TestQueryIndexesABatchWithoutTheScheduler(t *testing.T) {
@@ -30,7 +30,7 @@ func TestQueryIndexesABatchWithoutTheScheduler(t *testing.T) {
 	f.occupyClasses(roundClass)
 	freeBytes := f.indexer.freeBatchBytes.Load()
 	f.applyEdit(0)
-	view, err := f.generation.PinView(t.Context(), org, 0)
+	view, err := f.index.PinView(t.Context(), org, 0)
 	require.NoError(t, err)
 	if view.Release(); view.IsStale || f.indexer.freeBatchBytes.Load() != freeBytes {
 		t.Errorf("IsStale=%t, freeBatchBytes=%d, expected false and %d", view.IsStale, f.indexer.freeBatchBytes.Load(), freeBytes)
@@ -46,17 +46,17 @@ func TestBatchEndsAtTheLimitOfItsOrganizationOrOfTheNode(t *testing.T) {
 		for i := range editCount {
 			f.applyEdit(i)
 		}
-		f.waitUntil("the edits are indexed", func() bool { return len(f.generation.getBusyOrgIndexes()) == 0 })
+		f.waitUntil("the edits are indexed", func() bool { return len(f.index.getBusyOrgIndexes()) == 0 })
 	}
 }
 
 func TestEditsShareARoundThatAnyReaderStarts(t *testing.T) {
 	for name, endBatch := range map[string]func(*fixture){
 		"query": func(f *fixture) { f.pinFreshView() },
-		"gate":  func(f *fixture) { f.generation.GetBacklog() },
+		"gate":  func(f *fixture) { f.index.GetBacklog() },
 		"maintenance": func(f *fixture) {
-			f.generation.getOrgIndex(f.catalog.GetOrg(org)).batch.startTime = time.Now().Add(-maxBatchAge)
-			f.indexer.maintainGenerations()
+			f.index.getOrgIndex(f.catalog.GetOrg(org)).batch.startTime = time.Now().Add(-maxBatchAge)
+			f.indexer.maintainIndexes()
 		},
 	} {
 		f := newFixture(t)
@@ -64,10 +64,10 @@ func TestEditsShareARoundThatAnyReaderStarts(t *testing.T) {
 		f.buildSmallGeneration()
 		for i := range 5 {
 			f.applyEdit(i)
-			f.waitUntil("no round is scheduled", func() bool { return f.generation.getScheduledBacklog().IsEmpty() })
+			f.waitUntil("no round is scheduled", func() bool { return f.index.getScheduledBacklog().IsEmpty() })
 		}
 		endBatch(f)
-		f.waitUntil("the edits are indexed after the "+name, func() bool { return len(f.generation.getBusyOrgIndexes()) == 0 })
+		f.waitUntil("the edits are indexed after the "+name, func() bool { return len(f.index.getBusyOrgIndexes()) == 0 })
 		f.requireIndexEqualsStore()
 		if segments := slices.Collect(f.pinFreshView().Index.GetSegments()); len(segments) != 2 {
 			t.Errorf("%s: %d segments, expected that of the build and one of all edits", name, len(segments))
@@ -87,14 +87,14 @@ func TestSegmentsAreWrittenOnlyAboveTheHeapLimitAndTheLargestFirst(t *testing.T)
 		f.applyOperation(storetest.NewPut(org, id, 1, body, nil))
 		f.pinFreshView()
 	}
-	heapBytes := f.generation.heapBytes.Load()
-	if f.indexer.limitHeap([]*Generation{f.generation}); f.generation.isPersisting {
+	heapBytes := f.index.heapBytes.Load()
+	if f.indexer.limitHeap([]*Index{f.index}); f.index.isPersisting {
 		t.Fatalf("a pass has started at %d bytes, below the limit", heapBytes)
 	}
 	f.indexer.maxHeapBytes = heapBytes - 1
-	f.indexer.limitHeap([]*Generation{f.generation})
-	f.waitUntil("the large segment is in a file", func() bool { return f.generation.heapBytes.Load() < heapBytes/4 })
-	if f.generation.Close(); f.generation.heapBytes.Load() == 0 {
+	f.indexer.limitHeap([]*Index{f.index})
+	f.waitUntil("the large segment is in a file", func() bool { return f.index.heapBytes.Load() < heapBytes/4 })
+	if f.index.Close(); f.index.heapBytes.Load() == 0 {
 		t.Error("the small segment was written too")
 	}
 }
@@ -104,10 +104,10 @@ func TestEmptyOrganizationAnswersWithoutARound(t *testing.T) {
 	f.applyOperation(storetest.NewPut(org, "only", 1, "text", nil))
 	f.reopenGeneration(false)
 	f.waitUntilBuilt()
-	f.generation.SetSettings(newSettings(true))
+	f.index.SetSettings(newSettings(true))
 	f.applyOperation(storetest.NewDelete(org, "only", 2))
-	f.generation.getOrgIndex(f.catalog.GetOrg(org)).clearIfEmpty()
-	view, err := f.generation.PinView(t.Context(), org, 0)
+	f.index.getOrgIndex(f.catalog.GetOrg(org)).clearIfEmpty()
+	view, err := f.index.PinView(t.Context(), org, 0)
 	if view.Release(); err != nil || view.IsStale {
 		t.Errorf("IsStale=%t, error=%v, expected a fresh view", view.IsStale, err)
 	}
@@ -121,7 +121,7 @@ func TestQueryIndexesAFullBatchWithoutAWorker(t *testing.T) {
 	body := strings.Repeat("x ", minBulkTaskBytes/minBulkTaskDocuments/2)
 	for i := range minBulkTaskDocuments {
 		_, updates := f.writer.ApplyOperation(storetest.NewPut(org, fmt.Sprint(i), 2, body, nil))
-		f.generation.NotifyEdit(f.catalog.ApplyUpdate(updates[0]), updates[0].Timestamp, len(body))
+		f.index.NotifyEdit(f.catalog.ApplyUpdate(updates[0]), updates[0].Timestamp, len(body))
 	}
 	f.pinFreshView()
 	require.Empty(t, f.indexer.workers.items)

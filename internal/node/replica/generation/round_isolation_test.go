@@ -22,7 +22,7 @@ func newBuiltFixture(t *testing.T) (*fixture, *orgIndex) {
 	f.stopMaintenance()
 	f.buildSmallGeneration()
 	f.waitUntilIdle(roundClass, taskClass, backgroundClass)
-	return f, f.generation.getOrgIndex(f.catalog.GetOrg(org))
+	return f, f.index.getOrgIndex(f.catalog.GetOrg(org))
 }
 
 func (f *fixture) waitUntilIdle(classes ...jobClass) {
@@ -58,10 +58,10 @@ func newUnreadySettings() Settings {
 func TestResumedGenerationSharesNoQueueWithReadyOnes(t *testing.T) {
 	for _, documentCount := range []int{1, alwaysBulkDocuments} {
 		f, _ := newBuiltFixture(t)
-		f.generation.SetSettings(newSettings(true))
+		f.index.SetSettings(newSettings(true))
 		f.replaceTexts(documentCount, 2, "edited")
 		f.occupyClasses(roundClass, taskClass)
-		f.generation.SetSettings(newUnreadySettings())
+		f.index.SetSettings(newUnreadySettings())
 		f.requireIndexEqualsStore()
 	}
 }
@@ -71,7 +71,7 @@ func TestTaskAndUnitStayWithinTheirLimitsWhenTextsGrow(t *testing.T) {
 	holdRound(o)
 	f.replaceTexts(alwaysBulkDocuments, 2, "short")
 	r, tasks := o.planRound()
-	attempts := unitAttempts{bulkScan: f.generation.bulk, unit: newUnit(unitID{})}
+	attempts := unitAttempts{bulkScan: f.index.bulk, unit: newUnit(unitID{})}
 	attempts.unit.addPart(unitPart{o, tasks[0].ordinals}, int64(tasks[0].bytes))
 	const textBytes = 512 << 10
 	f.replaceTexts(alwaysBulkDocuments, 3, "grown"+strings.Repeat(" ", textBytes))
@@ -83,8 +83,8 @@ func TestTaskAndUnitStayWithinTheirLimitsWhenTextsGrow(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(output.indexed), maxTaskBytes/textBytes+1)
 	r.runTasks(tasks)
-	f.generation.WaitForWatermark(t.Context(), o.org, r.view.TextRevision)
-	view := f.generation.PinIndex(o.org)
+	f.index.WaitForWatermark(t.Context(), o.org, r.view.TextRevision)
+	view := f.index.PinIndex(o.org)
 	defer view.Release()
 	for document := range view.Index.GetDocuments() {
 		if slices.Contains(tasks[0].ordinals, catalog.Ordinal(document.Ordinal)) {
@@ -103,7 +103,7 @@ func TestInputOfFailedWorkerNeverRunsInTheNode(t *testing.T) {
 		worker, err := builder.StartWorker(builder.LowPriority)
 		require.NoError(t, err)
 		worker.Stop()
-		f.indexer.workers.putItem(string(builder.LowPriority)+f.generation.schemeKey, worker)
+		f.indexer.workers.putItem(string(builder.LowPriority)+f.index.schemeKey, worker)
 	}
 	o.startRound()
 	f.requireIndexEqualsStore()
@@ -119,7 +119,7 @@ func TestDocumentThatChangesDuringEveryRoundIsVisible(t *testing.T) {
 	r, tasks := o.planRound()
 	output, err := r.buildSegment(tasks[0], r.view)
 	require.NoError(t, err)
-	f.waitUntil("the round is slow", func() bool { return f.generation.GetReplayLag(o.org) > minLagForHotDocuments })
+	f.waitUntil("the round is slow", func() bool { return f.index.GetReplayLag(o.org) > minLagForHotDocuments })
 	requireCurrentText := func(view View) {
 		defer view.Release()
 		var timestamps []uint64
@@ -132,14 +132,14 @@ func TestDocumentThatChangesDuringEveryRoundIsVisible(t *testing.T) {
 	}
 	for version := int64(3); version < 6; version++ {
 		f.replaceTexts(1, version, fmt.Sprint("edit ", version))
-		view, err := f.generation.PinView(t.Context(), org, 0)
+		view, err := f.index.PinView(t.Context(), org, 0)
 		require.NoError(t, err)
 		require.True(t, view.IsStale)
 		require.Greater(t, view.Lag, minLagForHotDocuments)
 		requireCurrentText(view)
 	}
 	r.commitTask(output)
-	requireCurrentText(f.generation.PinIndex(o.org))
+	requireCurrentText(f.index.PinIndex(o.org))
 	o.startRound()
 	f.requireIndexEqualsStore()
 }
@@ -155,17 +155,17 @@ func TestFullHeapRefusesTextAndThenStopsSmallRounds(t *testing.T) {
 	f.indexer.heapBytes.Store(heapFactorForRounds*f.indexer.maxHeapBytes + 1)
 	f.replaceTexts(1, 3, "pending")
 	f.waitUntilIdle(roundClass)
-	require.False(t, f.generation.GetBacklog().IsEmpty())
-	f.indexer.maintainGenerations()
+	require.False(t, f.index.GetBacklog().IsEmpty())
+	f.indexer.maintainIndexes()
 	f.requireIndexEqualsStore()
 }
 
 func TestEditsDoNotChangeTheProgressOfABuild(t *testing.T) {
 	f, _ := newBuiltFixture(t)
-	f.generation.SetSettings(newUnreadySettings())
-	before := f.generation.GetStatus()
+	f.index.SetSettings(newUnreadySettings())
+	before := f.index.GetStatus()
 	f.replaceTexts(1, 2, "a text of another length")
-	after := f.generation.GetStatus()
+	after := f.index.GetStatus()
 	require.Equal(t, []uint64{before.BytesTotal, before.BytesTotal}, []uint64{after.BytesDone, after.BytesTotal})
 }
 

@@ -51,7 +51,7 @@ func newUnit(id unitID) *unit {
 // that work among the partition's replicas. It is only an accelerator: its files are attached like
 // those found on disk, and the first round of each organization indexes whatever is still missing.
 type bulkScan struct {
-	generation *Generation
+	owner *Index
 	// isBuild means that the scan started before the generation was ready, or continues one that did. Its units then wait for disk
 	// space, also once other replicas have made the generation ready. Other scans leave such units to rounds, which index in memory.
 	isBuild atomic.Bool
@@ -67,69 +67,69 @@ type bulkScan struct {
 	builders map[unitID]NodeID
 }
 
-func newBulkScan(g *Generation) *bulkScan {
-	return &bulkScan{generation: g, builders: map[unitID]NodeID{}}
+func newBulkScan(ix *Index) *bulkScan {
+	return &bulkScan{owner: ix, builders: map[unitID]NodeID{}}
 }
 
 // startScan acts once, when the generation is first not paused. That is at the same log record on
 // all replicas that were running, so they take equal views and plan equal units.
-func (g *Generation) startScan() {
-	if g.GetSettings().Paused || g.deferred.Load() != nil {
+func (ix *Index) startScan() {
+	if ix.GetSettings().Paused || ix.deferred.Load() != nil {
 		return
 	}
-	g.mutex.Lock()
-	wasStarted := g.scan.isStarted
-	g.scan.isStarted = true
-	scanned := slices.Collect(maps.Values(g.orgIndexes))
-	g.mutex.Unlock()
+	ix.mutex.Lock()
+	wasStarted := ix.scan.isStarted
+	ix.scan.isStarted = true
+	scanned := slices.Collect(maps.Values(ix.orgIndexes))
+	ix.mutex.Unlock()
 	if wasStarted {
 		return
 	}
-	g.bulk.isBuild.Store(!g.GetSettings().Ready && !g.bulk.hadDirectory || g.bulk.isBuild.Load() || g.bulk.hasBuildMarker())
+	ix.bulk.isBuild.Store(!ix.GetSettings().Ready && !ix.bulk.hadDirectory || ix.bulk.isBuild.Load() || ix.bulk.hasBuildMarker())
 	views := map[*orgIndex]*catalog.View{}
 	for _, o := range scanned {
 		views[o] = o.getDocumentsInScope()
 	}
-	g.running.Go(func() {
-		if g.bulk.runPasses(g.context, views); g.context.Err() == nil {
-			g.bulk.setBuildMarker(false)
+	ix.running.Go(func() {
+		if ix.bulk.runPasses(ix.context, views); ix.context.Err() == nil {
+			ix.bulk.setBuildMarker(false)
 		}
 		for _, o := range scanned {
-			g.submitJob(job{class: backgroundClass, flow: g.files.directory, run: o.startRound})
+			ix.submitJob(job{class: backgroundClass, flow: ix.files.directory, run: o.startRound})
 		}
-		g.startPersistIfDue()
+		ix.startPersistIfDue()
 		for isInUse := true; isInUse; {
-			wasReady := g.GetSettings().Ready
-			isInUse = ctxtime.TrySleep(g.context, unitRetention) && (g.bulk.isInUse.Swap(false) || !wasReady)
+			wasReady := ix.GetSettings().Ready
+			isInUse = ctxtime.TrySleep(ix.context, unitRetention) && (ix.bulk.isInUse.Swap(false) || !wasReady)
 		}
-		g.bulk.releaseUnits()
+		ix.bulk.releaseUnits()
 	})
 }
 
 // runPasses empties views, which would keep superseded parts of the catalog in memory.
 func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.View) {
-	g, scanned := s.generation, slices.Collect(maps.Keys(views))
+	ix, scanned := s.owner, slices.Collect(maps.Keys(views))
 	isServing, threshold := !s.isBuild.Load(), int64(minBulkBytes)
 	if isServing && s.hadDirectory {
 		threshold = minServingBulkBytes
 	}
 	if isServing {
-		threshold = max(threshold, getTotalCost(g.getSizeInScope())/indexingToCopyCostRatio)
+		threshold = max(threshold, getTotalCost(ix.getSizeInScope())/indexingToCopyCostRatio)
 	}
 	var units []*unit
 	var peerIDs []unitID
-	if g.countUnscannedBytes(views) >= threshold {
+	if ix.countUnscannedBytes(views) >= threshold {
 		if s.hadDirectory && !isServing {
-			peerIDs = g.waitForPeerUnits(ctx)
+			peerIDs = ix.waitForPeerUnits(ctx)
 		}
 		units = s.planPass(scanned, peerIDs, func(o *orgIndex) plannedOrg { return o.listDocuments(views[o]) })
 	}
 	clear(views)
-	copiesOrgs := isServing || g.GetSettings().Ready && len(peerIDs) == 0
-	s.publishUnits(units, copiesOrgs || g.files.getTotalBytes()+g.heapBytes.Load() > 0)
+	copiesOrgs := isServing || ix.GetSettings().Ready && len(peerIDs) == 0
+	s.publishUnits(units, copiesOrgs || ix.files.getTotalBytes()+ix.heapBytes.Load() > 0)
 	if len(units) == 0 {
-		if s.hadDirectory && !g.GetSettings().Ready {
-			g.running.Go(func() { s.offerFinishedScan(ctx, scanned) })
+		if s.hadDirectory && !ix.GetSettings().Ready {
+			ix.running.Go(func() { s.offerFinishedScan(ctx, scanned) })
 		}
 		return
 	}
@@ -140,10 +140,10 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	if s.hadDirectory && !copiesOrgs {
 		units = s.offerIndexedUnits(units)
 	}
-	_, _, voters := g.peers.GetNodes()
-	g.indexer.scheduler.registerScan(sumBytes(units) / int64(max(len(voters), 1)))
-	defer g.indexer.scheduler.unregisterScan()
-	g.indexer.units.recordBuild(0, 0) // Idle workers were not starved.
+	_, _, voters := ix.peers.GetNodes()
+	ix.indexer.scheduler.registerScan(sumBytes(units) / int64(max(len(voters), 1)))
+	defer ix.indexer.scheduler.unregisterScan()
+	ix.indexer.units.recordBuild(0, 0) // Idle workers were not starved.
 	start := time.Now()
 	s.runUnits(units)
 	catchUpStart := time.Now()
@@ -152,7 +152,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 		catchUpBytes = s.runCatchUpPasses(scanned, scannedBytes)
 	}
 	if ctx.Err() == nil {
-		g.indexer.Logger.Info("finished a scan", "partition", g.partition, "generation", g.GetSettings().Name,
+		ix.indexer.Logger.Info("finished a scan", "partition", ix.partition, "generation", ix.GetSettings().Name,
 			"bytes", scannedBytes, "built_bytes", sumBytes(slices.DeleteFunc(units, func(u *unit) bool { return !u.isBuiltHere.Load() })),
 			"duration", catchUpStart.Sub(start).Round(time.Millisecond),
 			"catch_up_bytes", catchUpBytes, "catch_up_duration", time.Since(catchUpStart).Round(time.Millisecond))
@@ -160,11 +160,11 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 }
 
 func (s *bulkScan) getBuildMarkerPath() string {
-	return s.generation.indexer.FS.PathJoin(s.generation.files.directory, buildMarkerName)
+	return s.owner.indexer.FS.PathJoin(s.owner.files.directory, buildMarkerName)
 }
 
 func (s *bulkScan) hasBuildMarker() bool {
-	_, err := s.generation.indexer.FS.Stat(s.getBuildMarkerPath())
+	_, err := s.owner.indexer.FS.Stat(s.getBuildMarkerPath())
 	return err == nil
 }
 
@@ -173,7 +173,7 @@ func (s *bulkScan) setBuildMarker(isPresent bool) {
 	if !s.isBuild.Load() {
 		return
 	}
-	x, path := s.generation.indexer, s.getBuildMarkerPath()
+	x, path := s.owner.indexer, s.getBuildMarkerPath()
 	var err error
 	if isPresent {
 		err = errors.Join(x.FS.MkdirAll(x.FS.PathDir(path), 0o700), os.WriteFile(path, nil, 0o600))
@@ -201,14 +201,14 @@ func (s *bulkScan) runCatchUpPasses(scanned []*orgIndex, previousBytes int64) (t
 // planPass returns nothing after Close. It is a job because it visits every document, and all
 // partitions of a node start their scans together. Without ids, it chooses the units itself.
 func (s *bulkScan) planPass(scanned []*orgIndex, ids []unitID, listDocuments func(*orgIndex) plannedOrg) (units []*unit) {
-	g := s.generation
-	_ = g.indexer.scheduler.runJob(g.context, job{class: backgroundClass, flow: g.files.directory, run: func() {
+	ix := s.owner
+	_ = ix.indexer.scheduler.runJob(ix.context, job{class: backgroundClass, flow: ix.files.directory, run: func() {
 		orgs := make([]plannedOrg, len(scanned))
 		for i, o := range scanned {
 			orgs[i] = listDocuments(o)
 		}
 		if len(ids) == 0 {
-			ids = planUnits(orgs, g.indexer.units.minUnitBytes)
+			ids = planUnits(orgs, ix.indexer.units.minUnitBytes)
 		}
 		units = fillUnits(ids, orgs)
 	}})
@@ -216,15 +216,15 @@ func (s *bulkScan) planPass(scanned []*orgIndex, ids []unitID, listDocuments fun
 }
 
 // countUnscannedBytes estimates what the files on disk lack.
-func (g *Generation) countUnscannedBytes(views map[*orgIndex]*catalog.View) int64 {
+func (ix *Index) countUnscannedBytes(views map[*orgIndex]*catalog.View) int64 {
 	var total catalog.Size
 	for _, view := range views {
 		total.Add(view.Size)
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.scan.total = total
-	return getTotalCost(total) - getTotalCost(g.scan.done)
+	ix.mutex.Lock()
+	defer ix.mutex.Unlock()
+	ix.scan.total = total
+	return getTotalCost(total) - getTotalCost(ix.scan.done)
 }
 
 func sumBytes(units []*unit) (count int64) {
@@ -245,14 +245,14 @@ func (s *bulkScan) publishUnits(units []*unit, mayBeIndexed bool) {
 
 // runUnits returns the size of units, once each is built, copied or given up.
 func (s *bulkScan) runUnits(units []*unit) int64 {
-	g, totalBytes := s.generation, sumBytes(units)
+	ix, totalBytes := s.owner, sumBytes(units)
 	for i, cost := range computeUnitCosts(units) {
 		s.submitUnit(units[i], cost)
 	}
 	for _, awaited := range units {
 		select {
 		case <-awaited.finished:
-		case <-g.context.Done():
+		case <-ix.context.Done():
 		}
 	}
 	return totalBytes

@@ -45,17 +45,17 @@ type Peers interface {
 
 // findBuilder asks the leader who builds a unit, and claims it for claimant unless that is 0. Without an answer, this replica decides.
 func (s *bulkScan) findBuilder(claimed *unit, claimant, failedNode NodeID) NodeID {
-	g := s.generation
-	self, leader, _ := g.peers.GetNodes()
+	ix := s.owner
+	self, leader, _ := ix.peers.GetNodes()
 	if !claimed.isShared {
 		return claimant
 	}
 	request := &pb.ClaimUnitRequest{
-		PartitionId: uint32(g.partition), GenerationId: g.GetSettings().Id, GenerationUuid: g.GetSettings().Uuid, Unit: claimed.id.encode(),
+		PartitionId: uint32(ix.partition), GenerationId: ix.GetSettings().Id, GenerationUuid: ix.GetSettings().Uuid, Unit: claimed.id.encode(),
 		NodeId: uint64(claimant), FailedNodeId: uint64(failedNode),
 	}
 	if leader != self && leader != 0 {
-		if response, err := callPeer(g, leader, request, pb.SegmentsClient.ClaimUnit); err == nil {
+		if response, err := callPeer(ix, leader, request, pb.SegmentsClient.ClaimUnit); err == nil {
 			// The answer is kept, in case this replica becomes the leader.
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -66,33 +66,33 @@ func (s *bulkScan) findBuilder(claimed *unit, claimant, failedNode NodeID) NodeI
 	return s.decideClaim(request)
 }
 
-func callPeer[Request, Response any](g *Generation, node NodeID, request *Request,
+func callPeer[Request, Response any](ix *Index, node NodeID, request *Request,
 	method func(pb.SegmentsClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
 ) (*Response, error) {
-	client, err := g.peers.DialNode(node)
+	client, err := ix.peers.DialNode(node)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(g.context, claimTimeout)
+	ctx, cancel := context.WithTimeout(ix.context, claimTimeout)
 	defer cancel()
 	return method(client, ctx, request)
 }
 
 // listPeers returns the other voters. The leader is last, since it has more to do.
-func (g *Generation) listPeers(ctx context.Context) []NodeID {
-	self, leader, voters := g.peers.GetNodes()
+func (ix *Index) listPeers(ctx context.Context) []NodeID {
+	self, leader, voters := ix.peers.GetNodes()
 	for start := time.Now(); leader == 0 && time.Since(start) < leaderTimeout && ctxtime.TrySleep(ctx, leaderTimeout/100); {
-		self, leader, voters = g.peers.GetNodes()
+		self, leader, voters = ix.peers.GetNodes()
 	}
 	voters = append(slices.DeleteFunc(voters, func(node NodeID) bool { return node == leader }), leader)
 	return slices.DeleteFunc(voters, func(node NodeID) bool { return node == self || node == 0 })
 }
 
 // listPeerUnits returns the units that another replica still offers, if any.
-func (g *Generation) listPeerUnits(ctx context.Context) (ids []unitID) {
-	request := &pb.ListUnitsRequest{PartitionId: uint32(g.partition), GenerationId: g.GetSettings().Id, GenerationUuid: g.GetSettings().Uuid}
-	for _, peer := range g.listPeers(ctx) {
-		if response, err := callPeer(g, peer, request, pb.SegmentsClient.ListUnits); err == nil && len(response.Units) > 0 {
+func (ix *Index) listPeerUnits(ctx context.Context) (ids []unitID) {
+	request := &pb.ListUnitsRequest{PartitionId: uint32(ix.partition), GenerationId: ix.GetSettings().Id, GenerationUuid: ix.GetSettings().Uuid}
+	for _, peer := range ix.listPeers(ctx) {
+		if response, err := callPeer(ix, peer, request, pb.SegmentsClient.ListUnits); err == nil && len(response.Units) > 0 {
 			for _, encoded := range response.Units {
 				ids = append(ids, decodeUnitID(encoded))
 			}
@@ -103,15 +103,15 @@ func (g *Generation) listPeerUnits(ctx context.Context) (ids []unitID) {
 }
 
 // copyUnit returns the uncommitted copy of the file that source has for a unit. It calls onBuilt once source has that file.
-func (g *Generation) copyUnit(ctx context.Context, source NodeID, request *pb.CopySegmentsRequest, onBuilt func()) (file *storedFile, err error) {
-	err = g.downloadSegments(ctx, source, request, func(input io.Reader) (err error) {
+func (ix *Index) copyUnit(ctx context.Context, source NodeID, request *pb.CopySegmentsRequest, onBuilt func()) (file *storedFile, err error) {
+	err = ix.downloadSegments(ctx, source, request, func(input io.Reader) (err error) {
 		if _, err = io.ReadFull(input, make([]byte, len(unitBuiltSignal))); err != nil {
 			return fmt.Errorf("node %d has not built the unit: %w", source, err)
 		}
 		onBuilt()
-		g.indexer.units.freeCopyCount.Add(-1)
-		defer g.indexer.units.endCopy()
-		file, err = g.files.writeFile(func(output io.Writer) error { return copyFile(output, input) })
+		ix.indexer.units.freeCopyCount.Add(-1)
+		defer ix.indexer.units.endCopy()
+		file, err = ix.files.writeFile(func(output io.Writer) error { return copyFile(output, input) })
 		return err
 	})
 	return file, err
@@ -119,14 +119,14 @@ func (g *Generation) copyUnit(ctx context.Context, source NodeID, request *pb.Co
 
 // copyOrgs copies the organizations that this replica mostly lacks from one that serves them.
 func (s *bulkScan) copyOrgs(ctx context.Context, units []*unit) {
-	g := s.generation
-	for _, source := range g.listPeers(ctx) {
+	ix := s.owner
+	for _, source := range ix.listPeers(ctx) {
 		orgs := findMissingOrgs(units)
 		if len(orgs) == 0 || ctx.Err() != nil {
 			return
 		}
-		if err := g.downloadSegments(ctx, source, &pb.CopySegmentsRequest{Orgs: orgs}, g.receiveFiles); err != nil {
-			g.indexer.Logger.Info("cannot copy segments", "directory", g.files.directory, "node", source, "error", err)
+		if err := ix.downloadSegments(ctx, source, &pb.CopySegmentsRequest{Orgs: orgs}, ix.receiveFiles); err != nil {
+			ix.indexer.Logger.Info("cannot copy segments", "directory", ix.files.directory, "node", source, "error", err)
 		}
 	}
 }
@@ -147,13 +147,13 @@ func findMissingOrgs(units []*unit) (orgs []string) {
 	return orgs
 }
 
-func (g *Generation) downloadSegments(ctx context.Context, source NodeID, request *pb.CopySegmentsRequest,
+func (ix *Index) downloadSegments(ctx context.Context, source NodeID, request *pb.CopySegmentsRequest,
 	consume func(io.Reader) error,
 ) error {
-	self, _, _ := g.peers.GetNodes()
-	request.PartitionId, request.GenerationId, request.NodeId = uint32(g.partition), g.GetSettings().Id, uint64(self)
-	request.GenerationUuid = g.GetSettings().Uuid
-	return g.peers.Download(ctx, source, request, copyTimeout, consume)
+	self, _, _ := ix.peers.GetNodes()
+	request.PartitionId, request.GenerationId, request.NodeId = uint32(ix.partition), ix.GetSettings().Id, uint64(self)
+	request.GenerationUuid = ix.GetSettings().Uuid
+	return ix.peers.Download(ctx, source, request, copyTimeout, consume)
 }
 
 var fileBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, fileBufferBytes) }}
@@ -167,24 +167,24 @@ func copyFile(output io.Writer, input io.Reader) error {
 	return errors.Join(err, buffer.Flush())
 }
 
-func (g *Generation) receiveFiles(response io.Reader) error {
+func (ix *Index) receiveFiles(response io.Reader) error {
 	for input := bufio.NewReader(response); ; {
 		if _, err := input.Peek(1); errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err := g.receiveFile(httputil.NewChunkedReader(input)); err != nil {
+		if err := ix.receiveFile(httputil.NewChunkedReader(input)); err != nil {
 			return err
 		}
 	}
 }
 
-func (g *Generation) receiveFile(input io.Reader) error {
-	if g.indexer.isDiskFull.Load() {
-		return fmt.Errorf("the disk of %s has no space for builds", g.files.directory)
+func (ix *Index) receiveFile(input io.Reader) error {
+	if ix.indexer.isDiskFull.Load() {
+		return fmt.Errorf("the disk of %s has no space for builds", ix.files.directory)
 	}
-	file, err := g.files.writeFile(func(output io.Writer) error { return copyFile(output, input) })
+	file, err := ix.files.writeFile(func(output io.Writer) error { return copyFile(output, input) })
 	if err != nil {
 		return err
 	}
-	return g.adoptScannedFile(file)
+	return ix.adoptScannedFile(file)
 }

@@ -12,8 +12,8 @@ import (
 
 // restartBuild leaves the replica paused, with the directory of an unfinished build.
 func (f *fixture) restartBuild() {
-	f.generation.bulk.isBuild.Store(true)
-	f.generation.bulk.setBuildMarker(true)
+	f.index.bulk.isBuild.Store(true)
+	f.index.bulk.setBuildMarker(true)
 	f.reopenGeneration(true)
 }
 
@@ -40,7 +40,7 @@ func TestRestartedFollowerCopiesThePlanAndTheUnitsOfAFinishedLeader(t *testing.T
 	set := newReplicaSet(t, 2, 400)
 	leader, follower := set.replicas[0], set.replicas[1]
 	buildOnReplicas(false, leader)
-	expected := leader.generation.ListUnits().Units
+	expected := leader.index.ListUnits().Units
 	for document := range 60 {
 		follower.applyOperation(storetest.NewDelete(org, fmt.Sprint(document), 2))
 	}
@@ -50,11 +50,11 @@ func TestRestartedFollowerCopiesThePlanAndTheUnitsOfAFinishedLeader(t *testing.T
 	building := newSettings(false)
 	building.Ready = false
 	follower.indexer.units.buildCount.Add(1000)
-	follower.generation.SetSettings(building)
-	leader.waitUntil("the follower has asked for units", leader.generation.bulk.isInUse.Load)
+	follower.index.SetSettings(building)
+	leader.waitUntil("the follower has asked for units", leader.index.bulk.isInUse.Load)
 	buildOnReplicas(false, set.replicas...)
 	builtCount, unitCount := countBuiltUnits(follower)
 	require.Zero(t, builtCount)
 	require.Positive(t, unitCount)
-	require.Subset(t, expected, follower.generation.ListUnits().Units)
+	require.Subset(t, expected, follower.index.ListUnits().Units)
 }

@@ -21,9 +21,9 @@ const (
 )
 
 // ClaimUnit gives a unit to the first node that asks, and again if its builder has failed.
-func (g *Generation) ClaimUnit(request *pb.ClaimUnitRequest) *pb.ClaimUnitResponse {
-	g.bulk.isInUse.Store(true)
-	return &pb.ClaimUnitResponse{BuilderNodeId: uint64(g.bulk.decideClaim(request))}
+func (ix *Index) ClaimUnit(request *pb.ClaimUnitRequest) *pb.ClaimUnitResponse {
+	ix.bulk.isInUse.Store(true)
+	return &pb.ClaimUnitResponse{BuilderNodeId: uint64(ix.bulk.decideClaim(request))}
 }
 
 func (s *bulkScan) decideClaim(request *pb.ClaimUnitRequest) NodeID {
@@ -37,39 +37,39 @@ func (s *bulkScan) decideClaim(request *pb.ClaimUnitRequest) NodeID {
 }
 
 // ListUnits returns the units that this replica offers.
-func (g *Generation) ListUnits() *pb.ListUnitsResponse {
-	g.bulk.isInUse.Store(true)
-	g.bulk.mutex.Lock()
-	defer g.bulk.mutex.Unlock()
+func (ix *Index) ListUnits() *pb.ListUnitsResponse {
+	ix.bulk.isInUse.Store(true)
+	ix.bulk.mutex.Lock()
+	defer ix.bulk.mutex.Unlock()
 	response := &pb.ListUnitsResponse{}
-	for id := range g.bulk.units {
+	for id := range ix.bulk.units {
 		response.Units = append(response.Units, id.encode())
 	}
 	return response
 }
 
 // SendSegments writes the response to request.
-func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsRequest, response io.Writer) error {
-	defer g.files.pinFiles().release()
+func (ix *Index) SendSegments(ctx context.Context, request *pb.CopySegmentsRequest, response io.Writer) error {
+	defer ix.files.pinFiles().release()
 	switch {
 	case request.Round != nil:
-		return g.sendRound(ctx, request.Round, response)
+		return ix.sendRound(ctx, request.Round, response)
 	case request.Unit != nil:
-		return g.bulk.sendUnit(ctx, request, g.indexer.Pressure.PaceSends(ctx, response))
+		return ix.bulk.sendUnit(ctx, request, ix.indexer.Pressure.PaceSends(ctx, response))
 	default:
-		return g.sendOrgs(ctx, request.Orgs, g.indexer.Pressure.PaceReplicaCopy(ctx, g.indexer.Pressure.PaceSends(ctx, response)))
+		return ix.sendOrgs(ctx, request.Orgs, ix.indexer.Pressure.PaceReplicaCopy(ctx, ix.indexer.Pressure.PaceSends(ctx, response)))
 	}
 }
 
-func (g *Generation) sendOrgs(ctx context.Context, names []string, response io.Writer) error {
+func (ix *Index) sendOrgs(ctx context.Context, names []string, response io.Writer) error {
 	var files [][]segment.Entry
 	lastFileBytes := copyFileBytes
 	for _, name := range names {
-		org := g.catalog.GetOrg(name)
+		org := ix.catalog.GetOrg(name)
 		if org == nil {
 			continue
 		}
-		for live := range g.getOrgIndex(org).published.Load().index.GetSegments() {
+		for live := range ix.getOrgIndex(org).published.Load().index.GetSegments() {
 			if lastFileBytes >= copyFileBytes {
 				files, lastFileBytes = append(files, nil), 0
 			}
@@ -121,7 +121,7 @@ func (s *bulkScan) sendUnit(ctx context.Context, request *pb.CopySegmentsRequest
 	if _, err := io.WriteString(response, unitBuiltSignal); err != nil {
 		return err
 	}
-	return s.generation.indexer.sendInTurn(ctx, NodeID(request.NodeId), awaited.file.entries, response)
+	return s.owner.indexer.sendInTurn(ctx, NodeID(request.NodeId), awaited.file.entries, response)
 }
 
 // waitUntilObtained waits only for a unit that this replica builds. A peer can learn of a claim up to claimTimeout before its holder.

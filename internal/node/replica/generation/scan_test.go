@@ -52,11 +52,11 @@ func (p replicaPeers) DialNode(node NodeID) (pb.SegmentsClient, error) {
 }
 
 func (c peerClient) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest, _ ...grpc.CallOption) (*pb.ClaimUnitResponse, error) {
-	return c.target.generation.ClaimUnit(request), nil
+	return c.target.index.ClaimUnit(request), nil
 }
 
 func (c peerClient) ListUnits(context.Context, *pb.ListUnitsRequest, ...grpc.CallOption) (*pb.ListUnitsResponse, error) {
-	return c.target.generation.ListUnits(), nil
+	return c.target.index.ListUnits(), nil
 }
 
 func (p replicaPeers) Download(ctx context.Context, node NodeID, request *pb.CopySegmentsRequest, _ time.Duration,
@@ -66,7 +66,7 @@ func (p replicaPeers) Download(ctx context.Context, node NodeID, request *pb.Cop
 		return errors.New("connection refused")
 	}
 	var response bytes.Buffer
-	if err := p.set.replicas[node-1].generation.SendSegments(ctx, request, &response); err != nil {
+	if err := p.set.replicas[node-1].index.SendSegments(ctx, request, &response); err != nil {
 		return err
 	}
 	p.set.copiedFileCount.Add(int64(min(response.Len(), 1)))
@@ -99,7 +99,7 @@ func buildOnReplicas(isReady bool, replicas ...*fixture) {
 	for _, f := range replicas {
 		settings := newSettings(false)
 		settings.Ready = isReady
-		f.generation.SetSettings(settings)
+		f.index.SetSettings(settings)
 	}
 	for _, f := range replicas {
 		f.waitUntilBuilt()
@@ -108,7 +108,7 @@ func buildOnReplicas(isReady bool, replicas ...*fixture) {
 }
 
 func countBuiltUnits(f *fixture) (builtCount, unitCount int) {
-	s := f.generation.bulk
+	s := f.index.bulk
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, planned := range s.units {
@@ -159,7 +159,7 @@ func TestBuildCompletesWhenCopiesFailOrAreDamaged(t *testing.T) {
 func TestNewReplicaCopiesAServingGeneration(t *testing.T) {
 	set := newReplicaSet(t, 2, 200)
 	buildOnReplicas(false, set.replicas[0])
-	set.replicas[0].generation.bulk.releaseUnits()
+	set.replicas[0].index.bulk.releaseUnits()
 	buildOnReplicas(true, set.replicas[1])
 	if builtCount, unitCount := countBuiltUnits(set.replicas[1]); unitCount == 0 || builtCount != 0 || set.copiedFileCount.Load() == 0 {
 		t.Errorf("the new replica built %d of %d units and copied %d files, expected only copies", builtCount, unitCount, set.copiedFileCount.Load())
@@ -194,7 +194,7 @@ func TestUnitsOfAReplicaWithoutCPUAreBuiltByAnotherAndCopiedBack(t *testing.T) {
 	slow.occupyClasses(unitClass, overdueClass, taskClass)
 	building := newSettings(false)
 	building.Ready = false
-	slow.generation.SetSettings(building)
+	slow.index.SetSettings(building)
 	slow.waitUntil("the slow replica has claimed a unit", func() bool {
 		claimedCount, _ := countBuiltUnits(slow)
 		return claimedCount > 0
@@ -239,8 +239,8 @@ func TestRestartedReplicaCopiesTheUnitsThatOthersPlannedBeforeLaterWrites(t *tes
 			f.applyOperation(storetest.NewDelete(org, fmt.Sprint(document), 2))
 		}
 	}
-	restarted.generation.bulk.hadDirectory = true
-	restarted.generation.bulk.isBuild.Store(true)
+	restarted.index.bulk.hadDirectory = true
+	restarted.index.bulk.isBuild.Store(true)
 	restarted.occupyClasses(unitClass, overdueClass, taskClass, catchUpTaskClass)
 	buildOnReplicas(false, restarted)
 }

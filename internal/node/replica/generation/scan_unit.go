@@ -49,9 +49,9 @@ type attemptResult struct {
 }
 
 func (s *bulkScan) submitUnit(queued *unit, cost int64) {
-	g := s.generation
-	g.submitJob(job{claimClass, g.files.directory, cost, func() {
-		if s.startUnit(queued) != nil && ctxtime.TrySleep(g.context, spacePollInterval) {
+	ix := s.owner
+	ix.submitJob(job{claimClass, ix.files.directory, cost, func() {
+		if s.startUnit(queued) != nil && ctxtime.TrySleep(ix.context, spacePollInterval) {
 			s.submitUnit(queued, cost)
 		}
 	}})
@@ -59,37 +59,37 @@ func (s *bulkScan) submitUnit(queued *unit, cost int64) {
 
 // startUnit returns once the unit has a builder, or needs none. It fails after Close, and if a build has no space for the unit.
 func (s *bulkScan) startUnit(started *unit) error {
-	g := s.generation
-	if err := g.indexer.units.slots.Acquire(g.context, 1); err != nil {
+	ix := s.owner
+	if err := ix.indexer.units.slots.Acquire(ix.context, 1); err != nil {
 		return err
 	}
 	claimedBytes := unitSpaceFactor * started.bytes
-	spaceErr := g.indexer.space.ClaimSpace(claimedBytes, func(after diskspace.Usage) bool {
+	spaceErr := ix.indexer.space.ClaimSpace(claimedBytes, func(after diskspace.Usage) bool {
 		// The claims of a build end at its limit, so that they leave space for the segments of other generations.
 		before := after
 		before.AvailableBytes += uint64(claimedBytes)
 		return after.AllowsEdits() && (!s.isBuild.Load() || before.GetBuildBytes() > 0)
 	})
 	if spaceErr != nil && s.isBuild.Load() {
-		g.indexer.units.slots.Release(1)
+		ix.indexer.units.slots.Release(1)
 		return spaceErr
 	}
-	g.indexer.activeUnitCount.Add(1)
+	ix.indexer.activeUnitCount.Add(1)
 	a := &unitAttempts{bulkScan: s, unit: started, results: make(chan attemptResult), sources: map[NodeID]bool{}}
-	a.self, _, _ = g.peers.GetNodes()
+	a.self, _, _ = ix.peers.GetNodes()
 	var source NodeID
 	if spaceErr == nil && (!started.mayBeIndexed || !started.isMostlyIndexed()) {
 		source = a.chooseSource()
 	}
-	g.running.Go(func() {
-		if err := cmp.Or(a.indexUnit(source), spaceErr); err != nil && g.context.Err() == nil {
-			g.indexer.Logger.Warn("a unit of the scan failed and is left to a later pass", "directory", g.files.directory, "error", err)
+	ix.running.Go(func() {
+		if err := cmp.Or(a.indexUnit(source), spaceErr); err != nil && ix.context.Err() == nil {
+			ix.indexer.Logger.Warn("a unit of the scan failed and is left to a later pass", "directory", ix.files.directory, "error", err)
 		}
 		if spaceErr == nil {
-			g.indexer.space.ReleaseSpace(claimedBytes)
+			ix.indexer.space.ReleaseSpace(claimedBytes)
 		}
-		g.indexer.activeUnitCount.Add(-1)
-		g.indexer.units.slots.Release(1)
+		ix.indexer.activeUnitCount.Add(-1)
+		ix.indexer.units.slots.Release(1)
 		close(started.finished)
 	})
 	return nil
@@ -106,20 +106,20 @@ func (a *unitAttempts) indexUnit(source NodeID) (err error) {
 	if close(a.unit.obtained); file == nil {
 		return err
 	}
-	return a.generation.adoptScannedFile(file)
+	return a.owner.adoptScannedFile(file)
 }
 
 func (a *unitAttempts) obtainFile(source NodeID) (*storedFile, error) {
 	var cancel context.CancelFunc
-	a.context, cancel = context.WithCancel(a.generation.context)
+	a.context, cancel = context.WithCancel(a.owner.context)
 	defer func() {
 		for cancel(); a.runningCount > 0; a.runningCount-- {
 			if late := <-a.results; late.err == nil {
-				a.generation.files.discardFile(late.file)
+				a.owner.files.discardFile(late.file)
 			}
 		}
 	}()
-	start, units := time.Now(), a.generation.indexer.units
+	start, units := time.Now(), a.owner.indexer.units
 	if a.requestFile(source); source == a.self {
 		units.endBuild()
 	}
@@ -134,7 +134,7 @@ func (a *unitAttempts) obtainFile(source NodeID) (*storedFile, error) {
 		case result := <-a.results:
 			a.runningCount--
 			if result.err != nil && a.runningCount == 0 && a.context.Err() == nil && !a.sources[a.self] {
-				a.generation.indexer.Logger.Debug("cannot copy a unit", "node", a.lastPeer, "error", result.err)
+				a.owner.indexer.Logger.Debug("cannot copy a unit", "node", a.lastPeer, "error", result.err)
 				a.replacePeer()
 			}
 			if result.err == nil || a.runningCount == 0 {
@@ -148,7 +148,7 @@ func (a *unitAttempts) obtainFile(source NodeID) (*storedFile, error) {
 // are starved still copies, and where the network is the limit, replicas use it and their cores fully by indexing some units twice.
 // It returns 0 after Close. If it returns this node, the caller must end the build that it has reserved.
 func (a *unitAttempts) chooseSource() (source NodeID) {
-	for units := a.generation.indexer.units; a.generation.context.Err() == nil; units.waitForCapacity() {
+	for units := a.owner.indexer.units; a.owner.context.Err() == nil; units.waitForCapacity() {
 		if source == 0 && units.reserveBuild() {
 			if source = a.findBuilder(a.unit, a.self, 0); source == a.self {
 				return source
@@ -169,7 +169,7 @@ func (a *unitAttempts) chooseSource() (source NodeID) {
 
 // replacePeer asks another replica for the unit's file. If none has it, this one builds it, unless the leader has given it to another.
 func (a *unitAttempts) replacePeer() {
-	_, _, voters := a.generation.peers.GetNodes()
+	_, _, voters := a.owner.peers.GetNodes()
 	for _, voter := range voters {
 		if _, isKnown := a.sources[voter]; !isKnown && voter != a.self {
 			a.sources[voter] = false
@@ -186,7 +186,7 @@ func (a *unitAttempts) replacePeer() {
 
 // addAttempt acts on a unit that is overdue after duration.
 func (a *unitAttempts) addAttempt(duration time.Duration) {
-	units, stallDuration := a.generation.indexer.units, getStallDuration(a.unit.bytes)
+	units, stallDuration := a.owner.indexer.units, getStallDuration(a.unit.bytes)
 	switch {
 	case a.sources[a.self]:
 		a.pollPeers()
@@ -195,7 +195,7 @@ func (a *unitAttempts) addAttempt(duration time.Duration) {
 			a.hasOverdueJob = true
 			a.startAttempt(func() (*storedFile, error) { return a.buildUnit(overdueClass, builder.LowPriority) })
 		}
-	case !units.hasFreeWorker() || a.generation.isBlocked(claimClass):
+	case !units.hasFreeWorker() || a.owner.isBlocked(claimClass):
 	case !a.isBuiltByPeer.Load() && len(a.sources) == 1:
 		// Only one replica takes the unit over, and the slow builder copies it from there.
 		a.requestFile(a.findBuilder(a.unit, a.self, a.lastPeer))
@@ -206,8 +206,8 @@ func (a *unitAttempts) addAttempt(duration time.Duration) {
 
 // pollPeers asks the voters in turn for a unit that this replica is building, since one may have finished it.
 func (a *unitAttempts) pollPeers() {
-	_, _, voters := a.generation.peers.GetNodes()
-	if !a.unit.isShared || len(voters) == 0 || a.copyCount.Load() > 0 || a.generation.indexer.units.freeCopyCount.Load() <= 0 {
+	_, _, voters := a.owner.peers.GetNodes()
+	if !a.unit.isShared || len(voters) == 0 || a.copyCount.Load() > 0 || a.owner.indexer.units.freeCopyCount.Load() <= 0 {
 		return
 	}
 	if a.pollCount++; voters[a.pollCount%len(voters)] != a.self {
@@ -216,7 +216,7 @@ func (a *unitAttempts) pollPeers() {
 }
 
 func (a *unitAttempts) requestFile(source NodeID) {
-	switch units := a.generation.indexer.units; {
+	switch units := a.owner.indexer.units; {
 	case a.sources[source]:
 	case source == a.self:
 		a.unit.isBuiltHere.Store(true)
@@ -238,7 +238,7 @@ func (a *unitAttempts) startCopy(source NodeID, request *pb.CopySegmentsRequest)
 	a.startAttempt(func() (*storedFile, error) {
 		defer a.copyCount.Add(-1)
 		defer a.isBuiltByPeer.Store(false)
-		return a.generation.copyUnit(a.context, source, request, func() { a.isBuiltByPeer.Store(true) })
+		return a.owner.copyUnit(a.context, source, request, func() { a.isBuiltByPeer.Store(true) })
 	})
 }
 
@@ -252,19 +252,19 @@ func (a *unitAttempts) startAttempt(run func() (*storedFile, error)) {
 
 // buildUnit looks up the unit's current texts, and only then waits for a worker.
 func (a *unitAttempts) buildUnit(class jobClass, priority builder.Priority) (*storedFile, error) {
-	g := a.generation
+	ix := a.owner
 	texts, orgs, err := a.listTexts()
 	if err != nil {
 		return nil, err
 	}
-	return g.files.createFile(func(path string) (err error) {
+	return ix.files.createFile(func(path string) (err error) {
 		build := func(worker *builder.Worker) error {
-			return worker.BuildFile(a.context, g.GetSettings().Scheme, path, texts, orgs)
+			return worker.BuildFile(a.context, ix.GetSettings().Scheme, path, texts, orgs)
 		}
-		if err := g.indexer.scheduler.runJob(a.context, job{class: class, run: func() {
+		if err := ix.indexer.scheduler.runJob(a.context, job{class: class, run: func() {
 			start := time.Now()
-			if err = g.runWorker(priority, build); err == nil && class == unitClass {
-				g.indexer.units.recordBuild(a.unit.bytes, time.Since(start))
+			if err = ix.runWorker(priority, build); err == nil && class == unitClass {
+				ix.indexer.units.recordBuild(a.unit.bytes, time.Since(start))
 			}
 		}}); err != nil {
 			return err
@@ -281,8 +281,8 @@ func (a *unitAttempts) listTexts() (texts *pb.TextList, orgs []*pb.OrgTexts, err
 		hinted = append(hinted, part.listTexts(&freeBytes)...)
 		orgs = append(orgs, &pb.OrgTexts{Org: part.orgIndex.org.Name, EndIndex: uint32(len(hinted))})
 	}
-	if texts, err = a.generation.indexer.Store.ListTexts(hinted); err == nil {
-		texts.IsPaging = a.generation.indexer.Pressure.IsPaging()
+	if texts, err = a.owner.indexer.Store.ListTexts(hinted); err == nil {
+		texts.IsPaging = a.owner.indexer.Pressure.IsPaging()
 	}
 	return texts, orgs, err
 }

@@ -50,9 +50,9 @@ func (x *Indexer) reserveUnsyncedBytes(ctx context.Context, byteCount int64) (er
 }
 
 // adoptScannedFile gives a created file its name, attaches it, and syncs it later. After a failure it discards the file.
-func (g *Generation) adoptScannedFile(file *storedFile) error {
-	x, byteCount := g.indexer, int64(file.GetSize())
-	err := x.reserveUnsyncedBytes(g.context, byteCount)
+func (ix *Index) adoptScannedFile(file *storedFile) error {
+	x, byteCount := ix.indexer, int64(file.GetSize())
+	err := x.reserveUnsyncedBytes(ix.context, byteCount)
 	if err == nil {
 		temporaryPath := file.path + temporarySuffix
 		if err = os.Chmod(temporaryPath, syncedFileMode|unsyncedModeBit); err == nil {
@@ -63,23 +63,23 @@ func (g *Generation) adoptScannedFile(file *storedFile) error {
 		}
 	}
 	if err != nil {
-		g.files.discardFile(file)
+		ix.files.discardFile(file)
 		return err
 	}
-	g.attachFile(file, &pressure.Yielder{})
-	g.queueSync(file)
+	ix.attachFile(file, &pressure.Yielder{})
+	ix.queueSync(file)
 	return nil
 }
 
 // queueSync requires that unsyncedBytes includes file.
-func (g *Generation) queueSync(file *storedFile) {
-	x := g.indexer
-	g.running.Go(func() {
+func (ix *Index) queueSync(file *storedFile) {
+	x := ix.indexer
+	ix.running.Go(func() {
 		defer x.writeback.unsyncedBytes.Add(-int64(file.GetSize()))
 		// Close leaves the remaining files to the kernel and to resumeSync.
-		if x.writeback.turns.Acquire(g.context, 1) == nil {
+		if x.writeback.turns.Acquire(ix.context, 1) == nil {
 			defer x.writeback.turns.Release(1)
-			g.syncAttachedFile(file)
+			ix.syncAttachedFile(file)
 		}
 	})
 }
@@ -98,22 +98,22 @@ func (x *Indexer) reopenFile(path string) (*segment.File, []segment.Entry, error
 }
 
 // resumeSync takes an attached file from reopenFile.
-func (g *Generation) resumeSync(file *storedFile) {
+func (ix *Index) resumeSync(file *storedFile) {
 	if isUnsynced(file.path) {
-		g.indexer.writeback.unsyncedBytes.Add(int64(file.GetSize()))
-		g.queueSync(file)
+		ix.indexer.writeback.unsyncedBytes.Add(int64(file.GetSize()))
+		ix.queueSync(file)
 	}
 }
 
-func (g *Generation) syncAttachedFile(file *storedFile) {
-	defer g.files.pinFiles().release()
-	switch err := g.files.syncFile(g.context, file.path, file.GetSize(), pressure.Build); {
+func (ix *Index) syncAttachedFile(file *storedFile) {
+	defer ix.files.pinFiles().release()
+	switch err := ix.files.syncFile(ix.context, file.path, file.GetSize(), pressure.Build); {
 	case err == nil:
 		_ = os.Chmod(file.path, syncedFileMode) // After a failure, the next start only verifies and syncs the file again.
 		file.DropPageCache()
-	case !errors.Is(err, fs.ErrNotExist) && g.context.Err() == nil:
-		g.indexer.Logger.Error("cannot sync a segment file, which is therefore written again", "path", file.path, "error", err)
-		g.files.markDamaged(file.File)
-		g.needsSweep.Store(true)
+	case !errors.Is(err, fs.ErrNotExist) && ix.context.Err() == nil:
+		ix.indexer.Logger.Error("cannot sync a segment file, which is therefore written again", "path", file.path, "error", err)
+		ix.files.markDamaged(file.File)
+		ix.needsSweep.Store(true)
 	}
 }

@@ -45,7 +45,7 @@ func TestFilesThatAPowerLossHasTornAreIndexedAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newReplicaSet(t, 1, 100).replicas[0]
 			resumeSyncs := f.buildWithoutSyncs()
-			f.generation.Close()
+			f.index.Close()
 			for _, path := range f.listUnsyncedFiles() {
 				data, err := os.ReadFile(path)
 				require.NoError(t, err)
@@ -87,7 +87,7 @@ func TestFileWhoseDeferredSyncFailsIsWrittenAgain(t *testing.T) {
 	failedPath := f.listUnsyncedFiles()[0]
 	resumeSyncs()
 	f.waitUntil("the file is replaced", func() bool {
-		f.generation.startPersist(0)
+		f.index.startPersist(0)
 		return !slices.Contains(f.listFiles(), failedPath)
 	})
 	require.Len(t, f.listFiles(), 1)
@@ -101,9 +101,9 @@ func TestScanWaitsWhileTooManyBytesAreUnsynced(t *testing.T) {
 	f.indexer.writeback.unsyncedBytes.Add(backlogBytes)
 	building := newSettings(false)
 	building.Ready = false
-	f.generation.SetSettings(building)
+	f.index.SetSettings(building)
 	f.waitUntil("every unit is built", func() bool {
-		s := f.generation.bulk
+		s := f.index.bulk
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for _, planned := range s.units {
@@ -113,7 +113,7 @@ func TestScanWaitsWhileTooManyBytesAreUnsynced(t *testing.T) {
 		}
 		return len(s.units) > 0
 	})
-	require.Zero(t, f.generation.files.getTotalBytes())
+	require.Zero(t, f.index.files.getTotalBytes())
 	f.indexer.writeback.unsyncedBytes.Add(-backlogBytes)
 	buildOnReplicas(false, f)
 }
@@ -125,7 +125,7 @@ func TestCloseInterruptsADeferredSync(t *testing.T) {
 	f = newFixtureWithFilesystem(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, fileSuffix) {
 			close(started)
-			<-f.generation.context.Done()
+			<-f.index.context.Done()
 		}
 		return nil
 	})))
@@ -133,6 +133,6 @@ func TestCloseInterruptsADeferredSync(t *testing.T) {
 	f.reopenGeneration(true)
 	f.buildWithoutSyncs()()
 	<-started
-	f.generation.Close()
+	f.index.Close()
 	require.Len(t, f.listUnsyncedFiles(), 1)
 }

@@ -5,7 +5,7 @@ import "github.com/genswitch/genswitch/internal/node/replica/catalog"
 // An organization outside Settings.Scope has an orgIndex without documents, which ignores changes.
 
 func (o *orgIndex) isInScope() bool {
-	return o.generation.settings.Load().Scope.ContainsOrg(o.org.Name)
+	return o.owner.settings.Load().Scope.ContainsOrg(o.org.Name)
 }
 
 // getDocumentsInScope returns the current view of what the index must hold.
@@ -28,24 +28,24 @@ func (o *orgIndex) discardLocked() {
 }
 
 // discardOutsideScope frees the segments of the organizations that have left the scope.
-func (g *Generation) discardOutsideScope() {
-	for _, o := range g.getOrgIndexes() {
+func (ix *Index) discardOutsideScope() {
+	for _, o := range ix.getOrgIndexes() {
 		if !o.isInScope() {
 			o.mutex.Lock()
 			o.publishLocked()
 			o.mutex.Unlock()
 		}
 	}
-	g.needsSweep.Store(true)
+	ix.needsSweep.Store(true)
 }
 
 // getSizeInScope returns the size of the current documents that the index must hold.
-func (g *Generation) getSizeInScope() (size catalog.Size) {
-	scope := g.GetSettings().Scope
+func (ix *Index) getSizeInScope() (size catalog.Size) {
+	scope := ix.GetSettings().Scope
 	if scope.ContainsAll() {
-		return g.catalog.GetSize()
+		return ix.catalog.GetSize()
 	}
-	for _, org := range g.catalog.GetOrgs() {
+	for _, org := range ix.catalog.GetOrgs() {
 		if scope.ContainsOrg(org.Name) {
 			size.Add(org.GetView().Size)
 		}

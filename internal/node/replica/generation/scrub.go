@@ -13,16 +13,16 @@ const scrubInterval = 5 * time.Second
 
 func (x *Indexer) runScrubber() {
 	for ctxtime.TrySleep(x.context, scrubInterval) {
-		for _, g := range x.getGenerations() {
-			g.scrubSegments()
+		for _, ix := range x.getIndexes() {
+			ix.scrubSegments()
 		}
 	}
 }
 
 // scrubSegments verifies the segments in files, and indexes the documents of damaged ones again.
-func (g *Generation) scrubSegments() {
-	waitForBudget := func(byteCount int) error { return g.indexer.ScrubBudget.SpendBytes(g.context, byteCount) }
-	for _, o := range g.getOrgIndexes() {
+func (ix *Index) scrubSegments() {
+	waitForBudget := func(byteCount int) error { return ix.indexer.ScrubBudget.SpendBytes(ix.context, byteCount) }
+	for _, o := range ix.getOrgIndexes() {
 		for scrubbed := range o.published.Load().index.GetSegments() {
 			// No file is pinned while this waits, so a segment that has left the index may fail because its file is closed.
 			if corruption, isCorrupt := errors.AsType[*segment.CorruptionError](scrubbed.Scrub(waitForBudget)); isCorrupt && o.hasSegment(scrubbed) {

@@ -101,56 +101,56 @@ func (o *orgIndex) shareSegment(built *segment.Segment) {
 	if built.GetDocumentCount() < minSharedDocuments {
 		return
 	}
-	if self, leader, voters := o.generation.peers.GetNodes(); self == leader && len(voters) > 1 {
-		o.generation.indexer.recentSegments.addSegment(recentSegment{ownedSegment{o, built}, getTextTimestamps(built), time.Now()})
+	if self, leader, voters := o.owner.peers.GetNodes(); self == leader && len(voters) > 1 {
+		o.owner.indexer.recentSegments.addSegment(recentSegment{ownedSegment{o, built}, getTextTimestamps(built), time.Now()})
 	}
 }
 
 // waitForClock returns once the catalog has every text up to timestamp, or ctx ends. The replicas of
 // a partition are seldom more than one record apart.
-func (g *Generation) waitForClock(ctx context.Context, timestamp keyspace.Timestamp) {
-	for keyspace.Timestamp(g.clock.Load()) < timestamp && ctx.Err() == nil {
+func (ix *Index) waitForClock(ctx context.Context, timestamp keyspace.Timestamp) {
+	for keyspace.Timestamp(ix.clock.Load()) < timestamp && ctx.Err() == nil {
 		time.Sleep(clockPollInterval)
 	}
 }
 
 // sendRound sends the recent segments that have texts of the requested interval.
-func (g *Generation) sendRound(ctx context.Context, request *pb.RoundInterval, response io.Writer) error {
+func (ix *Index) sendRound(ctx context.Context, request *pb.RoundInterval, response io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderRoundWait)
 	defer cancel()
 	timestamps := timestampRange{keyspace.Timestamp(request.FirstTimestamp), keyspace.Timestamp(request.LastTimestamp)}
-	g.waitForClock(ctx, timestamps.last)
-	org := g.catalog.GetOrg(request.Org)
+	ix.waitForClock(ctx, timestamps.last)
+	org := ix.catalog.GetOrg(request.Org)
 	if org == nil {
 		return nil
 	}
-	g.WaitForWatermark(ctx, org, timestamps.last)
-	return segment.WriteFile(response, g.indexer.recentSegments.findSegments(g.getOrgIndex(org), timestamps))
+	ix.WaitForWatermark(ctx, org, timestamps.last)
+	return segment.WriteFile(response, ix.indexer.recentSegments.findSegments(ix.getOrgIndex(org), timestamps))
 }
 
 // startCopy reports whether it has taken over tasks, to copy their documents from the leader first.
 func (r *round) startCopy(tasks []task) bool {
-	g := r.orgIndex.generation
+	ix := r.orgIndex.owner
 	if !tasks[0].isBulk() || r.orgIndex.isScanPending {
 		return false
 	}
-	self, leader, _ := g.peers.GetNodes()
+	self, leader, _ := ix.peers.GetNodes()
 	if leader == 0 || leader == self {
 		return false
 	}
 	// The wait occupies no worker. An organization has one round, which bounds these goroutines.
-	g.running.Go(func() {
+	ix.running.Go(func() {
 		if err := r.copyFromLeader(leader, tasks); err != nil {
-			g.indexer.Logger.Debug("cannot copy a round", "directory", g.files.directory, "node", leader, "error", err)
+			ix.indexer.Logger.Debug("cannot copy a round", "directory", ix.files.directory, "node", leader, "error", err)
 		}
-		g.submitJob(job{class: roundClass, flow: r.orgIndex.org.Name, run: func() { r.runTasks(tasks) }})
+		ix.submitJob(job{class: roundClass, flow: r.orgIndex.org.Name, run: func() { r.runTasks(tasks) }})
 	})
 	return true
 }
 
 // copyFromLeader adds the leader's segments to the index, and removes their documents from tasks.
 func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
-	o, g := r.orgIndex, r.orgIndex.generation
+	o, ix := r.orgIndex, r.orgIndex.owner
 	timestamps := emptyTimestampRange
 	for _, planned := range tasks {
 		for _, ordinal := range planned.ordinals {
@@ -159,13 +159,13 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(g.context, roundCopyTimeout)
+	ctx, cancel := context.WithTimeout(ix.context, roundCopyTimeout)
 	defer cancel()
 	var data bytes.Buffer
 	request := &pb.CopySegmentsRequest{Round: &pb.RoundInterval{
 		Org: o.org.Name, FirstTimestamp: uint64(timestamps.first), LastTimestamp: uint64(timestamps.last),
 	}}
-	err := g.downloadSegments(ctx, leader, request, func(input io.Reader) error {
+	err := ix.downloadSegments(ctx, leader, request, func(input io.Reader) error {
 		_, err := data.ReadFrom(input)
 		return err
 	})
@@ -175,7 +175,7 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 	entries, err := segment.ParseFile(bytes.Clone(data.Bytes())) // The segments would retain the spare capacity.
 	adopted := map[catalog.Ordinal]bool{}
 	for _, entry := range entries {
-		g.waitForClock(ctx, getTextTimestamps(entry.Segment).last)
+		ix.waitForClock(ctx, getTextTimestamps(entry.Segment).last)
 		r.adoptSegment(entry.Segment, adopted)
 	}
 	for i := range tasks {

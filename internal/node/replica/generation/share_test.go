@@ -23,7 +23,7 @@ func (f *fixture) applyRecord(operations []*pb.Operation) {
 			f.catalog.ApplyUpdate(update)
 		}
 	}
-	f.generation.NotifyChanges([]*catalog.Org{f.catalog.GetOrg(org)}, keyspace.Timestamp(f.writer.State.Clock))
+	f.index.NotifyChanges([]*catalog.Org{f.catalog.GetOrg(org)}, keyspace.Timestamp(f.writer.State.Clock))
 }
 
 // drawRecord returns a bulk of puts and deletes. Records overlap, so ordinals are reused.
@@ -41,7 +41,7 @@ func drawRecord(random *rand.Rand, version int64) (operations []*pb.Operation) {
 func newServingReplicas(t *testing.T) (set *replicaSet, leader, follower *fixture) {
 	set = newReplicaSet(t, 2, 0)
 	for _, f := range set.replicas {
-		f.generation.SetSettings(newSettings(false))
+		f.index.SetSettings(newSettings(false))
 		f.waitUntilBuilt()
 	}
 	return set, set.replicas[0], set.replicas[1]
@@ -99,9 +99,9 @@ func TestCopyOfLaterTextsPublishesNoExactViewOfTheRound(t *testing.T) {
 	leader.applyRecord(append(first[:len(first):len(first)], second...))
 	leader.requireIndexEqualsStore()
 
-	follower.generation.SetSettings(newSettings(true))
+	follower.index.SetSettings(newSettings(true))
 	follower.applyRecord(first)
-	orgIndex := follower.generation.getOrgIndex(follower.catalog.GetOrg(org))
+	orgIndex := follower.index.getOrgIndex(follower.catalog.GetOrg(org))
 	round, tasks := orgIndex.planRound()
 	follower.applyRecord(second)
 	require.NoError(t, round.copyFromLeader(1, tasks))
@@ -116,7 +116,7 @@ func TestBulkRoundSurvivesTheDeathOfItsWorker(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 0))
 	leader.applyRecord(drawRecord(random, 1))
 	leader.requireIndexEqualsStore()
-	worker, found := leader.indexer.workers.takeItem(string(builder.LowPriority) + leader.generation.schemeKey)
+	worker, found := leader.indexer.workers.takeItem(string(builder.LowPriority) + leader.index.schemeKey)
 	if !found {
 		t.Fatal("a bulk round used no worker")
 	}
@@ -124,7 +124,7 @@ func TestBulkRoundSurvivesTheDeathOfItsWorker(t *testing.T) {
 	if _, err := worker.BuildSegments(t.Context(), []byte("{"), func(func(string, builder.Text) error) error { return nil }); err == nil {
 		t.Fatal("the worker accepted an invalid scheme")
 	}
-	leader.indexer.workers.putItem(string(builder.LowPriority)+leader.generation.schemeKey, worker)
+	leader.indexer.workers.putItem(string(builder.LowPriority)+leader.index.schemeKey, worker)
 	leader.applyRecord(drawRecord(random, 2))
 	leader.requireIndexEqualsStore()
 }

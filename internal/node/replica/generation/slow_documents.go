@@ -25,7 +25,7 @@ func (o *orgIndex) watchLargeDocuments(ctx context.Context, cancel func(), plann
 			continue
 		}
 		o.largeDocuments.Store(entry.DocumentHash, &entry)
-		o.generation.running.Go(func() {
+		o.owner.running.Go(func() {
 			defer o.largeDocuments.CompareAndDelete(entry.DocumentHash, &entry)
 			for ctxtime.TrySleep(ctx, slowDocumentInterval) {
 				if current := o.org.GetView().GetDocument(ordinal).Entry; current.DocumentHash != entry.DocumentHash || IsShrunk(entry.TextBytes, current.TextBytes) {
@@ -33,7 +33,7 @@ func (o *orgIndex) watchLargeDocuments(ctx context.Context, cancel func(), plann
 					return
 				}
 			}
-			ctxtime.TrySleep(o.generation.context, minVisibleDuration)
+			ctxtime.TrySleep(o.owner.context, minVisibleDuration)
 		})
 	}
 }
@@ -47,15 +47,15 @@ func IsLargeText(textBytes uint32) bool {
 func IsShrunk(previousBytes, textBytes uint32) bool { return textBytes <= previousBytes/2 }
 
 // IsNewText reports whether the large text at key is not indexed yet, or has been searchable for less than minVisibleDuration.
-func (g *Generation) IsNewText(org *catalog.Org, key store.TextKey) bool {
-	o := g.getOrgIndex(org)
+func (ix *Index) IsNewText(org *catalog.Org, key store.TextKey) bool {
+	o := ix.getOrgIndex(org)
 	isPending := !o.subscription.GetBacklog().IsAfter(key.Timestamp)
 	_, isWatched := o.largeDocuments.Load(key.Key.DocumentHash)
 	return isPending || isWatched
 }
 
 // CancelsIndexing reports whether a text of textBytes would end the running task of the document that it replaces.
-func (g *Generation) CancelsIndexing(org *catalog.Org, documentHash uint64, textBytes uint32) bool {
-	entry, isRunning := g.getOrgIndex(org).largeDocuments.Load(documentHash)
+func (ix *Index) CancelsIndexing(org *catalog.Org, documentHash uint64, textBytes uint32) bool {
+	entry, isRunning := ix.getOrgIndex(org).largeDocuments.Load(documentHash)
 	return isRunning && IsShrunk(entry.(*catalog.Entry).TextBytes, textBytes)
 }

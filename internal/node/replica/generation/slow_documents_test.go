@@ -21,7 +21,7 @@ func TestSmallerTextOrDeleteCancelsTheTaskOfALargeDocument(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		o.watchLargeDocuments(ctx, cancel, tasks[0], r.view)
 		cancelsIndexing := func(id string, textBytes uint32) bool {
-			return f.generation.CancelsIndexing(o.org, keyspace.GetDocumentKey(org, id).DocumentHash, textBytes)
+			return f.index.CancelsIndexing(o.org, keyspace.GetDocumentKey(org, id).DocumentHash, textBytes)
 		}
 		require.True(t, cancelsIndexing("0", 5))
 		require.False(t, cancelsIndexing("0", maxInlineRoundBytes))

@@ -30,16 +30,16 @@ func (x *Indexer) writeIfAllowed(byteCount int, isAllowed func(diskspace.Usage) 
 // shrinkFiles replaces, one at a time, those of obsolete that have a dead segment. It may use the reserve, since it
 // frees space, and since an erasure depends on it. A file with a removed organization whose replacement does not fit is
 // unlinked. It stays open until a later pass replaces it, and a restart before that indexes its documents again.
-func (g *Generation) shrinkFiles(obsolete []*storedFile, byFile map[*segment.File][]ownedSegment) (firstErr error) {
+func (ix *Index) shrinkFiles(obsolete []*storedFile, byFile map[*segment.File][]ownedSegment) (firstErr error) {
 	slices.SortFunc(obsolete, func(a, b *storedFile) int { return cmp.Compare(sumSizes(byFile[a.File]), sumSizes(byFile[b.File])) })
 	for _, file := range obsolete {
 		live := byFile[file.File]
 		if len(live) > 0 && len(live) == len(file.entries) {
 			continue
 		}
-		err := g.indexer.writeIfAllowed(sumSizes(live), diskspace.Usage.AllowsRewrites, func() error { return g.replaceFiles(live, []*storedFile{file}) })
-		if errors.Is(err, diskspace.ErrReserved) && slices.ContainsFunc(file.entries, g.isOrgGone) {
-			err = cmp.Or(g.indexer.FS.RemoveAll(file.path), err)
+		err := ix.indexer.writeIfAllowed(sumSizes(live), diskspace.Usage.AllowsRewrites, func() error { return ix.replaceFiles(live, []*storedFile{file}) })
+		if errors.Is(err, diskspace.ErrReserved) && slices.ContainsFunc(file.entries, ix.isOrgGone) {
+			err = cmp.Or(ix.indexer.FS.RemoveAll(file.path), err)
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}

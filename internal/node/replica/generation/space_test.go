@@ -29,7 +29,7 @@ func (f *sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func (f *fixture) listStoredOrgs() (names []string) {
-	files, _ := f.generation.files.listFiles()
+	files, _ := f.index.files.listFiles()
 	for _, file := range files {
 		for _, entry := range file.entries {
 			names = append(names, entry.Org)
@@ -40,7 +40,7 @@ func (f *fixture) listStoredOrgs() (names []string) {
 
 func (f *fixture) persistUntilStored(expectedOrgs ...string) {
 	require.Eventually(f, func() bool {
-		f.generation.startPersist(math.MaxInt64)
+		f.index.startPersist(math.MaxInt64)
 		return slices.Equal(f.listStoredOrgs(), expectedOrgs)
 	}, testTimeout, 10*time.Millisecond)
 }
@@ -96,43 +96,43 @@ func TestBuildStaysPausedOnLowDiskOnceItsGenerationIsReady(t *testing.T) {
 	f, filesystem := newLowDiskFixture(t)
 	filesystem.availableBytes.Store(300 << 20)
 	f.indexer.isDiskFull.Store(true)
-	g := f.generation
+	ix := f.index
 	hasParkedUnit := func() bool {
-		g.mutex.RLock()
-		defer g.mutex.RUnlock()
-		return len(g.parked[claimClass]) > 0
+		ix.mutex.RLock()
+		defer ix.mutex.RUnlock()
+		return len(ix.parked[claimClass]) > 0
 	}
-	g.SetSettings(newUnreadySettings())
+	ix.SetSettings(newUnreadySettings())
 	f.waitUntil("a unit is parked", hasParkedUnit)
-	g.SetSettings(newSettings(false))
+	ix.SetSettings(newSettings(false))
 	require.True(t, hasParkedUnit())
 	f.reopenGeneration(false)
-	g = f.generation
+	ix = f.index
 	f.waitUntil("a unit is parked after a restart", hasParkedUnit)
 
 	// The lag of an organization outside the scan would refuse its puts.
 	f.applyOperation(storetest.NewPut("added", "d", 1, "text", nil))
-	view, err := g.PinView(t.Context(), "added", testTimeout)
+	view, err := ix.PinView(t.Context(), "added", testTimeout)
 	require.NoError(t, err)
 	defer view.Release()
 	require.False(t, view.IsStale)
 
 	filesystem.availableBytes.Store(1 << 30)
 	f.indexer.isDiskFull.Store(false)
-	g.resumeJobs()
+	ix.resumeJobs()
 	f.requireIndexEqualsStore()
-	require.False(t, g.bulk.hasBuildMarker())
+	require.False(t, ix.bulk.hasBuildMarker())
 }
 
 func TestReplayedCreationOfFinishedBuildIsNotPausedOnLowDisk(t *testing.T) {
 	for _, availableBytes := range []uint64{200 << 20, 400 << 20} {
 		f, filesystem := newLowDiskFixture(t)
 		filesystem.availableBytes.Store(1 << 30)
-		f.generation.SetSettings(newUnreadySettings())
+		f.index.SetSettings(newUnreadySettings())
 		f.requireIndexEqualsStore()
-		files, _ := f.generation.files.listFiles()
+		files, _ := f.index.files.listFiles()
 		require.NotEmpty(t, files)
-		f.generation.Close()
+		f.index.Close()
 		for _, file := range files {
 			require.NoError(t, filesystem.RemoveAll(file.path))
 		}
@@ -140,16 +140,16 @@ func TestReplayedCreationOfFinishedBuildIsNotPausedOnLowDisk(t *testing.T) {
 		filesystem.availableBytes.Store(availableBytes)
 		f.indexer.isDiskFull.Store(true)
 		var err error
-		f.generation, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newUnreadySettings())
+		f.index, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newUnreadySettings())
 		require.NoError(t, err)
-		f.generation.SetSettings(newSettings(false))
+		f.index.SetSettings(newSettings(false))
 		f.requireIndexEqualsStore()
 	}
 }
 
 func TestUnitOfBuildWaitsUntilItFitsOutsideTheReserve(t *testing.T) {
 	f, filesystem := newLowDiskFixture(t)
-	f.generation.SetSettings(newUnreadySettings())
+	f.index.SetSettings(newUnreadySettings())
 	f.waitUntil("a claim is repeated", func() bool { return filesystem.measurementCount.Load() > 3 || len(f.listStoredOrgs()) > 0 })
 	require.Empty(t, f.listStoredOrgs())
 	filesystem.availableBytes.Store(1 << 30)
@@ -163,7 +163,7 @@ func TestErasedOrgLeavesTheFilesOfADiskWithoutFreeSpace(t *testing.T) {
 	filesystem.availableBytes.Store(0)
 	f.eraseOrg("erased")
 	f.waitUntil("no file has the erased organization", func() bool {
-		f.generation.startPersist(0)
+		f.index.startPersist(0)
 		return !f.hasFileWith("erased")
 	})
 	filesystem.availableBytes.Store(1 << 30)
@@ -173,8 +173,8 @@ func TestErasedOrgLeavesTheFilesOfADiskWithoutFreeSpace(t *testing.T) {
 
 func TestChildOfPausedBuildHasBuildMarker(t *testing.T) {
 	f, _ := newLowDiskFixture(t)
-	f.generation.SetSettings(newUnreadySettings())
-	f.waitUntil("the build has a marker", f.generation.bulk.hasBuildMarker)
-	f.generation.SetSettings(newSettings(true))
+	f.index.SetSettings(newUnreadySettings())
+	f.waitUntil("the build has a marker", f.index.bulk.hasBuildMarker)
+	f.index.SetSettings(newSettings(true))
 	require.True(t, f.splitGeneration(keyspace.GetHomeKey(org)).bulk.hasBuildMarker())
 }

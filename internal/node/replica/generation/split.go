@@ -22,38 +22,38 @@ const (
 )
 
 // OpenChild opens the generation for a new partition whose catalog, documents, is a copy of a part of
-// g's. No text is analyzed again: it shares g's heap segments and hard links to g's files, in which
+// ix's. No text is analyzed again: it shares ix's heap segments and hard links to ix's files, in which
 // the other documents are dead. Neither catalog may change during the call.
 //
 // The child is usable once attach has returned. Only documents must not change until then.
-func (g *Generation) OpenChild(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp,
-) (child *Generation, attach func(), err error) {
-	child, err = g.indexer.newGeneration(partition, peers, documents, clock, g.GetSettings())
+func (ix *Index) OpenChild(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp,
+) (child *Index, attach func(), err error) {
+	child, err = ix.indexer.newIndex(partition, peers, documents, clock, ix.GetSettings())
 	if err != nil {
 		return nil, nil, err
 	}
-	child.bulk.isBuild.Store(g.bulk.hasBuildMarker())
-	heapSegments, files, err := g.linkFiles(child)
+	child.bulk.isBuild.Store(ix.bulk.hasBuildMarker())
+	heapSegments, files, err := ix.linkFiles(child)
 	for attempt := 1; errors.Is(err, fs.ErrNotExist) && attempt < maxLinkAttempts; attempt++ {
 		for _, link := range files {
-			g.indexer.queueRelease(link)
+			ix.indexer.queueRelease(link)
 		}
-		heapSegments, files, err = g.linkFiles(child)
+		heapSegments, files, err = ix.linkFiles(child)
 	}
 	if err != nil {
-		g.indexer.Logger.Warn("cannot link segment files; their documents are indexed again",
+		ix.indexer.Logger.Warn("cannot link segment files; their documents are indexed again",
 			"directory", child.files.directory, "error", err)
 	}
 	child.bulk.setBuildMarker(true)
-	child.recordPausedChange(keyspace.Timestamp(g.pausedBacklog.timestamp.Load()))
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	isServing := g.scan.isStarted && g.scan.pendingCount == 0 && g.GetSettings().Ready
+	child.recordPausedChange(keyspace.Timestamp(ix.pausedBacklog.timestamp.Load()))
+	ix.mutex.RLock()
+	defer ix.mutex.RUnlock()
+	isServing := ix.scan.isStarted && ix.scan.pendingCount == 0 && ix.GetSettings().Ready
 	return child, func() { child.attachInherited(heapSegments, files, isServing) }, nil
 }
 
 // attachInherited attaches a child's segments and starts indexing.
-func (g *Generation) attachInherited(heapSegments []ownedSegment, files []*storedFile, isServing bool) {
+func (ix *Index) attachInherited(heapSegments []ownedSegment, files []*storedFile, isServing bool) {
 	inherited := map[*orgIndex][]*segment.Segment{}
 	for _, owned := range heapSegments {
 		inherited[owned.orgIndex] = append(inherited[owned.orgIndex], owned.segment)
@@ -61,33 +61,33 @@ func (g *Generation) attachInherited(heapSegments []ownedSegment, files []*store
 	for _, file := range files {
 		var err error
 		if file.entries, err = file.ReadEntries(); err != nil {
-			g.indexer.Logger.Warn("cannot read a linked segment file; its documents are indexed again", "error", err)
+			ix.indexer.Logger.Warn("cannot read a linked segment file; its documents are indexed again", "error", err)
 		}
 		for _, entry := range file.entries {
-			if org := g.catalog.GetOrg(entry.Org); org != nil {
-				o := g.getOrgIndex(org)
+			if org := ix.catalog.GetOrg(entry.Org); org != nil {
+				o := ix.getOrgIndex(org)
 				inherited[o] = append(inherited[o], entry.Segment)
 			}
 		}
 	}
 	for o, segments := range inherited {
-		g.recordScanProgress(o.attachDenseSegments(segments), 0)
+		ix.recordScanProgress(o.attachDenseSegments(segments), 0)
 	}
 	for _, file := range files {
-		g.files.addFile(file)
+		ix.files.addFile(file)
 	}
-	g.needsSweep.Store(true)
+	ix.needsSweep.Store(true)
 	if isServing {
 		// Only the parent's backlog is missing, and queries are waiting: the first rounds have the priority of edits.
-		g.mutex.Lock()
-		g.scan.isStarted = true
-		g.mutex.Unlock()
-		for _, o := range g.getOrgIndexes() {
-			g.submitJob(job{class: roundClass, flow: g.files.directory, run: o.startBatchedRound})
+		ix.mutex.Lock()
+		ix.scan.isStarted = true
+		ix.mutex.Unlock()
+		for _, o := range ix.getOrgIndexes() {
+			ix.submitJob(job{class: roundClass, flow: ix.files.directory, run: o.startBatchedRound})
 		}
 	}
-	g.startIndexing()
-	g.startPersistIfDue()
+	ix.startIndexing()
+	ix.startPersistIfDue()
 }
 
 // attachDenseSegments attaches segments, except for the sparse ones if they hold too many dead documents.
@@ -110,13 +110,13 @@ func (o *orgIndex) attachDenseSegments(segments []*segment.Segment) (attached ca
 }
 
 // linkFiles links the files that hold segments of the child's organizations into its directory. It returns their heap segments
-// with the child's orgIndexes, and the links, newest first and without entries. It fails with fs.ErrNotExist if g deletes a
-// file first, by when g has published the segments that replace it.
-func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, links []*storedFile, err error) {
-	defer g.files.pinFiles().release()
+// with the child's orgIndexes, and the links, newest first and without entries. It fails with fs.ErrNotExist if ix deletes a
+// file first, by when ix has published the segments that replace it.
+func (ix *Index) linkFiles(child *Index) (heapSegments []ownedSegment, links []*storedFile, err error) {
+	defer ix.files.pinFiles().release()
 	files := map[*segment.File]bool{}
 	for _, o := range child.getOrgIndexes() {
-		for live := range g.getOrgIndex(g.catalog.GetOrg(o.org.Name)).published.Load().index.GetSegments() {
+		for live := range ix.getOrgIndex(ix.catalog.GetOrg(o.org.Name)).published.Load().index.GetSegments() {
 			if file := live.GetFile(); file != nil {
 				files[file] = true
 			} else {
@@ -124,7 +124,7 @@ func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, 
 			}
 		}
 	}
-	filesystem := g.indexer.FS
+	filesystem := ix.indexer.FS
 	if err = filesystem.RemoveAll(child.files.directory); len(files) > 0 {
 		err = errors.Join(err, filesystem.MkdirAll(child.files.directory, 0o700))
 	}
@@ -137,26 +137,26 @@ func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, 
 			links = append(links, &storedFile{File: file.OpenLink(linkPath), path: linkPath})
 		}
 	}
-	child.files.continueNumbering(g.files)
+	child.files.continueNumbering(ix.files)
 	slices.SortFunc(links, func(a, b *storedFile) int { return strings.Compare(b.path, a.path) })
 	return heapSegments, links, err
 }
 
 // NotifySplit is NotifyChanges for the organizations that catalog.RemoveSuffix changed.
-func (g *Generation) NotifySplit(orgs []*catalog.Org, clock keyspace.Timestamp) {
-	g.scheduleChanges(orgs, clock)
-	g.mutex.Lock()
+func (ix *Index) NotifySplit(orgs []*catalog.Org, clock keyspace.Timestamp) {
+	ix.scheduleChanges(orgs, clock)
+	ix.mutex.Lock()
 	for _, org := range orgs {
 		// The last round of an organization that has left needs no entry here, once the scan has seen it.
-		if g.scan.isStarted && g.catalog.GetOrg(org.Name) == nil {
-			delete(g.orgIndexes, org)
+		if ix.scan.isStarted && ix.catalog.GetOrg(org.Name) == nil {
+			delete(ix.orgIndexes, org)
 		}
 	}
 	// Which documents of an unfinished scan were done is not recorded, so the done share is kept.
-	remaining := g.getSizeInScope()
-	share := min(1, float64(g.scan.done.TextBytes)/float64(max(1, g.scan.total.TextBytes)))
-	g.scan.total = remaining
-	g.scan.done.DocumentCount = int64(share * float64(remaining.DocumentCount))
-	g.scan.done.TextBytes = int64(share * float64(remaining.TextBytes))
-	g.mutex.Unlock()
+	remaining := ix.getSizeInScope()
+	share := min(1, float64(ix.scan.done.TextBytes)/float64(max(1, ix.scan.total.TextBytes)))
+	ix.scan.total = remaining
+	ix.scan.done.DocumentCount = int64(share * float64(remaining.DocumentCount))
+	ix.scan.done.TextBytes = int64(share * float64(remaining.TextBytes))
+	ix.mutex.Unlock()
 }

@@ -14,7 +14,7 @@ import (
 func TestNewFileOfChildReplacesNoInheritedFile(t *testing.T) {
 	f := newFixture(t)
 	f.buildSmallGeneration()
-	child, attach, err := f.generation.OpenChild(storetest.Partition+1, f.peers, f.catalog.CopySuffix(keyspace.Key{}), keyspace.Timestamp(f.writer.State.Clock))
+	child, attach, err := f.index.OpenChild(storetest.Partition+1, f.peers, f.catalog.CopySuffix(keyspace.Key{}), keyspace.Timestamp(f.writer.State.Clock))
 	require.NoError(t, err)
 	defer child.Close()
 	attach()

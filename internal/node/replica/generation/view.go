@@ -38,8 +38,8 @@ var emptyIndex = search.NewIndex().GetView()
 
 // PinView returns a view whose catalog is the current one or a later one. It waits up to maxWait
 // for the index to hold exactly that catalog's documents, and otherwise returns a stale view.
-func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.Duration) (View, error) {
-	return g.PinViewFrom(ctx, orgName, 0, 0, maxWait)
+func (ix *Index) PinView(ctx context.Context, orgName string, maxWait time.Duration) (View, error) {
+	return ix.PinViewFrom(ctx, orgName, 0, 0, maxWait)
 }
 
 // viewMark says that this replica's catalog views from revision on reflect the log up to position. A revision is
@@ -48,14 +48,14 @@ type viewMark struct{ position, revision keyspace.Timestamp }
 
 // PinViewFrom is PinView for a caller that has seen the log applied up to appliedPosition, and that accepts any view
 // from minPosition on, unless that is 0. It need not wait for the indexing of later changes.
-func (g *Generation) PinViewFrom(ctx context.Context, orgName string, minPosition, appliedPosition keyspace.Timestamp,
+func (ix *Index) PinViewFrom(ctx context.Context, orgName string, minPosition, appliedPosition keyspace.Timestamp,
 	maxWait time.Duration,
 ) (View, error) {
-	org := g.catalog.GetOrg(orgName)
+	org := ix.catalog.GetOrg(orgName)
 	if org == nil {
 		return View{Catalog: catalog.GetEmptyView(), Index: emptyIndex}, nil
 	}
-	o, files := g.getOrgIndex(org), g.files.pinFiles()
+	o, files := ix.getOrgIndex(org), ix.files.pinFiles()
 	if mark := o.lastMark.Load(); minPosition != 0 && mark != nil && mark.position >= minPosition {
 		if published := o.published.Load(); published.exactView != nil && published.exactView.Revision >= mark.revision {
 			return View{Catalog: published.exactView, Index: published.index, files: files}, nil
@@ -106,9 +106,9 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View
 
 // RewindView is the defect fault.ScoreIndexedView: it returns the catalog of the last indexing round, which
 // lacks the permission changes since.
-func (g *Generation) RewindView(orgName string, view View) View {
-	if org := g.catalog.GetOrg(orgName); org != nil {
-		view.Catalog = cmp.Or(g.getOrgIndex(org).published.Load().exactView, view.Catalog)
+func (ix *Index) RewindView(orgName string, view View) View {
+	if org := ix.catalog.GetOrg(orgName); org != nil {
+		view.Catalog = cmp.Or(ix.getOrgIndex(org).published.Load().exactView, view.Catalog)
 	}
 	return view
 }
@@ -117,7 +117,7 @@ func (o *orgIndex) pinStaleView(documents *catalog.View) (View, error) {
 	o.mutex.Lock()
 	index, backlog := o.published.Load().index, o.subscription.GetBacklog()
 	o.mutex.Unlock()
-	if !backlog.IsAfter(max(scanTimestamp, keyspace.Timestamp(o.generation.GetSettings().RequiredTimestamp))) {
+	if !backlog.IsAfter(max(scanTimestamp, keyspace.Timestamp(o.owner.GetSettings().RequiredTimestamp))) {
 		return View{}, ErrCatchingUp
 	}
 	// A replica that was disconnected has applied old changes only just now.
@@ -129,8 +129,8 @@ func (o *orgIndex) pinStaleView(documents *catalog.View) (View, error) {
 }
 
 // PinIndex returns a view with an organization's index as it is now, and no catalog.
-func (g *Generation) PinIndex(org *catalog.Org) View {
-	o, files := g.getOrgIndex(org), g.files.pinFiles()
+func (ix *Index) PinIndex(org *catalog.Org) View {
+	o, files := ix.getOrgIndex(org), ix.files.pinFiles()
 	// A round advances the watermark and then publishes its index, both under the mutex.
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -139,8 +139,8 @@ func (g *Generation) PinIndex(org *catalog.Org) View {
 
 // WaitForWatermark returns when an organization's changes up to timestamp are indexed, at once if
 // the organization is still being scanned, or when ctx ends.
-func (g *Generation) WaitForWatermark(ctx context.Context, org *catalog.Org, timestamp keyspace.Timestamp) {
-	o := g.getOrgIndex(org)
+func (ix *Index) WaitForWatermark(ctx context.Context, org *catalog.Org, timestamp keyspace.Timestamp) {
+	o := ix.getOrgIndex(org)
 	o.scheduleRound()
 	for published := o.published.Load(); published.isComplete && !o.subscription.GetBacklog().IsAfter(timestamp); {
 		select {
@@ -154,13 +154,13 @@ func (g *Generation) WaitForWatermark(ctx context.Context, org *catalog.Org, tim
 
 // ReportIndexError takes an error from reading an organization's index. A corrupt segment is
 // discarded and its documents are indexed again.
-func (g *Generation) ReportIndexError(org *catalog.Org, err error) {
-	g.getOrgIndex(org).handleIndexError(err)
+func (ix *Index) ReportIndexError(org *catalog.Org, err error) {
+	ix.getOrgIndex(org).handleIndexError(err)
 }
 
 // ReindexDocuments discards the index entries of ordinals and indexes them again from the store.
-func (g *Generation) ReindexDocuments(org *catalog.Org, ordinals []search.Ordinal) {
-	o := g.getOrgIndex(org)
+func (ix *Index) ReindexDocuments(org *catalog.Org, ordinals []search.Ordinal) {
+	o := ix.getOrgIndex(org)
 	o.repairIndex(func() []search.Ordinal {
 		for _, ordinal := range ordinals {
 			o.index.Remove(ordinal)

@@ -12,7 +12,7 @@ import (
 // Generation is a generation as one configuration describes it. It is immutable.
 type Generation struct {
 	// Indexes has an entry for each of layout.Uses.
-	Indexes []*generation.Generation
+	Indexes []*generation.Index
 
 	key      generation.Key
 	settings generation.Settings
@@ -59,7 +59,7 @@ func (g *Generation) GetKey() generation.Key { return g.key }
 func (g *Generation) GetScheme(org string) *analysis.Scheme { return g.layout.Scheme.ResolveOrg(org) }
 
 // GetIndex returns the index that answers for org.
-func (g *Generation) GetIndex(org string) *generation.Generation {
+func (g *Generation) GetIndex(org string) *generation.Index {
 	return g.Indexes[g.layout.FindUse(org)]
 }
 

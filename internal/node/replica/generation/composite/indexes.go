@@ -10,7 +10,7 @@ import (
 )
 
 // Indexes has each open index of a replica once, however many generations use it.
-type Indexes map[generation.Key]*generation.Generation
+type Indexes map[generation.Key]*generation.Index
 
 func getIndexKey(use *pb.IndexUse) generation.Key {
 	return generation.Key{ID: generation.ID(use.Id), UUID: string(use.Uuid)}
@@ -50,8 +50,8 @@ func describeIndexes(configuration *pb.Configuration) (map[generation.Key]genera
 }
 
 // ApplyConfiguration returns the indexes of configuration, and does not modify the map x. The caller closes the unused ones.
-func (x Indexes) ApplyConfiguration(configuration *pb.Configuration, openIndex func(generation.Settings) (*generation.Generation, error),
-) (next Indexes, unused []*generation.Generation, err error) {
+func (x Indexes) ApplyConfiguration(configuration *pb.Configuration, openIndex func(generation.Settings) (*generation.Index, error),
+) (next Indexes, unused []*generation.Index, err error) {
 	described, err := describeIndexes(configuration)
 	if err != nil {
 		return nil, nil, err

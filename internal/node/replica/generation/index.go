@@ -31,8 +31,8 @@ type Settings struct {
 	Scope sharing.Scope
 }
 
-// Generation is one index on one partition replica. Package composite assigns it to the generations that share it.
-type Generation struct {
+// Index is the segments of one analysis on one partition replica. Package composite assigns it to the generations that share it.
+type Index struct {
 	key    Key
 	Scheme *analysis.Scheme
 
@@ -86,155 +86,155 @@ func (p scanProgress) needsFlush() bool { return p.isStarted && p.pendingCount =
 // clock. The catalog must not change during the call.
 func (x *Indexer) Open(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp,
 	settings Settings,
-) (*Generation, error) {
-	g, err := x.newGeneration(partition, peers, documents, clock, settings)
+) (*Index, error) {
+	ix, err := x.newIndex(partition, peers, documents, clock, settings)
 	if err != nil {
 		return nil, err
 	}
-	g.loadPausedBacklog()
-	if err := g.reopenFiles(clock); err != nil {
-		g.Close()
+	ix.loadPausedBacklog()
+	if err := ix.reopenFiles(clock); err != nil {
+		ix.Close()
 		return nil, fmt.Errorf("generation %q: %w", settings.Name, err)
 	}
-	g.startIndexing()
-	return g, nil
+	ix.startIndexing()
+	return ix, nil
 }
 
-func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp,
+func (x *Indexer) newIndex(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp,
 	settings Settings,
-) (*Generation, error) {
+) (*Index, error) {
 	scheme, err := analysis.ParseScheme(settings.Scheme)
 	if err != nil {
 		return nil, fmt.Errorf("generation %q: %w", settings.Name, err)
 	}
-	g := &Generation{
+	ix := &Index{
 		Scheme: scheme, indexer: x, partition: partition, peers: peers, catalog: documents, schemeKey: string(settings.Scheme),
-		files: newFileSet(x, x.getGenerationDirectory(partition, GetKey(settings.Generation))), key: GetKey(settings.Generation), openTime: time.Now(),
+		files: newFileSet(x, x.getIndexDirectory(partition, GetKey(settings.Generation))), key: GetKey(settings.Generation), openTime: time.Now(),
 		orgIndexes: map[*catalog.Org]*orgIndex{}, busy: map[*orgIndex]struct{}{},
 	}
-	g.context, g.cancel = context.WithCancel(context.Background())
-	g.bulk = newBulkScan(g)
-	g.sweepTime, g.flushTime = g.openTime, g.openTime
-	g.settings.Store(&settings)
-	g.clock.Store(uint64(clock))
-	g.scan.total = g.getSizeInScope()
+	ix.context, ix.cancel = context.WithCancel(context.Background())
+	ix.bulk = newBulkScan(ix)
+	ix.sweepTime, ix.flushTime = ix.openTime, ix.openTime
+	ix.settings.Store(&settings)
+	ix.clock.Store(uint64(clock))
+	ix.scan.total = ix.getSizeInScope()
 	for _, org := range documents.GetOrgs() {
-		g.getOrgIndex(org)
+		ix.getOrgIndex(org)
 	}
-	return g, nil
+	return ix, nil
 }
 
-func (g *Generation) startIndexing() {
-	g.recordMissingTexts()
-	g.SetSettings(g.GetSettings())
-	g.indexer.mutex.Lock()
-	defer g.indexer.mutex.Unlock()
-	g.indexer.generations[g] = struct{}{}
+func (ix *Index) startIndexing() {
+	ix.recordMissingTexts()
+	ix.SetSettings(ix.GetSettings())
+	ix.indexer.mutex.Lock()
+	defer ix.indexer.mutex.Unlock()
+	ix.indexer.indexes[ix] = struct{}{}
 }
 
 // GetSettings returns the current settings.
-func (g *Generation) GetSettings() Settings { return *g.settings.Load() }
+func (ix *Index) GetSettings() Settings { return *ix.settings.Load() }
 
 // SetSettings applies a new configuration.
-func (g *Generation) SetSettings(settings Settings) {
-	previous := g.settings.Swap(&settings)
+func (ix *Index) SetSettings(settings Settings) {
+	previous := ix.settings.Swap(&settings)
 	if !settings.Paused {
-		g.clearPausedBacklog()
+		ix.clearPausedBacklog()
 	}
 	if !settings.Scope.ContainsScope(previous.Scope) {
-		g.running.Go(g.discardOutsideScope)
+		ix.running.Go(ix.discardOutsideScope)
 	}
-	g.startScan()
-	g.startBatchedRounds(0)
-	g.resumeJobs()
+	ix.startScan()
+	ix.startBatchedRounds(0)
+	ix.resumeJobs()
 	if settings.Paused && !previous.Paused {
-		g.recordBacklogAtPause()
+		ix.recordBacklogAtPause()
 	}
 }
 
 // NotifyChanges reports the organizations whose texts changed up to the partition clock. It does
 // not wait for indexing.
-func (g *Generation) NotifyChanges(orgs []*catalog.Org, clock keyspace.Timestamp) {
+func (ix *Index) NotifyChanges(orgs []*catalog.Org, clock keyspace.Timestamp) {
 	if len(orgs) > 0 {
-		g.recordPausedChange(clock)
+		ix.recordPausedChange(clock)
 	}
-	g.scheduleChanges(orgs, clock)
+	ix.scheduleChanges(orgs, clock)
 }
 
-func (g *Generation) scheduleChanges(orgs []*catalog.Org, clock keyspace.Timestamp) {
+func (ix *Index) scheduleChanges(orgs []*catalog.Org, clock keyspace.Timestamp) {
 	for _, org := range orgs {
-		g.getOrgIndex(org).scheduleRound()
+		ix.getOrgIndex(org).scheduleRound()
 	}
 	if len(orgs) > 0 {
-		g.needsSweep.Store(true)
+		ix.needsSweep.Store(true)
 	}
-	g.clock.Store(uint64(clock))
-	if deferred := g.deferred.Load(); deferred != nil && clock >= deferred.timestamp {
+	ix.clock.Store(uint64(clock))
+	if deferred := ix.deferred.Load(); deferred != nil && clock >= deferred.timestamp {
 		deferred.attach()
 	}
 }
 
-func (g *Generation) getOrgIndex(org *catalog.Org) *orgIndex {
-	g.mutex.RLock()
-	o := g.orgIndexes[org]
-	g.mutex.RUnlock()
+func (ix *Index) getOrgIndex(org *catalog.Org) *orgIndex {
+	ix.mutex.RLock()
+	o := ix.orgIndexes[org]
+	ix.mutex.RUnlock()
 	if o != nil {
 		return o
 	}
-	g.mutex.Lock()
-	if o = g.orgIndexes[org]; o == nil {
-		if g.scan.isStarted {
-			o = newOrgIndex(g, org, keyspace.Timestamp(g.clock.Load())+1)
+	ix.mutex.Lock()
+	if o = ix.orgIndexes[org]; o == nil {
+		if ix.scan.isStarted {
+			o = newOrgIndex(ix, org, keyspace.Timestamp(ix.clock.Load())+1)
 		} else {
-			o = newOrgIndex(g, org, scanTimestamp)
-			g.busy[o] = struct{}{}
-			g.scan.pendingCount++
+			o = newOrgIndex(ix, org, scanTimestamp)
+			ix.busy[o] = struct{}{}
+			ix.scan.pendingCount++
 		}
-		g.orgIndexes[org] = o
+		ix.orgIndexes[org] = o
 	}
-	g.mutex.Unlock()
+	ix.mutex.Unlock()
 	o.scheduleRound()
 	return o
 }
 
-func (g *Generation) getOrgIndexes() []*orgIndex {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	return slices.Collect(maps.Values(g.orgIndexes))
+func (ix *Index) getOrgIndexes() []*orgIndex {
+	ix.mutex.RLock()
+	defer ix.mutex.RUnlock()
+	return slices.Collect(maps.Values(ix.orgIndexes))
 }
 
-func (g *Generation) getBusyOrgIndexes() []*orgIndex {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	return slices.Collect(maps.Keys(g.busy))
+func (ix *Index) getBusyOrgIndexes() []*orgIndex {
+	ix.mutex.RLock()
+	defer ix.mutex.RUnlock()
+	return slices.Collect(maps.Keys(ix.busy))
 }
 
-func (g *Generation) setBusy(o *orgIndex, isBusy bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+func (ix *Index) setBusy(o *orgIndex, isBusy bool) {
+	ix.mutex.Lock()
+	defer ix.mutex.Unlock()
 	if isBusy {
-		g.busy[o] = struct{}{}
+		ix.busy[o] = struct{}{}
 	} else {
-		delete(g.busy, o)
+		delete(ix.busy, o)
 	}
 }
 
 // GetBacklog returns the oldest text change that is not indexed, over all organizations. The
 // watermark is just before it.
-func (g *Generation) GetBacklog() catalog.Backlog {
-	g.startBatchedRounds(0)
-	return g.getScheduledBacklog()
+func (ix *Index) GetBacklog() catalog.Backlog {
+	ix.startBatchedRounds(0)
+	return ix.getScheduledBacklog()
 }
 
-func (g *Generation) getScheduledBacklog() (backlog catalog.Backlog) {
-	g.mutex.RLock()
-	if g.scan.pendingCount > 0 {
+func (ix *Index) getScheduledBacklog() (backlog catalog.Backlog) {
+	ix.mutex.RLock()
+	if ix.scan.pendingCount > 0 {
 		// Every organization is busy during a scan, and the controller asks many times a second.
-		g.mutex.RUnlock()
-		return catalog.Backlog{Timestamp: scanTimestamp, AppliedAt: g.openTime}
+		ix.mutex.RUnlock()
+		return catalog.Backlog{Timestamp: scanTimestamp, AppliedAt: ix.openTime}
 	}
-	busy := slices.Collect(maps.Keys(g.busy))
-	g.mutex.RUnlock()
+	busy := slices.Collect(maps.Keys(ix.busy))
+	ix.mutex.RUnlock()
 	for _, o := range busy {
 		backlog = backlog.Merge(o.getScheduledBacklog())
 	}
@@ -242,8 +242,8 @@ func (g *Generation) getScheduledBacklog() (backlog catalog.Backlog) {
 }
 
 // GetReplayLag returns the age of an organization's backlog, or 0 while it is being scanned.
-func (g *Generation) GetReplayLag(org *catalog.Org) time.Duration {
-	return g.getOrgIndex(org).getReplayLag()
+func (ix *Index) GetReplayLag(org *catalog.Org) time.Duration {
+	return ix.getOrgIndex(org).getReplayLag()
 }
 
 func (o *orgIndex) getReplayLag() time.Duration {
@@ -254,57 +254,57 @@ func (o *orgIndex) getReplayLag() time.Duration {
 }
 
 // VisitReplayLags passes GetReplayLag of each organization with a backlog to visit.
-func (g *Generation) VisitReplayLags(visit func(org string, lag time.Duration)) {
-	for _, o := range g.getBusyOrgIndexes() {
+func (ix *Index) VisitReplayLags(visit func(org string, lag time.Duration)) {
+	for _, o := range ix.getBusyOrgIndexes() {
 		visit(o.org.Name, o.getReplayLag())
 	}
 }
 
 // GetStatus reports progress and lag.
-func (g *Generation) GetStatus() *pb.GenerationStatus {
-	backlog := g.getScheduledBacklog()
+func (ix *Index) GetStatus() *pb.GenerationStatus {
+	backlog := ix.getScheduledBacklog()
 	lag := backlog.GetAge()
-	if g.GetSettings().Paused {
-		lag = g.pausedBacklog.getAge()
+	if ix.GetSettings().Paused {
+		lag = ix.pausedBacklog.getAge()
 	}
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	total, done := g.scan.total, g.scan.done
-	if g.scan.pendingCount == 0 {
+	ix.mutex.RLock()
+	defer ix.mutex.RUnlock()
+	total, done := ix.scan.total, ix.scan.done
+	if ix.scan.pendingCount == 0 {
 		// Until the build has ended on all partitions, an edit must not look like progress.
-		if settings := g.GetSettings(); settings.Ready || settings.Paused {
-			total = g.getSizeInScope()
+		if settings := ix.GetSettings(); settings.Ready || settings.Paused {
+			total = ix.getSizeInScope()
 		}
 		done = total
 	}
 	return &pb.GenerationStatus{
-		GenerationId: g.GetSettings().Id, Built: g.scan.isWritten, LagSeconds: lag.Seconds(), DiskBytes: uint64(g.files.getTotalBytes()),
+		GenerationId: ix.GetSettings().Id, Built: ix.scan.isWritten, LagSeconds: lag.Seconds(), DiskBytes: uint64(ix.files.getTotalBytes()),
 		DocumentsDone: uint64(min(done.DocumentCount, total.DocumentCount)), DocumentsTotal: uint64(total.DocumentCount),
 		BytesDone: uint64(min(done.TextBytes, total.TextBytes)), BytesTotal: uint64(total.TextBytes),
-		IsReplaying: !backlog.IsAfter(keyspace.Timestamp(g.openTime.UnixNano())), SegmentDocumentCount: uint64(g.segmentDocumentCount.Load()),
+		IsReplaying: !backlog.IsAfter(keyspace.Timestamp(ix.openTime.UnixNano())), SegmentDocumentCount: uint64(ix.segmentDocumentCount.Load()),
 	}
 }
 
-func (g *Generation) recordScanProgress(done catalog.Size, finishedOrgCount int) {
-	g.mutex.Lock()
-	g.scan.done.Add(done)
-	g.scan.pendingCount -= finishedOrgCount
-	g.mutex.Unlock()
-	g.startPersistIfDue()
+func (ix *Index) recordScanProgress(done catalog.Size, finishedOrgCount int) {
+	ix.mutex.Lock()
+	ix.scan.done.Add(done)
+	ix.scan.pendingCount -= finishedOrgCount
+	ix.mutex.Unlock()
+	ix.startPersistIfDue()
 }
 
 // Close stops indexing and waits for running jobs. It keeps the files. Views stay usable.
-func (g *Generation) Close() {
-	g.indexer.mutex.Lock()
-	delete(g.indexer.generations, g)
-	g.indexer.mutex.Unlock()
-	g.mutex.Lock()
-	g.isClosed = true
-	g.mutex.Unlock()
-	g.cancel()
-	g.running.Wait()
-	g.bulk.releaseUnits()
-	for _, o := range g.getOrgIndexes() {
+func (ix *Index) Close() {
+	ix.indexer.mutex.Lock()
+	delete(ix.indexer.indexes, ix)
+	ix.indexer.mutex.Unlock()
+	ix.mutex.Lock()
+	ix.isClosed = true
+	ix.mutex.Unlock()
+	ix.cancel()
+	ix.running.Wait()
+	ix.bulk.releaseUnits()
+	for _, o := range ix.getOrgIndexes() {
 		o.subscription.Cancel()
 		o.scheduleMutex.Lock()
 		o.endBatchLocked()

@@ -34,11 +34,11 @@ const (
 
 type fixture struct {
 	*testing.T
-	writer     *storetest.Writer
-	catalog    *catalog.Catalog
-	indexer    *Indexer
-	generation *Generation
-	peers      Peers
+	writer  *storetest.Writer
+	catalog *catalog.Catalog
+	indexer *Indexer
+	index   *Index
+	peers   Peers
 }
 
 func newFixture(t *testing.T) *fixture { return newFixtureWithFilesystem(t, vfs.Default) }
@@ -54,7 +54,7 @@ func newFixtureWithFilesystem(t *testing.T, filesystem vfs.FS) *fixture {
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		f.generation.Close()
+		f.index.Close()
 		f.indexer.Close()
 	})
 	return f
@@ -71,36 +71,36 @@ func newSettings(isPaused bool) Settings {
 
 // reopenGeneration discards everything that is not on disk.
 func (f *fixture) reopenGeneration(isPaused bool) {
-	if f.generation != nil {
-		f.generation.Close()
+	if f.index != nil {
+		f.index.Close()
 	}
 	var err error
 	f.catalog, err = catalog.Load(f.writer.Reader, f.writer.State)
 	require.NoError(f, err)
-	f.generation, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(isPaused))
+	f.index, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(isPaused))
 	require.NoError(f, err)
 }
 
 func (f *fixture) applyOperation(operation *pb.Operation) {
 	_, updates := f.writer.ApplyOperation(operation)
 	for _, update := range updates {
-		if changed := f.catalog.ApplyUpdate(update); changed != nil && f.generation != nil {
-			f.generation.NotifyChanges([]*catalog.Org{changed}, update.Timestamp)
+		if changed := f.catalog.ApplyUpdate(update); changed != nil && f.index != nil {
+			f.index.NotifyChanges([]*catalog.Org{changed}, update.Timestamp)
 		}
 	}
 }
 
 func (f *fixture) waitUntilBuilt() {
-	for deadline := time.Now().Add(testTimeout); !f.generation.GetStatus().Built; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !f.index.GetStatus().Built; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			f.Fatalf("status = %v, expected built", f.generation.GetStatus())
+			f.Fatalf("status = %v, expected built", f.index.GetStatus())
 		}
 	}
 }
 
 func (f *fixture) pinFreshView() View {
 	f.Helper()
-	view, err := f.generation.PinView(f.Context(), org, testTimeout)
+	view, err := f.index.PinView(f.Context(), org, testTimeout)
 	if err != nil || view.IsStale {
 		f.Fatalf("PinView: stale = %v, error = %v", view.IsStale, err)
 	}
@@ -190,19 +190,19 @@ func (f *fixture) buildSmallGeneration() {
 func TestReopenResumesFromFilesAndRefusesUntilScanned(t *testing.T) {
 	f := newFixture(t)
 	f.buildSmallGeneration()
-	f.generation.SetSettings(newSettings(true))
+	f.index.SetSettings(newSettings(true))
 	f.applyOperation(storetest.NewPut(org, "7", 2, "edited", nil))
-	if view, err := f.generation.PinView(t.Context(), org, time.Millisecond); err != nil || !view.IsStale {
+	if view, err := f.index.PinView(t.Context(), org, time.Millisecond); err != nil || !view.IsStale {
 		t.Fatalf("view with a pending edit: stale = %v, error = %v", view.IsStale, err)
 	}
 	f.reopenGeneration(true)
-	if status := f.generation.GetStatus(); status.DocumentsDone != 199 || status.DocumentsTotal != 200 || status.Built {
+	if status := f.index.GetStatus(); status.DocumentsDone != 199 || status.DocumentsTotal != 200 || status.Built {
 		t.Fatalf("status = %v, expected 199 of 200 documents", status)
 	}
-	if _, err := f.generation.PinView(t.Context(), org, time.Millisecond); !errors.Is(err, ErrCatchingUp) {
+	if _, err := f.index.PinView(t.Context(), org, time.Millisecond); !errors.Is(err, ErrCatchingUp) {
 		t.Fatalf("error = %v, expected ErrCatchingUp", err)
 	}
-	f.generation.SetSettings(newSettings(false))
+	f.index.SetSettings(newSettings(false))
 	f.requireIndexEqualsStore()
 }
 
@@ -210,18 +210,18 @@ func TestDamagedFileIsRebuiltFromTheStore(t *testing.T) {
 	for percent := 0; percent < 100; percent += 10 {
 		f := newFixture(t)
 		f.buildSmallGeneration()
-		f.generation.Close()
-		paths, _ := filepath.Glob(filepath.Join(f.generation.files.directory, "*"+fileSuffix))
+		f.index.Close()
+		paths, _ := filepath.Glob(filepath.Join(f.index.files.directory, "*"+fileSuffix))
 		data, err := os.ReadFile(paths[0])
 		require.NoError(t, err)
 		data[len(data)*percent/100] ^= 0x40
 		require.NoError(t, os.WriteFile(paths[0], data, 0o600))
 		f.reopenGeneration(false)
 
-		query := search.ParseQuery(f.generation.Scheme, "common", false)
+		query := search.ParseQuery(f.index.Scheme, "common", false)
 		statistics, err := f.pinFreshView().Index.NewLookup(query).CollectStatistics()
 		if err != nil {
-			f.generation.ReportIndexError(f.catalog.GetOrg(org), err)
+			f.index.ReportIndexError(f.catalog.GetOrg(org), err)
 			statistics, err = f.pinFreshView().Index.NewLookup(query).CollectStatistics()
 		}
 		if err != nil || statistics.ChunkFrequencies[0] != 200 {
