@@ -3,7 +3,7 @@
 // Two lines of a request depend on each other if they are of one document, or of one organization while one of them is a
 // membership change. Dependent lines apply in order, and a line that is refused or unavailable fails the later ones. The
 // exception is a refused edit: it is replaced by the permission changes that keep the previous content from new readers, so that
-// no revocation is refused with it. docs/overload.md states the rules, and journal/awaited-text.md their reasons.
+// no revocation is refused with it. docs/failed-writes.md states the rules, and journal/awaited-text.md their reasons.
 package ingest
 
 import (
