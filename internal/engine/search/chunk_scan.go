@@ -33,12 +33,18 @@ type chunkScan struct {
 	// maxTitleSum bounds window.sums, which is valid only if this is above 0.
 	maxTitleSum float64
 	// remaining has the window's documents that can match and are not pending yet.
-	remaining, present documentSet
-	levels             []segment.DocumentLevel
+	remaining documentSet
+	presence  presenceFinder
+}
+
+// presenceFinder holds the buffers of findPresent.
+type presenceFinder struct {
+	present documentSet
+	levels  []segment.DocumentLevel
 }
 
 // scanChunks considers the documents from first to end, by the sums of the summed lists and the probes of the others.
-func (s *searcher) scanChunks(window documentRange, probed, summed []*termList) error {
+func (s *windowScanner) scanChunks(window documentRange, probed, summed []*termList) error {
 	c, source := &s.scan, s.source.segment
 	c.documentRange, c.firstChunk, c.endChunk = window, source.GetFirstChunk(window.first), source.GetFirstChunk(window.end)
 	for _, list := range summed {
@@ -71,11 +77,11 @@ func (s *searcher) scanChunks(window documentRange, probed, summed []*termList) 
 			cutoff = minSum
 		}
 		s.boundCandidates(cutoff, probedBound)
-		if err := s.addPending(s.addProbedLists(probed)); err != nil || isLast || c.remaining.isEmpty() {
+		if err := s.ranker.addPending(s.addProbedLists(probed), len(s.bounded)); err != nil || isLast || c.remaining.isEmpty() {
 			return err
 		}
-		if len(s.pending) >= s.collector.limit-len(s.collector.heap) {
-			if err := s.evaluatePending(); err != nil {
+		if len(s.ranker.pending) >= s.collector.limit-len(s.collector.heap) {
+			if err := s.ranker.evaluatePending(); err != nil {
 				return err
 			}
 		}
@@ -83,7 +89,7 @@ func (s *searcher) scanChunks(window documentRange, probed, summed []*termList) 
 }
 
 // selectRemaining sets s.scan.remaining by the mask, and by the required and excluded terms that are worth it.
-func (s *searcher) selectRemaining() {
+func (s *windowScanner) selectRemaining() {
 	c := &s.scan
 	if c.remaining.resetFull(int(c.end - c.first)); s.mask != nil {
 		c.remaining.retainAll(s.mask[c.first/64:][:len(c.remaining)])
@@ -92,18 +98,18 @@ func (s *searcher) selectRemaining() {
 	for _, list := range s.lists {
 		// The sums rule out the documents without a term that the threshold needs.
 		if list.term.isRequired && len(s.lists) > 1 && totalBound-list.bound >= s.getMinTermScore() && !c.remaining.isEmpty() {
-			c.remaining.retainAll(c.findPresent(s.source.segment, list.Postings, c.documentRange, c.remaining))
+			c.remaining.retainAll(c.presence.findPresent(s.source.segment, list.Postings, c.documentRange, c.remaining))
 		}
 	}
 	for _, index := range s.query.excludedTerms {
 		if postings := &s.postings[index]; postings.Levels != nil {
-			c.remaining.removeAll(c.findPresent(s.source.segment, postings, c.documentRange, c.remaining))
+			c.remaining.removeAll(c.presence.findPresent(s.source.segment, postings, c.documentRange, c.remaining))
 		}
 	}
 }
 
 // findPresent returns the documents of a range that have a term, from its first on. It need only be right for those of selected.
-func (c *chunkScan) findPresent(s *segment.Segment, postings *segment.Postings, documents documentRange, selected documentSet) documentSet {
+func (c *presenceFinder) findPresent(s *segment.Segment, postings *segment.Postings, documents documentRange, selected documentSet) documentSet {
 	c.present = resetSlice(c.present, len(selected))
 	if postings.Levels != nil {
 		for i, word := range selected {
@@ -126,7 +132,7 @@ func (c *chunkScan) findPresent(s *segment.Segment, postings *segment.Postings, 
 }
 
 // sumWindow sums lists in the window's chunks, and all lists in its titles.
-func (s *searcher) sumWindow(lists []*termList) error {
+func (s *windowScanner) sumWindow(lists []*termList) error {
 	c := &s.scan
 	var totalWeight, maxWeight float64
 	for _, list := range lists {
@@ -160,13 +166,13 @@ func (c *chunkScan) getMarkedSums() []uint16 {
 }
 
 // sumsTitlesByLevel reports whether a term of a long query is in so many titles that rounding their weights pays.
-func (s *searcher) sumsTitlesByLevel(list *termList) bool {
+func (s *windowScanner) sumsTitlesByLevel(list *termList) bool {
 	const documentsPerChampion = 16
 	return len(s.lists) > maxSteppedTermCount && list.Levels != nil && list.Champions.GetCount()*documentsPerChampion > len(s.source.ordinals)
 }
 
 // sumTitles adds the weights of list in titles to the window's sums.
-func (s *searcher) sumTitles(list *termList) {
+func (s *windowScanner) sumTitles(list *termList) {
 	c, sums := &s.scan, &s.window.sums
 	if c.maxTitleSum == 0 {
 		clear(sums[:64*len(c.remaining)])
@@ -195,7 +201,7 @@ func (c *chunkScan) markChunks(minSum uint16) (maxSum uint16) {
 }
 
 // findCandidates returns the remaining documents whose sums may reach cutoff, from the window's first on.
-func (s *searcher) findCandidates(cutoff float64) documentSet {
+func (s *windowScanner) findCandidates(cutoff float64) documentSet {
 	c, source := &s.scan, s.source.segment
 	candidates, titleCutoff := documentSet(s.window.candidates[:len(c.remaining)]), c.maxTitleSum
 	if c.remaining.countDocuments()*chunksPerCandidate < int(c.endChunk-c.firstChunk) {
@@ -221,7 +227,7 @@ func (s *searcher) findCandidates(cutoff float64) documentSet {
 }
 
 // boundCandidates moves the candidates for cutoff from the remaining documents to s.bounded, with otherBound added to their sums.
-func (s *searcher) boundCandidates(cutoff, otherBound float64) {
+func (s *windowScanner) boundCandidates(cutoff, otherBound float64) {
 	c, source, candidates := &s.scan, s.source.segment, s.findCandidates(cutoff)
 	c.remaining.removeAll(candidates)
 	s.bounded = s.bounded[:0]
@@ -244,7 +250,7 @@ func (s *searcher) boundCandidates(cutoff, otherBound float64) {
 }
 
 // addProbedLists returns the documents of s.bounded that remain competitive once their own chunks bound lists, the heaviest first.
-func (s *searcher) addProbedLists(lists []*termList) []pendingDocument {
+func (s *windowScanner) addProbedLists(lists []*termList) []pendingDocument {
 	documents, source := s.selectPlausible(s.bounded), s.source.segment
 	for _, list := range slices.Backward(lists) {
 		for _, next := range documents {
@@ -263,7 +269,7 @@ func (s *searcher) addProbedLists(lists []*termList) []pendingDocument {
 }
 
 // countProbedChunkLists is countProbedLists for scanChunks, which probes only dense lists, and sums their titles all the same.
-func (s *searcher) countProbedChunkLists() (count int) {
+func (s *windowScanner) countProbedChunkLists() (count int) {
 	order, maxBound := s.window.order, probedChunkShare*s.getMinTermScore()
 	for ; count < len(order)-1 && order[count].ChunkList.IsDense() && order[count].getChunkBound() < maxBound; count++ {
 		maxBound -= order[count].getChunkBound()

@@ -43,7 +43,7 @@ type chunkSummer struct {
 
 // sumChunks adds the score of s.summer.lists to the window's sums of the documents from windowStart to windowEnd. It
 // may omit chunks that cannot lift a sum to minSum.
-func (s *searcher) sumChunks(windowStart, windowEnd uint32, minSum float32) error {
+func (s *windowScanner) sumChunks(windowStart, windowEnd uint32, minSum float32) error {
 	c, sums, source := &s.summer, &s.window.sums, s.source.segment
 	copy(c.roughSums[:], sums[:windowEnd-windowStart])
 	for _, list := range c.lists {
@@ -147,7 +147,7 @@ func (c *chunkSummer) selectCandidates(candidates documentSet) {
 
 // addBestChunks adds positions of list to the sums of their chunks, and raises the window's sums with the best of those.
 // It stops once a checkpoint has failed.
-func (s *searcher) addBestChunks(list *termList, documents, positions []uint32) {
+func (s *windowScanner) addBestChunks(list *termList, documents, positions []uint32) {
 	if len(positions) == 0 {
 		return
 	}
@@ -180,7 +180,7 @@ func (s *searcher) addBestChunks(list *termList, documents, positions []uint32) 
 
 // refineLeveled sums the lists of s.summer.leveled by chunk instead of by level, the heaviest first, in the documents that
 // still reach minSum. Those are mostly long ones, whose terms are in different chunks.
-func (s *searcher) refineLeveled(minSum float32) {
+func (s *windowScanner) refineLeveled(minSum float32) {
 	c, r, sums := &s.summer, &s.reader, &s.window.sums
 	candidates := documentSet(c.candidates[:(c.end-c.windowStart+63)/64])
 	slices.SortFunc(c.leveled, func(left, right *termList) int { return cmp.Compare(right.chunkStep, left.chunkStep) })

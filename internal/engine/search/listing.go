@@ -114,7 +114,7 @@ func (s *searcher) scoreCollected() error {
 			documents.addDocument(next.document)
 		}
 		s.selection.reset(*documents)
-		if err := s.scorePrefixes(0); err != nil {
+		if err := s.prefixes.scorePrefixes(0); err != nil {
 			return err
 		}
 		return s.scoreCandidates(collected)
@@ -138,7 +138,7 @@ func (s *searcher) scoreCandidates(candidates []*candidate) error {
 		s.unbounded = append(s.unbounded, pendingDocument{sourceIndex: next.sourceIndex, document: next.document})
 	}
 	for batch := range e.listBatches(s.unbounded) {
-		s.setPrefixScores()
+		s.ranker.setPrefixScores()
 		e.addAllTerms(0)
 		for _, scored := range e.remaining {
 			e.locateMatch(scored)

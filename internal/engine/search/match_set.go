@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -25,12 +26,11 @@ type matchSet struct {
 type matcher struct {
 	planner
 	evaluator    evaluator
-	reader       positionReader
-	scan         chunkScan
+	presence     presenceFinder
 	matches      matchSet
 	completed    completedSearch
 	selection    selection
-	batch        []uint32 // documents
+	batch        []uint32 // of visitCompleted
 	plausible    []uint32 // of removeRejected
 	phraseTokens []sequenceToken
 	unbounded    []pendingDocument
@@ -278,7 +278,7 @@ func (s *matcher) intersectPostings(documents documentSet, postings *segment.Pos
 		return s.lookup.addWork(len(postings.Levels) / 8)
 	}
 	if source := s.source.segment; source.IsExtended() && int(postings.Counts.Chunks) < positionsPerSeek*documents.countDocuments() {
-		documents.retainAll(s.scan.findPresent(source, postings, documentRange{0, uint32(source.GetDocumentCount())}, documents))
+		documents.retainAll(s.presence.findPresent(source, postings, documentRange{0, uint32(source.GetDocumentCount())}, documents))
 		return s.lookup.addWork(int(postings.Counts.Chunks) + len(documents))
 	}
 	s.selection.reset(documents)
@@ -286,4 +286,13 @@ func (s *matcher) intersectPostings(documents documentSet, postings *segment.Pos
 	err := s.markSelected(postings)
 	documents.retainAll(s.matches.marked)
 	return err
+}
+
+// listUnbounded returns documents of s.source as pending ones, which are valid until the next call.
+func (s *matcher) listUnbounded(documents []uint32) []pendingDocument {
+	s.unbounded = s.unbounded[:0]
+	for _, document := range documents {
+		s.unbounded = append(s.unbounded, pendingDocument{s.sourceIndex, document, math.Inf(1)})
+	}
+	return s.unbounded
 }

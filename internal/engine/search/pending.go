@@ -1,7 +1,7 @@
 package search
 
 import (
-	"math"
+	"cmp"
 	"slices"
 )
 
@@ -22,18 +22,28 @@ const (
 // pendingDocument is a document that may enter the page.
 type pendingDocument struct {
 	sourceIndex, document uint32
-	bound                 float64 // of its score, less searcher.prefixBound
+	bound                 float64 // of its score, less planner.prefixBound
+}
+
+// ranker passes the documents that steps have proposed to the evaluator, those with the highest bounds first.
+type ranker struct {
+	*matcher
+	prefixes *prefixScorer
+
+	// These are grouped by segment, and in the order of documents.
+	pending, band                        []pendingDocument
+	consideredCount, nextEvaluationCount int
 }
 
 // evaluatePending offers the competitive documents of s.pending to the collector.
-func (s *searcher) evaluatePending() error { return s.evaluateBands(false) }
+func (s *ranker) evaluatePending() error { return s.evaluateBands(false) }
 
 // evaluateBands is evaluatePending. If isPartial, it ends once a band has left a full page almost unchanged.
 //
 // In document order, many documents would have their positions read only to be displaced. In the
 // order of their bounds, the reads would jump between segments. So it takes bands by descending
 // bound, and each band in document order.
-func (s *searcher) evaluateBands(isPartial bool) error {
+func (s *ranker) evaluateBands(isPartial bool) error {
 	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
 		if s.prefixBound > 0 && !s.query.hasManyPrefixes() {
 			bandSize = max(bandGrowth*bandSize, minPrefixBandSize)
@@ -69,7 +79,7 @@ func (s *searcher) evaluateBands(isPartial bool) error {
 	return nil
 }
 
-func (s *searcher) evaluateBand() error {
+func (s *ranker) evaluateBand() error {
 	if s.collector.getGroup != nil {
 		s.band = s.selectGroupLeaders(s.band)
 	}
@@ -92,7 +102,7 @@ func (s *searcher) evaluateBand() error {
 }
 
 // selectGroupLeaders removes the documents whose group has a better hit on this page, or one on an earlier page.
-func (s *searcher) selectGroupLeaders(documents []pendingDocument) []pendingDocument {
+func (s *ranker) selectGroupLeaders(documents []pendingDocument) []pendingDocument {
 	s.lookup.work += positionsPerSeek * len(documents)
 	return slices.DeleteFunc(documents, func(next pendingDocument) bool {
 		return !s.collector.canLeadGroup(&candidate{source: &s.lookup.view.segments[next.sourceIndex], document: next.document}, next.bound+s.prefixBound)
@@ -100,7 +110,7 @@ func (s *searcher) selectGroupLeaders(documents []pendingDocument) []pendingDocu
 }
 
 // setTermBounds lets the evaluator drop the remaining documents early.
-func (s *searcher) setTermBounds() {
+func (s *ranker) setTermBounds() {
 	for _, term := range s.ranked[min(len(s.ranked), 1):] {
 		for _, next := range s.evaluator.remaining {
 			if list := s.getTermList(next.sourceIndex, term.index); list.Postings != nil {
@@ -111,7 +121,7 @@ func (s *searcher) setTermBounds() {
 	}
 }
 
-func (s *searcher) evaluateBatch(batch []pendingDocument) error {
+func (s *ranker) evaluateBatch(batch []pendingDocument) error {
 	e, threshold := &s.evaluator, s.collector.threshold
 	e.remaining = e.remaining[:0]
 	for i, next := range batch {
@@ -158,22 +168,13 @@ func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 }
 
 // setPrefixScores starts the scores of a new batch with s.prefixes.sums.
-func (s *searcher) setPrefixScores() {
+func (s *ranker) setPrefixScores() {
 	if s.query.scoredPrefixCount > 0 {
 		for _, next := range s.evaluator.remaining {
 			next.prefixes = s.prefixes.sums.getScore(next.document)
 			next.score = next.prefixes.score
 		}
 	}
-}
-
-// listUnbounded returns documents of s.source as pending ones, which are valid until the next call.
-func (s *matcher) listUnbounded(documents []uint32) []pendingDocument {
-	s.unbounded = s.unbounded[:0]
-	for _, document := range documents {
-		s.unbounded = append(s.unbounded, pendingDocument{s.sourceIndex, document, math.Inf(1)})
-	}
-	return s.unbounded
 }
 
 // selectBound returns a bound that count or somewhat more of documents reach, or all if there are few.
@@ -203,4 +204,48 @@ func selectBound(documents []pendingDocument, count int) float64 {
 		}
 	}
 	return min(lowest+1/scale, highest)
+}
+
+// addPending makes documents, which remain of consideredCount, pending.
+func (s *ranker) addPending(documents []pendingDocument, consideredCount int) error {
+	s.pending = append(s.pending, documents...)
+	s.consideredCount += consideredCount
+	if err := s.lookup.addWork(len(documents)); err != nil || s.usesMatchSet {
+		return err
+	}
+	if len(s.pending) >= maxPendingCount {
+		return s.evaluatePending()
+	}
+	if len(s.pending) < 4*s.collector.limit || s.consideredCount < s.nextEvaluationCount {
+		return nil
+	}
+	// The best pending documents raise the threshold. The others wait, since it will rule out most of them.
+	s.nextEvaluationCount = consideredGrowth * s.consideredCount
+	return s.evaluateBands(true)
+}
+
+// applyMatchSet removes the documents of s.band, which are all in s.source, that a clause with a prefix or conjunctions or
+// Query.minWordCount rules out. It sets s.prefixes.sums for the others, unless they are set.
+func (s *ranker) applyMatchSet() error {
+	maxBound, m := 0.0, &s.matches
+	m.documents.resetEmpty(s.source.segment.GetDocumentCount())
+	for _, next := range s.band {
+		m.documents.addDocument(next.document)
+		maxBound = max(maxBound, next.bound+s.prefixes.getPrefixSlack(next.document))
+	}
+	if s.prefixBound > 0 {
+		s.selection.reset(m.documents)
+		if err := s.prefixes.scorePrefixes(s.collector.threshold - maxBound); err != nil {
+			return err
+		}
+		for _, next := range s.band {
+			isMissing := s.query.requiresPrefix && s.prefixes.sums.documents.getBit(next.document) == 0
+			if termBound := next.bound + s.prefixes.getPrefixSlack(next.document); isMissing || termBound+s.prefixes.sums.getScore(next.document).score < s.collector.threshold-roundingSlack {
+				m.documents.removeDocument(next.document)
+			}
+		}
+	}
+	err := cmp.Or(s.applyClauses(func(c *clause) bool { return !c.isImplied && c.needsMatchSet() }), s.applyMinWordCount())
+	s.band = slices.DeleteFunc(s.band, func(next pendingDocument) bool { return m.documents.getBit(next.document) == 0 })
+	return err
 }

@@ -149,6 +149,7 @@ type planner struct {
 	query       *Query
 	table       termTable
 	allPostings []segment.Postings // the buffer of Lookup.postings
+	reader      positionReader
 	filter      documentFilter
 	masks       maskBuilder
 	ranges      []documentRange
@@ -159,6 +160,8 @@ type planner struct {
 	saturations segment.FieldSaturations
 	// prefixBound bounds what prefixes add to the bound of a pending document.
 	prefixBound float64
+	// usesMatchSet means that ranking applies prefixes, nested clauses or Query.minWordCount to each band, which must be in one segment.
+	usesMatchSet bool
 
 	plans        []segmentPlan
 	*segmentPlan            // of the segment that is being searched
@@ -294,9 +297,19 @@ func (s *searcher) rankDocuments() error {
 		return cmp.Or(s.visitSegments(s.searchTerms), s.searchPrefixesAlone(), s.visitSegments(s.searchUnscored))
 	}
 	for slices.ContainsFunc(s.plans, func(plan segmentPlan) bool { return !plan.isFinished }) {
-		if err := cmp.Or(s.visitSegments(s.takeStep), s.evaluatePending()); err != nil {
+		if err := cmp.Or(s.visitSegments(s.stepper.takeStep), s.ranker.evaluatePending()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// estimateScanCost returns the cost of summing all of p.lists.
+func (p *segmentPlan) estimateScanCost() float64 {
+	source := p.source.segment
+	cost := denseChunkCost * float64(source.GetChunkCount())
+	for _, list := range p.lists {
+		cost += list.getScanCost(source)
+	}
+	return cost
 }

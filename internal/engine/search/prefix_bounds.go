@@ -15,9 +15,9 @@ func (q *Query) hasManyPrefixes() bool { return q.scoredPrefixCount > maxStepped
 // prefixBounds has, for each document of a segment, a bound of what all prefixes add to its score, and of what one adds.
 type prefixBounds struct{ sums, best []float32 }
 
-// boundPrefixes sets s.prefixes.bounds for s.source.
-func (s *searcher) boundPrefixes() error {
-	b, documentCount := &s.prefixes.bounds, len(s.source.ordinals)
+// boundPrefixes sets s.bounds for s.source.
+func (s *prefixScorer) boundPrefixes() error {
+	b, documentCount := &s.bounds, len(s.source.ordinals)
 	list, _ := s.newCompletionList()
 	b.sums, b.best = resetSlice(b.sums, documentCount), resetSlice(b.best, documentCount+segment.LevelGroupSize)
 	for _, prefix := range s.query.prefixes[:s.query.scoredPrefixCount] {
@@ -34,9 +34,9 @@ func (s *searcher) boundPrefixes() error {
 	return s.lookup.checkpointError
 }
 
-// boundCompletion raises s.prefixes.bounds.best to the bounds of one completion.
-func (s *searcher) boundCompletion(list *termList) error {
-	r, source, best := &s.reader, s.source.segment, s.prefixes.bounds.best
+// boundCompletion raises s.bounds.best to the bounds of one completion.
+func (s *prefixScorer) boundCompletion(list *termList) error {
+	r, source, best := &s.reader, s.source.segment, s.bounds.best
 	if list.Levels != nil {
 		clear(list.levelBounds[:])
 		bounds := list.getLevelBounds()
@@ -65,23 +65,9 @@ func raiseBound(bound *float32, other float32) {
 }
 
 // getPrefixSlack returns the part of s.prefixBound that the prefixes cannot add to the score of a pending document of s.source.
-func (s *searcher) getPrefixSlack(document uint32) float64 {
+func (s *prefixScorer) getPrefixSlack(document uint32) float64 {
 	if !s.query.hasManyPrefixes() {
 		return 0
 	}
-	return s.prefixBound - float64(s.prefixes.bounds.sums[document])
-}
-
-// searchManyPrefixes is searchPrefixesAlone in s.source, for a query with many prefixes.
-func (s *searcher) searchManyPrefixes() error {
-	if err := s.boundPrefixes(); err != nil {
-		return err
-	}
-	for document, bound := range s.prefixes.bounds.sums {
-		if bound > 0 {
-			s.pending = append(s.pending, pendingDocument{s.sourceIndex, uint32(document), -s.getPrefixSlack(uint32(document))})
-		}
-	}
-	s.pending = s.selectPlausible(s.pending)
-	return s.evaluatePending()
+	return s.prefixBound - float64(s.bounds.sums[document])
 }

@@ -15,9 +15,16 @@ func (s *planner) getMinTermScore() float64 {
 	return s.collector.threshold - s.prefixBound - roundingSlack
 }
 
+// prober lowers the bounds of some documents of the planner's current segment, by looking each up in the terms' lists.
+type prober struct {
+	*planner
+	bounded []pendingDocument       // in increasing order
+	marked  [windowSize / 64]uint64 // of collectChampions
+}
+
 // probeDocuments returns the documents of s.bounded that remain competitive. Their bounds include that of each
 // of lists but the known one, and it replaces these by the document's own, the cheapest first.
-func (s *searcher) probeDocuments(lists []*termList, known *termList) []pendingDocument {
+func (s *prober) probeDocuments(lists []*termList, known *termList) []pendingDocument {
 	s.lookup.work += positionsPerSeek * len(s.bounded) * len(lists)
 	documents, minScore := s.selectPlausible(s.bounded), s.getMinTermScore()
 	for _, index := range s.query.excludedTerms {
@@ -47,24 +54,6 @@ func (s *searcher) probeDocuments(lists []*termList, known *termList) []pendingD
 		}
 	}
 	return documents
-}
-
-// addPending makes documents, which remain of s.bounded, pending.
-func (s *searcher) addPending(documents []pendingDocument) error {
-	s.pending = append(s.pending, documents...)
-	s.consideredCount += len(s.bounded)
-	if err := s.lookup.addWork(len(documents)); err != nil || s.usesMatchSet {
-		return err
-	}
-	if len(s.pending) >= maxPendingCount {
-		return s.evaluatePending()
-	}
-	if len(s.pending) < 4*s.collector.limit || s.consideredCount < s.nextEvaluationCount {
-		return nil
-	}
-	// The best pending documents raise the threshold. The others wait, since it will rule out most of them.
-	s.nextEvaluationCount = consideredGrowth * s.consideredCount
-	return s.evaluateBands(true)
 }
 
 // selectCompetitive is not part of the loops that load bounds, because loads do not overlap across a store
@@ -136,7 +125,7 @@ func (l *termList) probeChunks(source *segment.Segment, documents []pendingDocum
 }
 
 // probePositions lowers the bounds of the documents that lack a sparse term. It must follow probeChampions.
-func (s *searcher) probePositions(list *termList, documents []pendingDocument) {
+func (s *prober) probePositions(list *termList, documents []pendingDocument) {
 	absentDelta, r := -list.getRestBound(), &s.reader
 	if list.term.isRequired {
 		absentDelta = ruledOut
@@ -173,4 +162,19 @@ func (s *searcher) probePositions(list *termList, documents []pendingDocument) {
 		}
 		r.finishRequests()
 	}
+}
+
+// collectChampions sets s.bounded to the champions from first to the returned end that reach minScore with otherBound.
+func (s *prober) collectChampions(list *termList, first int, otherBound, minScore float64) (end int) {
+	marked := documentSet(s.marked[:min(len(s.marked), (list.Champions.GetCount()-first+63)/64)])
+	count := list.Champions.MarkCompetitive(marked, first, list.titleStep, list.chunkStep, minScore-otherBound)
+	s.bounded = s.bounded[:0]
+	if mask := s.getMask(marked.countDocuments()); mask != nil {
+		list.Champions.RetainDocuments(marked, first, mask)
+	}
+	for index := range marked.listDocuments {
+		document, impacts := list.Champions.Get(first + int(index))
+		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + list.computeBound(impacts)})
+	}
+	return first + count
 }

@@ -77,22 +77,28 @@ type termScorer struct {
 	index int // in Query.terms
 }
 
-// searcher holds the state and the buffers of one search. To its matcher it adds the ranking of the matches.
+// searcher holds the stages of one search, which share its matcher, and runs them in the order that the query needs.
 type searcher struct {
 	matcher
 	locator  documentLocator
+	stepper  stepper
+	scanner  windowScanner
+	prober   prober
 	prefixes prefixScorer
-	// usesMatchSet means that ranking applies prefixes, nested clauses or Query.minWordCount to each band, which must be in one segment.
-	usesMatchSet bool
-
-	// These are grouped by segment, and in the order of documents.
-	bounded, pending, band               []pendingDocument
-	consideredCount, nextEvaluationCount int
-	window                               window
-	summer                               chunkSummer
+	ranker   ranker
 }
 
-var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
+func newSearcher() *searcher {
+	s := new(searcher)
+	s.stepper = stepper{matcher: &s.matcher, prober: &s.prober, scanner: &s.scanner, ranker: &s.ranker}
+	s.scanner.prober, s.scanner.ranker = &s.prober, &s.ranker
+	s.prober.planner = &s.planner
+	s.prefixes = prefixScorer{matcher: &s.matcher, prober: &s.prober, window: &s.scanner.window}
+	s.ranker = ranker{matcher: &s.matcher, prefixes: &s.prefixes}
+	return s
+}
+
+var searcherPool = sync.Pool{New: func() any { return newSearcher() }}
 
 // Search returns the best options.Limit accepted documents after options.After, by descending score
 // and then by ID. A damaged segment causes a *segment.CorruptionError.
@@ -154,7 +160,7 @@ func (s *planner) visitPasses(runPass func() error) error {
 
 func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 	q := l.query
-	s.lookup, s.query, s.consideredCount, s.nextEvaluationCount, s.prefixBound = l, q, 0, 0, 0
+	s.lookup, s.query, s.ranker.consideredCount, s.ranker.nextEvaluationCount, s.prefixBound = l, q, 0, 0, 0
 	s.filter.reset(*options)
 	s.masks.reset(options.Grants)
 	s.collector.reset(options)

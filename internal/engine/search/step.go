@@ -2,8 +2,19 @@ package search
 
 import "github.com/genswitch/genswitch/internal/engine/segment"
 
+// stepper chooses and takes the steps in the planner's current segment.
+type stepper struct {
+	*matcher
+	prober  *prober
+	scanner *windowScanner
+	ranker  *ranker
+
+	levels []segment.DocumentLevel
+	batch  []uint32 // documents
+}
+
 // takeStep makes some competitive documents of s.source that have a scored term pending.
-func (s *searcher) takeStep() error {
+func (s *stepper) takeStep() error {
 	if s.isFinished = s.isFinished || len(s.lists) == 0 || sumBounds(s.lists) < s.getMinTermScore(); s.isFinished {
 		return nil
 	}
@@ -22,20 +33,25 @@ func (s *searcher) takeStep() error {
 	case s.isConjunctive() && (s.isDrivenByPhrase() || s.isDrivenByRarest()):
 		return s.searchList(s.lists[0])
 	}
-	return s.searchWindows()
+	return s.scanner.searchWindows()
+}
+
+// proposeBounded probes all lists but the known one for s.prober.bounded, and makes the competitive documents pending.
+func (s *stepper) proposeBounded(known *termList) error {
+	return s.ranker.addPending(s.prober.probeDocuments(s.lists, known), len(s.prober.bounded))
 }
 
 // searchListed considers the documents of s.listed.
-func (s *searcher) searchListed() error {
-	s.bounded = s.bounded[:0]
+func (s *stepper) searchListed() error {
+	s.prober.bounded = s.prober.bounded[:0]
 	for bound, addresses := sumBounds(s.lists), s.listed; len(addresses) > 0; addresses = addresses[1:] {
-		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, uint32(addresses[0]), bound})
+		s.prober.bounded = append(s.prober.bounded, pendingDocument{s.sourceIndex, uint32(addresses[0]), bound})
 	}
-	return s.addPending(s.probeDocuments(s.lists, nil))
+	return s.proposeBounded(nil)
 }
 
 // isDrivenByPhrase reports whether the rarest required term is in a phrase whose occurrences rule out more than bounds do.
-func (s *searcher) isDrivenByPhrase() bool {
+func (s *stepper) isDrivenByPhrase() bool {
 	if s.lists[0].Levels == nil {
 		return s.query.findRequiredPhrase(s.lists[0].term.index) != nil
 	}
@@ -43,12 +59,12 @@ func (s *searcher) isDrivenByPhrase() bool {
 }
 
 // estimateProbeCost returns the cost of probing all lists of an extended segment for the documents of the rarest.
-func (s *searcher) estimateProbeCost() float64 {
+func (s *stepper) estimateProbeCost() float64 {
 	return probeCost*float64(s.lists[0].DocumentCount*len(s.lists)) + s.getLooseBoundCost()
 }
 
 // getLooseBoundCost returns the cost of the further evaluations that any step but a scan of an extended segment causes.
-func (s *searcher) getLooseBoundCost() float64 {
+func (s *stepper) getLooseBoundCost() float64 {
 	if s.collector.threshold > 0 || len(s.lists) == 1 || !s.source.segment.IsExtended() {
 		return 0
 	}
@@ -56,7 +72,7 @@ func (s *searcher) getLooseBoundCost() float64 {
 }
 
 // isDrivenByRarest reports whether probing the other lists for the documents of the rarest costs less than windows.
-func (s *searcher) isDrivenByRarest() bool {
+func (s *stepper) isDrivenByRarest() bool {
 	rarest := s.lists[0]
 	if s.source.segment.IsExtended() {
 		return s.estimateProbeCost() < s.estimateScanCost()
@@ -65,12 +81,12 @@ func (s *searcher) isDrivenByRarest() bool {
 }
 
 // isRarestSearchedAlone reports whether the next step reads all of the rarest list, which is optional.
-func (s *searcher) isRarestSearchedAlone() bool {
+func (s *stepper) isRarestSearchedAlone() bool {
 	return !s.isConjunctive() && len(s.listed) == 0 && len(s.lists) <= maxSteppedTermCount && s.isDrivenByRarest()
 }
 
 // estimateFinishCost returns the cost of the next step that reads more than champions.
-func (s *searcher) estimateFinishCost() (cost float64) {
+func (s *stepper) estimateFinishCost() (cost float64) {
 	if s.source.segment.IsExtended() && len(s.query.requiredPhrases) == 0 {
 		return min(s.estimateProbeCost(), s.estimateScanCost())
 	}
@@ -84,7 +100,7 @@ func (s *searcher) estimateFinishCost() (cost float64) {
 }
 
 // selectChampions returns the list whose champions lower the bound most for their cost, or nil if finishing is cheaper.
-func (s *searcher) selectChampions() (best *termList) {
+func (s *stepper) selectChampions() (best *termList) {
 	if len(s.lists) > maxSteppedTermCount || len(s.listed) > 0 {
 		return nil
 	}
@@ -109,7 +125,7 @@ func (s *searcher) selectChampions() (best *termList) {
 
 // hasRarePhrase reports whether the rarest required term is in a phrase that would hardly fill the page
 // with champions, if its words were independent.
-func (s *searcher) hasRarePhrase() bool {
+func (s *stepper) hasRarePhrase() bool {
 	const maxMatchesPerHit = 256
 	phrase := s.query.findRequiredPhrase(s.lists[0].term.index)
 	if phrase == nil {
@@ -124,11 +140,11 @@ func (s *searcher) hasRarePhrase() bool {
 }
 
 // searchChampions considers the champions of list.
-func (s *searcher) searchChampions(list *termList) error {
+func (s *stepper) searchChampions(list *termList) error {
 	otherBound := sumBounds(s.lists) - list.bound
 	for first := 0; first < list.Champions.GetCount(); {
-		first = s.collectChampions(list, first, otherBound, s.getMinTermScore())
-		if err := s.addPending(s.probeDocuments(s.lists, list)); err != nil {
+		first = s.prober.collectChampions(list, first, otherBound, s.getMinTermScore())
+		if err := s.proposeBounded(list); err != nil {
 			return err
 		}
 	}
@@ -136,23 +152,8 @@ func (s *searcher) searchChampions(list *termList) error {
 	return nil
 }
 
-// collectChampions sets s.bounded to the champions from first to the returned end that reach minScore with otherBound.
-func (s *searcher) collectChampions(list *termList, first int, otherBound, minScore float64) (end int) {
-	marked := documentSet(s.window.candidates[:min(len(s.window.candidates), (list.Champions.GetCount()-first+63)/64)])
-	count := list.Champions.MarkCompetitive(marked, first, list.titleStep, list.chunkStep, minScore-otherBound)
-	s.bounded = s.bounded[:0]
-	if mask := s.getMask(marked.countDocuments()); mask != nil {
-		list.Champions.RetainDocuments(marked, first, mask)
-	}
-	for index := range marked.listDocuments {
-		document, impacts := list.Champions.Get(first + int(index))
-		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + list.computeBound(impacts)})
-	}
-	return first + count
-}
-
 // searchList considers every document of list.
-func (s *searcher) searchList(list *termList) error {
+func (s *stepper) searchList(list *termList) error {
 	source := s.source.segment
 	if !source.IsExtended() || s.isDrivenByPhrase() {
 		return s.searchPositions(list)
@@ -163,34 +164,34 @@ func (s *searcher) searchList(list *termList) error {
 		}
 	}
 	const entriesPerRange = 16
-	c, otherBound := &s.scan, sumBounds(s.lists)-list.bound
-	c.levels = c.levels[:0]
+	otherBound := sumBounds(s.lists) - list.bound
+	s.levels = s.levels[:0]
 	for _, readable := range s.listReadableRanges(int(list.Counts.Chunks), entriesPerRange) {
-		c.levels = list.ChunkList.AppendDocuments(c.levels, source, readable.first, readable.end)
+		s.levels = list.ChunkList.AppendDocuments(s.levels, source, readable.first, readable.end)
 	}
-	s.bounded = extendSlice(s.bounded[:0], len(c.levels))
-	for i, next := range c.levels {
-		s.bounded[i] = pendingDocument{s.sourceIndex, next.GetDocument(), otherBound + list.ChunkList.GetImpact(next.GetLevel())*list.chunkStep}
+	s.prober.bounded = extendSlice(s.prober.bounded[:0], len(s.levels))
+	for i, next := range s.levels {
+		s.prober.bounded[i] = pendingDocument{s.sourceIndex, next.GetDocument(), otherBound + list.ChunkList.GetImpact(next.GetLevel())*list.chunkStep}
 	}
-	return s.addPending(s.probeDocuments(s.lists, list))
+	return s.proposeBounded(list)
 }
 
 // searchPositions is searchList by the term's positions.
-func (s *searcher) searchPositions(list *termList) error {
+func (s *stepper) searchPositions(list *termList) error {
 	r, source, totalBound := &s.reader, s.source.segment, sumBounds(s.lists)
 	phrase := s.query.findRequiredPhrase(list.term.index)
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		if phrase != nil {
 			positions, _ = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
 		}
-		r.documents, s.bounded = source.FindDocuments(r.documents, positions), extendSlice(s.bounded, len(positions))
+		r.documents, s.prober.bounded = source.FindDocuments(r.documents, positions), extendSlice(s.prober.bounded, len(positions))
 		count, last := uint32(0), uint32(segment.NoDocument)
 		for _, document := range r.documents {
-			s.bounded[count] = pendingDocument{s.sourceIndex, document, totalBound}
+			s.prober.bounded[count] = pendingDocument{s.sourceIndex, document, totalBound}
 			count, last = count+(last-document)>>31, document
 		}
-		s.bounded = s.bounded[:count]
-		documents := s.probeDocuments(s.lists, list)
+		s.prober.bounded = s.prober.bounded[:count]
+		documents := s.prober.probeDocuments(s.lists, list)
 		switch {
 		case phrase == nil:
 			s.weighDocuments(list, documents, positions)
@@ -199,13 +200,13 @@ func (s *searcher) searchPositions(list *termList) error {
 		case !list.readChampions:
 			list.probeChampions(documents)
 		}
-		return s.addPending(selectCompetitive(documents, s.getMinTermScore()))
+		return s.ranker.addPending(selectCompetitive(documents, s.getMinTermScore()), int(count))
 	})
 }
 
 // weighDocuments replaces list.bound in the bound of each of documents by the term's weight. s.reader.documents has
 // the document of each of the term's positions.
-func (s *searcher) weighDocuments(list *termList, documents []pendingDocument, positions []uint32) {
+func (s *stepper) weighDocuments(list *termList, documents []pendingDocument, positions []uint32) {
 	r, source := &s.reader, s.source.segment
 	s.batch = s.batch[:0]
 	for _, next := range documents {

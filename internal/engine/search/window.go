@@ -41,9 +41,19 @@ var excludedLevelBounds = func() (bounds [segment.LevelCount]float32) {
 	return bounds
 }()
 
+// windowScanner sums whole lists of the planner's current segment, one window at a time.
+type windowScanner struct {
+	*prober
+	ranker *ranker
+
+	window window
+	scan   chunkScan   // in an extended segment
+	summer chunkSummer // in any other
+}
+
 // searchWindows considers every document of s.source, by MaxScore: the lists that cannot make a document
 // competitive by themselves are probed, and only for the documents that the sum of the others proposes.
-func (s *searcher) searchWindows() error {
+func (s *windowScanner) searchWindows() error {
 	w, source := &s.window, s.source.segment
 	w.order = append(w.order[:0], s.lists...)
 	for _, list := range w.order {
@@ -69,18 +79,8 @@ func (s *searcher) searchWindows() error {
 	return nil
 }
 
-// estimateScanCost returns the cost of summing all of s.lists.
-func (s *searcher) estimateScanCost() float64 {
-	source := s.source.segment
-	cost := denseChunkCost * float64(source.GetChunkCount())
-	for _, list := range s.lists {
-		cost += list.getScanCost(source)
-	}
-	return cost
-}
-
 // cutWindow returns the first window of the documents from first to end.
-func (s *searcher) cutWindow(first, end uint32) documentRange {
+func (s *windowScanner) cutWindow(first, end uint32) documentRange {
 	source, size := s.source.segment, uint32(windowSize)
 	if !source.IsExtended() && s.collector.threshold == 0 && first == 0 {
 		size = firstWindowSize
@@ -92,7 +92,7 @@ func (s *searcher) cutWindow(first, end uint32) documentRange {
 }
 
 // countProbedLists returns the number of leading lists of s.window.order that are not summed.
-func (s *searcher) countProbedLists() (count int) {
+func (s *windowScanner) countProbedLists() (count int) {
 	order, maxBound := s.window.order, s.getMinTermScore()
 	if len(order) > maxSteppedTermCount {
 		maxBound *= longQueryProbedShare
@@ -104,7 +104,7 @@ func (s *searcher) countProbedLists() (count int) {
 }
 
 // searchWindow is scanChunks for a segment without chunk lists.
-func (s *searcher) searchWindow(window documentRange, probed, summed []*termList) error {
+func (s *windowScanner) searchWindow(window documentRange, probed, summed []*termList) error {
 	w, first, end := &s.window, window.first, window.end
 	candidates := documentSet(w.candidates[:(end-first+63)/64])
 	clear(w.sums[:64*len(candidates)])
@@ -141,5 +141,5 @@ func (s *searcher) searchWindow(window documentRange, probed, summed []*termList
 	for offset := range candidates.listDocuments {
 		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, first + offset, probedBound + float64(w.sums[offset])})
 	}
-	return s.addPending(s.probeDocuments(probed, nil))
+	return s.ranker.addPending(s.probeDocuments(probed, nil), len(s.bounded))
 }
