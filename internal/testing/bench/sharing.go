@@ -34,12 +34,29 @@ type SharingResult struct {
 // RunSharing rebuilds in full, then changes only the scorer, and then the analyzer for 1% of the documents, all under live traffic.
 func RunSharing(ctx context.Context, config Config) (*SharingResult, error) {
 	result := &SharingResult{}
-	if err := result.runUnderTraffic(ctx, config, liveProbeShare, result.measureChanges); err != nil {
+	if err := result.runPreparedUnderTraffic(ctx, config, liveProbeShare, waitForLoadMerges, result.measureChanges); err != nil {
 		return nil, err
 	}
-	phase := string(workload.PhaseServe)
-	result.addGuards(newServiceGuards(phase, phase, findPhase(result.Report, phase))...)
+	result.addServiceGuards()
 	return result, nil
+}
+
+// waitForLoadMerges keeps the merges that follow the load out of the CPU baseline of the first rebuild.
+func waitForLoadMerges(ctx context.Context, e *environment) error {
+	e.progress.printStep("Waiting for merges")
+	monitor := e.startResourceMonitor()
+	defer monitor.stop()
+	if !monitor.waitUntilIdle(ctx) && ctx.Err() == nil {
+		e.progress.printStep("The cluster is still busy %s after the load, so the CPU times will be too low", idleTimeout)
+	}
+	return ctx.Err()
+}
+
+// addServiceGuards judges the serving after the cutovers, and the whole run. A rebuild may be too short to have a request of its own.
+func (r *SharingResult) addServiceGuards() {
+	phase := string(workload.PhaseServe)
+	r.addGuards(newServiceGuards(phase, phase, findPhase(r.Report, phase))...)
+	r.addGuards(newServiceGuards("all_phases", "all phases", r.Report.Figures)...)
 }
 
 func (r *SharingResult) measureChanges(ctx context.Context, e *environment) error {
@@ -54,6 +71,7 @@ func (r *SharingResult) measureChanges(ctx context.Context, e *environment) erro
 	overridden.Overrides = []analysis.Override{{Orgs: selectOnePercent(e.workload.GetSource()), Scheme: &german}}
 	monitor := e.startResourceMonitor()
 	defer monitor.stop()
+	ctxtime.TrySleep(ctx, e.config.Profile.WarmUpDuration)
 	previousName := initialGeneration
 	r.Changes = []SchemeChange{{Name: "full"}, {Name: "scorer"}, {Name: "override"}}
 	for i, scheme := range []*analysis.Scheme{full, &rescored, &overridden} {

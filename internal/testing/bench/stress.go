@@ -22,6 +22,13 @@ func (r *StressResult) GetReport() *history.Report { return r.Report }
 
 // runUnderTraffic loads the corpus, calls stress under live traffic, and checks the history.
 func (r *StressResult) runUnderTraffic(ctx context.Context, config Config, probeShare float64, stress func(context.Context, *environment) error) error {
+	return r.runPreparedUnderTraffic(ctx, config, probeShare, func(context.Context, *environment) error { return nil }, stress)
+}
+
+// runPreparedUnderTraffic is runUnderTraffic that calls prepare between the load and the traffic.
+func (r *StressResult) runPreparedUnderTraffic(ctx context.Context, config Config, probeShare float64,
+	prepare, stress func(context.Context, *environment) error,
+) error {
 	cores, err := config.planCores()
 	if err != nil {
 		return err
@@ -32,6 +39,9 @@ func (r *StressResult) runUnderTraffic(ctx context.Context, config Config, probe
 	r.Profile, r.Seed = config.Profile, config.Seed
 	return runPinned(ctx, config, cores, func(ctx context.Context, e *environment) error {
 		if _, err := e.loadCorpus(ctx); err != nil {
+			return err
+		}
+		if err := prepare(ctx, e); err != nil {
 			return err
 		}
 		traffic := config.Profile.getLiveTraffic()
