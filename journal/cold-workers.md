@@ -61,3 +61,39 @@ I expected a worker's cold start to be free on an otherwise idle core. But each 
 
 No function has over a tenth of a worker's time. Each worker still learns the vocabulary alone, at 4.9 ns when it indexes 57 MB.
 Respellings raised `english` from 6.1 to 8.1 units, and `technical` from 9.3 to 13.1, mostly through further terms.
+
+## A second attempt at the presets
+
+**It gained nothing that a whole worker shows, so neither change was kept.** The command above ran once for each scheme under `perf record -g`, which slows it. CPU-seconds are
+from 0.1 s before the plan to 0.5 s after the last text.
+
+| | Benchmark scheme | `technical` |
+| --- | --- | --- |
+| MB/s per core | 16.6 | 11.1 |
+| CPU-seconds that the target allows for everything | 8.6 | 13.7 |
+| Workers | 8.1 | 15.1 |
+| Of that: new pieces; writing segments; zstd; respellings | 2.2; 2.7; 0.9; 0 | 4.2; 5.8; 1.0; 1.4 |
+| Nodes: obtaining, verifying and caching files | 2.3 | 1.5 |
+| The rest of the nodes and the router: serving, live indexing, sending files | 9.4 | 12.7 |
+
+Workers ran within 0.1 s of the plan, and with `technical` 0.1 cores were idle. So the fixed costs of a short build are not the gap. The live load alone takes 2.1 of the 6 cores,
+which leaves `technical` 8.9 CPU-seconds at its target: its workers would have to take under half of their time. With the benchmark scheme, allocating fresh pages took 1.5 s in the workers
+and 1.9 s in the other processes, mostly for the index cache and the page cache.
+
+I expected filters that run for each token. Only the search for respellings and the insertion of variants do, at 3% of a worker or less each. The largest function is the kernel's zeroing of pages, at 7% with `technical`.
+
+    go test ./internal/node/replica/generation/builder -run '^$' -bench Worker/real -benchtime 5x -units 4 -corpus real.ndjson
+
+| Change | Its functions with `english`, samples of about 30,000 | With `technical`, of about 48,000 |
+| --- | --- | --- |
+| After the first digit of the term sort, blocks of 128 terms are loaded together, sorted, and copied to one buffer for the dictionary | 1,581 to 1,339 | 3,590 to 2,847 |
+| A table-driven loop skips the tokens that cannot have a respelling | 996 to 707 | 897 to 769 |
+
+| ns a byte, alternating runs | Without both | With both |
+| --- | --- | --- |
+| Benchmark scheme | 12.4; 17.2; 15.6 | 14.2; 13.4; 15.2 |
+| `english` | 20.4; 21.9; 22.4 | 22.7; 20.9; 23.3 |
+| `technical` | 31.1; 35.5; 35.1 | 37.4; 33.5; 38.1 |
+
+The samples are from one profile each, and add up to 2%. All presets wrote the same bytes for 64 MiB. The loop that only loads the terms still took 1,140 samples, so its cache misses overlap less than I assumed.
+What remains is structural, and untried: one vocabulary for a node's workers, and files that reach the index cache without a second copy in the page cache.
