@@ -58,5 +58,23 @@ Three runs of `bench sharing --profile standard --warm-up 10s --serve 5s` at b3e
 | The analyzer for 1% of the documents | 0.92; 0.91; 0.85 | 5.2; 5.1; 5.6 | 0.1 GB |
 
 **The CPU times of the full builds are too low.** The warm-up was too short: the baseline that is subtracted probably still had the merges of the load. Against the highest of them, the override takes 3.3 to 3.7%,
-so the target of 3% is not shown. The query p99 of that warm-up, directly after the load, was 181, 129 and 201 ms, which breaks the guard twice. This benchmark judges only the phase after the first cutover.
+so the target of 3% is not shown. The query p99 of that warm-up, directly after the load, was 181, 129 and 201 ms, which breaks the guard twice. The benchmark then judged only the phase after the first cutover.
 In alternating runs, 5e41b744 took 20.2, 27.8 and 22.0 s for the full build.
+
+## With a corrected baseline
+
+The benchmark now waits for the merges of the load before its traffic starts, warms up, and judges the whole run. Three runs on a busy machine, all of which kept their guards; the third ran under `perf`:
+
+    genswitch bench sharing --profile standard --documents 200000 --cores 6 --nodes 3 --routers 1 --warm-up 5s --serve 4s
+
+| Change | Create to cutover, s | CPU time, s |
+| --- | --- | --- |
+| Everything | 8.17; 7.39; 7.04 | 29.90; 27.73; 28.67 |
+| `title_boost` | 0.25; 0.37; 0.40 | 0.47; 0.72; 0.70 |
+| The analyzer for 1% of the documents | 0.75; 0.64; 0.81 | 0.95; 0.76; 0.72 |
+
+**The override takes 3.2; 2.8; 2.5% of a full rebuild, so the target of 3% is still missed in the worst run.**
+
+I expected that the gate scans the whole store, and that shared indexes could skip that. It already reuses [the summary](incremental-gate.md) of the previous gate. In the third run's profile, the override's gate took
+0.33 s: 0.16 for the changed rows and the memberships, 0.12 for the catalog's digests, and 0.05 for comparing indexes. Only the last concerns indexes; the others also check permissions, which no index holds. Skipping it would weaken the gate for 0.2% of a rebuild, so it stays.
+Workers took 0.35 s, or 27 ns a byte, of which 0.16 s was learning the vocabulary, and about 0.12 s, partly the same, was fresh pages.
