@@ -14,7 +14,10 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
-func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
+func TestMain(m *testing.M) {
+	testcluster.SetMinParallelism(6)
+	os.Exit(testcluster.RunTests(m))
+}
 
 // Every even version of a document exists only while the user is not a member.
 func TestRevokedUserNeverReadsLaterContent(t *testing.T) {

@@ -112,6 +112,7 @@ func startProxiedConsole(t *testing.T, config localcluster.Config) *proxyFixture
 }
 
 func TestConsoleShowsTrueState(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startProxyFixture(t)
 	f.runSteps(t, []step{
 		{"typed large number", f.checkTypedLargeNumber},

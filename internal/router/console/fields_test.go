@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 func (b *browser) waitForFieldError(selector, text string) {
@@ -14,6 +16,7 @@ func (b *browser) waitForFieldError(selector, text string) {
 }
 
 func TestInvalidInputIsExplainedBesideItsField(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startProxyFixture(t)
 	const hasNoFieldError = `!document.querySelector("label .error, [aria-invalid]")`
 	f.runSteps(t, []step{

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // overflowScript lists the start of the text of each element that needs horizontal scrolling.
@@ -19,6 +20,7 @@ const overflowScript = `[document.documentElement, ...document.querySelectorAll(
 	.map((element) => element.tagName + " " + element.textContent.trim().slice(0, 30))`
 
 func TestNoColumnOverflows(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startProxyFixture(t)
 	word, org := strings.Repeat("w", 120), strings.Repeat("o", 120)
 	_, err := f.api.PutDocument(t.Context(), org, "t", client.Document{Version: 1, Title: word, Body: word + " " + word[:40],

@@ -19,11 +19,13 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // TestLongBuildShowsProgressRateAndRemainingTime stalls the scans of two partitions, and releases them in turn.
 // It has one node, because a new control leader would have no estimate until the build advances again.
 func TestLongBuildShowsProgressRateAndRemainingTime(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	const documentCount, documentBytes, elapsedMilliseconds = 40, 1000, 4
 	f := startProxiedConsole(t, localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 2})
 	var operations []client.Operation
@@ -107,6 +109,7 @@ func (f *proxyFixture) answerOnePoll(segment string, body []byte) {
 }
 
 func TestReloadCancelsALongGate(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startProxyFixture(t)
 	node := f.cluster.Nodes[0]
 	countLogEntries := func(event string) int {

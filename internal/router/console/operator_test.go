@@ -43,6 +43,7 @@ func (f *operatorFixture) signIn(token string) {
 }
 
 func TestConsoleNeverMisleads(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := &operatorFixture{browser: startBrowser(t)}
 	f.cluster = testcluster.Start(t, localcluster.Config{RouterCount: 2, PartitionCount: 2})
 	f.api = client.New(f.cluster.GetRouterURLs()[1:], f.cluster.Token)

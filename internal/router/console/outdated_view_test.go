@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 const conflictText, reusedNameText = "Someone else has changed", "its name now belongs to a newer one"
@@ -60,6 +61,7 @@ func (f *proxyFixture) expectRefusal(text string) {
 }
 
 func TestConsoleNeverActsOnAnOutdatedView(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startProxyFixture(t)
 	requireSuccess := func(_ any, err error) { require.NoError(t, err) }
 	f.buildGeneration("g3")
@@ -115,6 +117,7 @@ func TestConsoleNeverActsOnAnOutdatedView(t *testing.T) {
 
 // TestConsoleDetectsChangesWithinAnEpoch covers the changes that neither if_epoch nor if_id shows.
 func TestConsoleDetectsChangesWithinAnEpoch(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startProxyFixture(t)
 	f.runSteps(t, []step{
 		{"resume before the drop dialog opens on an outdated card", func() {

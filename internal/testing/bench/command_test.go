@@ -95,6 +95,7 @@ func runBenchmark(t *testing.T, arguments string) *bench.Result {
 }
 
 func TestBenchmarkMeasuresEveryGuardAndResource(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	result := runBenchmark(t, "--cores=2 --warm-up=1s --serve=1s --restart --explain-tail")
 	if tail := result.Tail; tail == nil || tail.MeanLatencyMS < tail.MinLatencyMS || len(tail.ByMachine) == 0 {
@@ -121,6 +122,7 @@ func TestBenchmarkMeasuresEveryGuardAndResource(t *testing.T) {
 }
 
 func TestBenchmarkUsesAnExistingClusterOnlyOnce(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	cluster := testcluster.Start(t, localcluster.Config{PartitionCount: 2})
 	arguments := fmt.Sprintf("--no-traffic --cores=3 --after-drop=1ms --url=%s --token=%s", cluster.GetRouterURLs()[0], cluster.Token)
@@ -135,6 +137,7 @@ func TestBenchmarkUsesAnExistingClusterOnlyOnce(t *testing.T) {
 }
 
 func TestInterruptPrintsTheResultAndDeletesTheDataAndStopsTheProcesses(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	jsonPath := filepath.Join(t.TempDir(), "result.json")
 	command, assertCleanedUp := newRunCommand(t, "bench rebuild --cores=1 --warm-up=1h --json-file="+jsonPath)
@@ -173,6 +176,7 @@ func TestDemoPassesOnACorrectCluster(t *testing.T) {
 }
 
 func TestDemoFailsOnAViolation(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	directory := t.TempDir()
 	planPath, scriptPath := filepath.Join(directory, "plan"), filepath.Join(directory, "genswitch")
@@ -190,6 +194,7 @@ func TestDemoFailsOnAViolation(t *testing.T) {
 }
 
 func TestUnevenProfileDelaysConnectionsAndStallsMachines(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("the profile requires Linux")
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 func TestResizeEndsEvenWithoutViolation(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunExclusively(t)
 	var result bench.ResizeResult
 	runServingBenchmark(t, "resize --partitions=8", &result)
@@ -19,6 +20,7 @@ func TestResizeEndsEvenWithoutViolation(t *testing.T) {
 }
 
 func TestCoordinationBenchmarkSurvivesEverySignal(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	t.Parallel() // The cluster is idle, so it takes no slot.
 	var result bench.CoordinationResult
 	runServingBenchmark(t, "coordination --nodes=4 --partitions=8", &result)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestScriptContinuesAfterInvalidAndCanceledSteps(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	command, assertCleanedUp := newRunCommand(t, "bench script --json --cores=2")
 	command.Stdin = strings.NewReader(`traffic 1 # a comment

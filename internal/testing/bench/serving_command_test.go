@@ -16,6 +16,7 @@ func runServingBenchmark(t *testing.T, arguments string, result any) {
 }
 
 func TestQueryBenchmarkChecksAnswersWithoutResultCache(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	var result bench.QueryResult
 	runServingBenchmark(t, "queries --steps=1 --rate=50 --node-flag=--result-cache-mib=0", &result)
@@ -28,6 +29,7 @@ func TestQueryBenchmarkChecksAnswersWithoutResultCache(t *testing.T) {
 }
 
 func TestWriteBenchmarkReadsItsWritesBack(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	var result bench.WriteResult
 	runServingBenchmark(t, "writes --clients=4", &result)
@@ -40,6 +42,7 @@ func TestWriteBenchmarkReadsItsWritesBack(t *testing.T) {
 }
 
 func TestLatencyBenchmarkFillsEveryCell(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	var result bench.LatencyResult
 	runServingBenchmark(t, "latencies --queries=3", &result)
@@ -62,6 +65,7 @@ func TestLatencyBenchmarkFillsEveryCell(t *testing.T) {
 }
 
 func TestCostBenchmarkMeasuresEachResource(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("the benchmark requires procfs")
 	}

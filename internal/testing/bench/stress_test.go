@@ -22,6 +22,7 @@ func runStress(t *testing.T, arguments string, result any, common *bench.StressR
 }
 
 func TestOverloadOffersAMultipleOfTheCapacity(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	var result bench.OverloadResult
 	runStress(t, "overload --scenarios=edits --duration=2s", &result, &result.StressResult)
 	scenario := result.Scenarios[0]
@@ -31,6 +32,7 @@ func TestOverloadOffersAMultipleOfTheCapacity(t *testing.T) {
 }
 
 func TestBacklogCatchesUpAndCutsOver(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	var result bench.BacklogResult
 	runStress(t, "backlog --edits=4500 --edited-documents=2000", &result, &result.StressResult)
 	if result.Backlog.EditCount != 5000 || result.CatchUpDuration == 0 || result.CutoverDuration == 0 {
@@ -39,6 +41,7 @@ func TestBacklogCatchesUpAndCutsOver(t *testing.T) {
 }
 
 func TestSchemeChangesIndexOnlyTheirText(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	var result bench.SharingResult
 	runStress(t, "sharing", &result, &result.StressResult)
 	if full, scorer, override := result.Changes[0], result.Changes[1], result.Changes[2]; scorer.TextBytes != 0 || override.TextBytes == 0 || override.TextBytes >= full.TextBytes/2 {
@@ -47,6 +50,7 @@ func TestSchemeChangesIndexOnlyTheirText(t *testing.T) {
 }
 
 func TestFaultRunFollowsItsSchedule(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	path := filepath.Join(t.TempDir(), "schedule")
 	if err := os.WriteFile(path, []byte("20s fault 21s none\n20s build\n20s cutover\n20s rollback\n"), 0o600); err != nil {
 		t.Fatal(err)

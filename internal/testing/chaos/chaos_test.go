@@ -27,11 +27,17 @@ func requirePassingRun(t *testing.T, schedule Schedule) {
 func TestSeededFaultsBreakNoPromise(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 4} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:seededKindCount])) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if seed != 1 {
+				testcluster.MarkLongTest(t)
+			}
+			requirePassingRun(t, DrawSchedule(seed, allKinds[:seededKindCount]))
+		})
 	}
 }
 
 func TestEachLaterKindOfFaultBreaksNoPromise(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	schedule := DrawSchedule(4, allKinds)
 	clear(schedule.Phases)
 	for index, kind := range allKinds[seededKindCount:] {

@@ -62,6 +62,9 @@ func TestCheckerDetectsInjectedDefect(t *testing.T) {
 	t.Parallel()
 	for _, defect := range injectedDefects {
 		t.Run(string(defect.bugs[len(defect.bugs)-1]), func(t *testing.T) {
+			if defect.bugs[0] != fault.AcknowledgeBeforeSync && defect.bugs[0] != fault.IgnoreMemberRemovals {
+				testcluster.MarkLongTest(t)
+			}
 			if defect.bugs[0] == fault.DelayRollback {
 				t.Parallel() // It mostly waits, so it takes no slot.
 			} else {

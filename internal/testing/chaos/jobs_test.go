@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
@@ -29,6 +30,7 @@ func TestSharedIndexesBreakNoPromise(t *testing.T) {
 }
 
 func TestSharedIndexesSurviveASplitACrashAndAnErasure(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	schedule := DrawSchedule(4, allKinds[:seededKindCount])
 	clear(schedule.Phases)
 	for phase, name := range map[workload.Phase]string{workload.PhaseBuild: "split", workload.PhaseServe: "kill"} {

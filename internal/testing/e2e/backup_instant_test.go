@@ -18,11 +18,13 @@ import (
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // Each writer gives one version to a text, its ACL and a membership, in this order. An even version removes
 // the member. The writers' groups are in turn allowed and denied, and the first one is both.
 func TestBackupUnderWritesGrantsOnlyAccessThatExisted(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	const writerCount, exportCount, snapshotCount = 6, 25, 5
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 4, SplitOrgs: map[string]int{"acme": 4}})
 	f.setFaults(f.Nodes[:1], fault.Plan{ClockOffset: 300 * time.Millisecond})
@@ -95,6 +97,7 @@ func TestIncrementalExportContinuesOnlyItsOwnHistory(t *testing.T) {
 }
 
 func TestLargestDocumentIsRestored(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	org := f.newOrganization("acme")
 	// JSON takes six bytes for a control character.

@@ -17,6 +17,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 const exportConcurrency = 3
@@ -136,6 +137,7 @@ func requireStateAtEndOfExport(destination *fixture, log *writeLog, orgs []*orga
 }
 
 func TestExportUnderLoadRestoresStateAtItsEnd(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	const documentCount, batchSize = 1500, 12
 	source := startParallelFixture(t, localcluster.Config{PartitionCount: 4, SplitOrgs: map[string]int{"split": 3}})
 	destination := startFixture(t, localcluster.Config{PartitionCount: 2})

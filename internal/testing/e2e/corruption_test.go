@@ -12,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // listStateFiles returns the files under a subdirectory of a node's state whose names end with suffix.
@@ -46,6 +47,7 @@ func getNodeID(f *fixture, node *localcluster.Process) string {
 }
 
 func TestCorruptionIsRepairedWithoutAWrongAnswer(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	tests := []struct {
 		name, subdirectory, suffix string
 		// keepsIdentity means that the node repairs itself. Otherwise it rejoins and copies its peers.

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // backgroundWriter changes one document after another, each once, so that no later write can hide
@@ -56,6 +57,7 @@ func (w *backgroundWriter) stopWriting() {
 }
 
 func TestKillDuringBuildLosesNothing(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	const documentCount, writeCount = 3000, 40
 	tests := []struct {
 		name        string

@@ -21,6 +21,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // runLoops calls write, with rising numbers from 1, in each of writerCount goroutines until stop is called.
@@ -43,6 +44,7 @@ func (f *fixture) runLoops(writerCount int, write func(writerIndex int, number i
 
 // Each writer sends one request at a time, and write number N has version N and goes to a register that depends on N.
 func TestBackupIsPrefixOfEachClientsWritesUnderLeaderChangesAndSplits(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	const seed, writerCount, registerCount = 1, 4, 16
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, PartitionCount: 3, SplitOrgs: map[string]int{"acme": 3}})
 	// The export's records reach the nodes at different times, so writes fit between them.

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 const residueMarker = "qconfidentialmarker"
@@ -67,6 +68,7 @@ func TestStartDeletesSegmentsOfAbsentPartition(t *testing.T) {
 }
 
 func TestFullNodeFreesDroppedGenerationAndErasedOrg(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	erased, kept, full := f.newOrganization("erased"), f.newOrganization("kept"), f.Nodes[2]
 	kept.loadDocuments(50)

@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // unsafeElectionWindow is how long a test keeps checking that something does not happen. It spans
@@ -46,6 +47,7 @@ func copyDisk(f *fixture, node *localcluster.Process) string {
 // A and B acknowledge a revocation while C is cut off. A dies and B returns without the revocation,
 // so B and C are a majority that has never heard of it.
 func TestReplacedDiskNeverHidesRevocation(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	tests := []struct {
 		name                string
 		restoresCopy        bool
@@ -126,6 +128,7 @@ func TestProcessRestartNeedsNoPeer(t *testing.T) {
 }
 
 func TestEmptyDiskRejoinsWithBothGenerations(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"acme": 2}})
 	org := f.newOrganization("acme")
 	org.loadDocuments(500)

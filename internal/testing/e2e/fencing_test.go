@@ -13,6 +13,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // startClone runs a copy of the data directory of original at address, as on another machine.
@@ -43,6 +44,7 @@ func findFreeAddress(t *testing.T) string {
 
 // A and a copy of B acknowledge a revocation while C is down. Both die, and the first B returns with its mark.
 func TestEarlierCopyOfNodeNeverHidesRevocation(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	t.Parallel()
 	for name, isPaused := range map[string]bool{"restarted on its former machine": false, "resumed": true} {
 		t.Run(name, func(t *testing.T) {

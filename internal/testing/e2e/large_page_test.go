@@ -8,10 +8,12 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // The scoring answers hold 30 MiB of attributes, so the rest of this page's come with its texts.
 func TestLargePageHasTheAttributesOfEveryHit(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	const documentCount, limit = 700, 600
 	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"split": 8}})
 	org := f.newOrganization("split")

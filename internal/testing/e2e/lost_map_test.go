@@ -16,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // openPool returns connections on which a test can act as a router.
@@ -62,6 +63,7 @@ func TestLostMapRevivesNoToken(t *testing.T) {
 }
 
 func TestRouterThatMissedRestoreAdoptsRestoredHistory(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	t.Run("the lost map has the greater version", func(t *testing.T) { runMissedRestore(t, 30, 0) })
 	t.Run("the restored map overtakes it", func(t *testing.T) { runMissedRestore(t, 1, 30) })
 }

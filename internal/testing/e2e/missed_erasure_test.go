@@ -18,6 +18,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // measureBallast returns the preallocated bytes of node.
@@ -76,6 +77,7 @@ func newWideACL() client.ACL {
 }
 
 func TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	erased := f.newOrganization("erased")
 	erased.writeOperations(erased.newMarkedPut())
@@ -111,6 +113,7 @@ func TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks(t *testin
 
 // The first erasure frees the ballast of the full node, whose leader then withholds entries from it. Its snapshot would not fit.
 func TestSuspendedReplicaErasesBesideDisksUnderTheirReserveAndKeepsItsVote(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	first, erased, kept, full := f.newOrganization("first"), f.newOrganization("erased"), f.newOrganization("kept"), f.Nodes[2]
 	first.loadDocuments(1)
@@ -152,6 +155,7 @@ func TestSuspendedReplicaErasesBesideDisksUnderTheirReserveAndKeepsItsVote(t *te
 }
 
 func TestErasedOrgLeavesDiscardedDataWhileAMajorityIsLost(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	const keptMarker = "qkeptmarker"
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	erased, kept, lost, damaged := f.newOrganization("erased"), f.newOrganization("kept"), f.Nodes[1], f.Nodes[2]

@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 func TestLatePutNeverUndoesDeleteOrRevocation(t *testing.T) {
@@ -68,6 +69,7 @@ func (o *organization) putDocument(put client.Operation) *client.WriteResult {
 }
 
 func TestRevocationHoldsOnNextQueryBehindBacklog(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	const documentCount, backlogRounds, revocationCount, cacheWarmingQueries = 2000, 5, 10, 6
 	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"split": 3}})
 	orgs := []*organization{f.newOrganization("single"), f.newOrganization("split")}

@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // Free space at which a small disk stops builds and bulk writes, and at which it stops edits too.
@@ -144,6 +145,7 @@ func (p *admissionProbe) requireRefusedDocumentsAbsent() {
 }
 
 func TestFullDiskRefusesBuildsThenBulkThenEditsAndLosesNothing(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	t.Parallel()
 	// A follower's disk must stop bulk writes too, so one of the single nodes is not the leader.
 	for name, fullIndexes := range map[string][]int{"all nodes": {0, 1, 2}, "first node": {0}, "second node": {1}} {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // waitForCluster waits for a healthy cluster without moves that passes check.
@@ -62,6 +63,7 @@ func TestDrainMovesReplicasWithinTheirZoneAndEndsTheProcess(t *testing.T) {
 }
 
 func TestDeadNodeIsReplacedAndRejoinsUnderNewIdentity(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startParallelFixture(t, localcluster.Config{NodeCount: 4, PartitionCount: 4, InitArguments: []string{"--dead-node-timeout=3s"}})
 	org := f.newOrganization("acme")
 	org.loadDocuments(200)
@@ -83,6 +85,7 @@ func TestDeadNodeIsReplacedAndRejoinsUnderNewIdentity(t *testing.T) {
 }
 
 func TestHotPartitionGetsReaderThatAnswersAndIsReturned(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	t.Parallel() // It mostly waits, so it takes no slot.
 	f := startFixture(t, localcluster.Config{NodeCount: 4, PartitionCount: 1, InitArguments: []string{"--hot-reads-per-second=1"}})
 	org := f.newOrganization("acme")

@@ -13,9 +13,11 @@ import (
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cluster/access"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 func TestCutOffRouterIsUnreadyAndRefusesWithoutCallingNodes(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, PartitionCount: 2})
 	cutOff := f.connectWithToken(&client.AccessToken{Token: f.Token}, f.GetRouterURLs()[1])
 	search := func() error {

@@ -211,6 +211,7 @@ func TestInvalidLineOfAnImportKeepsItsPosition(t *testing.T) {
 }
 
 func TestRepeatedInvalidLineDoesNotUndoItsCorrection(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	f := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t))
 	const aclFields = `"op":"set_acl","id":"t-1","version":2,"allow":`

@@ -93,6 +93,7 @@ func getHitVersions(search recordedRead) map[any]any {
 
 // The archives share their ports, so they run one after another.
 func TestReleasesOpenAndRestore(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	paths, err := filepath.Glob(filepath.Join(releaseDirectory, "*.zip"))
 	require.NoError(t, err)

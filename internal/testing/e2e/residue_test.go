@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // findFilesWith returns the files of all nodes that contain marker.
@@ -39,6 +40,7 @@ func (f *fixture) findFilesWith(marker string) (paths []string) {
 
 // The erased organization is a small part of every file, the nodes are killed right after the erasure, and no write follows.
 func TestErasedDataLeavesEveryFile(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	const marker = "qconfidentialmarker"
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	erased, kept := f.newOrganization("erased"), f.newOrganization("kept")

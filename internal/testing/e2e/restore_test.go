@@ -17,6 +17,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/backup"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // buildTicketBackup returns a backup of the organization acme in which the membership of each ticket's requester follows its put and ACL.
@@ -147,6 +148,7 @@ func TestCanceledAndReplacedRestoresLeaveNothing(t *testing.T) {
 }
 
 func TestOneOrganizationIsRestoredBesideLiveOnes(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	source := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	target := startFixture(t, localcluster.Config{PartitionCount: 1, SplitOrgs: map[string]int{"acme": 2}})
 	restored, live := source.newOrganization("acme"), target.newOrganization("live")

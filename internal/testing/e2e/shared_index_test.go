@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 const (
@@ -24,6 +25,7 @@ var (
 )
 
 func TestGenerationsShareIndexesThroughDropsSplitsAndCrashes(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1, RouterCount: 1})
 	stemmed := f.newOrganization("stemmed")
 	orgs := []*organization{f.newOrganization("unchanged"), f.newOrganization("tuned"), stemmed}
@@ -89,6 +91,7 @@ func TestGenerationsShareIndexesThroughDropsSplitsAndCrashes(t *testing.T) {
 }
 
 func TestErasureReachesSharedIndexes(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1, RouterCount: 1})
 	kept, erased := f.newOrganization("late"), []*organization{f.newOrganization("stemmed"), f.newOrganization("unchanged")}
 	kept.loadDocuments(20)

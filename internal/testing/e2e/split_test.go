@@ -16,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 func (o *organization) splitInto(partitionCount int) {
@@ -166,6 +167,7 @@ func TestPartitionsSplitBySizeBetweenOrgsFirst(t *testing.T) {
 }
 
 func TestSplitNeedsNoControlGroupOnceCommitted(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	// The control group is on nodes 0 to 2, and the last third of the keys on nodes 2 to 4.
 	f := startParallelFixture(t, localcluster.Config{NodeCount: 5, PartitionCount: 3})
 	org := f.newOrganization("acme")
@@ -196,6 +198,7 @@ func TestSplitNeedsNoControlGroupOnceCommitted(t *testing.T) {
 }
 
 func TestReplicaThatMissesSplitsCatchesUp(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	tests := []struct {
 		name                          string
 		truncatesLog, restoresOldDisk bool

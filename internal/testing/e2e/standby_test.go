@@ -16,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/backup"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 // The increment has a grant before the last put of the ticket, and its pipe breaks between them.
@@ -207,6 +208,7 @@ func (f *fixture) newUnreliableClient(seed uint64) *client.Client {
 }
 
 func TestStandbyFollowsRandomRepairsErasuresAndSplits(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			primary, standby := startParallelFixture(t, localcluster.Config{PartitionCount: 2}), startFixture(t, localcluster.Config{PartitionCount: 1})

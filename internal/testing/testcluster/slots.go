@@ -16,18 +16,33 @@ import (
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
-const coresPerTest = 2
+const (
+	coresPerTest = 2
+	// minSlotCount lets one package use both cores of a small machine: the mean cluster waits for half of its time.
+	minSlotCount = 2
+	// longVariable names the environment variable that enables the long tests.
+	longVariable = "GENSWITCH_TEST_LONG"
+)
 
-var parallelSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerTest))
+var parallelSlots = make(chan struct{}, max(min(minSlotCount, runtime.GOMAXPROCS(0)), runtime.GOMAXPROCS(0)/coresPerTest))
 
 var findSourceRoot = sync.OnceValues(func() (string, error) { return localcluster.FindSourceRoot(context.Background()) })
 
-// RunInParallel is t.Parallel for a test with a cluster: it allows one such test for every two cores.
+// MarkLongTest skips the test unless GENSWITCH_TEST_LONG is set, as it is in .ci/run. Without such tests, `go test ./...`
+// fits in 10 minutes on two cores. journal/test-duration.md lists them.
+func MarkLongTest(t *testing.T) {
+	t.Helper()
+	if os.Getenv(longVariable) == "" {
+		t.Skip(longVariable + " is not set")
+	}
+}
+
+// RunInParallel is t.Parallel for a test with a cluster: it allows one such test for every two cores, and at least minSlotCount.
 // `go test` also runs several packages at a time, and all of them together run one for every core.
 func RunInParallel(t *testing.T) { acquireSlot(t, unix.LOCK_SH) }
 
 // RunExclusively is RunInParallel for a test whose open-loop traffic needs two cores. If the machine has
-// only one slot, no test of another package holds its own meanwhile: two overloaded clusters take
+// fewer than four, no other test holds a slot meanwhile: two overloaded clusters take
 // several times longer together than one after the other.
 func RunExclusively(t *testing.T) { acquireSlot(t, unix.LOCK_EX) }
 
@@ -35,12 +50,14 @@ func acquireSlot(t *testing.T, lockMode int) {
 	t.Parallel()
 	parallelSlots <- struct{}{}
 	t.Cleanup(func() { <-parallelSlots })
-	if cap(parallelSlots) > 1 {
-		acquireMachineSlot(t)
-		return
+	if runtime.GOMAXPROCS(0) < 2*coresPerTest {
+		lockMachine(t, lockMode)
 	}
-	// Two directories of the source tree serve as locks. The outer one keeps a stream of shared locks
-	// from starving an exclusive one.
+	acquireMachineSlot(t)
+}
+
+// lockMachine uses two directories of the source tree as locks. The outer one keeps a stream of shared locks from starving an exclusive one.
+func lockMachine(t *testing.T, lockMode int) {
 	root, err := findSourceRoot()
 	if err != nil {
 		t.Fatal(err)

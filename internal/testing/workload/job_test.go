@@ -21,6 +21,7 @@ import (
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
 
 func TestMainJobUnderTrafficKeepsAndExercisesEveryPromise(t *testing.T) {
+	testcluster.MarkLongTest(t)
 	t.Run("one generator", func(t *testing.T) { checkMainJob(t, 0) })
 	t.Run("three generators", func(t *testing.T) { checkMainJob(t, 2) })
 }

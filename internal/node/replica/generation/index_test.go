@@ -25,6 +25,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 const (
@@ -61,6 +62,7 @@ func newFixtureWithFilesystem(t *testing.T, filesystem vfs.FS) *fixture {
 }
 
 func TestMain(m *testing.M) {
+	testcluster.SetMinParallelism(6)
 	builder.RunIfWorker()
 	goleak.VerifyTestMain(m)
 }
