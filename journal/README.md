@@ -146,6 +146,7 @@ are those of the commit and machine that an entry describes.
 | [History checker](history-checker.md) | How is a record of requests checked against the promises? |
 | [Chaos](chaos.md) | Which bugs did seeded faults find? |
 | [Intermittent tests](intermittent-tests.md) | Why did tests fail at times, and which run on a fake clock? |
+| [The duration of the tests](test-duration.md) | Where does their time go, and which run only in CI? |
 | [Intermittent tests of consensus](intermittent-consensus-tests.md) | Why did tests of the node and the change log fail at times? |
 | [Faults on separate machines](real-machine-faults.md) | What happens under load when whole machines fail? |
 | [Independent promise check](promise-check.md) | What does a black-box check, written from the docs, find? |

@@ -90,3 +90,22 @@ With those, 88 functions can reach all its fields, against 123 before. It still 
 
 Renaming by regular expression made two mistakes that `go vet` could not see: it changed a message of `recover`, and it missed a program in `testdata`. Both are fixed.
 `deadcode -test` finds no unreachable function. Outside generated code, the repeated lines that a detector found in the changed packages were import blocks, struct tags, lists of constants and the error handling of short functions.
+
+## The largest types, after d84ecc23
+
+These are method declarations, as `TestNoFurtherTypeExceedsTheMethodLimit` counts them. Without that test, two types had passed the limit of 80 again. It exempts
+them until they are split. Fields, mutexes and constants were not counted again.
+
+| Type | Methods |
+| --- | --- |
+| `client.Client` | **90** |
+| `generation.Index` | **82** |
+| `replica.replica` | 75 |
+| `router.server` | 74 |
+| `workload.Workload` | 73 |
+| `replica.Service` | 71 |
+| `changelog.Group` | 65 |
+| `changelog.Host` | 63 |
+| `store.Store` | 61 |
+
+The release binary imports `testing/bench` for `demo` and `bench`, but not `testing/chaos`. Only `store/kv` imports Pebble's `sstable`; `store` uses Pebble's main package, and others only `vfs`.

@@ -14,3 +14,9 @@ Whole packages, with three to eleven copies on 4 cores, showed no failure before
 | --- | --- | --- | --- | --- |
 | `node` | 6 | 2 | 21 | 5 |
 | `changelog` | 15 | 6 | 24 | 8 |
+
+## Not reproduced
+
+`node.TestRecoverEndsWaitForLostVoter` once failed after 73 s, with the race detector on starved cores. Its output was lost, and its cause is unknown.
+With the race detector and six test processes on two shared cores, it passed 99 of 99 counted runs. By reading, the known refusal of `recover` is not the cause:
+that needs a partition without a surviving replica, and this test keeps two of each.
