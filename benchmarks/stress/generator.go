@@ -171,6 +171,10 @@ func (s stream) measureRequests(secondCount int) (summary string) {
 		})
 	}
 	requests.Wait()
+	var maxMillisecondsBySecond []int64
+	for second := range slices.Chunk(latencies, perSecond) {
+		maxMillisecondsBySecond = append(maxMillisecondsBySecond, slices.Max(second).Milliseconds())
+	}
 	slices.Sort(latencies)
 	slowSecondCount := 0
 	for i := range slowCounts {
@@ -178,6 +182,7 @@ func (s stream) measureRequests(secondCount int) (summary string) {
 			slowSecondCount++
 		}
 	}
-	return fmt.Sprintf("  %-12s offered %5d/s, goodput %4d/s, p50 %4d ms, p99 %4d ms, %5d failed, %d of %d seconds slow\n", s.name, perSecond, int(timelyCount.Load())/secondCount,
-		latencies[len(latencies)/2].Milliseconds(), latencies[len(latencies)*99/100].Milliseconds(), failureCount.Load(), slowSecondCount, secondCount)
+	return fmt.Sprintf("  %-12s offered %5d/s, goodput %4d/s, p50 %4d ms, p99 %4d ms, %5d failed, %d of %d seconds slow; maximum ms by second %v\n",
+		s.name, perSecond, int(timelyCount.Load())/secondCount,
+		latencies[len(latencies)/2].Milliseconds(), latencies[len(latencies)*99/100].Milliseconds(), failureCount.Load(), slowSecondCount, secondCount, maxMillisecondsBySecond)
 }
