@@ -30,6 +30,17 @@ The changes were added in this order, and most rows are single runs.
 - A rolling restart still has 0 to 4 slow seconds of 10. A start takes about 0.3 s of CPU time, spread over the catalog, the log, the index cache and handshakes. On separate machines that delays nobody.
 - An import of 6 KB documents has 2 slow seconds of 10. The suspect is the router, which parses and compresses 6 MB at once.
 
+## What the remaining slow seconds wait for
+
+One run of each scenario on d84ecc23, with `perf record` on the cluster's core. Without a fault, the load leaves 20% of it idle. No remedy for these has been measured.
+
+| Phase | Slow seconds | CPU time beside the requests |
+| --- | --- | --- |
+| Rolling restart | 3 of 10; up to 610 ms | In 4.7 s with 3% idle: TLS handshakes 180 ms, loading catalogs 110, flushing the store 90, opening generations 60 and the ballast 30. No single cause dominates. |
+| Empty disk | 3 of 8; up to 215 ms | In 8 s, opening gRPC connections takes 360 ms, and sending snapshots 90. The suspect is that connections to the replaced identity are retried every 300 ms. |
+| New organizations, directly after 100,000 ACL changes | 1 of 10; up to 512 ms | In that 1.2 s, Pebble's flushes take 190 ms, and its compactions 70. |
+| Documents of 6 KB | 1 of 10; up to 258 ms | Not analyzed. It is the second in which the router parses the request. Its 1,000 lines then took 12.9 s. |
+
 ## Options not taken
 
 | Option | Why not |

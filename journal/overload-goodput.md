@@ -71,6 +71,19 @@ Once a bounded pool's queue is as old as its timeout, each request arrives nearl
 
 The wrong guess was that the steady state was unfair. Nearly all of the delay was the first 2 s, in which the router worked off what it had admitted before its first refusal.
 
+### What late revocations wait for
+
+One run of `overload` on d84ecc23, under `perf record`. Its generator shared four cores with three others, and may have stalled. At 8 times the capacity, goodput was **65% with the default client, and 39% with two retries.**
+
+| Period | Slowest revocation of each second | The router's profile |
+| --- | --- | --- |
+| The flood's first 2 s | 1.4 and 0.7 s | |
+| The next 26 s | 0.13 to 0.53 s | It has 46% of the core, and the loop takes 54% of that. |
+| The last 12 s | 2.4 to 6.5 s, and 47 of the 120 failed | In 6 s of them, the HTTP server took 2.0 s, `forwardNewConnections` 0.46 s, and **the loop at most 0.02 s.** |
+
+So revocations are late while the loop does not run, and new connections reach the HTTP server. Only the loop's goroutine can stop `forwardNewConnections`, and each forwarded connection starts a goroutine that can run before it.
+That this starves the loop is an inference from the code. The untested remedy is that `forwardNewConnections` waits for its own limit of 500 connections a second, instead of only signaling it.
+
 ## Bulk writes
 
 [A rate that starts low](bulk-pacing.md) has replaced the spacing below.
