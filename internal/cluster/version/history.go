@@ -1,11 +1,17 @@
 package version
 
+// Version2 is the first version after the one that introduced cluster versions. Code whose results, messages or
+// scores differ from version 1 compares it with GetVersion.
+const Version2 Version = 2
+
 // Current is what this binary supports. docs/development/versions.md says when and how to add a version.
 var Current = &Support{
 	Min: 1,
 	History: []Definition{
 		// 1: repair epochs, awaited versions, cuts, restores and generation UUIDs. Data from before cluster versions
 		// counts as version 1, and can hold log records of the formats 0 to 3.
+		{RecordFormat: 4},
+		// 2: docs/development/versions.md lists its changes.
 		{RecordFormat: 4},
 	},
 }
