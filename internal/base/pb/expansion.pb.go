@@ -31,9 +31,11 @@ type Expansion struct {
 	// The corrected words, each with its chosen candidates from the best.
 	Corrections []*Correction `protobuf:"bytes,3,rep,name=corrections,proto3" json:"corrections,omitempty"`
 	// For a scorer with recency: the Unix seconds from which ages count.
-	RecencyTime   int64 `protobuf:"varint,4,opt,name=recency_time,json=recencyTime,proto3" json:"recency_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecencyTime int64 `protobuf:"varint,4,opt,name=recency_time,json=recencyTime,proto3" json:"recency_time,omitempty"`
+	// Only in a request: the home partition replaces synonyms by the sets that have an entry in the corrected query.
+	RenewsSynonyms bool `protobuf:"varint,5,opt,name=renews_synonyms,json=renewsSynonyms,proto3" json:"renews_synonyms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Expansion) Reset() {
@@ -94,6 +96,13 @@ func (x *Expansion) GetRecencyTime() int64 {
 	return 0
 }
 
+func (x *Expansion) GetRenewsSynonyms() bool {
+	if x != nil {
+		return x.RenewsSynonyms
+	}
+	return false
+}
+
 type SynonymSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []string               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -146,6 +155,8 @@ type Correction struct {
 	IsPrefix      bool         `protobuf:"varint,2,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
 	DocumentCount uint32       `protobuf:"varint,3,opt,name=document_count,json=documentCount,proto3" json:"document_count,omitempty"`
 	Candidates    []*Candidate `protobuf:"bytes,4,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// The items of the query that are corrected, in order. Empty at query version 1.
+	Occurrences   []*WordOccurrence `protobuf:"bytes,5,rep,name=occurrences,proto3" json:"occurrences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +219,68 @@ func (x *Correction) GetCandidates() []*Candidate {
 	return nil
 }
 
+func (x *Correction) GetOccurrences() []*WordOccurrence {
+	if x != nil {
+		return x.Occurrences
+	}
+	return nil
+}
+
+// An item of a query that has the word of a Correction.
+type WordOccurrence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In bytes from the start of the query.
+	Offset uint32 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	// A keyword, "-" or "title:" applies to the item, so a suggestion of two words needs parentheses.
+	IsOperand     bool `protobuf:"varint,2,opt,name=is_operand,json=isOperand,proto3" json:"is_operand,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WordOccurrence) Reset() {
+	*x = WordOccurrence{}
+	mi := &file_expansion_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WordOccurrence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WordOccurrence) ProtoMessage() {}
+
+func (x *WordOccurrence) ProtoReflect() protoreflect.Message {
+	mi := &file_expansion_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WordOccurrence.ProtoReflect.Descriptor instead.
+func (*WordOccurrence) Descriptor() ([]byte, []int) {
+	return file_expansion_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WordOccurrence) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *WordOccurrence) GetIsOperand() bool {
+	if x != nil {
+		return x.IsOperand
+	}
+	return false
+}
+
 type Candidate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A word, two words, or a prefix.
@@ -221,7 +294,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_expansion_proto_msgTypes[3]
+	mi := &file_expansion_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +306,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_expansion_proto_msgTypes[3]
+	mi := &file_expansion_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +319,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_expansion_proto_rawDescGZIP(), []int{3}
+	return file_expansion_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Candidate) GetText() string {
@@ -282,7 +355,7 @@ type CandidateRequest struct {
 
 func (x *CandidateRequest) Reset() {
 	*x = CandidateRequest{}
-	mi := &file_expansion_proto_msgTypes[4]
+	mi := &file_expansion_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +367,7 @@ func (x *CandidateRequest) String() string {
 func (*CandidateRequest) ProtoMessage() {}
 
 func (x *CandidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_expansion_proto_msgTypes[4]
+	mi := &file_expansion_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +380,7 @@ func (x *CandidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidateRequest.ProtoReflect.Descriptor instead.
 func (*CandidateRequest) Descriptor() ([]byte, []int) {
-	return file_expansion_proto_rawDescGZIP(), []int{4}
+	return file_expansion_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CandidateRequest) GetPrincipals() *Principals {
@@ -344,7 +417,7 @@ type Passage struct {
 
 func (x *Passage) Reset() {
 	*x = Passage{}
-	mi := &file_expansion_proto_msgTypes[5]
+	mi := &file_expansion_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +429,7 @@ func (x *Passage) String() string {
 func (*Passage) ProtoMessage() {}
 
 func (x *Passage) ProtoReflect() protoreflect.Message {
-	mi := &file_expansion_proto_msgTypes[5]
+	mi := &file_expansion_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +442,7 @@ func (x *Passage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Passage.ProtoReflect.Descriptor instead.
 func (*Passage) Descriptor() ([]byte, []int) {
-	return file_expansion_proto_rawDescGZIP(), []int{5}
+	return file_expansion_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Passage) GetText() string {
@@ -405,15 +478,16 @@ var File_expansion_proto protoreflect.FileDescriptor
 const file_expansion_proto_rawDesc = "" +
 	"\n" +
 	"\x0fexpansion.proto\x12\fgenswitch.v1\x1a\n" +
-	"data.proto\"\xc9\x01\n" +
+	"data.proto\"\xf2\x01\n" +
 	"\tExpansion\x124\n" +
 	"\bsynonyms\x18\x01 \x03(\v2\x18.genswitch.v1.SynonymSetR\bsynonyms\x12'\n" +
 	"\x0fattribute_names\x18\x02 \x03(\tR\x0eattributeNames\x12:\n" +
 	"\vcorrections\x18\x03 \x03(\v2\x18.genswitch.v1.CorrectionR\vcorrections\x12!\n" +
-	"\frecency_time\x18\x04 \x01(\x03R\vrecencyTime\"&\n" +
+	"\frecency_time\x18\x04 \x01(\x03R\vrecencyTime\x12'\n" +
+	"\x0frenews_synonyms\x18\x05 \x01(\bR\x0erenewsSynonyms\"&\n" +
 	"\n" +
 	"SynonymSet\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\tR\aentries\"\x9d\x01\n" +
+	"\aentries\x18\x01 \x03(\tR\aentries\"\xdd\x01\n" +
 	"\n" +
 	"Correction\x12\x12\n" +
 	"\x04word\x18\x01 \x01(\tR\x04word\x12\x1b\n" +
@@ -421,7 +495,12 @@ const file_expansion_proto_rawDesc = "" +
 	"\x0edocument_count\x18\x03 \x01(\rR\rdocumentCount\x127\n" +
 	"\n" +
 	"candidates\x18\x04 \x03(\v2\x17.genswitch.v1.CandidateR\n" +
-	"candidates\"\\\n" +
+	"candidates\x12>\n" +
+	"\voccurrences\x18\x05 \x03(\v2\x1c.genswitch.v1.WordOccurrenceR\voccurrences\"G\n" +
+	"\x0eWordOccurrence\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x1d\n" +
+	"\n" +
+	"is_operand\x18\x02 \x01(\bR\tisOperand\"\\\n" +
 	"\tCandidate\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\tR\x05terms\x12%\n" +
@@ -451,27 +530,29 @@ func file_expansion_proto_rawDescGZIP() []byte {
 	return file_expansion_proto_rawDescData
 }
 
-var file_expansion_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_expansion_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_expansion_proto_goTypes = []any{
 	(*Expansion)(nil),        // 0: genswitch.v1.Expansion
 	(*SynonymSet)(nil),       // 1: genswitch.v1.SynonymSet
 	(*Correction)(nil),       // 2: genswitch.v1.Correction
-	(*Candidate)(nil),        // 3: genswitch.v1.Candidate
-	(*CandidateRequest)(nil), // 4: genswitch.v1.CandidateRequest
-	(*Passage)(nil),          // 5: genswitch.v1.Passage
-	(*Principals)(nil),       // 6: genswitch.v1.Principals
+	(*WordOccurrence)(nil),   // 3: genswitch.v1.WordOccurrence
+	(*Candidate)(nil),        // 4: genswitch.v1.Candidate
+	(*CandidateRequest)(nil), // 5: genswitch.v1.CandidateRequest
+	(*Passage)(nil),          // 6: genswitch.v1.Passage
+	(*Principals)(nil),       // 7: genswitch.v1.Principals
 }
 var file_expansion_proto_depIdxs = []int32{
 	1, // 0: genswitch.v1.Expansion.synonyms:type_name -> genswitch.v1.SynonymSet
 	2, // 1: genswitch.v1.Expansion.corrections:type_name -> genswitch.v1.Correction
-	3, // 2: genswitch.v1.Correction.candidates:type_name -> genswitch.v1.Candidate
-	6, // 3: genswitch.v1.CandidateRequest.principals:type_name -> genswitch.v1.Principals
-	2, // 4: genswitch.v1.CandidateRequest.words:type_name -> genswitch.v1.Correction
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 2: genswitch.v1.Correction.candidates:type_name -> genswitch.v1.Candidate
+	3, // 3: genswitch.v1.Correction.occurrences:type_name -> genswitch.v1.WordOccurrence
+	7, // 4: genswitch.v1.CandidateRequest.principals:type_name -> genswitch.v1.Principals
+	2, // 5: genswitch.v1.CandidateRequest.words:type_name -> genswitch.v1.Correction
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_expansion_proto_init() }
@@ -486,7 +567,7 @@ func file_expansion_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_expansion_proto_rawDesc), len(file_expansion_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

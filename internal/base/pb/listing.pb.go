@@ -104,7 +104,9 @@ func (x *RangeFacet) GetUnit() string {
 type RangeCounts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Matches by the index of a filter, or by the start of a period in Unix seconds. A count of 0 may be absent.
-	Counts        map[int64]uint64 `protobuf:"bytes,1,rep,name=counts,proto3" json:"counts,omitempty" protobuf_key:"zigzag64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Counts map[int64]uint64 `protobuf:"bytes,1,rep,name=counts,proto3" json:"counts,omitempty" protobuf_key:"zigzag64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The counted periods by their starts, under the node's time zone rules. A node of version 1 may send none.
+	Periods       map[int64]*Period `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty" protobuf_key:"zigzag64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,76 @@ func (x *RangeCounts) GetCounts() map[int64]uint64 {
 	return nil
 }
 
+func (x *RangeCounts) GetPeriods() map[int64]*Period {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+// The rest of the bounds of a period whose start is known.
+type Period struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In Unix seconds, and exclusive.
+	End int64 `protobuf:"zigzag64,1,opt,name=end,proto3" json:"end,omitempty"`
+	// The offsets of the time zone at the start and at the end, in seconds east of UTC.
+	StartOffset   int32 `protobuf:"zigzag32,2,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	EndOffset     int32 `protobuf:"zigzag32,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_listing_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_listing_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_listing_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Period) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Period) GetStartOffset() int32 {
+	if x != nil {
+		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *Period) GetEndOffset() int32 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
 // The groups of a partition's matches whose hashes are at most max_hash, each once.
 type GroupSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -157,7 +229,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_listing_proto_msgTypes[2]
+	mi := &file_listing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +241,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_listing_proto_msgTypes[2]
+	mi := &file_listing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +254,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_listing_proto_rawDescGZIP(), []int{2}
+	return file_listing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupSample) GetHashes() []uint64 {
@@ -210,12 +282,21 @@ const file_listing_proto_rawDesc = "" +
 	"\afilters\x18\x02 \x03(\fR\afilters\x12\x1a\n" +
 	"\binterval\x18\x03 \x01(\tR\binterval\x12\x1b\n" +
 	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\x12\x12\n" +
-	"\x04unit\x18\x05 \x01(\tR\x04unit\"\x87\x01\n" +
+	"\x04unit\x18\x05 \x01(\tR\x04unit\"\x9b\x02\n" +
 	"\vRangeCounts\x12=\n" +
-	"\x06counts\x18\x01 \x03(\v2%.genswitch.v1.RangeCounts.CountsEntryR\x06counts\x1a9\n" +
+	"\x06counts\x18\x01 \x03(\v2%.genswitch.v1.RangeCounts.CountsEntryR\x06counts\x12@\n" +
+	"\aperiods\x18\x02 \x03(\v2&.genswitch.v1.RangeCounts.PeriodsEntryR\aperiods\x1a9\n" +
 	"\vCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x12R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aP\n" +
+	"\fPeriodsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x12R\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.genswitch.v1.PeriodR\x05value:\x028\x01\"\\\n" +
+	"\x06Period\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x12R\x03end\x12!\n" +
+	"\fstart_offset\x18\x02 \x01(\x11R\vstartOffset\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x03 \x01(\x11R\tendOffset\"@\n" +
 	"\vGroupSample\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x19\n" +
 	"\bmax_hash\x18\x02 \x01(\x06R\amaxHashB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
@@ -232,20 +313,24 @@ func file_listing_proto_rawDescGZIP() []byte {
 	return file_listing_proto_rawDescData
 }
 
-var file_listing_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_listing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_listing_proto_goTypes = []any{
 	(*RangeFacet)(nil),  // 0: genswitch.v1.RangeFacet
 	(*RangeCounts)(nil), // 1: genswitch.v1.RangeCounts
-	(*GroupSample)(nil), // 2: genswitch.v1.GroupSample
-	nil,                 // 3: genswitch.v1.RangeCounts.CountsEntry
+	(*Period)(nil),      // 2: genswitch.v1.Period
+	(*GroupSample)(nil), // 3: genswitch.v1.GroupSample
+	nil,                 // 4: genswitch.v1.RangeCounts.CountsEntry
+	nil,                 // 5: genswitch.v1.RangeCounts.PeriodsEntry
 }
 var file_listing_proto_depIdxs = []int32{
-	3, // 0: genswitch.v1.RangeCounts.counts:type_name -> genswitch.v1.RangeCounts.CountsEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: genswitch.v1.RangeCounts.counts:type_name -> genswitch.v1.RangeCounts.CountsEntry
+	5, // 1: genswitch.v1.RangeCounts.periods:type_name -> genswitch.v1.RangeCounts.PeriodsEntry
+	2, // 2: genswitch.v1.RangeCounts.PeriodsEntry.value:type_name -> genswitch.v1.Period
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_listing_proto_init() }
@@ -259,7 +344,7 @@ func file_listing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_listing_proto_rawDesc), len(file_listing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

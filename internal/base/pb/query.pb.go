@@ -292,8 +292,10 @@ type SearchRequest struct {
 	RangeFacets []*RangeFacet `protobuf:"bytes,116,rep,name=range_facets,json=rangeFacets,proto3" json:"range_facets,omitempty"`
 	// If not 0, an answer that counts groups has a group_sample of about this many hashes at most.
 	MaxSampledGroups uint32 `protobuf:"varint,117,opt,name=max_sampled_groups,json=maxSampledGroups,proto3" json:"max_sampled_groups,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cluster version by whose rules every replica parses, scores and sorts: that of the router's map at the first page. 0 means 1.
+	QueryVersion  uint32 `protobuf:"varint,124,opt,name=query_version,json=queryVersion,proto3" json:"query_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
@@ -532,6 +534,13 @@ func (x *SearchRequest) GetRangeFacets() []*RangeFacet {
 func (x *SearchRequest) GetMaxSampledGroups() uint32 {
 	if x != nil {
 		return x.MaxSampledGroups
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetQueryVersion() uint32 {
+	if x != nil {
+		return x.QueryVersion
 	}
 	return 0
 }
@@ -1922,7 +1931,7 @@ const file_query_proto_rawDesc = "" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\xb5\b\n" +
+	"descending\"\xda\b\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -1961,7 +1970,8 @@ const file_query_proto_rawDesc = "" +
 	"filterTime\x12\x19\n" +
 	"\bgroup_by\x18s \x01(\tR\agroupBy\x12;\n" +
 	"\frange_facets\x18t \x03(\v2\x18.genswitch.v1.RangeFacetR\vrangeFacets\x12,\n" +
-	"\x12max_sampled_groups\x18u \x01(\rR\x10maxSampledGroups\"\xc3\x01\n" +
+	"\x12max_sampled_groups\x18u \x01(\rR\x10maxSampledGroups\x12#\n" +
+	"\rquery_version\x18| \x01(\rR\fqueryVersion\"\xc3\x01\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +

@@ -128,6 +128,7 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.FilterTime = m.FilterTime
 	r.GroupBy = m.GroupBy
 	r.MaxSampledGroups = m.MaxSampledGroups
+	r.QueryVersion = m.QueryVersion
 	if rhs := m.AttributeScope; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -869,6 +870,9 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.QueryVersion != that.QueryVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1834,6 +1838,13 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueryVersion))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.AttributeScope) > 0 {
 		for iNdEx := len(m.AttributeScope) - 1; iNdEx >= 0; iNdEx-- {
@@ -3625,6 +3636,9 @@ func (m *SearchRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.QueryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5587,6 +5601,25 @@ func (m *SearchRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.AttributeScope = append(m.AttributeScope, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryVersion", wireType)
+			}
+			m.QueryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

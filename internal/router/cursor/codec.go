@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// cursorVersion must rise whenever the bits of a score, a sort key or the terms of a query change.
+	// cursorVersion is that of the encoding. A change of scores, sort keys or terms needs a new Position.QueryVersion instead.
 	cursorVersion  = 6
 	cursorMACBytes = aes.BlockSize
 )
@@ -37,6 +37,8 @@ type Position struct {
 	After      *pb.SearchAfter
 	// FilterTime is that of the first page, so that every page has the same bounds.
 	FilterTime int64
+	// QueryVersion is that of the first page, and 0 in a cursor of a release without query versions.
+	QueryVersion uint32
 }
 
 // Origin describes the search that returned a cursor.
@@ -84,7 +86,9 @@ func (c Codec) computeMAC(org, query string, fields []byte) []byte {
 // EncodeCursor returns a cursor that is valid only for org and query.
 func (c Codec) EncodeCursor(org, query string, next Position) (string, error) {
 	origin, originErr := binary.Append(nil, binary.LittleEndian, next.Origin)
-	request, requestErr := (&pb.SearchRequest{GenerationId: next.GenerationID, Statistics: next.Statistics, After: next.After, FilterTime: next.FilterTime}).MarshalVT()
+	request, requestErr := (&pb.SearchRequest{
+		GenerationId: next.GenerationID, Statistics: next.Statistics, After: next.After, FilterTime: next.FilterTime, QueryVersion: next.QueryVersion,
+	}).MarshalVT()
 	if err := errors.Join(originErr, requestErr); err != nil {
 		return "", err
 	}
@@ -112,5 +116,5 @@ func (c Codec) DecodeCursor(org, query, text string) (Position, error) {
 	if originBytes, err := binary.Decode(fields, binary.LittleEndian, &origin); err != nil || decoded.UnmarshalVT(fields[originBytes:]) != nil {
 		return Position{}, errInvalidCursor
 	}
-	return Position{origin, decoded.GenerationId, decoded.Statistics, decoded.After, decoded.FilterTime}, nil
+	return Position{origin, decoded.GenerationId, decoded.Statistics, decoded.After, decoded.FilterTime, decoded.QueryVersion}, nil
 }

@@ -12,7 +12,7 @@ import (
 
 func FuzzDecodeCursor(f *testing.F) {
 	codec := NewCodec([]byte("key"), make([]byte, 32))
-	original := Position{Origin{9, true, 5}, 7, &pb.Statistics{DocumentCount: 3, ChunkFrequencies: []uint64{1, 2}}, &pb.SearchAfter{Score: 0.1, Id: "d"}, 5}
+	original := Position{Origin{9, true, 5}, 7, &pb.Statistics{DocumentCount: 3, ChunkFrequencies: []uint64{1, 2}}, &pb.SearchAfter{Score: 0.1, Id: "d"}, 5, 2}
 	valid, err := codec.EncodeCursor("org", "query", original)
 	require.NoError(f, err)
 	f.Add("org", "query", valid)

@@ -35,7 +35,7 @@ func (p *Pager) FormatNextCursor(query *pb.SearchRequest, reply *pb.SearchRespon
 	}
 	slices.Sort(after.Groups)
 	origin := Origin{p.GetClusterID(), isGenerationNamed, p.getSnapshotTimestamp(reply.GenerationId)}
-	next := Position{origin, reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after, query.FilterTime}
+	next := Position{origin, reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after, query.FilterTime, query.QueryVersion}
 	return p.Codec.EncodeCursor(query.Org, formatCursorScope(query), next)
 }
 
@@ -63,7 +63,7 @@ func (p *Pager) ApplyCursor(ctx context.Context, query *pb.SearchRequest, text s
 		return false, apierror.New(apierror.GenerationGone, "cursor is from a generation that the restored disks lack: start again at the first page")
 	}
 	query.GenerationId, query.Statistics, query.After = position.GenerationID, position.Statistics, position.After
-	if query.FilterTime != 0 {
+	if query.QueryVersion = max(position.QueryVersion, 1); query.FilterTime != 0 {
 		query.FilterTime = cmp.Or(position.FilterTime, query.FilterTime)
 	}
 	return isGenerationNamed || position.IsGenerationNamed, nil

@@ -12,11 +12,13 @@ import (
 )
 
 // FetchStatistics returns the generation that would answer query, with its statistics and the organization's scheme.
+// It sets query.QueryVersion like RunSearch.
 func (s *Searcher) FetchStatistics(ctx context.Context, query *pb.SearchRequest) (*pb.PartitionStatistics, *analysis.Scheme, error) {
 	orgRange := keyspace.GetOrgRange(query.Org)
 	var scheme *analysis.Scheme
 	reply, err := followGenerationChanges(ctx, query, func() (*pb.PartitionStatistics, error) {
 		reply, err := routing.FollowSplits(ctx, s.Routing, orgRange, func(current *clustermap.Map) (*pb.PartitionStatistics, error) {
+			setQueryVersion(query, current)
 			return s.newDistributedSearch(ctx, current.FindPartitions(orgRange), query).CollectStatistics(s.guessGenerationID(query))
 		})
 		if err == nil {
