@@ -48,6 +48,8 @@ type BeginRepairRequest struct {
 	// MinStuckVersion is the lowest version that the source may have sent by mistake. It is required unless StuckVersion is 0.
 	MinStuckVersion int64 `json:"min_stuck_version"`
 	IfEpoch         int64 `json:"if_epoch"`
+	// AddFence also accepts a register that has no version from MinStuckVersion to StuckVersion. It needs cluster version 2.
+	AddFence bool `json:"add_fence,omitzero"`
 }
 
 // CompleteRepairRequest opens a closed register. Write must be read from the source system after RepairToken was received.

@@ -24,6 +24,7 @@ and gives nobody access.
 COMMAND runs only after the repair has begun, because a value that was read earlier could undo a revocation.
 For a document it prints a put or a delete, a set_acl, or both. To finish an interrupted repair, run it again.
 Afterwards, a write with a version from M to N is refused, so that no repeated mistake wins again.
+--add-fence does that for a register that is no longer stuck, such as one that a release before 0.2.0 has repaired.
 With --list, show the registers that are closed, and the documents that await a refused edit.`,
 		Example: `  genswitch repair acme --document t-17 --stuck-version 1767225600000 --min-stuck-version 1000000000 -- ./print-ticket t-17
   genswitch repair acme --list`,
@@ -36,16 +37,21 @@ With --list, show the registers that are closed, and the documents that await a 
 	isSynonyms := command.Flags().Bool("synonyms", false, "repair the organization's synonyms")
 	stuckVersions := command.Flags().Int64Slice("stuck-version", nil, "the mistaken `VERSION`; repeat it if content and ACL have different ones")
 	minVersions := command.Flags().Int64Slice("min-stuck-version", nil, "the lowest `VERSION` that may be a mistake, once for each --stuck-version")
+	fencedKinds := command.Flags().StringSlice("add-fence", nil, "fence the versions although this `REGISTER` lacks them: content, acl, membership or synonyms")
 	isListing := command.Flags().Bool("list", false, "only list the unfinished repairs")
 	command.MarkFlagsOneRequired("document", "group", "synonyms", "list")
 	command.MarkFlagsMutuallyExclusive("document", "group", "synonyms", "list")
 	command.MarkFlagsMutuallyExclusive("stuck-version", "list")
+	command.MarkFlagsMutuallyExclusive("add-fence", "list")
 	command.MarkFlagsRequiredTogether("group", "principal")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
 		if *isSynonyms {
 			target.Kind = client.RegisterSynonyms
 		}
-		r := &repair{api: call.client, org: call.arguments[0], target: target, stuckVersions: *stuckVersions, minVersions: *minVersions, tokens: map[string]string{}}
+		r := &repair{
+			api: call.client, org: call.arguments[0], target: target, stuckVersions: *stuckVersions, minVersions: *minVersions, fencedKinds: *fencedKinds,
+			tokens: map[string]string{},
+		}
 		if *isListing && len(call.arguments) == 1 {
 			return r.printList(ctx, call.printer)
 		}
@@ -59,6 +65,11 @@ With --list, show the registers that are closed, and the documents that await a 
 		if !slices.EqualFunc(r.minVersions, r.stuckVersions, func(minVersion, stuckVersion int64) bool { return 1 <= minVersion && minVersion <= stuckVersion }) {
 			return newUsageError("--min-stuck-version is %v, expected for each --stuck-version %v the lowest positive version that the source "+
 				"may have sent by mistake, which is the stuck version if there was only one", r.minVersions, r.stuckVersions)
+		}
+		for _, kind := range r.fencedKinds {
+			if !slices.Contains(r.listKinds(), kind) || len(r.stuckVersions) == 0 {
+				return newUsageError("--add-fence is %q, expected one of %q, with --stuck-version", kind, r.listKinds())
+			}
 		}
 		states, err := r.runSteps(ctx, func() ([]byte, error) { return readSource(ctx, command, source) })
 		if err != nil && len(r.tokens) > 0 {
@@ -74,128 +85,6 @@ func newOrgRepairCommand() *cobra.Command {
 	return &cobra.Command{Use: "repair", Hidden: true, DisableFlagParsing: true, RunE: func(*cobra.Command, []string) error {
 		return newUsageError("`org repair` could undo a revocation: use `genswitch repair`, which reads the value after the repair has begun")
 	}}
-}
-
-// repair is the repair of one membership, of the synonyms, or of both registers of one document.
-type repair struct {
-	api *client.Client
-	org string
-	// target has a Kind only for the synonyms.
-	target client.Register
-	// minVersions has the start of the fence for each of stuckVersions.
-	stuckVersions, minVersions []int64
-	// tokens has the token of each unfinished repair, by the kind of its register.
-	tokens map[string]string
-}
-
-func (r *repair) getStates(ctx context.Context) (states []client.RegisterState, err error) {
-	kinds := []string{client.RegisterContent, client.RegisterACL}
-	if r.target.Group != "" {
-		kinds = []string{client.RegisterMembership}
-	} else if r.target.Kind != "" {
-		kinds = []string{r.target.Kind}
-	}
-	for _, kind := range kinds {
-		register := r.target
-		register.Kind = kind
-		state, err := r.api.GetRegister(ctx, r.org, register)
-		if err != nil {
-			return nil, err
-		}
-		states = append(states, *state)
-	}
-	return states, nil
-}
-
-// runSteps begins every repair before it completes one. Otherwise a correct ACL would expose a mistaken text, or the reverse.
-func (r *repair) runSteps(ctx context.Context, readValue func() ([]byte, error)) ([]client.RegisterState, error) {
-	states, err := r.beginRepairs(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if len(r.tokens) == 0 {
-		return states, r.checkRepaired(states)
-	}
-	output, err := readValue()
-	if err != nil {
-		return nil, err
-	}
-	lines, err := r.parseSourceLines(output)
-	if err != nil {
-		return nil, fmt.Errorf("output of COMMAND: %w", err)
-	}
-	for _, line := range lines {
-		if err := r.writeLine(ctx, line); err != nil {
-			return nil, err
-		}
-	}
-	return r.getStates(ctx)
-}
-
-// beginRepairs returns once no register has a stuck version, and each closed one has a token.
-func (r *repair) beginRepairs(ctx context.Context) ([]client.RegisterState, error) {
-	for {
-		states, err := r.getStates(ctx)
-		hasBegun := false
-		for _, state := range states {
-			if request, isNeeded := r.buildRequest(state); isNeeded {
-				begun, err := r.api.BeginRepair(ctx, r.org, request)
-				if err != nil {
-					return nil, err
-				}
-				state, hasBegun = *begun, true
-			}
-			if state.RepairToken != "" {
-				r.tokens[state.Kind] = state.RepairToken
-			}
-		}
-		if !hasBegun {
-			return states, err
-		}
-	}
-}
-
-// buildRequest names no version for a register that a refused revocation has closed. Its repair discards nothing.
-func (r *repair) buildRequest(state client.RegisterState) (request client.BeginRepairRequest, isNeeded bool) {
-	request = client.BeginRepairRequest{Register: state.Register, IfEpoch: state.Epoch}
-	versions, minFencedVersions := []int64{state.Version, state.AwaitedVersion, state.AwaitedAttributesVersion}, map[int64]int64{}
-	for index, minVersion := range state.MinFencedVersions {
-		minFencedVersions[state.FencedVersions[index]] = minVersion
-	}
-	for _, version := range slices.Concat(versions, state.FencedVersions) {
-		if index := slices.Index(r.stuckVersions, version); index >= 0 && (slices.Contains(versions, version) || minFencedVersions[version] != r.minVersions[index]) {
-			request.StuckVersion, request.MinStuckVersion = version, r.minVersions[index]
-			return request, true
-		}
-	}
-	return request, state.Closed && state.RepairToken == ""
-}
-
-// checkRepaired lets a second run succeed.
-func (r *repair) checkRepaired(states []client.RegisterState) error {
-	var found []string
-	for _, state := range states {
-		if slices.ContainsFunc(r.stuckVersions, func(version int64) bool { return slices.Contains(state.FencedVersions, version) }) {
-			return nil
-		}
-		found = append(found, fmt.Sprintf("%s version %d", state.Kind, state.Version))
-	}
-	return &exitError{exitRefused, fmt.Errorf("nothing has --stuck-version %v, and no repair is unfinished: found %q", r.stuckVersions, found)}
-}
-
-func (r *repair) writeLine(ctx context.Context, line sourceLine) error {
-	if token, found := r.tokens[line.kind]; found {
-		_, err := r.api.CompleteRepairWithLine(ctx, r.org, token, line.text)
-		if err == nil {
-			delete(r.tokens, line.kind)
-		}
-		return err
-	}
-	response, err := r.api.WriteBulkLines(ctx, line.text)
-	if err != nil || !response.Errors {
-		return err
-	}
-	return response.Items[0].GetError()
 }
 
 func (r *repair) printList(ctx context.Context, output *printer) error {

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -61,6 +63,12 @@ func (m lineMembers) getString(name string) (value string) {
 	return value
 }
 
+// getVersion returns 0 unless the version is an integer or a decimal string.
+func (m lineMembers) getVersion() int64 {
+	version, _ := strconv.ParseInt(strings.Trim(string(m["version"]), `"`), 10, 64)
+	return version
+}
+
 func (m lineMembers) setString(name, value string) {
 	m[name], _ = jsontext.AppendQuote(nil, value) // The router has accepted value as UTF-8.
 }
@@ -71,7 +79,7 @@ var registerKindsByOp = map[string]string{
 }
 
 // parseSourceLines returns the lines in the order of writing: a register opens only once the other has its current value.
-func (r *repair) parseSourceLines(output []byte) (lines []sourceLine, err error) {
+func (r *repair) parseSourceLines(output []byte, states []client.RegisterState) (lines []sourceLine, err error) {
 	linesByKind, err := r.decodeSourceLines(output)
 	if err != nil {
 		return nil, err
@@ -80,6 +88,15 @@ func (r *repair) parseSourceLines(output []byte) (lines []sourceLine, err error)
 		acl := lineMembers{"org": put["org"], "id": put["id"], "awaited_version": put["version"]}
 		acl.setString("op", client.OpSetACL)
 		if linesByKind[client.RegisterACL], err = acl, json.Unmarshal(put["acl"], &acl, jsontext.AllowInvalidUTF8(true)); err != nil {
+			return nil, err
+		}
+	}
+	for _, state := range states {
+		line := linesByKind[state.Kind]
+		if line == nil && state.Kind == client.RegisterACL {
+			_ = json.Unmarshal(linesByKind[client.RegisterContent]["acl"], &line, jsontext.AllowInvalidUTF8(true)) // Any other value has no version.
+		}
+		if err := r.checkUnrepaired(state, line.getVersion()); err != nil {
 			return nil, err
 		}
 	}

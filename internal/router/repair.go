@@ -9,11 +9,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	clusterversion "github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/router/ingest"
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
@@ -122,6 +124,7 @@ type beginRepairJSON struct {
 	StuckVersion    *versionOrZero `json:"stuck_version"`
 	MinStuckVersion versionOrZero  `json:"min_stuck_version"`
 	IfEpoch         *uint64        `json:"if_epoch"`
+	AddFence        bool           `json:"add_fence"`
 }
 
 func (s *server) handleBeginRepair(ctx context.Context, x *exchange) (response, error) {
@@ -140,13 +143,16 @@ func (s *server) handleBeginRepair(ctx context.Context, x *exchange) (response, 
 		return response{}, newInvalidError("min_stuck_version is %d, expected the lowest version that the source may have sent by mistake, "+
 			"which is stuck_version %d if there was only one", body.MinStuckVersion, stuck)
 	}
+	if body.AddFence && clusterversion.GetVersion(s.routing.GetMap().Configuration) < clusterversion.Version2 {
+		return response{}, apierror.New(apierror.UpgradeBlocked, "add_fence needs cluster version 2: run `genswitch upgrade finalize`")
+	}
 	operation := &pb.Operation{
 		Kind: beginKinds[name.Kind], Org: x.org, Id: name.Id, Principal: name.Principal, StuckVersion: int64(*body.StuckVersion), Epoch: *body.IfEpoch,
-		MinStuckVersion: int64(body.MinStuckVersion),
+		MinStuckVersion: int64(body.MinStuckVersion), AddsFence: body.AddFence,
 	}
 	x.auditFields = []any{
 		"register", name.Kind, "id", name.Id, "principal", name.Principal, "stuck_version", operation.StuckVersion,
-		"min_stuck_version", operation.MinStuckVersion, "if_epoch", operation.Epoch,
+		"min_stuck_version", operation.MinStuckVersion, "if_epoch", operation.Epoch, "add_fence", operation.AddsFence,
 	}
 	line := s.writer.WriteSingle(ctx, &ingest.Line{Operation: operation}, nil)
 	return response{body: &api.RegisterState{

@@ -63,3 +63,8 @@ func TestInvalidRepairsAndBoundsNameTheirField(t *testing.T) {
 		f.expectProblem(row[0], strings.NewReader(row[1]), http.StatusBadRequest, row[2])
 	}
 }
+
+func TestAddedFenceNeedsClusterVersion2(t *testing.T) {
+	body := strings.NewReader(`{"register":"acl","id":"d","stuck_version":9,"min_stuck_version":9,"if_epoch":0,"add_fence":true}`)
+	startFixture(t, &fakeNode{}).expectProblem("POST /v1/orgs/o/repairs", body, http.StatusConflict, "upgrade finalize")
+}

@@ -318,6 +318,8 @@ type Operation struct {
 	DefersEdits bool `protobuf:"varint,98,opt,name=defers_edits,json=defersEdits,proto3" json:"defers_edits,omitempty"`
 	// For BEGIN_*_REPAIR: the lowest version to fence, or 0 for stuck_version. Before record version 4, the lowest one to discard.
 	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
+	// For BEGIN_*_REPAIR, from cluster version 2: a register without a version in that range keeps its value, and gains the fence.
+	AddsFence bool `protobuf:"varint,18,opt,name=adds_fence,json=addsFence,proto3" json:"adds_fence,omitempty"`
 	// The next three fields are set in a change that is replayed from a feed: the repairs of its register,
 	// those of a put's ACL, and the timestamp of its position.
 	Repair        *Repair `protobuf:"bytes,10,opt,name=repair,proto3" json:"repair,omitempty"`
@@ -516,6 +518,13 @@ func (x *Operation) GetMinStuckVersion() int64 {
 		return x.MinStuckVersion
 	}
 	return 0
+}
+
+func (x *Operation) GetAddsFence() bool {
+	if x != nil {
+		return x.AddsFence
+	}
+	return false
 }
 
 func (x *Operation) GetRepair() *Repair {
@@ -2455,7 +2464,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\xb2\t\n" +
+	"listsBytes\"\xd1\t\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -2480,7 +2489,9 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"is_invalid\x18a \x01(\bR\tisInvalid\x12!\n" +
 	"\fdefers_edits\x18b \x01(\bR\vdefersEdits\x12*\n" +
-	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12,\n" +
+	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12\x1d\n" +
+	"\n" +
+	"adds_fence\x18\x12 \x01(\bR\taddsFence\x12,\n" +
 	"\x06repair\x18\n" +
 	" \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x123\n" +
 	"\n" +

@@ -113,6 +113,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.IsInvalid = m.IsInvalid
 	r.DefersEdits = m.DefersEdits
 	r.MinStuckVersion = m.MinStuckVersion
+	r.AddsFence = m.AddsFence
 	r.Repair = m.Repair.CloneVT()
 	r.AclRepair = m.AclRepair.CloneVT()
 	r.FeedTimestamp = m.FeedTimestamp
@@ -907,6 +908,9 @@ func (this *Operation) EqualVT(that *Operation) bool {
 				return false
 			}
 		}
+	}
+	if this.AddsFence != that.AddsFence {
+		return false
 	}
 	if this.Epoch != that.Epoch {
 		return false
@@ -2130,6 +2134,18 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.AddsFence {
+		i--
+		if m.AddsFence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.AclPastWrites) > 0 {
 		for iNdEx := len(m.AclPastWrites) - 1; iNdEx >= 0; iNdEx-- {
@@ -4060,6 +4076,9 @@ func (m *Operation) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AddsFence {
+		n += 3
+	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
@@ -5628,6 +5647,26 @@ func (m *Operation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddsFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AddsFence = bool(v != 0)
 		case 21:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
@@ -10999,6 +11038,26 @@ func (m *Operation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddsFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AddsFence = bool(v != 0)
 		case 21:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -54,7 +55,9 @@ func restoreBackups(f *fixture, paths ...string) {
 func (f *fixture) runClientCommand(expectedExitCode int, input string, arguments ...string) string {
 	f.t.Helper()
 	var output bytes.Buffer
-	exitCode := cli.Run(f.ctx, append(arguments, "--url", strings.Join(f.GetRouterURLs(), ","), "--token", f.Token), strings.NewReader(input), &output, &output)
+	flagsEnd := slices.Index(append(slices.Clip(arguments), "--"), "--")
+	arguments = slices.Insert(slices.Clone(arguments), flagsEnd, "--url", strings.Join(f.GetRouterURLs(), ","), "--token", f.Token)
+	exitCode := cli.Run(f.ctx, arguments, strings.NewReader(input), &output, &output)
 	require.Equal(f.t, expectedExitCode, exitCode, "genswitch %v: %s", arguments, &output)
 	return output.String()
 }

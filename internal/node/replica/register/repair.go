@@ -71,32 +71,40 @@ func (r *Register) hasDiscarded(version int64, valueHash uint64) bool {
 	})
 }
 
-// beginRepair starts the next epoch. It discards stuck if that has operation.StuckVersion, and otherwise only changes the range of that fence.
+// beginRepair starts the next epoch. It discards stuck if that has operation.StuckVersion, and otherwise only changes the range of that fence, or adds it.
 func (r *Register) beginRepair(operation *pb.Operation, stuck Value, timestamp uint64) pb.Outcome {
 	version, minVersion := operation.StuckVersion, operation.MinStuckVersion
 	if minVersion == version {
 		minVersion = 0
 	}
 	fence := findFence(r.Repair.GetFences(), version)
+	isAdded := fence == nil && operation.AddsFence && !containsVersion(operation, stuck.Version)
 	switch epoch := r.Repair.GetEpoch(); {
 	case operation.Epoch+1 == epoch && r.Repair.GetIsRepairing() && (version == 0 || fence != nil && fence.MinVersion == minVersion):
 		return duplicate
 	case operation.Epoch != epoch:
 		return epochConflict
-	case version != 0 && version != stuck.Version && (fence == nil || fence.MinVersion == minVersion):
+	case version != 0 && version != stuck.Version && !isAdded && (fence == nil || fence.MinVersion == minVersion):
 		return versionConflict
 	}
 	repair := r.copyRepair(timestamp)
 	// The completing write is read from the source after this point, so it includes a refused revocation.
 	repair.Epoch, repair.Token, repair.IsRepairing, repair.RefusedVersion = repair.Epoch+1, timestamp, true, 0
-	switch version {
-	case 0:
-	case stuck.Version:
+	switch {
+	case version == 0:
+	case version == stuck.Version:
 		r.Value, repair.Fences = Value{}, appendFence(repair.Fences, &pb.Fence{Version: version, MinVersion: minVersion, ValueHash: hashValue(&stuck)})
+	case isAdded:
+		repair.Fences = appendFence(repair.Fences, &pb.Fence{Version: version, MinVersion: minVersion, ValueHash: document.InvalidContentHash})
 	default:
 		findFence(repair.Fences, version).MinVersion = minVersion
 	}
 	return applied
+}
+
+// containsVersion reports whether version is in the range that begin fences.
+func containsVersion(begin *pb.Operation, version int64) bool {
+	return cmp.Or(begin.MinStuckVersion, begin.StuckVersion) <= version && version <= begin.StuckVersion
 }
 
 func appendFence(fences []*pb.Fence, added *pb.Fence) []*pb.Fence {
@@ -112,6 +120,10 @@ func (s *State) beginContentRepair(operation *pb.Operation, timestamp uint64) pb
 		stuck = s.Attributes.Value
 	case s.Bounds.AwaitedVersion, s.Bounds.AwaitedAttributesVersion:
 		stuck = Value{Version: version, IsPresent: true}
+	default:
+		if containsVersion(operation, s.Attributes.Version) {
+			stuck = s.Attributes.Value
+		}
 	}
 	outcome := s.Content.beginRepair(operation, stuck, timestamp)
 	if outcome != applied {
@@ -120,7 +132,7 @@ func (s *State) beginContentRepair(operation *pb.Operation, timestamp uint64) pb
 	// The completing write is at least as new as every correct version that is awaited now.
 	s.Bounds.AwaitedVersion, s.Bounds.AwaitedAttributesVersion = 0, 0
 	if version != 0 && version == stuck.Version {
-		if s.Attributes = (Register{}); cmp.Or(operation.MinStuckVersion, version) <= s.Bounds.ExactTextVersion && s.Bounds.ExactTextVersion <= version {
+		if s.Attributes = (Register{}); containsVersion(operation, s.Bounds.ExactTextVersion) {
 			s.Bounds.ExactTextVersion = 1
 		}
 	}
