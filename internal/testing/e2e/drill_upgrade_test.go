@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +18,8 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
+
+const previousReleaseCommit = "5489277e"
 
 // buildAndDropGeneration runs one full build.
 func (f *fixture) buildAndDropGeneration(name string) error {
@@ -44,8 +48,41 @@ func (f *fixture) buildAndDropGeneration(name string) error {
 func TestDrillRollingUpgradeOfTwoBinaries(t *testing.T) {
 	skipWithoutDrills(t)
 	testcluster.RunInParallel(t)
-	current, next := testcluster.GetBinary(t), buildNextRelease(t)
-	f := startFixture(t, localcluster.Config{PartitionCount: 3, SplitOrgs: map[string]int{"split": 3}})
+	const nodeOutput, routerOutput = "applied a record of the next version", "completed a call of the next version"
+	runRollingUpgrade(t, testcluster.GetBinary(t), buildNextRelease(t), version.Current.GetRange().Max+1, func(f *fixture, isFinalized bool) {
+		for output, processes := range map[string][]*localcluster.Process{nodeOutput: f.Nodes, routerOutput: f.Routers} {
+			for _, process := range processes {
+				if isFinalized {
+					waitForOutput(t, process, output)
+				} else {
+					require.NotContains(t, readBackupFile(t, process.LogPath), "of the next version")
+				}
+			}
+		}
+	})
+}
+
+func TestDrillRollingUpgradeFromPreviousRelease(t *testing.T) {
+	skipWithoutDrills(t)
+	testcluster.RunInParallel(t)
+	runRollingUpgrade(t, buildCommit(t, previousReleaseCommit), testcluster.GetBinary(t), version.Current.GetRange().Max, func(*fixture, bool) {})
+}
+
+// buildCommit builds a commit of the repository's history.
+func buildCommit(t *testing.T, commit string) (binaryPath string) {
+	root, err := localcluster.FindSourceRoot(t.Context())
+	require.NoError(t, err)
+	directory := t.TempDir()
+	output, err := exec.Command("bash", "-o", "pipefail", "-c", `git -C "$0" archive "$1" | tar -x -C "$2"`, root, commit, directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	binaryPath = filepath.Join(directory, "genswitch")
+	require.NoError(t, localcluster.BuildFaultBinary(t.Context(), directory, binaryPath, "-trimpath"))
+	return binaryPath
+}
+
+// runRollingUpgrade replaces the binary current by next, which supports nextVersion. It calls checkVersion before and after the finalization.
+func runRollingUpgrade(t *testing.T, current, next string, nextVersion version.Version, checkVersion func(f *fixture, isFinalized bool)) {
+	f := startFixture(t, localcluster.Config{Binary: current, PartitionCount: 3, SplitOrgs: map[string]int{"split": 3}, NodeArguments: []string{"--audit-interval", "3s"}})
 	f.newOrganization("static").loadDocuments(2000)
 	traffic := f.startDrillTraffic("split", "first", "second")
 	var buildCount atomic.Int64
@@ -86,17 +123,10 @@ func TestDrillRollingUpgradeOfTwoBinaries(t *testing.T) {
 	f.Nodes[0].Argv[0] = current
 	injectFault(f.Nodes[0].Kill, f.Nodes[0].Restart)
 	replaceBinary(next, f.Nodes[0], f.Routers[1])
-	for _, process := range f.GetProcesses() {
-		require.NotContains(t, readBackupFile(t, process.LogPath), "of the next version")
-	}
+	checkVersion(f, false)
 
-	require.Contains(t, runRunbook(t, "upgrade.md", f.getRunbookEnvironment()...), fmt.Sprint("The cluster version is ", version.Current.GetRange().Max+1))
-	for _, node := range f.Nodes {
-		waitForOutput(t, node, "applied a record of the next version")
-	}
-	for _, router := range f.Routers {
-		waitForOutput(t, router, "completed a call of the next version")
-	}
+	require.Contains(t, runRunbook(t, "upgrade.md", f.getRunbookEnvironment()...), fmt.Sprint("The cluster version is ", nextVersion))
+	checkVersion(f, true)
 	downgraded := f.Nodes[2]
 	require.NoError(t, downgraded.Terminate())
 	ctx, cancel := context.WithTimeout(f.ctx, conditionTimeout)
@@ -108,5 +138,8 @@ func TestDrillRollingUpgradeOfTwoBinaries(t *testing.T) {
 	f.buildNewGeneration()
 	f.cutOver()
 	traffic.requireNoLoss(newGeneration)
+	waitUntil(t, "no replica differs", func() error {
+		return discardResult(f.RunCommand(f.ctx, "cluster", "--check", "--data-dir", f.Directory))
+	})
 	t.Logf("%d builds ran during the upgrade", buildCount.Load())
 }

@@ -30,7 +30,7 @@ func TestRepairCommandLeavesNoNamedMistake(t *testing.T) {
 	// A fence can be added to a register that is not stuck, unless its version is in the range.
 	org.writeOperations(newPut("unfenced", 9, 1))
 	runRepair(3, "unfenced", put, formatRange(minVersion, laterVersion)...)
-	require.Contains(t, runRepair(4, "unfenced", put, append(formatRange(5, laterVersion), "--add-fence", "content")...), "version_conflict")
+	require.Contains(t, runRepair(3, "unfenced", put, append(formatRange(5, laterVersion), "--add-fence", "content")...), "version_conflict")
 	org.writeOperations(setVersion(org.newDelete("unfenced"), 10))
 	for range 2 {
 		runRepair(0, "unfenced", `{"op": "delete", "version": 10}`, append(formatRange(minVersion, laterVersion), "--add-fence", "content")...)

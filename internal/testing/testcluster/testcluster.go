@@ -19,11 +19,13 @@ const (
 )
 
 // Start starts a cluster with faults enabled, and destroys it when the test ends. It sets
-// config.Binary and config.DataDirectory. The test fails if a process reports a data race, or exits
+// config.DataDirectory, and config.Binary if that is empty. The test fails if a process reports a data race, or exits
 // by itself while config.OnExit is nil. A failed test prints the end of each log.
 func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 	t.Helper()
-	config.Binary = GetBinary(t)
+	if config.Binary == "" {
+		config.Binary = GetBinary(t)
+	}
 	config.EnableFaults = true
 	config.StartTimeout = startTimeout
 	if config.OnExit == nil {
