@@ -146,3 +146,22 @@ func TestRecoveryKeepsEntriesThatOnlyLearnerHas(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderPadsLogToIndexOfRecoveredMembership(t *testing.T) {
+	t.Parallel()
+	const lostEntryCount = 200_000
+	c := startCluster(t, 1, 5, 3, 1, nil)
+	acknowledged := c.appendValues(1, 3, 0)
+	c.requireValues(1, acknowledged, nodeC)
+	c.cutPower(nodeA, nodeB)
+	g, _ := c.findReplica(nodeC, 1)
+	g.update(func() {
+		later := g.state.Membership.CloneVT()
+		later.Index = g.state.LastIndex + lostEntryCount
+		g.adoptMembership(later)
+	})
+	c.recoverGroup(1, nodeC)
+	c.setPlacement(nodeC, 3, 4)
+	c.waitUntilPlaced(nodeC, 3, 4)
+	c.requireValues(1, acknowledged, nodeC, 3, 4)
+}
