@@ -128,3 +128,25 @@ func TestHistoryThatRecoveryHasGivenUpStopsOnlyItself(t *testing.T) {
 	c.requireNoService(1, nodeD)
 	c.waitUntilApplied(original, nodeD)
 }
+
+func TestAllTermJumpsSurviveAppendsCompactionAndRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	listJumps := func() (jumps []*pb.RaftTermJump) {
+		g, _ := c.findReplica(nodeA, 1)
+		g.update(func() { jumps = g.state.Membership.TermJumps })
+		return jumps
+	}
+	for range 12 {
+		c.cutPower(nodeA, nodeB, nodeC)
+		c.startNode(nodeA, nodeB, nodeC)
+		c.requireValues(1, c.appendValues(1, 2, 0), nodeA, nodeB, nodeC)
+	}
+	expected := listJumps()
+	require.GreaterOrEqual(t, len(expected), 12)
+	require.NoError(t, c.getHost(nodeA).PurgeLog(t.Context()))
+	c.requireValues(1, c.appendValues(1, 3, 0), nodeA)
+	c.stopNode(nodeB, nodeC, nodeA)
+	c.startNode(nodeA)
+	require.Len(t, listJumps(), len(expected))
+}

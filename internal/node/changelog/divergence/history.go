@@ -2,6 +2,7 @@ package divergence
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
@@ -31,10 +32,22 @@ func NewHistory(commit raftgroup.EntryID, membership *pb.RaftMembership) History
 
 // containsEntry reports whether any committed entry that h names satisfies isMatch.
 func (h History) containsEntry(isMatch func(raftgroup.EntryID) bool) bool {
+	return h.containsEntryAmong(h.Membership.GetTermJumps(), isMatch)
+}
+
+// containsEntryNear is containsEntry without the jumps that have another between them and index. Terms never fall along a log, so
+// those exclude no entry at index that the nearer ones allow.
+func (h History) containsEntryNear(index uint64, isMatch func(raftgroup.EntryID) bool) bool {
+	jumps := h.Membership.GetTermJumps()
+	nextIndex := sort.Search(len(jumps), func(i int) bool { return jumps[i].Index > index })
+	return h.containsEntryAmong(jumps[max(nextIndex-1, 0):min(nextIndex+1, len(jumps))], isMatch)
+}
+
+func (h History) containsEntryAmong(jumps []*pb.RaftTermJump, isMatch func(raftgroup.EntryID) bool) bool {
 	isKnownMatch := func(term, index uint64) bool {
 		return term != 0 && isMatch(raftgroup.EntryID{Term: term, Index: index})
 	}
-	for _, jump := range h.Membership.GetTermJumps() {
+	for _, jump := range jumps {
 		if isKnownMatch(jump.Term, jump.Index) || isKnownMatch(jump.PreviousTerm, jump.Index-1) {
 			return true
 		}
@@ -50,7 +63,7 @@ func excludesEntry(entry, other raftgroup.EntryID) bool {
 // ConflictsWith reports whether no log contains the entries of both histories.
 func (h History) ConflictsWith(other History) bool {
 	return other.containsEntry(func(remote raftgroup.EntryID) bool {
-		return h.containsEntry(func(own raftgroup.EntryID) bool { return excludesEntry(own, remote) || excludesEntry(remote, own) })
+		return h.containsEntryNear(remote.Index, func(own raftgroup.EntryID) bool { return excludesEntry(own, remote) || excludesEntry(remote, own) })
 	})
 }
 

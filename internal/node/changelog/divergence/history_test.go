@@ -11,13 +11,13 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-// extendLog appends the terms of entryCount entries, with random elections and at most three proofs.
+// extendLog appends the terms of entryCount entries, with random elections and proofs.
 func extendLog(random *rand.Rand, terms []uint64, entryCount int, startsWithProof bool) []uint64 {
-	terms, proofCount := slices.Clone(terms), 0
+	terms = slices.Clone(terms)
 	for i := range entryCount {
 		term := terms[len(terms)-1] + uint64(random.IntN(6)/4)
-		if i == 0 && startsWithProof || proofCount < 3 && random.IntN(8) == 0 {
-			term, proofCount = term+MinTermJump+random.Uint64N(1<<TermJumpBits), proofCount+1
+		if i == 0 && startsWithProof || random.IntN(4) == 0 {
+			term += MinTermJump + random.Uint64N(1<<TermJumpBits)
 		}
 		terms = append(terms, term)
 	}
@@ -40,7 +40,7 @@ func TestHistoriesConflictExactlyIfNeitherIsPrefixOfOther(t *testing.T) {
 	for seed := range uint64(5000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		common := extendLog(random, []uint64{1}, 1+random.IntN(20), false)
-		original, restored := extendLog(random, common, 1+random.IntN(20), false), extendLog(random, common, 1+random.IntN(20), true)
+		original, restored := extendLog(random, common, 1+random.IntN(20), false), extendLog(random, common, 1+random.IntN(80), true)
 		require.True(t, describeLog(original).ConflictsWith(describeLog(restored)), "seed %d", seed)
 		require.False(t, describeLog(original).IsRestoredFrom(describeLog(restored)), "seed %d", seed)
 		continuesWithoutProof := original[len(common)]-common[len(common)-1] < MinTermJump
