@@ -35,6 +35,8 @@ type testNetwork struct {
 	hosts       map[string]*Host
 	connections map[link]*grpc.ClientConn
 	cutLinks    map[link]bool
+	// blockedDials holds the paths whose dialed connections fail, as behind a firewall. Those that the other end dials work.
+	blockedDials sync.Map
 	// frameDelay, of type time.Duration, is added to every frame of a link.
 	frameDelay atomic.Int64
 	// faultPercent is the probability of each kind of fault, for each message.
@@ -75,6 +77,11 @@ func (n *testNetwork) isLinkCut(path link) bool {
 	return n.cutLinks[path]
 }
 
+func (n *testNetwork) isDialBlocked(path link) bool {
+	_, isBlocked := n.blockedDials.Load(path)
+	return isBlocked
+}
+
 func (n *testNetwork) setFaultPercent(percent int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -109,7 +116,7 @@ func (n *testNetwork) dialAddress(path link) (grpc.ClientConnInterface, error) {
 			return listener.DialContext(ctx)
 		}),
 		grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-			if n.isLinkCut(path) {
+			if n.isLinkCut(path) || n.isDialBlocked(path) {
 				return errLinkDown
 			}
 			return invoke(ctx, method, request, reply, connection, options...)
@@ -136,7 +143,7 @@ type faultyStream struct {
 }
 
 func (s *faultyStream) SendMsg(request any) error {
-	if s.network.isLinkCut(s.path) {
+	if s.network.isLinkCut(s.path) || s.network.isDialBlocked(s.path) {
 		return errLinkDown
 	}
 	return s.ClientStream.SendMsg(request)
@@ -148,6 +155,7 @@ type faultyLink struct {
 	ctx       context.Context
 	network   *testNetwork
 	hasFrames chan struct{}
+	dialPath  link
 
 	mutex           sync.Mutex
 	queued, flushed []transport.Message
@@ -159,8 +167,8 @@ func (n *testNetwork) dialLink(ctx context.Context, path link, handle transport.
 	recipient := n.hosts[path.to]
 	n.mutex.Unlock()
 	ctx, cancel := context.WithCancelCause(ctx)
-	dialed := &faultyLink{ctx: ctx, cancel: cancel, network: n, hasFrames: make(chan struct{}, 1)}
-	accepted := &faultyLink{ctx: ctx, cancel: cancel, network: n, hasFrames: make(chan struct{}, 1)}
+	dialed := &faultyLink{ctx: ctx, cancel: cancel, network: n, dialPath: path, hasFrames: make(chan struct{}, 1)}
+	accepted := &faultyLink{ctx: ctx, cancel: cancel, network: n, dialPath: path, hasFrames: make(chan struct{}, 1)}
 	if recipient == nil {
 		cancel(syscall.ECONNREFUSED)
 		return dialed
@@ -231,6 +239,9 @@ func (l *faultyLink) deliverFrames(path link, server *Host, handleFrame transpor
 			return []error{io.EOF, errLinkDown}[rand.IntN(2)]
 		}
 		var disturbed [][]byte
+		if network.isDialBlocked(l.dialPath) {
+			return errLinkDown
+		}
 		isCut := network.isLinkCut(path)
 		for _, message := range l.takeFrame() {
 			if raftMessage, isRaft := message.(*pb.RaftMessage); isRaft {

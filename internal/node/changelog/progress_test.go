@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,20 +118,41 @@ func TestLeaderThatCannotApplyYields(t *testing.T) {
 	c.requireValues(parentID, append(acknowledged, c.appendValues(parentID, 1, 0)...), (leaderIndex+1)%3)
 }
 
+// delaySyncs makes each sync of the nodes take tickCount ticks, until the result is called.
+func (c *testCluster) delaySyncs(tickCount int64, nodeIndexes ...int) (removeDelay func()) {
+	var isRemoved atomic.Bool
+	for _, nodeIndex := range nodeIndexes {
+		c.nodes[nodeIndex].process.Load().onDiskOperation.Store(new(errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData && !isRemoved.Load() {
+				time.Sleep(testTiming.ConvertToDuration(tickCount))
+			}
+			return nil
+		})))
+	}
+	return func() { isRemoved.Store(true) }
+}
+
 func TestEquallySlowDisksCauseNoElection(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
-		for _, node := range c.nodes {
-			process := node.process.Load()
-			process.onDiskOperation.Store(new(errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == errorfs.OpFileSyncData {
-					time.Sleep(testTiming.ConvertToDuration(2 * testTiming.OverdueTicks))
-				}
-				return nil
-			})))
-			defer process.onDiskOperation.Store(nil)
-		}
+		defer c.delaySyncs(2*testTiming.OverdueTicks, nodeA, nodeB, nodeC)()
 		require.Zero(t, c.countTermsDuring(4*testTiming.MinPenaltyTicks))
 	})
+}
+
+func TestVotersWithSlowDisksElectLeader(t *testing.T) {
+	for _, syncTicks := range []int64{electionTicks, 5 * electionTicks / 2, 5 * electionTicks} {
+		runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+			defer c.delaySyncs(syncTicks, nodeB, nodeC)()
+			firstTerm := c.getStatus(nodeB, 1).Term
+			c.stopNode(nodeA)
+			c.waitUntil("a new leader has committed an entry", func() (hasCommitted bool) {
+				leader, _ := c.findReplica(c.waitForLeader(1), 1)
+				leader.update(func() { hasCommitted = leader.log.getCommitID().Term > firstTerm })
+				return hasCommitted
+			})
+			require.Less(t, c.getStatus(nodeB, 1).Term-firstTerm, uint64(20), "with syncs of %d ticks", syncTicks)
+		})
+	}
 }
 
 func TestEquallyStalledLinksCauseOneElectionPerPenalty(t *testing.T) {

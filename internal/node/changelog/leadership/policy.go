@@ -143,10 +143,12 @@ func (p *Policy) PlanYield(status Status) Action {
 	if action := p.planResignation(status); action.IsResignation {
 		return action
 	}
-	// A leader whose disk is stalled cannot apply, so it answers no proposal.
+	// A leader whose disk is stalled cannot apply, so it answers no proposal. A follower that is late itself would do no better,
+	// unless the disk has stopped for Timing.StalledTicks.
 	isDiskStalled, isApplyOverdue := status.WriteTicks > p.timing.LeaderlessTicks, p.applyLag.getAge(status.Tick) > p.timing.OverdueTicks
 	for _, follower := range status.Followers {
-		isBetter := isDiskStalled || !follower.IsLeaving &&
+		hasFasterDisk := isDiskStalled && (!p.isLate(follower.Health) || follower.Health.HasOnlyPenalty || status.WriteTicks > p.timing.StalledTicks)
+		isBetter := hasFasterDisk || !follower.IsLeaving &&
 			(isApplyOverdue && !p.isLate(follower.Health) || p.isHealthier(follower.Health, status.Health, status.IsDelayPersistent))
 		if isBetter && p.admitTransfer(status, follower, p.timing.RetryTicks) {
 			return Action{Successor: follower.ID}

@@ -46,6 +46,7 @@ func TestLeaderYieldsOnlyToVoterThatWouldServeBetter(t *testing.T) {
 	persistent := func(s *Status) { s.IsDelayPersistent = true }
 	stuckCommit := func(s *Status) { s.LastIndex++ }
 	stuckApply := func(s *Status) { s.AppliedIndex-- }
+	stalledDisk := func(s *Status) { s.WriteTicks = defaults.LeaderlessTicks + 1 }
 	unreachableVoter := func(s *Status) { s.Health.UnreachableCount = 1 }
 	setFollowerHealth := func(health Health) change {
 		return func(s *Status) { s.Followers[0].Health, s.Followers[1].Health = health, health }
@@ -55,26 +56,30 @@ func TestLeaderYieldsOnlyToVoterThatWouldServeBetter(t *testing.T) {
 		changes  []change
 		expected Action
 	}{
-		"healthy":                     {},
-		"briefly slow":                {changes: []change{slow}},
-		"persistently slow":           {[]change{slow, persistent}, Action{Successor: 2}},
-		"all are slow":                {changes: []change{slow, persistent, setFollowerHealth(Health{Delay: 20 * time.Millisecond})}},
-		"a leaving voter":             {[]change{slow, persistent, func(s *Status) { s.Followers[0].IsLeaving = true }}, Action{Successor: 3}},
-		"a voter that just caught up": {[]change{slow, persistent, func(s *Status) { s.Followers[0].HealthyTicks = 1 }}, Action{Successor: 3}},
-		"no space for bulk writes":    {changes: []change{func(s *Status) { s.Health.Space = diskspace.LevelEdits }}},
-		"no space for edits":          {[]change{func(s *Status) { s.Health.Space = diskspace.LevelUrgent }}, Action{Successor: 2}},
-		"late indexing":               {[]change{func(s *Status) { s.Health.IndexingLag = 4 * time.Second }}, Action{Successor: 2}},
-		"a dead voter":                {changes: []change{unreachableVoter}},
-		"a voter that others hear":    {[]change{unreachableVoter, func(s *Status) { s.Followers[1].Health.HearsCandidate = true }}, Action{Successor: 3}},
-		"a stalled disk":              {[]change{func(s *Status) { s.WriteTicks = defaults.LeaderlessTicks + 1 }}, Action{Successor: 2}},
-		"a stuck apply":               {[]change{stuckApply}, Action{Successor: 2}},
-		"all applies are stuck":       {changes: []change{stuckApply, setFollowerHealth(late)}},
-		"an overdue commit":           {[]change{stuckCommit}, resignation},
-		"an overdue barrier":          {[]change{func(s *Status) { s.BarrierTicks = defaults.LateTicks + 1 }}, resignation},
-		"equally slow links":          {changes: []change{stuckCommit, setFollowerHealth(Health{RoundTrip: 1500 * time.Millisecond})}},
-		"stuck despite slow links":    {[]change{stuckCommit, setFollowerHealth(Health{RoundTrip: time.Second})}, resignation},
-		"overdue with late followers": {changes: []change{stuckCommit, setFollowerHealth(late)}},
-		"overdue with a silent voter": {changes: []change{stuckCommit, func(s *Status) { s.Followers[0].SilentTicks = 2 * defaults.ElectionTicks }}},
+		"healthy":                        {},
+		"briefly slow":                   {changes: []change{slow}},
+		"persistently slow":              {[]change{slow, persistent}, Action{Successor: 2}},
+		"all are slow":                   {changes: []change{slow, persistent, setFollowerHealth(Health{Delay: 20 * time.Millisecond})}},
+		"a leaving voter":                {[]change{slow, persistent, func(s *Status) { s.Followers[0].IsLeaving = true }}, Action{Successor: 3}},
+		"a voter that just caught up":    {[]change{slow, persistent, func(s *Status) { s.Followers[0].HealthyTicks = 1 }}, Action{Successor: 3}},
+		"no space for bulk writes":       {changes: []change{func(s *Status) { s.Health.Space = diskspace.LevelEdits }}},
+		"no space for edits":             {[]change{func(s *Status) { s.Health.Space = diskspace.LevelUrgent }}, Action{Successor: 2}},
+		"late indexing":                  {[]change{func(s *Status) { s.Health.IndexingLag = 4 * time.Second }}, Action{Successor: 2}},
+		"a dead voter":                   {changes: []change{unreachableVoter}},
+		"a voter that others hear":       {[]change{unreachableVoter, func(s *Status) { s.Followers[1].Health.HearsCandidate = true }}, Action{Successor: 3}},
+		"a stalled disk":                 {[]change{stalledDisk}, Action{Successor: 2}},
+		"all disks are slow":             {changes: []change{stalledDisk, setFollowerHealth(late)}},
+		"a stalled disk and penalties":   {[]change{stalledDisk, setFollowerHealth(Health{Delay: defaults.MaxDelaySample, HasOnlyPenalty: true})}, Action{Successor: 2}},
+		"a stopped disk among slow ones": {[]change{func(s *Status) { s.WriteTicks = defaults.StalledTicks + 1 }, setFollowerHealth(late)}, Action{Successor: 2}},
+		"a one-way voter":                {[]change{unreachableVoter, func(s *Status) { s.Health.HasOneWayVoter = true }}, Action{Successor: 2}},
+		"a stuck apply":                  {[]change{stuckApply}, Action{Successor: 2}},
+		"all applies are stuck":          {changes: []change{stuckApply, setFollowerHealth(late)}},
+		"an overdue commit":              {[]change{stuckCommit}, resignation},
+		"an overdue barrier":             {[]change{func(s *Status) { s.BarrierTicks = defaults.LateTicks + 1 }}, resignation},
+		"equally slow links":             {changes: []change{stuckCommit, setFollowerHealth(Health{RoundTrip: 1500 * time.Millisecond})}},
+		"stuck despite slow links":       {[]change{stuckCommit, setFollowerHealth(Health{RoundTrip: time.Second})}, resignation},
+		"overdue with late followers":    {changes: []change{stuckCommit, setFollowerHealth(late)}},
+		"overdue with a silent voter":    {changes: []change{stuckCommit, func(s *Status) { s.Followers[0].SilentTicks = 2 * defaults.ElectionTicks }}},
 	} {
 		leader := newTestLeader()
 		for _, applyChange := range test.changes {

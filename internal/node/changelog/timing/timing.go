@@ -30,7 +30,7 @@ type Timing struct {
 	RoundTimeoutTicks int64
 	// InactiveTicks without a message mean that a peer is down, not just slow.
 	InactiveTicks int64
-	// StalledTicks without new data mean that a learner makes no progress.
+	// StalledTicks without new data mean that a learner or a disk makes no progress.
 	StalledTicks int64
 	// SnapshotStallTicks without progress end a transfer, on either side. It exceeds StalledTicks.
 	SnapshotStallTicks int64
