@@ -14,6 +14,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
@@ -137,6 +138,37 @@ func TestUnknownNodeWithLostHistoryKeepsItsData(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestUnknownNodeWithoutRunningPeersStopsRestoredDisk(t *testing.T) {
+	c := startCluster(t, 1)
+	restored := c.nodes[0]
+	restoreDisk := c.copyDisks(restored)
+	c.nodes = append(c.nodes, c.startUnlistedNode())
+	c.nodes = append(c.nodes, c.startUnlistedNode())
+	c.waitUntilHealthy(0)
+	added := c.nodes[1]
+	addedID := c.findNodeID(added)
+	c.waitUntil(func() error {
+		_, err := dispatch.CallControl(t.Context(), c.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.DrainStatus, error) {
+			return client.DrainNode(ctx, &pb.DrainNodeRequest{Node: restored.Listen})
+		})
+		return err
+	})
+	c.waitUntilHealthy(1)
+	c.writeMembership()
+	c.stopWatcher()
+	stopNodes(c.nodes...)
+	// Without its map, the added node adopts that of the restored disk, as if it had the greater version.
+	for _, path := range []string{restored.MarkDirectory, filepath.Join(added.DataDirectory, mapFileName), filepath.Join(added.DataDirectory, mapDeltaFileName)} {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	restoreDisk()
+	c.startWatcher()
+	c.waitUntilHealthy(0)
+	added.startNode()
+	c.waitUntilAllGroupsHaveStopped()
+	require.Equal(t, addedID, c.findNodeID(added))
 }
 
 func TestRecoveryReplacesVoterWithMembershipOfLostNodes(t *testing.T) {

@@ -35,6 +35,8 @@ type GroupAtRisk struct {
 	ProvenCount, VoterCount int
 	// CommitIndex is the last log index that a reachable node knew to be committed.
 	CommitIndex uint64
+	// KeptAddresses is set if a redacted replica makes the recovery delete all replicas but those on these nodes.
+	KeptAddresses []string
 	// Orgs are the organizations that the reachable nodes have in Range.
 	Orgs []string
 }
@@ -53,6 +55,11 @@ func (r *RecoveryReport) addGroupsAtRisk(ctx context.Context, pool *transport.Po
 		if loss := group.Membership.Recovery; !risk.IsRecreated && !risk.MayHaveOldDisks {
 			risk.ProvenCount, risk.VoterCount, risk.CommitIndex = int(loss.ProvenCount), int(loss.VoterCount), loss.CommitIndex
 			risk.IsRecreated = loss.VoterCount == 0
+		}
+		for _, nodeID := range group.Voters {
+			if group.HasRedactedReplica {
+				risk.KeptAddresses = append(risk.KeptAddresses, plan.nodes[clustermap.NodeID(nodeID)].Address)
+			}
 		}
 		if group.ID != clustermap.ControlGroupID {
 			risk.Orgs = plan.fetchOrgNames(ctx, pool, group)
@@ -81,6 +88,9 @@ func (g GroupAtRisk) String() string {
 		subject, scope = "The control group", "This concerns all organizations"
 		survivingCopy = "a copy of the cluster map"
 		changes = "token revocations, new tokens, generations, cutovers and rollbacks"
+	}
+	if len(g.KeptAddresses) > 0 {
+		scope += ".\n  A survivor has erased data ahead of its log, so only the replicas on " + strings.Join(g.KeptAddresses, ", ") + " continue, until the others are rebuilt"
 	}
 	if g.MayHaveOldDisks {
 		return fmt.Sprintf("%s: disks in this cluster were restored from old copies.\n  Acknowledged %s after those copies may be undone.\n  %s.", subject, changes, scope)

@@ -60,6 +60,25 @@ func TestRecoveryRepeatsSplitThatReachableNodeMissed(t *testing.T) {
 	c.checkReplicas()
 }
 
+func TestRecoveryContinuesFromReplicaThatHasNotAppliedItsFirstRecord(t *testing.T) {
+	t.Parallel()
+	c := startNodes(t, 3)
+	c.initializeCluster()
+	c.waitUntilHealthy(0)
+	survivor := c.nodes[0]
+	c.waitForReplicaCount(2, survivor)
+	// A copy of a running node lacks what its store has not flushed, and the commit index of its last entries.
+	restoreDisk := survivor.copyData()
+	c.splitOrg(testOrg, 2)
+	c.waitUntilPartitionCount(3)
+	stopNodes(c.nodes...)
+	require.NoError(t, os.RemoveAll(survivor.MarkDirectory))
+	survivor.restartWith(restoreDisk)
+	c.waitUntilAnswering(survivor)
+	require.Contains(t, c.recoverWithout(c.nodes[1:]...).String(), "before its split")
+	c.checkReplicas()
+}
+
 func TestRecoveryReachesChildThatReachableNodeCreatesLater(t *testing.T) {
 	c := startCluster(t, 3)
 	lost, rebooted := c.nodes[1], c.nodes[2]

@@ -10,7 +10,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
@@ -27,10 +26,30 @@ func (c *testCluster) writeToKey(operation *pb.Operation) {
 	})
 }
 
-func (c *testCluster) erasePartitions(partitions []*clustermap.Partition) {
-	for _, partition := range partitions {
-		c.writeToKey(&pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: erasedOrg, Version: 1, Range: keyspace.GetOrgRange(erasedOrg).Intersect(partition.Range).Encode()})
+func (c *testCluster) eraseOrg(org string) {
+	for _, partition := range c.watcher.GetMap().FindPartitions(keyspace.GetOrgRange(org)) {
+		c.writeToKey(&pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: org, Version: 1, Range: keyspace.GetOrgRange(org).Intersect(partition.Range).Encode()})
 	}
+}
+
+func (c *testCluster) splitOrg(org string, partitionCount uint32) {
+	c.waitUntil(func() error {
+		_, err := dispatch.CallControl(c.t.Context(), c.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.SplitOrgResponse, error) {
+			return client.SplitOrg(ctx, &pb.SplitOrgRequest{Org: org, PartitionCount: partitionCount})
+		})
+		return err
+	})
+}
+
+// waitForRemovedPartitions returns once the map of the first node has removed two partitions.
+func (c *testCluster) waitForRemovedPartitions() {
+	c.waitUntil(func() error {
+		current, err := fetchClusterMap(c.t.Context(), c.pool, c.addresses[:1])
+		if err == nil && len(current.Encoded.RemovedPartitionIds) != 2 {
+			err = fmt.Errorf("the reachable node has map version %d, which lacks the removal", current.Version)
+		}
+		return err
+	})
 }
 
 func (c *testCluster) waitForReplicaCount(expected int, nodes ...*testNode) {
@@ -56,35 +75,22 @@ func TestOldDiskKeepsNoRemovedPartition(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 3)
-			// This entry tells the copied log that the partition's first record is committed.
-			c.writeToKey(&pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: erasedOrg, Id: "a", Version: 1})
 			c.deleteDocuments(2)
 			c.checkReplicas()
 			c.waitForReplicaCount(len(c.watcher.GetMap().Partitions), c.nodes...)
 			restoreDisk, remainingCount := c.copyDisks(c.nodes[0]), len(c.watcher.GetMap().Partitions)+1
-			c.waitUntil(func() error {
-				_, err := dispatch.CallControl(t.Context(), c.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.SplitOrgResponse, error) {
-					return client.SplitOrg(ctx, &pb.SplitOrgRequest{Org: erasedOrg, PartitionCount: 4})
-				})
-				return err
-			})
+			c.splitOrg(erasedOrg, 4)
 			c.waitUntilPartitionCount(remainingCount + 2)
 			if c.waitForReplicaCount(remainingCount+2, c.nodes...); test.hasSplits {
 				restoreDisk = c.copyDisks(c.nodes[0])
 			}
-			c.erasePartitions(c.watcher.GetMap().FindPartitions(keyspace.GetOrgRange(erasedOrg)))
+			c.eraseOrg(erasedOrg)
 			c.waitUntilPartitionCount(remainingCount)
 			if c.waitForReplicaCount(remainingCount, c.nodes...); test.isRecovery {
 				stopNodes(c.nodes[1:]...)
 			}
 			if restoreDisk(); test.isRecovery {
-				c.waitUntil(func() error {
-					current, err := fetchClusterMap(t.Context(), c.pool, c.addresses[:1])
-					if err == nil && len(current.Encoded.RemovedPartitionIds) != 2 {
-						err = fmt.Errorf("the reachable node has map version %d, which lacks the removal", current.Version)
-					}
-					return err
-				})
+				c.waitForRemovedPartitions()
 				c.recoverWithout(c.nodes[1:]...)
 			}
 			c.waitForReplicaCount(remainingCount, c.nodes[0])
@@ -92,4 +98,29 @@ func TestOldDiskKeepsNoRemovedPartition(t *testing.T) {
 			require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_SUPERSEDED}, c.deleteDocuments(1))
 		})
 	}
+}
+
+func TestReplicaOfRemovedPartitionStaysWhileItIsLastCopyOfOtherKeys(t *testing.T) {
+	c := startCluster(t, 3)
+	org := erasedOrg
+	for !c.getHomePartition().Range.Contains(keyspace.GetHomeKey(org)) || keyspace.HashName(org) > keyspace.HashName(testOrg) {
+		org += "x"
+	}
+	// The second half of org shares a partition with testOrg, until the next split leaves it only the third quarter.
+	c.splitOrg(org, 2)
+	c.waitUntilPartitionCount(3)
+	c.deleteDocuments(2)
+	c.checkReplicas()
+	restoreDisk := c.copyDisks(c.nodes[0])
+	c.splitOrg(org, 4)
+	c.waitUntilPartitionCount(5)
+	c.eraseOrg(org)
+	c.waitUntilPartitionCount(3)
+	stopNodes(c.nodes[1:]...)
+	restoreDisk()
+	c.waitForRemovedPartitions()
+	c.recoverWithout(c.nodes[1:]...)
+	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_SUPERSEDED}, c.deleteDocuments(1))
+	c.checkReplicas()
+	c.waitForReplicaCount(3, c.nodes[0])
 }

@@ -61,7 +61,7 @@ func (m *messageExchange) deliverMessage(message *raftpb.Message) {
 	body := convertFromRaftMessage(message)
 	body.IsCatchingUp, body.IsQuiescent = g.isCatchingUp(), g.quiescence.isQuiescent
 	body.IsReplicationSuspended = g.space.isReplicationSuspended(g.getPeer(recipient))
-	body.NeedsSnapshot = g.redaction.needsSnapshot(g.state.LastIndex)
+	body.NeedsSnapshot, body.MissingCommitIndex = g.redaction.needsSnapshot(g.state.LastIndex), g.getMissingCommitIndex()
 	g.leadership.measureHealth().EncodeInto(body)
 	outgoing := m.addressMessage(recipient, &pb.RaftMessage{Body: &pb.RaftMessage_Protocol{Protocol: body}, Digest: g.digests.describeDigest(recipient, 0)})
 	if messageType != raftpb.MsgApp {
@@ -152,6 +152,9 @@ func (m *messageExchange) receiveProtocolMessage(sender memberID, body *pb.RaftP
 	peer.isCatchingUp, peer.health = body.IsCatchingUp, leadership.DecodeHealth(body)
 	if sender == g.leader {
 		g.space.isSuspended = body.IsReplicationSuspended
+	}
+	if body.Term == g.state.Term {
+		g.commitMissingEntry(sender, body.MissingCommitIndex)
 	}
 	if body.NeedsSnapshot && g.isLeader() {
 		g.snapshots.startSnapshotTransfer(sender)

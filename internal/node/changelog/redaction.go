@@ -2,6 +2,8 @@ package changelog
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
 // A replica whose disk is too full for the entries that delete data must still delete it. It redacts its state: it
@@ -41,6 +43,26 @@ func (r *redaction) isActive() bool { return r.getIndex() != 0 }
 // needsSnapshot reports whether a log that ends at lastIndex must take no entries.
 func (r *redaction) needsSnapshot(lastIndex uint64) bool {
 	return r.getIndex() >= max(lastIndex, 1)
+}
+
+// getMissingCommitIndex returns the index after a redacted log, which RedactState knew to be committed, or 0. The child of a redacted
+// state has no such knowledge, and an unproven replica may be in a recovery that has lost the entry.
+func (g *Group) getMissingCommitIndex() uint64 {
+	if !g.redaction.needsSnapshot(g.state.LastIndex) || g.state.LastIndex <= raftgroup.BootstrapIndex || !g.freshness.isProven() {
+		return 0
+	}
+	return g.state.LastIndex + 1
+}
+
+// commitMissingEntry takes the getMissingCommitIndex of a follower in the present term. A leader has every committed entry, but may
+// not know of its commit. If it needs that follower for a majority, it never will: the follower takes no entries, and Raft ignores
+// a snapshot that ends within its log. Only a follower accepts a commit index, so the leader steps down for it.
+func (g *Group) commitMissingEntry(follower memberID, index uint64) {
+	if g.isLeader() && index > g.state.CommitIndex && index <= g.state.LastIndex && g.tick-g.roleChangeTick > g.timing.ElectionTicks {
+		g.leadership.stepDown(follower)
+		g.processReady()
+		g.commitThrough(index)
+	}
 }
 
 // redactEntry returns what the write-ahead log may keep of entry.

@@ -116,6 +116,29 @@ func TestRedactedReplicaKeepsItsVoteAndContinuesOnlyFromASnapshot(t *testing.T) 
 	require.False(t, machine.wasDiverged.Load())
 }
 
+func TestLeaderThatMissedCommitSendsSnapshotToRedactedReplica(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+		redacted, machine := c.findReplica(nodeC, 1)
+		lastIndex := redacted.GetStatus().CommitIndex
+		// nodeB gets the next entry but not its commit, and nodeC the commit but not the entry.
+		c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+			if body := message.GetProtocol(); path.to == c.nodes[nodeB].address && body != nil {
+				body.Commit = min(body.Commit, lastIndex)
+			}
+			return message.GetProtocol() != nil && (path.to != c.nodes[nodeC].address || message.GetProtocol().Type != int32(raftpb.MsgApp))
+		})
+		value, _, _ := c.proposeValue(nodeA, 1, 0) // No quorum confirms it.
+		c.setPairCut(nodeA, nodeC, true)
+		require.True(t, c.tryRedactState(nodeC))
+		c.stopNode(nodeA)
+		require.Equal(t, lastIndex, c.getStatus(nodeB, 1).CommitIndex)
+		c.network.filterMessage.Store(nil)
+		c.requireValues(1, append(c.appendValues(1, 1, 0), value), nodeB, nodeC)
+		require.Positive(t, machine.getRestoreCount())
+	})
+}
+
 func TestDiscardedLogRestoresItsAcceptedSnapshotAndKeepsNoSecret(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, 1, 1, nil)

@@ -39,17 +39,20 @@ func newReport(nodeID raftgroup.NodeID, term, index uint64, changes ...func(*rep
 func setConflict(r *report) { r.HasConflict, r.IsDiverged = true, true }
 
 func TestPlanForcesMembershipUnlessProvenMajoritySurvives(t *testing.T) {
-	unproven := func(r *report) { r.IsProven = false }
+	unproven, redacted := func(r *report) { r.IsProven = false }, func(r *report) { r.IsRedacted = true }
 	for name, test := range map[string]struct {
 		reports  []*report
 		isIntact bool
 		voters   []raftgroup.NodeID
 	}{
-		"a proven majority":    {[]*report{newReport(1, 2, 9), newReport(2, 2, 8)}, true, []raftgroup.NodeID{1, 2, 3}},
-		"an unproven majority": {[]*report{newReport(1, 2, 9), newReport(2, 2, 8, unproven)}, false, []raftgroup.NodeID{1, 2}},
-		"a lagging learner":    {[]*report{newReport(1, 2, 9), newReport(4, 2, 8)}, false, []raftgroup.NodeID{1}},
-		"a learner is ahead":   {[]*report{newReport(1, 2, 8), newReport(4, 2, 9)}, false, []raftgroup.NodeID{1, 4}},
-		"a stopped minority":   {[]*report{newReport(1, 2, 9), newReport(2, 2, 9), newReport(3, 2, 9, setConflict)}, false, []raftgroup.NodeID{1, 2, 3}},
+		"a proven majority":     {[]*report{newReport(1, 2, 9), newReport(2, 2, 8)}, true, []raftgroup.NodeID{1, 2, 3}},
+		"an unproven majority":  {[]*report{newReport(1, 2, 9), newReport(2, 2, 8, unproven)}, false, []raftgroup.NodeID{1, 2}},
+		"a lagging learner":     {[]*report{newReport(1, 2, 9), newReport(4, 2, 8)}, false, []raftgroup.NodeID{1}},
+		"a learner is ahead":    {[]*report{newReport(1, 2, 8), newReport(4, 2, 9)}, false, []raftgroup.NodeID{1, 4}},
+		"a redacted source":     {[]*report{newReport(1, 2, 8, unproven), newReport(2, 2, 9, redacted)}, false, []raftgroup.NodeID{2}},
+		"an equal redacted log": {[]*report{newReport(1, 2, 9, unproven), newReport(2, 2, 9, redacted)}, false, []raftgroup.NodeID{2}},
+		"a lesser redacted log": {[]*report{newReport(1, 2, 9, unproven), newReport(2, 2, 8, redacted)}, false, []raftgroup.NodeID{1}},
+		"a stopped minority":    {[]*report{newReport(1, 2, 9), newReport(2, 2, 9), newReport(3, 2, 9, setConflict)}, false, []raftgroup.NodeID{1, 2, 3}},
 	} {
 		plan := Planner{Number: 7}.PlanGroup(test.reports)
 		require.Equal(t, test.isIntact, plan.IsIntact, name)
