@@ -90,6 +90,17 @@ func TestReplacedPrincipalsAreFreedAndChangeNoOtherView(t *testing.T) {
 	}
 }
 
+func TestErasedHomePartitionResolvesNoPrincipal(t *testing.T) {
+	home, recovered := newACLWriter(), newACLWriter()
+	home.setMembership("denied", true)
+	recovered.setACL(1, []string{everyonePrincipal, "user:u"})
+	home.ApplyUpdate(store.Update{ErasedOrg: testOrg, Timestamp: 1 << 30})
+	view := recovered.GetView(testOrg)
+	if document := view.GetDocument(0); view.NewSubject(home.GetView(testOrg).GetPrincipals("u")).CanRead(&document) {
+		t.Error("a user whose memberships are erased reads a document of another partition")
+	}
+}
+
 func TestMembershipWriteCopiesABoundedList(t *testing.T) {
 	random, w, expected := rand.New(rand.NewPCG(1, 1)), newACLWriter(), map[string]bool{"user:u": true, everyonePrincipal: true}
 	for range 40_000 {
