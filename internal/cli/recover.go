@@ -110,5 +110,6 @@ func (r *recoveryReporter) printReport(report *node.RecoveryReport, isSuccessful
 	}
 	return r.printResult(map[string]any{
 		"applied": r.isApplied, "finished": r.isApplied && isSuccessful, "removed": report.RemovedAddresses, "at_risk": atRisk, "discarded_histories": discarded,
+		"replaced": append([]string{}, report.ReplacedAddresses...),
 	}, nil)
 }

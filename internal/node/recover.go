@@ -106,10 +106,10 @@ func (r *recoveryRun) planFirstRound(ctx context.Context, config RecoverConfig) 
 		return &RefusalError{err}
 	}
 	config.Join = expandJoinList(ctx, r.pool, r.pool.LookupHost, config.Join, 1)
-	survey, err := surveyReachableNodes(ctx, r.pool, config.Join, nil)
+	survey, err := surveyReachableNodes(ctx, r.pool, config.Join, config.LostAddresses, nil)
 	if err == nil && survey.getAnnouncementWait() > 0 {
 		ctxtime.TrySleep(ctx, survey.getAnnouncementWait())
-		survey, err = surveyReachableNodes(ctx, r.pool, config.Join, nil)
+		survey, err = surveyReachableNodes(ctx, r.pool, config.Join, config.LostAddresses, nil)
 	}
 	if err != nil {
 		return err
@@ -123,7 +123,7 @@ func (r *recoveryRun) planFirstRound(ctx context.Context, config RecoverConfig) 
 	}
 	for _, node := range survey.clusterMap.Encoded.ReplacedNodes {
 		if survey.nodes[clustermap.NodeID(node.Id)] == nil {
-			r.lostIDs = append(r.lostIDs, node.Id)
+			r.lostIDs, r.report.ReplacedAddresses = append(r.lostIDs, node.Id), append(r.report.ReplacedAddresses, node.Address)
 		}
 	}
 	if r.preferredNode, err = survey.findPreferredNode(config.PreferredAddress); err != nil {
@@ -134,7 +134,7 @@ func (r *recoveryRun) planFirstRound(ctx context.Context, config RecoverConfig) 
 }
 
 func (r *recoveryRun) planNextRound(ctx context.Context) error {
-	survey, err := surveyReachableNodes(ctx, r.pool, r.plan.listAddresses(), r.lostIDs)
+	survey, err := surveyReachableNodes(ctx, r.pool, r.plan.listAddresses(), nil, r.lostIDs)
 	if err != nil {
 		return err
 	}

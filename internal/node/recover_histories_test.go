@@ -181,7 +181,7 @@ func TestRecoveryReplacesVoterWithMembershipOfLostNodes(t *testing.T) {
 	var target transport.Target
 	var replica *pb.RaftReplicaReport
 	c.waitUntil(func() error {
-		survey, err := surveyReachableNodes(t.Context(), c.pool, c.addresses, nil)
+		survey, err := surveyReachableNodes(t.Context(), c.pool, c.addresses, nil, nil)
 		if err != nil {
 			return err
 		}

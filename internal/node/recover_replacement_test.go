@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +27,19 @@ func TestLostAddressMayHaveReplacementThatLacksNoReplica(t *testing.T) {
 	lostMembers, err := survey.findLostNodes([]string{"b"})
 	require.NoError(t, err)
 	require.Empty(t, lostMembers)
+}
+
+func TestRecoveryReportsReplacedDisksThatItGivesUp(t *testing.T) {
+	c := startCluster(t, 3)
+	stopNodes(c.nodes[1:]...)
+	replaced := c.watcher.GetMap().Encoded.CloneVT()
+	replaced.Version, replaced.ReplacedNodes = replaced.Version+100, []*pb.NodeInfo{{Id: 1, Address: c.addresses[0]}}
+	require.NoError(t, c.watcher.OfferMap(replaced))
+	c.waitUntil(func() error {
+		report, err := PreviewRecovery(t.Context(), c.newRecoverConfig(c.nodes[1:]...))
+		if err == nil && !strings.Contains(report.String(), "gives up the earlier disks of "+c.addresses[0]) {
+			err = fmt.Errorf("the report is %q", report)
+		}
+		return err
+	})
 }

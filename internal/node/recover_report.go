@@ -16,6 +16,8 @@ import (
 type RecoveryReport struct {
 	// RemovedAddresses belong to the identities that are now retired.
 	RemovedAddresses []string
+	// ReplacedAddresses are the nodes whose earlier identity is now retired too. Its disk may only be unmounted.
+	ReplacedAddresses []string
 	// AtRisk lists the groups that may have lost acknowledged records.
 	AtRisk []GroupAtRisk
 	// Discarded lists the replicas that are deleted because their group continues with another history.
@@ -107,8 +109,11 @@ func (r *RecoveryReport) String() string {
 	if len(r.RemovedAddresses) == 0 {
 		lines[0] += "none that were still members"
 	}
+	if len(r.ReplacedAddresses) > 0 {
+		lines = append(lines, "It also gives up the earlier disks of "+strings.Join(r.ReplacedAddresses, ", ")+". If one still exists, start its node with it instead.")
+	}
 	if len(r.AtRisk) == 0 {
-		return lines[0] + "\nEvery group has a proven majority: this recovery undoes no acknowledged write."
+		return strings.Join(append(lines, "Every group has a proven majority: this recovery undoes no acknowledged write."), "\n")
 	}
 	for _, group := range r.AtRisk {
 		lines = append(lines, group.String())

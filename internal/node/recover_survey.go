@@ -15,7 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/control"
 )
 
-// inspectionTimeout bounds the first call to an address, which may be that of a lost node. A node that has answered gets recoveryCallTimeout.
+// inspectionTimeout bounds the first call to an address that the operator has listed as lost. Any other gets recoveryCallTimeout.
 const inspectionTimeout = 3 * time.Second
 
 // reachableNode is a node that answered at Target.
@@ -34,17 +34,13 @@ type recoverySurvey struct {
 
 // surveyReachableNodes asks the seeds, and then every address that an answer names, except those of lostIDs. The map cannot
 // follow a change of address without the control group, so nodes are recognized by their IDs.
-func surveyReachableNodes(ctx context.Context, pool *transport.Pool, seeds []string, lostIDs []uint64) (*recoverySurvey, error) {
+func surveyReachableNodes(ctx context.Context, pool *transport.Pool, seeds, lostAddresses []string, lostIDs []uint64) (*recoverySurvey, error) {
 	s := &recoverySurvey{nodes: map[clustermap.NodeID]*reachableNode{}}
 	var answers []*reachableNode
 	isAsked := map[string]bool{}
 	for addresses := seeds; len(addresses) > 0; {
 		// The lost nodes are expected to fail.
-		responses, err := inspectAddresses(ctx, pool, addresses, inspectionTimeout)
-		if len(answers) == 0 && cmp.Or(responses...) == nil {
-			// The only survivor may be overloaded.
-			responses, err = inspectAddresses(ctx, pool, addresses, recoveryCallTimeout)
-		}
+		responses, err := inspectAddresses(ctx, pool, addresses, lostAddresses)
 		var mapAddresses []string
 		for i, response := range responses {
 			if isAsked[addresses[i]] = true; response == nil {
@@ -80,8 +76,12 @@ func surveyReachableNodes(ctx context.Context, pool *transport.Pool, seeds []str
 	return s, s.repeatInspections(ctx, pool)
 }
 
-func inspectAddresses(ctx context.Context, pool *transport.Pool, addresses []string, timeout time.Duration) ([]*pb.InspectNodeResponse, error) {
+func inspectAddresses(ctx context.Context, pool *transport.Pool, addresses, lostAddresses []string) ([]*pb.InspectNodeResponse, error) {
 	return callEachAddress(addresses, func(address string) (*pb.InspectNodeResponse, error) {
+		timeout := recoveryCallTimeout
+		if slices.Contains(lostAddresses, address) {
+			timeout = inspectionTimeout
+		}
 		return inspectNode(ctx, pool, transport.Target{Address: address}, timeout)
 	})
 }

@@ -28,7 +28,7 @@ func TestSplitDuringSurveyIsNotLost(t *testing.T) {
 	var survey *recoverySurvey
 	var surveying errgroup.Group
 	surveying.Go(func() (err error) {
-		survey, err = surveyReachableNodes(t.Context(), c.pool, append([]string{listener.Addr().String()}, c.addresses...), nil)
+		survey, err = surveyReachableNodes(t.Context(), c.pool, append([]string{listener.Addr().String()}, c.addresses...), nil, nil)
 		return err
 	})
 	connection, err := listener.Accept()
@@ -91,7 +91,7 @@ func TestRecoveryWaitsForInitialVotersThatCompleteAMajority(t *testing.T) {
 func TestRecoveryNumberIgnoresWrongClockOfOperator(t *testing.T) {
 	c := startCluster(t, 3)
 	start := time.Now()
-	survey, err := surveyReachableNodes(c.newContext(), c.pool, c.addresses, nil)
+	survey, err := surveyReachableNodes(c.newContext(), c.pool, c.addresses, nil, nil)
 	require.NoError(t, err)
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
 		number := survey.chooseRecoveryNumber(start.Add(offset))
@@ -113,13 +113,41 @@ func (s slowMapServer) WatchMap(ctx context.Context, _ *pb.WatchMapRequest) (*pb
 	return &pb.WatchMapResponse{Map: s.encoded}, ctxtime.Sleep(ctx, 5*time.Second)
 }
 
+// promptNodeServer answers at once.
+type promptNodeServer struct {
+	pb.UnimplementedNodeServer
+	node *pb.NodeInfo
+}
+
+func (s promptNodeServer) InspectNode(context.Context, *pb.InspectNodeRequest) (*pb.InspectNodeResponse, error) {
+	return &pb.InspectNodeResponse{Node: s.node}, nil
+}
+
+func TestSurveyWaitsForSlowNodeUnlessItIsListedAsLost(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		nodes := []*pb.NodeInfo{{Id: 1, Address: transporttest.GetAddress(1)}, {Id: 2, Address: transporttest.GetAddress(2)}}
+		encoded, err := control.BuildFirstMap(nodes, control.Layout{PartitionCount: 1})
+		require.NoError(t, err)
+		network := transporttest.NewNetwork(t)
+		addresses := []string{
+			network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, slowMapServer{encoded: encoded}) }),
+			network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, promptNodeServer{node: nodes[1]}) }),
+		}
+		survey, err := surveyReachableNodes(t.Context(), network.NewPool(), addresses, nil, nil)
+		require.NoError(t, err)
+		require.Len(t, survey.nodes, 2)
+		_, err = surveyReachableNodes(t.Context(), network.NewPool(), addresses, addresses[:1], nil)
+		require.ErrorContains(t, err, "knows a cluster", "only the slow node has a map")
+	})
+}
+
 func TestSurveyWaitsForMapOfSlowNode(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		encoded, err := control.BuildFirstMap([]*pb.NodeInfo{{Id: 1, Address: transporttest.GetAddress(1)}}, control.Layout{PartitionCount: 1})
 		require.NoError(t, err)
 		network := transporttest.NewNetwork(t)
 		address := network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, slowMapServer{encoded: encoded}) })
-		survey, err := surveyReachableNodes(t.Context(), network.NewPool(), []string{address}, nil)
+		survey, err := surveyReachableNodes(t.Context(), network.NewPool(), []string{address}, nil, nil)
 		require.NoError(t, err)
 		require.Len(t, survey.nodes, 1)
 	})
