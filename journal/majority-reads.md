@@ -31,7 +31,7 @@ A round passes when the reader has applied the bounds of a quorum of the members
 ## The model
 
 `TestBarrierReflectsEveryConfirmedEntryUnlessARuleIsOmitted` has three voters, a learner, restarts, an old disk with a running earlier copy, a move through a joint membership, and a split. In each of 546 to 100,317 states
-for a scenario, every process reads with every set of replies. Six scenarios are safe, and each of seven omitted rules gives a stale read. It assumes Raft, takes all replies at one instant, and has no `recover`.
+for a scenario, every process reads with every set of replies. Six scenarios are safe, and each of seven omitted rules gives a stale read. It assumes Raft, takes all replies at one instant, and has no `recover`. [A second model](adopted-memberships.md) delays the replies.
 With explicit commit steps on all members, it had 9 million states, took 138 s, and gave the same results.
 
 ## Wrong guesses

@@ -29,8 +29,7 @@ Only the first and the last were built.
 
 - Damaged bytes of discarded data stay, and so do the texts of a store that cannot be opened or scrubbed. [Nothing says whose they are](bugs/erased_text_stays_in_discarded_directory.md). The node logs a warning each minute.
 - A redacted replica cannot stand in for a failed voter until its snapshot fits. A recreated one could not either.
-- If the only other running voter has restarted with an applied index within the redacted log, its snapshot is ignored until the third returns. That follows from the code, and was not reproduced.
-- `recover` continues from a redacted replica. A second survivor that is no further ahead has another state, so it waits or is listed as diverged, and `recover` must be repeated without it. That was not reproduced either.
+- Two further limits were bugs: [an ignored snapshot](bugs/redacted_replica_ignores_snapshot_after_restart.md) and [an endless `recover`](bugs/recover_never_ends_beside_redacted_replica.md).
 
 ## Cost
 
