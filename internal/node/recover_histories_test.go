@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -157,18 +158,40 @@ func TestUnknownNodeWithoutRunningPeersStopsRestoredDisk(t *testing.T) {
 	})
 	c.waitUntilHealthy(1)
 	c.writeMembership()
+	c.waitUntil(func() error { return c.checkStoredMap(added) })
+	lostVersion := c.watcher.GetMap().Version
 	c.stopWatcher()
 	stopNodes(c.nodes...)
-	// Without its map, the added node adopts that of the restored disk, as if it had the greater version.
-	for _, path := range []string{restored.MarkDirectory, filepath.Join(added.DataDirectory, mapFileName), filepath.Join(added.DataDirectory, mapDeltaFileName)} {
-		require.NoError(t, os.RemoveAll(path))
-	}
+	require.NoError(t, os.RemoveAll(restored.MarkDirectory))
 	restoreDisk()
 	c.startWatcher()
 	c.waitUntilHealthy(0)
+	c.raiseMapVersion(2 * lostVersion)
 	added.startNode()
 	c.waitUntilAllGroupsHaveStopped()
-	require.Equal(t, addedID, c.findNodeID(added))
+	identities, err := identifyNodes(t.Context(), c.pool, []string{added.Listen})
+	require.NoError(t, err)
+	require.EqualValues(t, addedID, identities[0].Id)
+}
+
+// checkStoredMap returns nil if node would start with the watcher's map.
+func (c *testCluster) checkStoredMap(node *testNode) error {
+	stored, err := (&dataDirectory{filesystem: vfs.Default, root: node.DataDirectory, logger: node.Logger}).loadMap()
+	if err == nil && stored.GetVersion() < c.watcher.GetMap().Version {
+		err = fmt.Errorf("node %s has stored map version %d", node.Listen, stored.GetVersion())
+	}
+	return err
+}
+
+func (c *testCluster) raiseMapVersion(minVersion uint64) {
+	for number := range minVersion {
+		c.waitUntil(func() error {
+			_, err := dispatch.CallControl(c.t.Context(), c.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.TokenRecord, error) {
+				return client.CreateToken(ctx, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: fmt.Sprint(number)}})
+			})
+			return err
+		})
+	}
 }
 
 func TestRecoveryReplacesVoterWithMembershipOfLostNodes(t *testing.T) {

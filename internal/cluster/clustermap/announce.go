@@ -126,5 +126,9 @@ func (w *Watcher) updateSeed(ctx context.Context, address string, known *Map) (i
 			return described, err
 		})
 	_, isMember = known.FindNode(NodeID(described.GetNode().GetId()))
+	if !isMember && described.GetMapVersion() > known.Version {
+		// The seed may be in another history. Run would ask it only about once a minute.
+		w.pollNode(ctx, address)
+	}
 	return err == nil && isMember && described.MapVersion != 0, isRefused
 }
