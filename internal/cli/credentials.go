@@ -25,7 +25,8 @@ func newRotateCommand() *cobra.Command {
 		newRotationStepCommand("switch", "Step 2: present the new certificate", transport.SwitchRotation, "run `genswitch credentials rotate finish`"),
 		newRotationStepCommand("finish", "Step 3: stop trusting the old authority", transport.FinishRotation, "the old certificate is refused everywhere"))
 	command.Long = `Each of the three steps changes one copy of the credentials. Copy that directory to every machine, and wait until all nodes
-and routers report its fingerprint, before the next step. They reload it within a second. Tokens stay valid.`
+and routers report its fingerprint, before the next step. They reload it within a second. Tokens stay valid.
+Every prepare generates a new key, which replaces that of an unfinished rotation.`
 	return command
 }
 

@@ -128,7 +128,7 @@ func (b *clusterBinding) addConnection(connection *tls.Conn, peer handshakeMessa
 	}
 	// A handshake can outlast a reload.
 	if b.reloaded != nil {
-		if err := b.reloaded.verifyChain(chain); err != nil {
+		if err := b.reloaded.verifyPeer(chain); err != nil {
 			return err
 		}
 	}
@@ -143,7 +143,7 @@ func (b *clusterBinding) closeUntrusted(reloaded *certificateSet) {
 	peers := maps.Clone(b.peers)
 	b.mutex.Unlock()
 	for ciphertext, peer := range peers {
-		if reloaded.verifyChain(peer.chain) != nil {
+		if reloaded.verifyPeer(peer.chain) != nil {
 			_ = ciphertext.Close() // Its user sees the failure.
 		}
 	}

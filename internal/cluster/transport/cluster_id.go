@@ -36,6 +36,7 @@ func (c *Credentials) ReadClusterID() (uint64, error) {
 	if err != nil || len(text) != 16 || clusterID == 0 {
 		return 0, fmt.Errorf("%s holds %.40q, expected a cluster ID of 16 hexadecimal digits", path, text)
 	}
+	c.hasReadClusterID.Store(true)
 	return clusterID, nil
 }
 

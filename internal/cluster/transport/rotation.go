@@ -21,19 +21,24 @@ const rotationFileName = "rotation.json"
 
 // PrepareRotation makes the credentials in directory also trust a new authority. Like SwitchRotation and FinishRotation, it can be
 // repeated, and processes with its result can talk to those with the result of the previous step.
+//
+// Every call generates a new key, since that of an unfinished rotation may have leaked. The authority of
+// that rotation stays trusted until FinishRotation, since some processes may present its certificate.
 func PrepareRotation(directory string) error {
-	if _, err := LoadCredentials(directory); err != nil {
+	credentials, err := LoadCredentials(directory)
+	if err != nil {
 		return err
 	}
-	next, err := readRotation(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		next, err = beginRotation(directory)
+	// The result replaces every copy of the credentials.
+	if _, err := credentials.ReadClusterID(); err != nil {
+		return err
 	}
+	next, err := beginRotation(directory)
 	if err != nil {
 		return err
 	}
 	authorities, err := os.ReadFile(filepath.Join(directory, authorityFileName))
-	if err != nil || bytes.Contains(authorities, next[authorityFileName]) {
+	if err != nil {
 		return err
 	}
 	return replaceCredentialFile(directory, authorityFileName, slices.Concat(next[authorityFileName], authorities))
@@ -58,8 +63,10 @@ func SwitchRotation(directory string) error {
 func FinishRotation(directory string) error {
 	next, err := readRotation(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		// Only an earlier rotation has left this file.
-		if _, keyErr := os.Stat(filepath.Join(directory, signingKeyFileName)); keyErr == nil {
+		// A finished rotation leaves the signing key, and one authority.
+		_, keyErr := os.Stat(filepath.Join(directory, signingKeyFileName))
+		authorities, readErr := os.ReadFile(filepath.Join(directory, authorityFileName))
+		if keyErr == nil && readErr == nil && bytes.Count(authorities, []byte(certificateHeader)) == 1 {
 			return nil
 		}
 	}

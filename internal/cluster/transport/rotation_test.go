@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"crypto/x509"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -18,6 +20,8 @@ func TestRotationAdmitsOnlyAdjacentStepsAndKeepsSecrets(t *testing.T) {
 		return credentials
 	}
 	original, running := loadCredentials(), loadCredentials()
+	require.ErrorIs(t, PrepareRotation(directory), ErrNoClusterID)
+	require.NoError(t, original.RecordClusterID(1))
 	listener, err := Listen(":0")
 	require.NoError(t, err)
 	server := NewServer(running)
@@ -46,7 +50,7 @@ func TestRotationAdmitsOnlyAdjacentStepsAndKeepsSecrets(t *testing.T) {
 			require.NoError(t, runStep(directory))
 			isChanged, err := running.ReloadCertificates()
 			require.NoError(t, err)
-			require.Equal(t, isFirst, isChanged)
+			require.Equal(t, isFirst || index == 0, isChanged, "each prepare generates a key")
 		}
 		_, err := connectWith(previous)
 		require.NoError(t, err)
@@ -70,4 +74,50 @@ func TestReloadKeepsCertificatesWhileFilesAreInconsistent(t *testing.T) {
 		require.ErrorContains(t, err, test[1])
 		require.Equal(t, fingerprint, credentials.GetFingerprint())
 	}
+}
+
+func TestRotationInstallsNoKeyOfUnfinishedRotation(t *testing.T) {
+	steps := []func(string) error{PrepareRotation, SwitchRotation, FinishRotation}
+	for completedCount := 1; completedCount < len(steps); completedCount++ {
+		directory, leakedDirectory := t.TempDir(), t.TempDir()
+		require.NoError(t, CreateCredentials(directory))
+		require.NoError(t, mustLoadCredentials(t, directory).RecordClusterID(1))
+		for _, runStep := range steps[:completedCount] {
+			require.NoError(t, runStep(directory))
+		}
+		require.NoError(t, os.CopyFS(leakedDirectory, os.DirFS(directory)))
+		for _, runStep := range steps {
+			previous := mustLoadCredentials(t, directory)
+			require.NoError(t, runStep(directory))
+			require.NoError(t, connectOnce(t, previous, mustLoadCredentials(t, directory)))
+		}
+		require.NoError(t, SwitchRotation(leakedDirectory))
+		require.ErrorContains(t, mustLoadCredentials(t, directory).certificates.Load().verifyPeer(
+			[]*x509.Certificate{mustLoadCredentials(t, leakedDirectory).certificates.Load().certificate.Leaf}), "unknown authority")
+	}
+}
+
+func TestFinishFailsIfRotationFileIsLost(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, CreateCredentials(directory))
+	require.NoError(t, errors.Join(mustLoadCredentials(t, directory).RecordClusterID(1), PrepareRotation(directory), SwitchRotation(directory)))
+	require.NoError(t, os.Remove(filepath.Join(directory, rotationFileName)))
+	require.ErrorContains(t, FinishRotation(directory), "expected the step prepare")
+}
+
+func TestMissingStartupFileIsReported(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, CreateCredentials(directory))
+	credentials := mustLoadCredentials(t, directory)
+	pool := newBoundPool(t, credentials, 0)
+	require.NoError(t, pool.BindCluster(1))
+	require.NoError(t, credentials.CheckStartupFiles(), "a node with data needs no cluster ID")
+	require.NoError(t, errors.Join(credentials.RecordClusterID(1), os.Remove(credentials.GetClusterIDPath())))
+	require.ErrorIs(t, credentials.CheckStartupFiles(), ErrNoClusterID)
+	writeCredentialFiles(t, directory, map[string][]byte{ClusterIDFileName: []byte("0000000000000002")})
+	require.ErrorContains(t, credentials.CheckStartupFiles(), "names the cluster 0000000000000002")
+	writeCredentialFiles(t, directory, map[string][]byte{ClusterIDFileName: []byte("0000000000000001"), tokenFileName: []byte("replaced")})
+	require.NoError(t, credentials.CheckStartupFiles())
+	writeCredentialFiles(t, directory, map[string][]byte{tokenFileName: nil})
+	require.ErrorContains(t, credentials.CheckStartupFiles(), "admin-token is empty")
 }
