@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -187,4 +188,39 @@ func TestRevocationThatLosesToAForeignVersionStaysInTheOutbox(t *testing.T) {
 	defer f.runFeeders(f.search)()
 	f.waitUntilSent("key[2] = 'globex'")
 	require.Equal(t, 2, f.countEntries("key[4] = 'bob'"))
+}
+
+func TestUnknownFieldDeletesNoDocumentAndNoRevocation(t *testing.T) {
+	f := startFedFixture(t)
+	f.executeSQL("UPDATE comments SET body = 'redacted'")
+	for _, condition := range []string{"NOT is_revocation", "is_revocation"} {
+		sender, next := f.readFirstChange(condition)
+		next.line = append([]byte(`{"misspelled": true, `), next.line[1:]...)
+		require.NoError(t, sender.sendChanges(t.Context(), []change{next}, false))
+		require.Equal(t, 2, f.countEntries("due_time <= now()"), "the revocation is due, and the put remains")
+	}
+	f.requireNoDifference("ann", "bob")
+}
+
+func TestLeaseEndsAfterClockStepsBack(t *testing.T) {
+	f := startFedFixture(t)
+	f.executeSQL("DELETE FROM team_members; UPDATE search_outbox SET attempt_count = 1, due_time = now() + interval '1 hour'")
+	f.drainOutbox()
+	require.False(t, f.canRead("bob"))
+}
+
+func TestSilentDatabaseEndsStatementAndIdleConnections(t *testing.T) {
+	f := startFixture(t)
+	database, err := openOutbox(t.Context(), f.database.Config().ConnString(), 2*time.Second)
+	require.NoError(t, err)
+	defer database.Close()
+	silent, err := database.Acquire(t.Context())
+	require.NoError(t, err)
+	var earlierPID, laterPID int
+	require.NoError(t, database.QueryRow(t.Context(), "SELECT pg_backend_pid()").Scan(&earlierPID))
+	_, err = silent.Exec(t.Context(), "SELECT pg_sleep(30)")
+	silent.Release()
+	require.ErrorContains(t, err, "has sent nothing")
+	require.NoError(t, database.QueryRow(t.Context(), "SELECT pg_backend_pid()").Scan(&laterPID))
+	require.NotEqual(t, earlierPID, laterPID)
 }

@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,6 +36,14 @@ var queues = []queue{
 	{attemptCount: maxAttemptCount, maxBatchCount: 8},
 }
 
+// getReadTimeout is long only for the text that has failed twice.
+func (q queue) getReadTimeout() time.Duration {
+	if !q.isRevocation && q.attemptCount == maxAttemptCount {
+		return longReadTimeout
+	}
+	return shortReadTimeout
+}
+
 func main() {
 	urls, token := os.Getenv("GENSWITCH_URL"), os.Getenv("GENSWITCH_TOKEN")
 	if urls == "" || token == "" {
@@ -46,7 +55,7 @@ func main() {
 	} else if os.Args[1] != "repair" {
 		log.Fatalf("the arguments are %q, expected none, or repair and a key such as ticket acme 17", os.Args[1:])
 	}
-	database, err := openOutbox(ctx, databaseURL)
+	database, err := openOutbox(ctx, databaseURL, longReadTimeout)
 	if err == nil {
 		err = repairKey(ctx, database, search, os.Args[2:])
 		database.Close()
@@ -62,7 +71,7 @@ func runFeeders(ctx context.Context, databaseURL string, search *client.Client, 
 	window := newSendWindow()
 	for _, source := range queues {
 		feeders.Go(func() error {
-			database, err := openOutbox(ctx, databaseURL)
+			database, err := openOutbox(ctx, databaseURL, source.getReadTimeout())
 			if err != nil {
 				return err
 			}

@@ -18,8 +18,7 @@ import (
 )
 
 const (
-	maxBatchEntries    = 500
-	maxConnectionCount = 4
+	maxBatchEntries = 500
 	// firstOrgCursor precedes the hash of every organization.
 	firstOrgCursor int64 = math.MinInt64
 )
@@ -46,23 +45,6 @@ type change struct {
 	Principal string     `json:"principal,omitempty"`
 	ACL       client.ACL `json:"acl,omitzero"`
 	line      []byte
-}
-
-func openOutbox(ctx context.Context, databaseURL string) (outbox, error) {
-	config, err := pgxpool.ParseConfig(databaseURL)
-	if err != nil {
-		return outbox{}, err
-	}
-	config.MaxConns = maxConnectionCount
-	// The default is the encoding of the database.
-	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
-	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
-		// A plan that was cached for an empty outbox would otherwise scan a whole backlog for each entry.
-		_, err := connection.Exec(ctx, "SET enable_seqscan = off; SET jit = off")
-		return err
-	}
-	pool, err := pgxpool.NewWithConfig(ctx, config)
-	return outbox{pool}, err
 }
 
 // claimLimits selects the entries that may be claimed.
@@ -132,6 +114,15 @@ func (o outbox) postponeEntries(ctx context.Context, entryIDs []int64, delay tim
 	return err
 }
 
+// expireFutureLeases makes the entries of source due whose time is further ahead than any lease, as after the database's clock has stepped back.
+func (o outbox) expireFutureLeases(ctx context.Context, source queue) error {
+	_, err := o.Exec(ctx, `
+		UPDATE search_outbox SET due_time = now() WHERE id = ANY(ARRAY(
+			SELECT id FROM search_outbox WHERE (is_revocation, attempt_count) = ($1, $2) AND due_time > now() + $3 AND due_time < 'infinity'
+			FOR UPDATE SKIP LOCKED))`, source.isRevocation, source.attemptCount, 2*leaseDuration)
+	return err
+}
+
 // limitAwaitedRevocations exempts entries from waiting for revocations that are enqueued from now on. Every pending
 // one that committed no later than the key's version is in the same snapshot as that version, whatever its ID.
 // A wait is no failure, so the entries stay among the first retries.
@@ -188,8 +179,11 @@ func isEncodingError(err error) bool {
 	return isServerError && (failure.Code == characterNotInRepertoire || failure.Code == untranslatableCharacter)
 }
 
-// deleteEntries deletes the entries of acknowledged changes, and the revocations that those cover. It deletes by ID, since
-// an entry with a lower ID can still commit later. It keeps and returns those that lost to a version that the database has not issued.
+// deleteEntries deletes the entries of acknowledged changes. It deletes by ID, since an entry with a lower ID can still
+// commit later. It keeps and returns those that lost to a version that the database has not issued.
+//
+// A revocation ends only with a line that has applied, or once it has lost to the key's current version. Any other winner can be
+// another writer's, and a response omits the version of a put's ACL. A revocation that lost to one is repeated below the current version.
 func (o outbox) deleteEntries(ctx context.Context, acknowledged []change) (supersededIDs []int64, err error) {
 	if len(acknowledged) == 0 {
 		return nil, nil
@@ -197,16 +191,23 @@ func (o outbox) deleteEntries(ctx context.Context, acknowledged []change) (super
 	// CollectRows returns the error.
 	rows, _ := o.Query(ctx, `
 		WITH sent AS MATERIALIZED (
-			SELECT sent.*, key, coalesce(winning_version, 0) <= coalesce((SELECT version FROM search_versions WHERE key = entry.key), 1) AS is_done
+			SELECT sent.*, key, is_revocation, current_version, coalesce(winning_version > current_version, false) AS is_stuck,
+				winning_version IS NULL OR is_revocation AND winning_version >= current_version - 1 AS ends_revocations
 			FROM jsonb_to_recordset($1) AS sent (entry_ids bigint[], version bigint, winning_version bigint),
-				LATERAL (SELECT key FROM search_outbox WHERE id = entry_ids[1] LIMIT 1) AS entry
+				LATERAL (SELECT key, is_revocation FROM search_outbox WHERE id = entry_ids[1] LIMIT 1) AS entry,
+				coalesce((SELECT version FROM search_versions WHERE key = entry.key), 1) AS current_version
 		), deleted AS (
 			DELETE FROM search_outbox WHERE id = ANY(ARRAY(
 				SELECT id FROM search_outbox WHERE id = ANY(ARRAY(
-					SELECT unnest(entry_ids || ARRAY(SELECT id FROM search_outbox WHERE key = sent.key AND revoked_version <= sent.version))
-					FROM sent WHERE is_done))
+					SELECT unnest(entry_ids || ARRAY(SELECT id FROM search_outbox WHERE ends_revocations AND key = sent.key AND revoked_version <= sent.version))
+					FROM sent WHERE NOT is_stuck AND (ends_revocations OR NOT is_revocation)))
 				ORDER BY id FOR UPDATE))
+		), repeated AS (
+			UPDATE search_outbox AS entry SET revoked_version = (SELECT version - 1 FROM search_versions WHERE key = entry.key) WHERE id = ANY(ARRAY(
+				SELECT id FROM search_outbox WHERE id = ANY(ARRAY(
+					SELECT entry_ids[1] FROM sent WHERE is_revocation AND NOT is_stuck AND NOT ends_revocations))
+				FOR UPDATE SKIP LOCKED))
 		)
-		SELECT entry_ids[1] FROM sent WHERE NOT is_done`, acknowledged)
+		SELECT entry_ids[1] FROM sent WHERE is_stuck`, acknowledged)
 	return pgx.CollectRows(rows, pgx.RowTo[int64])
 }

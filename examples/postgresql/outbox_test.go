@@ -13,7 +13,7 @@ import (
 )
 
 func (f *fixture) openOutbox() outbox {
-	database, err := openOutbox(f.Context(), f.database.Config().ConnString())
+	database, err := openOutbox(f.Context(), f.database.Config().ConnString(), longReadTimeout)
 	f.requireNoError(err)
 	f.Cleanup(database.Close)
 	return database

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -56,4 +57,40 @@ func TestRemovalThatLosesToARemovalBlocksNoPut(t *testing.T) {
 	defer f.runFeeders(f.search)()
 	f.waitUntilSent("key[1] <> 'member' OR is_revocation")
 	require.Equal(t, 1, f.countEntries("key[4] = 'bob'"))
+}
+
+func TestRevocationOutlastsPutWhoseACLIsSuperseded(t *testing.T) {
+	f := startFedFixture(t)
+	_, err := f.search.SetACL(t.Context(), "acme", "ticket-1", client.ACL{Version: stuckVersion, Allow: []string{"group:support"}})
+	require.NoError(t, err)
+	f.executeSQL("UPDATE tickets SET team = 'hr'")
+	sender, inFlight := f.readFirstChange("key[1] = 'ticket' AND NOT is_revocation")
+	f.executeSQL("INSERT INTO comments (org, ticket_id, body) VALUES ('acme', 1, 'a reply')")
+	require.NoError(t, sender.sendChanges(t.Context(), []change{inFlight}, false))
+	require.Equal(t, 1, f.countEntries("key[1] = 'ticket' AND is_revocation"))
+	require.Equal(t, 1, f.countEntries("key[1] = 'ticket' AND NOT is_revocation"), "the comment's entry remains")
+}
+
+func TestRevocationIsRepeatedOnceTheDatabaseHasPassedItsWinner(t *testing.T) {
+	f := startFedFixture(t)
+	_, err := f.search.SetACL(t.Context(), "acme", "ticket-1", client.ACL{Version: stuckVersion, Allow: []string{"group:support"}})
+	require.NoError(t, err)
+	f.executeSQL(fmt.Sprintf(`UPDATE tickets SET team = 'hr';
+		UPDATE search_versions SET version = %d WHERE key = '{ticket,acme,1}'; SELECT enqueue_key('{ticket,acme,1}')`, int64(stuckVersion)))
+	for _, isFirstAttempt := range []bool{true, false} {
+		sender, revocation := f.readFirstChange("key[1] = 'ticket' AND is_revocation")
+		require.NoError(t, sender.sendChanges(t.Context(), []change{revocation}, false))
+		require.Equal(t, isFirstAttempt, f.canRead("bob"))
+		require.Equal(t, isFirstAttempt, f.countEntries("key[1] = 'ticket' AND is_revocation") == 1)
+	}
+}
+
+// readFirstChange returns the change of the first entry that matches condition, and a feeder that can send it.
+func (f *fixture) readFirstChange(condition string) (feeder, change) {
+	sender := feeder{outbox: f.openOutbox(), search: f.search, printError: f.Errorf}
+	entries := queryRows[struct{ ID int64 }](f, "SELECT id FROM search_outbox WHERE "+condition+" ORDER BY id")
+	require.NotEmpty(f, entries)
+	first, err := sender.outbox.readChange(f.Context(), []int64{entries[0].ID})
+	f.requireNoError(err)
+	return sender, first
 }
