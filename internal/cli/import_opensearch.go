@@ -3,6 +3,7 @@ package cli
 import (
 	"net/url"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,9 +17,11 @@ const openSearchPasswordVariable = "OPENSEARCH_PASSWORD"
 type openSearchFlags struct {
 	clusterURL, indexName string
 	rules                 []string
+	command               *cobra.Command
 }
 
 func (f *openSearchFlags) registerFlags(command *cobra.Command) {
+	f.command = command
 	flags := command.Flags()
 	flags.StringVar(&f.clusterURL, "from-opensearch", "", "read --index from the cluster at `URL` instead of files; the password of its user is $"+openSearchPasswordVariable)
 	flags.StringVar(&f.indexName, "index", "", "`NAME` of the OpenSearch index")
@@ -42,7 +45,9 @@ func (f *openSearchFlags) completeOptions(options *transfer.ImportOptions, fileC
 	if password := os.Getenv(openSearchPasswordVariable); password != "" && parsed.User != nil {
 		parsed.User = url.UserPassword(parsed.User.Username(), password)
 	}
-	options.Index = &opensearch.Index{URL: parsed, Name: f.indexName}
+	options.Index = &opensearch.Index{URL: parsed, Name: f.indexName, ReportWait: func(duration time.Duration) {
+		f.command.PrintErrf("Waiting %s for the next refresh of %q, since the user lacks the permission indices:admin/refresh*.\n", duration, f.indexName)
+	}}
 	return nil
 }
 

@@ -40,8 +40,10 @@ func startOpenSearch(t *testing.T) *url.URL {
 	return &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", ports.BasePort)}
 }
 
-func putJSON(t *testing.T, target, body string) {
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, target, strings.NewReader(body))
+func putJSON(t *testing.T, target, body string) { sendJSON(t, http.MethodPut, target, body) }
+
+func sendJSON(t *testing.T, method, target, body string) {
+	request, err := http.NewRequestWithContext(t.Context(), method, target, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
@@ -102,9 +104,18 @@ func TestMisspelledDenyPathRefusesFileOfHits(t *testing.T) {
 	require.Len(t, getCountByLine(), 2)
 }
 
-func TestImportFromOpenSearchResumesWhileTheIndexChanges(t *testing.T) {
-	const documentCount = 5000
+func TestImportFromOpenSearch(t *testing.T) {
 	source := startOpenSearch(t)
+	for name, runTest := range map[string]func(*testing.T, *url.URL){
+		"ResumesWhileTheIndexChanges": testResumeWhileIndexChanges, "KeepsIndexedDenials": testIndexedDenials,
+		"ReadsShrunkIndex": testShrunkIndex, "RefreshesFirst": testUnrefreshedIndex, "FailsIfAliasMoves": testMovedAlias,
+	} {
+		t.Run(name, func(t *testing.T) { runTest(t, source) })
+	}
+}
+
+func testResumeWhileIndexChanges(t *testing.T, source *url.URL) {
+	const documentCount = 5000
 	putJSON(t, source.String()+"/tickets-1", `{"settings": {"number_of_shards": 3, "number_of_replicas": 0}, "aliases": {"tickets": {}}}`)
 	writeDocuments := func(step int) {
 		var lines strings.Builder

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -22,12 +23,18 @@ const (
 
 var lenientStrings = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true))
 
+// exactInteger captures the digits of an integer. A data frame writes 17 as 17.0, which is exact up to 15 digits.
+var exactInteger = regexp.MustCompile(`^(-?\d+)$|^(-?\d{1,15})\.0+$`)
+
 type hitJSON struct {
 	ID      jsontext.Value `json:"_id"`
 	Index   jsontext.Value `json:"_index"`
 	Routing jsontext.Value `json:"_routing"`
 	Version jsontext.Value `json:"_version"`
 	Source  jsontext.Value `json:"_source"`
+	// Fields and MatchedQueries show what the index has at the deny paths.
+	Fields         map[string]jsontext.Value `json:"fields"`
+	MatchedQueries jsontext.Value            `json:"matched_queries"`
 }
 
 // flatHit has the strings, numbers and booleans of a hit by their dotted paths. An array adds nothing to a path.
@@ -37,6 +44,8 @@ type flatHit struct {
 	values     map[string][]jsontext.Value
 	isInArray  map[string]bool
 	valueCount int
+	// indexedDenials has the values of each deny path that are not in values.
+	indexedDenials map[string][]jsontext.Value
 }
 
 func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray bool) error {
@@ -44,9 +53,9 @@ func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray boo
 	switch {
 	case len(path) > maxPathBytes || h.valueCount > maxValueCount:
 		return fmt.Errorf("%.80q exceeds the limit of %d bytes in a path, or of %d mapped values", path, maxPathBytes, maxValueCount)
-	case kind == '{' && isMapped && slices.Contains(h.mapping.listPaths(fieldIgnored), path):
+	case kind == '{' && isMapped && !h.mapping.isImported(path) && !h.mapping.importsBelow(path):
 		return decoder.SkipValue()
-	case kind == '{' && isMapped:
+	case kind == '{' && isMapped && h.mapping.isImported(path):
 		return fmt.Errorf("%s is an object; map one of its fields, as in %[1]s.name", path)
 	case kind == '{' || kind == '[':
 		return h.addElements(decoder, path, isInArray)
@@ -87,7 +96,7 @@ func (m Mapping) ConvertHit(text []byte) (document []byte, paths []string, _ err
 	} else if hit.Source.Kind() != '{' {
 		return nil, nil, errors.New("the hit has no _source object; an index that does not store it cannot be imported")
 	}
-	flat := flatHit{mapping: m, values: map[string][]jsontext.Value{}, isInArray: map[string]bool{}}
+	flat := flatHit{mapping: m, values: map[string][]jsontext.Value{}, isInArray: map[string]bool{}, indexedDenials: map[string][]jsontext.Value{}}
 	if err := flat.addElements(jsontext.NewDecoder(bytes.NewBuffer(hit.Source), lenientStrings), "", false); err != nil {
 		return nil, nil, err
 	}
@@ -96,12 +105,15 @@ func (m Mapping) ConvertHit(text []byte) (document []byte, paths []string, _ err
 			flat.values[path] = []jsontext.Value{value}
 		}
 	}
+	if err := flat.addIndexedDenials(&hit); err != nil {
+		return nil, nil, err
+	}
 	fields, err := flat.buildFields()
 	if err != nil {
 		return nil, nil, err
 	}
 	document, err = json.Marshal(fields, lenientStrings, json.Deterministic(true))
-	return document, slices.Collect(maps.Keys(flat.values)), err
+	return document, flat.listPaths(), err
 }
 
 func (h *flatHit) buildFields() (map[string]any, error) {
@@ -120,15 +132,24 @@ func (h *flatHit) buildFields() (map[string]any, error) {
 			} else if len(values) == 1 {
 				attributes[next.argument] = values[0]
 			}
+		case fieldTitle, fieldBody:
+			list := texts[next.field]
+			for _, value := range values {
+				list = append(list, formatText(value))
+			}
+			texts[next.field] = list
 		default:
+			if next.field == fieldDeny {
+				values = slices.Concat(values, h.indexedDenials[next.path])
+			}
 			// The entry exists even without a value, so a mapped allow list is then empty, and not absent.
 			list := texts[next.field]
 			for _, value := range values {
-				if value.Kind() == '"' {
-					// The only possible error is half of a surrogate pair, which becomes U+FFFD.
-					value, _ = jsontext.AppendUnquote(nil, value)
+				principal, err := formatPrincipal(next.path, value)
+				if err != nil {
+					return nil, err
 				}
-				list = append(list, next.argument+string(value))
+				list = append(list, next.argument+principal)
 			}
 			texts[next.field] = list
 		}
@@ -142,4 +163,35 @@ func (h *flatHit) buildFields() (map[string]any, error) {
 		fields[fieldAttributes] = attributes
 	}
 	return fields, nil
+}
+
+// listPaths returns the paths at which the hit has a value.
+func (h *flatHit) listPaths() []string {
+	paths := slices.Collect(maps.Keys(h.values))
+	for path := range h.indexedDenials {
+		if h.values[path] == nil {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func formatText(value jsontext.Value) string {
+	if value.Kind() == '"' {
+		// The only possible error is half of a surrogate pair, which becomes U+FFFD.
+		value, _ = jsontext.AppendUnquote(nil, value)
+	}
+	return string(value)
+}
+
+// formatPrincipal refuses a value that is probably not the ID with which its user searches.
+func formatPrincipal(path string, value jsontext.Value) (string, error) {
+	if value.Kind() == '"' {
+		return formatText(value), nil
+	} else if match := exactInteger.FindSubmatch(value); match != nil {
+		return string(match[1]) + string(match[2]), nil
+	} else if value.Kind() == 't' || value.Kind() == 'f' {
+		return string(value), nil
+	}
+	return "", fmt.Errorf("%s has %.80s, expected a string or an exact integer for a principal", path, []byte(value))
 }

@@ -55,3 +55,28 @@ func TestInvalidRuleIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, text)
 	}
 }
+
+func TestNumberForPrincipalIsAnExactInteger(t *testing.T) {
+	document, _, err := convertSource(t, "teams=allow:group blocked=deny:user", `{"teams": 7.00, "blocked": [17.0, 12345678901234567891, "1.0"]}`)
+	require.NoError(t, err)
+	require.Contains(t, document, `"allow":["group:7"],"body":"","deny":["user:17","user:12345678901234567891","user:1.0"]`)
+	for _, number := range []string{"17.5", "1.7E7", "1234567890123456.0"} {
+		_, _, err := convertSource(t, "blocked=deny:user", `{"blocked": `+number+"}")
+		require.ErrorContains(t, err, "blocked has "+number)
+	}
+}
+
+func TestRuleBelowIgnoredPathApplies(t *testing.T) {
+	const rules = "acl=- acl.denied=deny:user"
+	document, paths, err := convertSource(t, rules, `{"acl": [{"denied": ["ann"], "owner": "bo"}]}`)
+	require.NoError(t, err)
+	require.Contains(t, document, `"deny":["user:ann"]`)
+	require.ElementsMatch(t, []string{"_id", "acl.denied", "acl.owner"}, paths)
+	mapping, err := ParseMapping(strings.Fields(rules))
+	require.NoError(t, err)
+	unmapped, _ := mapping.ComparePaths(map[string]int64{"acl.owner": 1, "acl_owner": 1})
+	require.Equal(t, []string{"acl_owner"}, unmapped)
+
+	_, _, err = convertSource(t, "acl=- acl=deny:user", `{"acl": {"denied": "ann"}}`)
+	require.ErrorContains(t, err, "acl is an object")
+}

@@ -1,25 +1,31 @@
 package opensearch
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
-	"strconv"
-	"strings"
+	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 )
 
-const maxPageHitCount = 1000
+const (
+	// maxRefreshInterval is the longest that an import waits for. It is also assumed for the cluster's default, which an index's settings omit.
+	maxRefreshInterval = time.Minute
+	// refreshDuration is the time that a scheduled refresh is allowed to take.
+	refreshDuration = 5 * time.Second
+)
 
 // Index is an index of a running cluster.
 type Index struct {
 	// URL is the cluster's. It may have a user and a password.
 	URL *url.URL
-	// Name may be an alias of one index.
+	// Name may be an alias of one index. Every request uses it, so that the alias's filter applies.
 	Name string
+	// ReportWait is called before a wait for the index's next refresh.
+	ReportWait func(time.Duration)
 }
 
 // Cursor is the position after a hit. Each shard is read in the order of its sequence numbers, which every write raises. So a
@@ -29,87 +35,86 @@ type Cursor struct {
 	IndexUUID          string `json:"index_uuid"`
 	Shard              int    `json:"shard"`
 	NextSequenceNumber int64  `json:"next_sequence_number"`
+	// LastIDs are the hits that have been read at NextSequenceNumber-1. A shrunk index has a number once for each original shard.
+	LastIDs []string `json:"last_ids,omitempty"`
+}
+
+type indexSettings struct {
+	concreteName    string
+	UUID            string `json:"index.uuid"`
+	ShardCount      int    `json:"index.number_of_shards,string"`
+	MaxResultWindow int    `json:"index.max_result_window,string"`
+	RefreshInterval string `json:"index.refresh_interval"`
+	ReplicationType string `json:"index.replication.type"`
 }
 
 // ReadHits calls visit with the JSON of each hit after cursor, until either fails.
 func (x *Index) ReadHits(ctx context.Context, mapping Mapping, cursor Cursor, visit func(hit []byte, next Cursor) error) error {
-	uuid, shardCount, err := x.readSettings(ctx)
+	settings, err := x.readSettings(ctx)
 	if err != nil {
 		return err
-	} else if cursor.IndexUUID != "" && cursor.IndexUUID != uuid {
-		return fmt.Errorf("index %q has the UUID %s, but the checkpoint has %s; run without --resume to start again", x.Name, uuid, cursor.IndexUUID)
-	} else if err := x.checkFieldsExist(ctx, mapping.ListDenyPaths()); err != nil {
+	} else if cursor.IndexUUID != "" && cursor.IndexUUID != settings.UUID {
+		return fmt.Errorf("index %q has the UUID %s, but the checkpoint has %s; run without --resume to start again", x.Name, settings.UUID, cursor.IndexUUID)
+	}
+	reader := shardReader{Index: x, settings: settings, visit: visit}
+	if err := x.refreshShards(ctx, settings); err != nil {
+		return err
+	} else if reader.deny, err = x.buildDenyRequest(ctx, mapping.ListDenyPaths()); err != nil {
 		return err
 	}
-	for cursor.IndexUUID = uuid; cursor.Shard < shardCount; cursor = (Cursor{IndexUUID: uuid, Shard: cursor.Shard + 1}) {
-		if err := x.readShard(ctx, cursor, visit); err != nil {
+	for cursor.IndexUUID = settings.UUID; cursor.Shard < settings.ShardCount; cursor = (Cursor{IndexUUID: settings.UUID, Shard: cursor.Shard + 1}) {
+		if err := reader.readShard(ctx, cursor); err != nil {
 			return err
+		}
+		// The empty page that has ended the shard names no index.
+		if current, err := x.readSettings(ctx); err != nil {
+			return err
+		} else if current.UUID != settings.UUID {
+			return x.newReplacedError(current.concreteName)
 		}
 	}
 	return nil
 }
 
-func (x *Index) readSettings(ctx context.Context) (uuid string, shardCount int, _ error) {
+func (x *Index) newReplacedError(concreteName string) error {
+	return fmt.Errorf("%q was replaced by the index %q during the import; run without --resume to start again", x.Name, concreteName)
+}
+
+func (x *Index) readSettings(ctx context.Context) (settings indexSettings, _ error) {
 	var indexes map[string]struct {
-		Settings struct {
-			UUID       string `json:"index.uuid"`
-			ShardCount int    `json:"index.number_of_shards,string"`
-		} `json:"settings"`
+		Settings indexSettings `json:"settings"`
 	}
-	if err := x.callWithRetries(ctx, "_settings", url.Values{"flat_settings": {"true"}}, nil, &indexes); err != nil {
-		return "", 0, err
+	if err := x.callWithRetries(ctx, http.MethodGet, "_settings", url.Values{"flat_settings": {"true"}}, nil, &indexes); err != nil {
+		return settings, err
 	}
-	for _, index := range indexes {
-		uuid, shardCount = index.Settings.UUID, index.Settings.ShardCount
+	for name, index := range indexes {
+		settings = index.Settings
+		settings.concreteName = name
 	}
-	if len(indexes) != 1 || shardCount == 0 {
-		return "", 0, fmt.Errorf("%q names %d indexes, expected one with shards; import each by itself, since their IDs can collide", x.Name, len(indexes))
+	if len(indexes) != 1 || settings.ShardCount == 0 {
+		return settings, fmt.Errorf("%q names %d indexes, expected one with shards; import each by itself, since their IDs can collide", x.Name, len(indexes))
 	}
-	return uuid, shardCount, nil
+	return settings, nil
 }
 
-func (x *Index) checkFieldsExist(ctx context.Context, paths []string) error {
-	if len(paths) == 0 {
-		return nil
+// refreshShards makes every acknowledged write searchable. A user who may only read has to wait for that.
+func (x *Index) refreshShards(ctx context.Context, settings indexSettings) error {
+	var response struct {
+		Shards struct {
+			FailedCount int `json:"failed"`
+		} `json:"_shards"`
 	}
-	var capabilities struct {
-		Fields map[string]jsontext.Value `json:"fields"`
+	err := x.callWithRetries(ctx, http.MethodPost, "_refresh", nil, nil, &response)
+	if response.Shards.FailedCount > 0 {
+		return fmt.Errorf("the refresh of index %q failed on %d shards", x.Name, response.Shards.FailedCount)
+	} else if !hasStatus(err, http.StatusForbidden, "") {
+		return err
 	}
-	err := x.callWithRetries(ctx, "_field_caps", url.Values{"fields": {strings.Join(paths, ",")}}, nil, &capabilities)
-	for _, path := range paths {
-		if err == nil && capabilities.Fields[path] == nil {
-			return fmt.Errorf("index %q has no field %q for the deny list", x.Name, path)
-		}
+	interval, parseErr := time.ParseDuration(cmp.Or(settings.RefreshInterval, maxRefreshInterval.String()))
+	if parseErr != nil || interval <= 0 || interval > maxRefreshInterval {
+		return fmt.Errorf("%w; with a refresh_interval of %s, the import would miss recent writes, so its user needs the permission indices:admin/refresh*", err, settings.RefreshInterval)
 	}
-	return err
-}
-
-func (x *Index) readShard(ctx context.Context, cursor Cursor, visit func(hit []byte, next Cursor) error) error {
-	parameters := url.Values{"preference": {"_shards:" + strconv.Itoa(cursor.Shard)}, "allow_partial_search_results": {"false"}}
-	for hitCount := maxPageHitCount; ; {
-		var page struct {
-			Hits struct {
-				Hits []jsontext.Value `json:"hits"`
-			} `json:"hits"`
-		}
-		request := map[string]any{"size": hitCount, "sort": "_seq_no", "search_after": []int64{cursor.NextSequenceNumber - 1}, "version": true, "track_total_hits": false}
-		if err := x.callWithRetries(ctx, "_search", parameters, request, &page); errors.Is(err, errResponseTooLarge) && hitCount > 1 {
-			hitCount = max(hitCount/10, 1)
-			continue
-		} else if err != nil || len(page.Hits.Hits) == 0 {
-			return err
-		}
-		for _, hit := range page.Hits.Hits {
-			var position struct {
-				Sort []int64 `json:"sort"`
-			}
-			if json.Unmarshal(hit, &position, lenientStrings) != nil || len(position.Sort) != 1 || position.Sort[0] < cursor.NextSequenceNumber {
-				return fmt.Errorf("a hit of shard %d has the sort values %v, expected one from %d", cursor.Shard, position.Sort, cursor.NextSequenceNumber)
-			}
-			cursor.NextSequenceNumber = position.Sort[0] + 1
-			if err := visit(hit, cursor); err != nil {
-				return err
-			}
-		}
-	}
+	x.ReportWait(interval + refreshDuration)
+	ctxtime.TrySleep(ctx, interval+refreshDuration)
+	return ctx.Err()
 }

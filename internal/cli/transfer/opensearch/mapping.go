@@ -75,12 +75,25 @@ func (m Mapping) listPaths(field string) (paths []string) {
 	return paths
 }
 
+// isImported reports whether a rule other than one that ignores it names path.
+func (m Mapping) isImported(path string) bool {
+	return slices.ContainsFunc(m.rules, func(next rule) bool { return next.field != fieldIgnored && next.path == path })
+}
+
+func (m Mapping) importsBelow(path string) bool {
+	return slices.ContainsFunc(m.rules, func(next rule) bool { return next.field != fieldIgnored && isBelow(next.path, path) })
+}
+
+func isBelow(path, parent string) bool { return strings.HasPrefix(path, parent+".") }
+
 // ListDenyPaths returns the paths of the deny list. If one is misspelled, every document loses a restriction.
 func (m Mapping) ListDenyPaths() []string { return m.listPaths(fieldDeny) }
 
 // ComparePaths returns the paths of countByPath that no rule names, and those of the explicit rules that it lacks.
 func (m Mapping) ComparePaths(countByPath map[string]int64) (unmapped, missing []string) {
-	unmapped = slices.DeleteFunc(slices.Sorted(maps.Keys(countByPath)), func(path string) bool { return m.paths[path] })
+	unmapped = slices.DeleteFunc(slices.Sorted(maps.Keys(countByPath)), func(path string) bool {
+		return m.paths[path] || slices.ContainsFunc(m.listPaths(fieldIgnored), func(ignored string) bool { return isBelow(path, ignored) })
+	})
 	for _, next := range m.rules[:m.explicitCount] {
 		if countByPath[next.path] == 0 && next.field != fieldIgnored && !slices.Contains(missing, next.path) {
 			missing = append(missing, next.path)
