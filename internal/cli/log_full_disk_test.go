@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -31,11 +32,13 @@ func TestLogEntriesOutlastFullDisk(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		disk := &limitedDisk{}
 		disk.freeBytes.Store(3)
-		writer, startTime := logWriter{&logQueue{output: disk}, auditTimeout, maxQueuedAuditBytes}, time.Now()
+		writer, startTime := logWriter{&logQueue{output: disk, reportDropped: func(int) {}}, auditTimeout, maxQueuedAuditBytes}, time.Now()
 		for _, entry := range []string{"first\n", "second\n"} {
 			_, err := io.WriteString(writer, entry)
 			require.ErrorIs(t, err, syscall.ENOSPC)
 		}
+		_, err := io.WriteString(logWriter{writer.queue, auditTimeout, 1}, "dropped\n")
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded, "an action without an entry is refused")
 		require.Zero(t, time.Since(startTime))
 		disk.freeBytes.Store(100)
 		time.Sleep(time.Second)

@@ -18,8 +18,8 @@ const (
 	logTimeout = 20 * time.Millisecond
 	// auditTimeout replaces logTimeout for audit entries and at the exit.
 	auditTimeout = 5 * time.Second
-	// Entries are dropped while this many bytes are queued. Audit entries have a reserve.
-	maxQueuedLogBytes, maxQueuedAuditBytes = 4 << 20, 16 << 20
+	// Entries are dropped while this many bytes are queued. Audit entries have a reserve, and those of urgent actions a further one.
+	maxQueuedLogBytes, maxQueuedAuditBytes, maxQueuedUrgentBytes = 4 << 20, 16 << 20, 24 << 20
 
 	fullDiskRetryDelay = 100 * time.Millisecond
 )
@@ -43,7 +43,7 @@ type logEntry struct {
 	result    chan error
 }
 
-// logWriter writes to a logQueue. Write returns os.ErrDeadlineExceeded once the oldest entry has waited for timeout.
+// logWriter writes to a logQueue. Write returns os.ErrDeadlineExceeded once the oldest entry has waited for timeout, or if it drops the entry.
 // While the disk is full, it queues the entry and returns ENOSPC, since the caller may be the erasure that frees space.
 type logWriter struct {
 	queue          *logQueue
@@ -61,7 +61,7 @@ func (w logWriter) Write(data []byte) (int, error) {
 		case <-time.After(w.timeout - time.Since(oldestTime)):
 		}
 	}
-	if w.queue.isDiskFull.Load() {
+	if isQueued && w.queue.isDiskFull.Load() {
 		return 0, syscall.ENOSPC
 	}
 	return 0, os.ErrDeadlineExceeded

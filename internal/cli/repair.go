@@ -111,7 +111,7 @@ func formatRegisters(states []client.RegisterState) table {
 			description = fmt.Sprint("awaits version ", max(state.AwaitedVersion, state.AwaitedAttributesVersion))
 		}
 		rows = append(rows, []string{
-			state.Kind, cmp.Or(state.ID, state.Group), state.Principal, strconv.FormatInt(state.Version, 10), strconv.FormatInt(state.Epoch, 10), description,
+			state.Kind, escapeText(cmp.Or(state.ID, state.Group)), escapeText(state.Principal), strconv.FormatInt(state.Version, 10), strconv.FormatInt(state.Epoch, 10), description,
 		})
 	}
 	return rows

@@ -29,6 +29,7 @@ func newRouterCommand() *cobra.Command {
 				reserveHugeHeap(4 * routerBallastBytes)
 				config.Listen, config.Join, config.Credentials = string(flags.listen), flags.join, environment.credentials
 				config.Logger, config.AuditLogger, config.Metrics = environment.logger, environment.auditLogger, environment.metrics
+				config.UrgentAuditLogger = environment.urgentAuditLogger
 				err := router.Run(command.Context(), config)
 				if errors.Is(err, router.ErrPlainHTTP) {
 					return newUsageError("%w: set --tls-cert and --tls-key, or --allow-plain-http", err)

@@ -32,6 +32,18 @@ func TestAdminActionIsRefusedWhileAuditLogIsBlocked(t *testing.T) {
 	reply, text := f.sendRequest("POST /v1/bulk", strings.NewReader(`{"op":"delete","org":"acme","id":"a","version":1}`))
 	require.Equal(t, 200, reply.StatusCode, text)
 
+	setLogError(syscall.ENOSPC)
+	readUrgentLog := captureLog(t, &f.server.urgentAuditLogger)
+	f.expectProblem("POST /v1/generations/g2/cutover", strings.NewReader(`{"if_epoch":1}`), 503, "audit log is full")
+	f.expectProblem("POST /v1/tokens", strings.NewReader(`{"role":"admin"}`), 503, "audit log is full")
+	require.Empty(t, readUrgentLog())
+	f.expectProblem("DELETE /v1/tokens/root", nil, 400, "root")
+	require.Equal(t, 2, strings.Count(readUrgentLog(), "path=/v1/tokens/root"))
+	f.server.urgentAuditLogger = nil
+	f.expectProblem("DELETE /v1/tokens/root", nil, 400, "root")
+	_, text = f.sendRequest("POST /v1/bulk", strings.NewReader(`{"op":"erase_org","org":"acme","version":1}`))
+	require.Contains(t, text, `"status":200`)
+
 	setLogError(syscall.EPIPE)
 	f.expectProblem("POST /v1/generations/g2/cutover", strings.NewReader(`{"if_epoch":1}`), 404, "g2")
 }

@@ -15,16 +15,49 @@ import (
 )
 
 // captureAuditLog returns a function that reads the entries so far.
-func (f *fixture) captureAuditLog() func() string {
-	file, err := os.Create(filepath.Join(f.t.TempDir(), "audit.log"))
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { assert.NoError(f.t, file.Close()) })
-	f.server.auditLogger = slog.New(slog.NewTextHandler(file, nil))
+func (f *fixture) captureAuditLog() func() string { return captureLog(f.t, &f.server.auditLogger) }
+
+func captureLog(t testing.TB, logger **slog.Logger) func() string {
+	file, err := os.Create(filepath.Join(t.TempDir(), "audit.log"))
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, file.Close()) })
+	*logger = slog.New(slog.NewTextHandler(file, nil))
 	return func() string {
 		content, err := os.ReadFile(file.Name())
-		assert.NoError(f.t, err)
+		assert.NoError(t, err)
 		return string(content)
 	}
+}
+
+func TestRequestForProfileIsLogged(t *testing.T) {
+	f := startFixture(t, &fakeNode{})
+	readLog := f.captureAuditLog()
+	f.useClaims(&pb.TokenClaims{Role: pb.Role_ROLE_SEARCH, User: "ann"})
+	f.expectProblem("POST /v1/orgs/acme/search", strings.NewReader(`{"query":"a","user":"bo"}`), 403, "user")
+	require.Empty(t, readLog())
+	for _, user := range []string{"ann", "bo"} {
+		f.expectProblem("POST /v1/orgs/acme/search", strings.NewReader(`{"query":"a","profile":true,"user":"`+user+`"}`), 403, "token")
+	}
+	require.Equal(t, 2, strings.Count(readLog(), `"admin action" token_id=t1 method=POST path=/v1/orgs/acme/search status=403`))
+}
+
+func TestAuditLogOmitsMisplacedSecrets(t *testing.T) {
+	f := startFixture(t, &fakeNode{})
+	readLog := f.captureAuditLog()
+	f.useClaims(&pb.TokenClaims{Role: pb.Role_ROLE_SEARCH})
+	for target, expected := range map[string]string{
+		"/v1/tokens/0123456789abcdef?descendants=true": "/v1/tokens/0123456789abcdef?descendants=true",
+		"/v1/tokens/gs1_secret":                        "/v1/tokens/invalid ",
+		"/v1/generations/g2?token=secret":              "/v1/generations/g2 ",
+		"/v1/backup-schedules?url=s3://key:secret@a/b": "?url=invalid",
+		"/v1/backup-schedules?url=s3://key:1/secret@a": "?url=invalid",
+		"/v1/backup-schedules?url=s3://backups/a":      "?url=s3%3A%2F%2Fbackups%2Fa",
+	} {
+		offset := len(readLog())
+		f.sendRequest("DELETE "+target, nil)
+		assert.Contains(t, readLog()[offset:], expected)
+	}
+	assert.NotContains(t, readLog(), "secret")
 }
 
 func TestAdminActionIsLoggedBeforeItRuns(t *testing.T) {

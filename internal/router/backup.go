@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"net/url"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/router/restore"
 )
 
@@ -15,11 +15,11 @@ const defaultBackupLimit, maxBackupLimit = 100, 1000
 
 // redactURL leaves out of the audit log what a mistaken URL may have of a secret.
 func redactURL(text string) string {
-	parsed, err := url.Parse(text)
+	location, err := repository.ParseLocation(text)
 	if err != nil {
 		return "invalid"
 	}
-	return (&url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: parsed.Path}).String()
+	return location.String()
 }
 
 func handleListBackups(s *server, ctx context.Context, x *exchange) (response, error) {

@@ -52,6 +52,7 @@ const (
 	repairsPattern    = "/v1/orgs/{org}/repairs"
 	synonymsPattern   = "/v1/orgs/{org}/synonyms"
 	userTokensPattern = "/v1/orgs/{org}/user-tokens"
+	tokenPattern      = "/v1/tokens/{id}"
 	drainPattern      = "/v1/nodes/{name}/drain"
 )
 
@@ -105,7 +106,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: repairsPattern + "/complete", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleCompleteRepair, maxBodyBytes: maxTextBodyBytes},
 	{method: "POST", pattern: "/v1/tokens", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCreateToken, maxBodyBytes: maxSearchBodyBytes},
 	{method: "GET", pattern: "/v1/tokens", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleListTokens},
-	{method: "DELETE", pattern: "/v1/tokens/{id}", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleRevokeToken, queryNames: []string{"descendants"}, isLongRunning: true},
+	{method: "DELETE", pattern: tokenPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleRevokeToken, queryNames: []string{"descendants"}, isLongRunning: true},
 	{method: "POST", pattern: userTokensPattern, access: accessOrgSearch, class: classQuery, handle: (*server).handleCreateUserToken, maxBodyBytes: maxSmallBodyBytes},
 	{method: "GET", pattern: "/v1/openapi.json", access: accessAnyToken, class: classQuery, handle: (*server).handleGetOpenAPI},
 

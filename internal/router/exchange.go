@@ -31,6 +31,8 @@ type exchange struct {
 	tokenCheck *pb.TokenCheck
 	// auditFields are further keys and values for the log of an admin action. They hold no text of users.
 	auditFields []any
+	// isUrgent is set once an authorized action begins that runs even while the audit log's disk is full.
+	isUrgent bool
 
 	// The validated identifiers of the path. For a bulk request, org is only what admission charges.
 	org, id, group, principal, name string

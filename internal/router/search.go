@@ -103,6 +103,7 @@ func (s *server) parseSearch(x *exchange) (query *pb.SearchRequest, isGeneration
 	if err := decodeJSON(x.body, &body); err != nil {
 		return nil, false, err
 	}
+	x.returnsProfile = body.Profile
 	if body.User, err = x.authorizeUser(body.User); err != nil {
 		return nil, false, err
 	}
@@ -116,7 +117,7 @@ func (s *server) parseSearch(x *exchange) (query *pb.SearchRequest, isGeneration
 	if err != nil {
 		return nil, false, err
 	}
-	x.returnsProfile, query.AttributeScope = body.Profile, x.claims.Attributes
+	query.AttributeScope = x.claims.Attributes
 	return query, isGenerationNamed, cmp.Or(x.authorizeAttributes(query), authorizeProfile(x))
 }
 

@@ -69,9 +69,17 @@ func (s *Signer) VerifyToken(token string) *pb.TokenClaims {
 	return claims
 }
 
+const tokenIDBytes = 8
+
+// IsTokenID reports whether text is RootTokenID, or has the form of a result of GenerateTokenID.
+func IsTokenID(text string) bool {
+	_, err := hex.DecodeString(text)
+	return text == RootTokenID || err == nil && len(text) == 2*tokenIDBytes
+}
+
 // GenerateTokenID returns 16 random hexadecimal digits.
 func GenerateTokenID() string {
-	var id [8]byte
+	var id [tokenIDBytes]byte
 	_, _ = rand.Read(id[:]) // It never fails.
 	return hex.EncodeToString(id[:])
 }
