@@ -7,11 +7,12 @@ import (
 	"net/url"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // mockTransport returns the status and the body of a response. It needs no socket, so that the tests' clock can be simulated.
@@ -45,7 +46,7 @@ func (r slowReader) Read(buffer []byte) (int, error) {
 }
 
 func TestStalledResponseIsRepeatedAndSlowOneCompletes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		delays := []time.Duration{time.Hour, 30 * time.Second}
 		index := newMockIndex(t, func(request *http.Request) (int, io.Reader) {
 			defer func() { delays = delays[1:] }()

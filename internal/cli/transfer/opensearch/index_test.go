@@ -8,10 +8,11 @@ import (
 	"path"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // scriptedIndex has one shard. It answers its searches with pages in turn, and then with empty ones.
@@ -60,7 +61,7 @@ func TestShardIsReadFromOneCopyBetweenRefreshes(t *testing.T) {
 }
 
 func TestUserWithoutPermissionWaitsForRefresh(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		for interval, expectedWait := range map[string]time.Duration{"30s": 35 * time.Second, "": 65 * time.Second} {
 			index, startTime := scriptedIndex{refreshInterval: interval, refreshStatus: http.StatusForbidden}, time.Now()
 			require.NoError(t, index.readHits(t))
