@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -114,7 +115,7 @@ has this scheme, so the command is safe to repeat. To build an existing scheme a
 		}
 		if queries != nil {
 			comparison := client.CompareRequest{Baseline: result.Route.Active, Candidate: result.Generation.Name, Queries: queries}
-			if result.Comparison, err = call.client.CompareGenerations(ctx, comparison); err != nil {
+			if result.Comparison, err = runComparison(ctx, call, comparison, request); err != nil {
 				return err
 			} else if err := files.checkRelevance(result.Comparison); err != nil {
 				return errors.Join(call.printResult(result, formatRelevance(result.Comparison)), err)
@@ -153,6 +154,20 @@ func attachGeneration(ctx context.Context, call clientCall, name string, scheme 
 func isSameScheme(encoded json.RawMessage, scheme *analysis.Scheme) bool {
 	parsed, err := analysis.ParseScheme(encoded)
 	return err == nil && bytes.Equal(parsed.EncodeJSON(), scheme.EncodeJSON())
+}
+
+// runComparison announces cutover meanwhile, unless that is nil. The poll after the gate repeats a refusal.
+func runComparison(ctx context.Context, call clientCall, request client.CompareRequest, cutover *plannedCutover) (*client.Comparison, error) {
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	polls.Go(func() {
+		for cutover != nil && ctxtime.TrySleep(ctx, gateRetryInterval) {
+			_, _ = cutover.GetGeneration(ctx)
+		}
+	})
+	return call.client.CompareGenerations(ctx, request)
 }
 
 // runGate repeats the gate until timeout while built or lag fails, which time can cure: a generation

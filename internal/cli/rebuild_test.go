@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -76,6 +79,29 @@ func TestRebuildEndsOnceItsPendingCutoverIsCanceled(t *testing.T) {
 	code, _, errorOutput := runArguments(t, "rebuild --scheme english --cutover", "")
 	require.Equal(t, exitRefused, code, errorOutput)
 	require.Contains(t, errorOutput, "the cutover to g2 is canceled")
+}
+
+func TestRebuildAnnouncesItsCutoverDuringItsComparison(t *testing.T) {
+	polls := make(chan struct{})
+	startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/compare" {
+			select {
+			case <-polls:
+			case <-time.After(30 * time.Second):
+				t.Error("no poll has arrived during the comparison")
+			}
+		} else if request.URL.Query().Has("cutover_sequence") {
+			select {
+			case polls <- struct{}{}:
+			default:
+			}
+		}
+		_, _ = io.WriteString(writer, `{"id": 2, "name": "g2", "state": "ready", "passed": true}`)
+	})
+	path := filepath.Join(t.TempDir(), "judged.ndjson")
+	require.NoError(t, os.WriteFile(path, []byte(`{"org": "o", "user": "u", "query": "q", "judgments": {"d": 1}}`), 0o600))
+	code, _, errorOutput := runArguments(t, "rebuild --scheme english --cutover --judgments "+path, "")
+	require.Equal(t, exitSuccess, code, errorOutput)
 }
 
 func TestRebuildRefusesTheGateOfASuccessor(t *testing.T) {

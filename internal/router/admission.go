@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"runtime"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 	// classExport is the change feed and /v1/analyze, whose responses are large.
 	classExport requestClass = "export"
 	classAdmin  requestClass = "admin"
+	// classRollback is the requests of classAdmin that isRollbackStep selects.
+	classRollback requestClass = "rollback"
 	// classRestore is the lines of a backup.
 	classRestore requestClass = "restore"
 )
@@ -70,7 +73,13 @@ func newLimiters() map[requestClass]*admission.Limiter {
 	add(classExport, 32, 512<<20, time.Second)
 	add(classRestore, 64, 256<<20, time.Second, edit, permission)
 	add(classAdmin, 512, 64<<20, time.Second)
+	add(classRollback, 512, 64<<20, time.Second)
 	return limiters
+}
+
+// isRollbackStep reports whether e withdraws a generation or a token, or returns the sequence for that. No other admin request may delay those.
+func (e *endpoint) isRollbackStep() bool {
+	return e.pattern == "/v1/rollback" || e.pattern == "/v1/route" || e.pattern == "/v1/tokens/{id}" && e.method == http.MethodDelete
 }
 
 // newParseLimiter bounds the goroutines that parse and compress large bodies, so that small requests
@@ -102,6 +111,8 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 		bodyBytes, x.prepaidBytes = bulkExpansion*bodyBytes, (bulkExpansion-1)*bodyBytes
 	} else if x.class == classPermission && bodyBytes > maxSmallBodyBytes {
 		x.class = classPermissionBulk
+	} else if endpoint.isRollbackStep() {
+		x.class = classRollback
 	}
 	if fault.IsInjected(fault.RefuseEdits) && (x.class == classEdit || x.class == classBulk) {
 		return apierror.New(apierror.Overloaded, "the fault plan refuses edits")

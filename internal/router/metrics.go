@@ -51,7 +51,7 @@ func newRouterMetrics(registerer prometheus.Registerer) *routerMetrics {
 	}
 	// A series that starts at 0 makes rate() count its first failures.
 	for _, status := range []string{"429", "503"} {
-		for _, class := range []requestClass{classQuery, classBulk, classEdit, classRefusedEdit, classPermission, classPermissionBulk, classExport, classAdmin} {
+		for _, class := range []requestClass{classQuery, classBulk, classEdit, classRefusedEdit, classPermission, classPermissionBulk, classExport, classAdmin, classRollback} {
 			metrics.failures.WithLabelValues(string(class), status)
 		}
 		for _, kind := range append([]pb.OperationKind{kindEraseOrg}, writeRoleKinds...) {

@@ -89,7 +89,7 @@ type CommandRecord struct {
 	GenerationName string `protobuf:"bytes,5,opt,name=generation_name,json=generationName,proto3" json:"generation_name,omitempty"`
 	GenerationId   uint64 `protobuf:"varint,6,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	NodeId         uint64 `protobuf:"fixed64,7,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// A rollback from the generation, or its drop.
+	// A rollback from the generation, or its drop. With a refusal, it conflicts only with cutovers.
 	IsWithdrawal    bool `protobuf:"varint,8,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
 	HasChangedMap   bool `protobuf:"varint,9,opt,name=has_changed_map,json=hasChangedMap,proto3" json:"has_changed_map,omitempty"`
 	HasChangedEpoch bool `protobuf:"varint,10,opt,name=has_changed_epoch,json=hasChangedEpoch,proto3" json:"has_changed_epoch,omitempty"`

@@ -81,6 +81,8 @@ func (c *controller) commitCommand(ctx context.Context, attempt command) (update
 			if failed, isFailedGate := errors.AsType[*gateError](err); isFailedGate {
 				record.FailedGate = failed.result
 				clearGateDetails(next.Commands)
+			} else if withdrawal, isWithdrawal := errors.AsType[*withdrawalError](err); isWithdrawal {
+				record.GenerationName, record.IsWithdrawal = withdrawal.generationName, true
 			}
 		}
 		record.RequestId = attempt.identity.GetRequestId()
@@ -155,7 +157,8 @@ func listLaterCommands(m *pb.ClusterMap, identity *pb.CommandIdentity) ([]*pb.Co
 
 func checkConflicts(record *pb.CommandRecord, later []*pb.CommandRecord, conflicts conflictRule) error {
 	for _, other := range later {
-		if other.RefusalCode != "" || !conflicts(record, other) {
+		isEffective := other.RefusalCode == "" || other.IsWithdrawal && record.IsCutover
+		if !isEffective || !conflicts(record, other) {
 			continue
 		}
 		subject := fmt.Sprintf("generation %q", other.GenerationName)

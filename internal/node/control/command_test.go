@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -106,6 +107,12 @@ func TestRepeatedAndLateCommands(t *testing.T) {
 				case err == nil:
 					for _, other := range issued {
 						other.laterKinds = append(other.laterKinds, request.kind)
+					}
+				case apierror.HasCode(err, apierror.NoRollbackTarget) && strings.Contains(err.Error(), "canceled"):
+					for _, other := range issued {
+						if other.kind == "cutover" || other.kind == "stage" {
+							other.laterKinds = append(other.laterKinds, request.kind)
+						}
 					}
 				case apierror.HasCode(err, apierror.EpochConflict):
 					require.NotEmpty(t, request.laterKinds, description)

@@ -70,7 +70,7 @@ func (s *Service) announceCutover(current *pb.ClusterMap, name string, sequence 
 
 func checkCutoverConflicts(m *pb.ClusterMap, name string, identity *pb.CommandIdentity) error {
 	later, err := listLaterCommands(m, identity)
-	return cmp.Or(err, checkConflicts(&pb.CommandRecord{GenerationName: name}, later, conflictsWithCutover))
+	return cmp.Or(err, checkConflicts(&pb.CommandRecord{GenerationName: name, IsCutover: true}, later, conflictsWithCutover))
 }
 
 // isCuttingOver reports whether a cutover or verification of the named generation is in its gate, waits for it, or is announced.
@@ -158,6 +158,10 @@ func (c *cutover) commitSwitch(ctx context.Context, applyGate func(next *pb.Clus
 		// The plan is made again because a drop clears the rollback target without a new epoch.
 		planned, err := c.planRoute(next, candidate)
 		if planned == nil {
+			return err
+		}
+		// A canceled cutover reports that, even if its gate has failed before waitUntilObsolete could stop it.
+		if err := checkCutoverConflicts(next, c.request.Name, c.identity.Load()); err != nil {
 			return err
 		}
 		if err := applyGate(next); err != nil {

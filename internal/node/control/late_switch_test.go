@@ -56,7 +56,11 @@ func TestRollbackCancelsCutoverThatWaitsForItsBuild(t *testing.T) {
 		}
 		require.NoError(t, pollGeneration())
 		time.Sleep(2 * announcementLifetime)
+		// The announcement has expired, so the rollback is refused. It cancels that cutover all the same, but no later one.
 		f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g2", nil))
+		f.expectCode(apierror.EpochConflict)(nil, pollGeneration())
+		f.expectCode(apierror.EpochConflict)(nil, f.sendAttempt("cutover", pending))
+		pending = f.issueCommand("next")
 		for range maxCommandCount + 1 {
 			f.expectCode(apierror.NotFound)(f.dropGeneration("absent", false))
 			require.NoError(t, pollGeneration())

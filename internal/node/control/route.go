@@ -181,6 +181,15 @@ func checkRollbackAttempt(m *pb.ClusterMap, request *pb.RollbackRequest) error {
 	return nil
 }
 
+// withdrawalError refuses a rollback from a generation that serves nothing. It still cancels the earlier cutovers to that
+// generation, since the controller cannot know of a client that has missed its announcements.
+type withdrawalError struct {
+	error
+	generationName string
+}
+
+func (e *withdrawalError) Unwrap() error { return e.error }
+
 // applyRollback succeeds without a change if it is repeated, or if it only cancels a cutover that has not switched yet.
 func applyRollback(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.RollbackRequest, isCuttingOver bool) error {
 	from, err := findTarget(next.Configuration, request.From, record)
@@ -194,11 +203,14 @@ func applyRollback(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.Ro
 	if err := checkEpoch(next, request.IfEpoch, isRepeated); err != nil || isRepeated {
 		return err
 	}
-	if isCuttingOver && from.Id != route.ActiveGenerationId && from.Id != route.Rollout.GetGenerationId() {
-		return nil
-	}
+	isServing := from.Id == route.ActiveGenerationId || from.Id == route.Rollout.GetGenerationId()
 	planned, err := planRollback(route, from)
-	if err != nil {
+	switch {
+	case !isServing && isCuttingOver:
+		return nil
+	case !isServing:
+		return &withdrawalError{err, from.Name}
+	case err != nil:
 		return err
 	}
 	switchRoute(next, planned, &pb.RouteChange{IsRollback: true, IfEpoch: request.IfEpoch})

@@ -44,6 +44,7 @@ type Authorizer struct {
 	dispatcher *dispatch.Dispatcher
 	// answeringPartitionID last confirmed the registry, and is asked first.
 	answeringPartitionID atomic.Uint32
+	barrierReads         sharedReads
 }
 
 // NewAuthorizer returns an Authorizer for the registry in the maps of watcher.
@@ -96,13 +97,13 @@ func (a *Authorizer) CheckUnderLease(ctx context.Context, claims *pb.TokenClaims
 	return a.checkRegistry(ctx, claims, a.Lease.GetRecentRevocations())
 }
 
-// CheckBehindBarrier refuses a token whose revocation completed before the call. It costs a read of one partition, and depends on no clock.
+// CheckBehindBarrier refuses a token whose revocation completed before the call. Concurrent calls share a read of one partition. It depends on no clock.
 func (a *Authorizer) CheckBehindBarrier(ctx context.Context, claims *pb.TokenClaims) error {
 	readContext, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
 	var recent *pb.RecentRevocations
 	err := ctxtime.RetryUntilSuccess(readContext, revisionHedgeDelay, func() (err error) {
-		recent, err = a.confirmRegistry(readContext)
+		recent, err = a.barrierReads.joinNextRead(readContext, a.confirmRegistry)
 		return err
 	})
 	if err != nil {
