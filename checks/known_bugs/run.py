@@ -1,76 +1,149 @@
 #!/usr/bin/env python3
-"""Runs the reproductions of bugs against this checkout. Each is expected to fail until its bug is fixed."""
+"""Runs the reproductions of bugs against this checkout. Each is expected to fail until its bug is fixed, and then to pass."""
 
 import argparse
 import concurrent.futures
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 import time
 import tomllib
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, field
+from enum import StrEnum
 from pathlib import Path
 
 CHECK_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = CHECK_DIRECTORY.parent.parent
+RELEASED_COMMITS = ("3b1351c", "6ac343d", "a47f7d4", "5489277e")
 CASE_TIMEOUT_SECONDS = 900
 CLEANUP_TIMEOUT_SECONDS = 60
+CORES_PER_CASE, CORES_PER_TIMED_CASE = 3, 10
+
+
+class Outcome(StrEnum):
+    PASSED = "passed"
+    FAILED = "failed"
+    MISSED = "did not reach its trigger"
+
+
+class Verdict(StrEnum):
+    EXPECTED = "as expected"
+    UNEXPECTED = "UNEXPECTED"
+    INCONCLUSIVE = "inconclusive"
+    SKIPPED = "skipped"
 
 
 @dataclass
 class Case:
+    """README.md describes the fields."""
+
     name: str
     is_fixed: bool = False
     needs_root: bool = False
     depends_on_timing: bool = False
+    programs: list[str] = field(default_factory=list)
+    only_by_name: str = ""
+
+    def find_skip_reason(self, is_named: bool) -> str:
+        if self.only_by_name and not is_named:
+            return f"it runs only by name: {self.only_by_name}"
+        if self.needs_root and os.geteuid() != 0:
+            return "it needs root"
+        return ", ".join(f"PATH lacks {program}" for program in self.programs if not shutil.which(program))
 
 
-def build_binary(directory: Path) -> dict[str, str]:
-    """Returns the environment variable that names the binary of this checkout."""
-    subprocess.run(["go", "build", "-trimpath", "-o", directory / "genswitch", "./cmd/genswitch"], cwd=SOURCE_DIRECTORY, check=True)
-    return {"GENSWITCH_BINARY": str(directory / "genswitch")}
+def load_cases() -> dict[str, Case]:
+    """Exits unless cases.toml lists exactly the scripts, and the project's README exactly the open ones among them."""
+    cases = {name: Case(name, **fields) for name, fields in tomllib.loads((CHECK_DIRECTORY / "cases.toml").read_text()).items()}
+    script_names = {path.stem for path in (CHECK_DIRECTORY / "cases").glob("*.py") if '== "__main__"' in path.read_text()}
+    if differing_names := script_names ^ set(cases):
+        sys.exit(f"cases.toml and cases/ differ in {sorted(differing_names)}")
+    readme = (SOURCE_DIRECTORY / "README.md").read_text()
+    if differing_names := {case.name for case in cases.values() if case.is_fixed == (f"`{case.name}`" in readme)}:
+        sys.exit(f"cases.toml and the known issues of README.md differ in {sorted(differing_names)}")
+    return cases
 
 
-def run_case(case: Case, is_control: bool, environment: dict[str, str], directory: Path) -> bool:
-    """Returns whether the outcome is an expected one."""
-    if case.needs_root and os.geteuid() != 0:
-        print(f"{case.name}: skipped, since it needs root", flush=True)
-        return True
-    command = [sys.executable, CHECK_DIRECTORY / "cases" / f"{case.name}.py"] + ["--control"] * is_control
-    log_path, start_time = directory / f"{case.name}.log", time.monotonic()
-    with log_path.open("wb") as log_file:
-        process = subprocess.Popen(command, env=environment, cwd=directory, stdin=subprocess.DEVNULL,
-                                   stdout=log_file, stderr=log_file, start_new_session=True)
-    for timeout, signal_number in (CASE_TIMEOUT_SECONDS, signal.SIGINT), (CLEANUP_TIMEOUT_SECONDS, signal.SIGKILL):
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(timeout)
-            break
-        os.killpg(process.pid, signal_number)
-    outcome = {0: "passed", 1: "failed"}.get(process.wait(), "did not reach its trigger")
-    expected = "passed" if is_control or case.is_fixed else "failed"
-    remark = "as expected" if outcome == expected else f"but should have {expected}:\n{log_path.read_text(errors='replace')[-2000:]}"
-    print(f"{case.name} ({time.monotonic() - start_time:.0f} s): {outcome}, {remark}", flush=True)
-    return outcome == expected or case.depends_on_timing and expected == "failed"
+def build_binaries(directory: Path) -> dict[str, str]:
+    """Returns the environment variables that name the binaries of this checkout and of each release."""
+    source_directories = {"GENSWITCH_BINARY": SOURCE_DIRECTORY}
+    for commit in RELEASED_COMMITS:
+        source_directory = source_directories[f"GENSWITCH_{commit.upper()}_BINARY"] = directory / commit
+        source_directory.mkdir()
+        subprocess.run(["tar", "-x", "-C", source_directory], input=subprocess.check_output(["git", "archive", commit], cwd=SOURCE_DIRECTORY), check=True)
+    for variable, source_directory in source_directories.items():
+        subprocess.run(["go", "build", "-trimpath", "-buildvcs=false", "-o", directory / variable, "./cmd/genswitch"], cwd=source_directory, check=True)
+    return {variable: str(directory / variable) for variable in source_directories}
+
+
+@dataclass
+class Runner:
+    directory: Path
+    environment: dict[str, str]
+    is_control: bool
+    is_named: bool
+
+    def run_script(self, case: Case, log_path: Path) -> Outcome:
+        command = [sys.executable, CHECK_DIRECTORY / "cases" / f"{case.name}.py"] + ["--control"] * self.is_control
+        with log_path.open("wb") as log_file:
+            process = subprocess.Popen(command, env=self.environment, cwd=self.directory, stdin=subprocess.DEVNULL,
+                                       stdout=log_file, stderr=log_file, start_new_session=True)
+        for timeout, signal_number in (CASE_TIMEOUT_SECONDS, signal.SIGINT), (CLEANUP_TIMEOUT_SECONDS, signal.SIGKILL):
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(timeout)
+                break
+            os.killpg(process.pid, signal_number)
+        return {0: Outcome.PASSED, 1: Outcome.FAILED}.get(process.wait(), Outcome.MISSED)
+
+    def run_case(self, case: Case, is_last_attempt: bool) -> Verdict:
+        """A script that misses its trigger, or an open bug that does not show, is inconclusive. A failure of a fixed case never is."""
+        if reason := case.find_skip_reason(self.is_named):
+            print(f"{case.name}: skipped, since {reason}", flush=True)
+            return Verdict.SKIPPED
+        log_path, start_time = self.directory / f"{case.name}.log", time.monotonic()
+        outcome, expected = self.run_script(case, log_path), Outcome.PASSED if self.is_control or case.is_fixed else Outcome.FAILED
+        if outcome == expected:
+            verdict = Verdict.EXPECTED
+        elif outcome != Outcome.FAILED and (not is_last_attempt or case.depends_on_timing and expected == Outcome.FAILED):
+            verdict = Verdict.INCONCLUSIVE
+        else:
+            verdict = Verdict.UNEXPECTED
+        log_tail = "" if verdict == Verdict.EXPECTED else "\n" + log_path.read_text(errors="replace")[-2000:]
+        print(f"{case.name} ({time.monotonic() - start_time:.0f} s): {outcome}, {verdict}{log_tail}", flush=True)
+        return verdict
+
+    def run_cases(self, cases: list[Case], cores_per_case: int, is_last_attempt: bool) -> dict[str, Verdict]:
+        with concurrent.futures.ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // cores_per_case)) as executor:
+            return dict(executor.map(lambda case: (case.name, self.run_case(case, is_last_attempt)), cases))
 
 
 def main() -> int:
-    cases = {name: Case(name, **fields) for name, fields in tomllib.loads((CHECK_DIRECTORY / "cases.toml").read_text()).items()}
+    all_cases = load_cases()
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="cases of cases.toml; default: all but the fixed ones that depend on timing")
+    parser.add_argument("names", nargs="*", help="cases of cases.toml; default: all")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, and expect a pass")
     arguments = parser.parse_args()
-    if unknown_names := set(arguments.names) - set(cases):
+    if unknown_names := set(arguments.names) - set(all_cases):
         parser.error(f"cases.toml lacks {sorted(unknown_names)}")
-    names = arguments.names or [case.name for case in cases.values() if not (case.is_fixed and case.depends_on_timing)]
+    cases = [all_cases[name] for name in arguments.names or all_cases]
     with tempfile.TemporaryDirectory(prefix="genswitch-known-bugs-") as directory_name:
         directory = Path(directory_name)
-        environment = os.environ | build_binary(directory) | {"GENSWITCH_SOURCE": str(SOURCE_DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
-        with concurrent.futures.ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 4)) as executor:
-            results = list(executor.map(lambda name: run_case(cases[name], arguments.control, environment, directory), names))
-    return int(not all(results))
+        directory.chmod(0o755)  # PostgreSQL and OpenSearch run as another user.
+        environment = os.environ | build_binaries(directory) | {"GENSWITCH_SOURCE": str(SOURCE_DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
+        runner = Runner(directory, environment, arguments.control, bool(arguments.names))
+        timed_cases = [case for case in cases if case.is_fixed and case.depends_on_timing]
+        verdicts = runner.run_cases([case for case in cases if case not in timed_cases], CORES_PER_CASE, is_last_attempt=False)
+        repeated_cases = [case for case in cases if verdicts.get(case.name) == Verdict.INCONCLUSIVE and not case.depends_on_timing]
+        verdicts |= runner.run_cases(timed_cases + repeated_cases, CORES_PER_TIMED_CASE, is_last_attempt=True)
+    print(", ".join(f"{count} {verdict}" for verdict, count in Counter(verdicts.values()).items()))
+    if unexpected_names := [name for name, verdict in verdicts.items() if verdict == Verdict.UNEXPECTED]:
+        print(f"--- FAIL: {' '.join(unexpected_names)}")
+    return int(bool(unexpected_names))
 
 
 if __name__ == "__main__":
