@@ -56,7 +56,7 @@ func testIndexedDenials(t *testing.T, source *url.URL) {
 	} {
 		getCountByLine := startBulkRecorder(t)
 		require.NotContains(t, importIndex(t, source.String(), "denials --field "+path+"=deny:user", exitSuccess), "no imported hit")
-		require.Contains(t, slices.Collect(maps.Keys(getCountByLine()))[0], `"deny":["user:`+strings.ReplaceAll(expected, " ", `","user:`)+`"]`)
+		require.Contains(t, strings.Join(slices.Collect(maps.Keys(getCountByLine())), "\n"), `"deny":["user:`+strings.ReplaceAll(expected, " ", `","user:`)+`"]`)
 	}
 	importIndex(t, source.String(), "denials --field unused=deny:user", exitSuccess)
 	getCountByLine := startBulkRecorder(t)

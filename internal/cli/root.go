@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
@@ -28,7 +30,7 @@ func Run(ctx context.Context, arguments []string, input io.Reader, output, error
 	}
 	root.PrintErrln("Error:", err)
 	code := getExitCode(err)
-	if output, ok := command.OutOrStdout().(*jsonOutput); ok && !output.hasValue {
+	if output, ok := command.OutOrStdout().(*jsonOutput); ok && !output.hasValue || !parsed && requestsJSON(command, arguments) {
 		// The error is on standard error already, so a failure to repeat it changes nothing.
 		_ = (&printer{command: command, usesJSON: true}).printResult(map[string]any{"exit_code": code, "detail": err.Error()}, nil)
 	}
@@ -36,6 +38,20 @@ func Run(ctx context.Context, arguments []string, input io.Reader, output, error
 		root.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
 	}
 	return code
+}
+
+// requestsJSON finds --json in arguments that command has refused, whose parsing may have ended before it.
+func requestsJSON(command *cobra.Command, arguments []string) (usesJSON bool) {
+	for _, argument := range arguments {
+		if argument == "--" {
+			break
+		} else if value, hasValue := strings.CutPrefix(argument, "--json="); hasValue {
+			usesJSON, _ = strconv.ParseBool(value) // An invalid value requests nothing.
+		} else if argument == "--json" {
+			usesJSON = true
+		}
+	}
+	return usesJSON && command.Flags().Lookup("json") != nil
 }
 
 func newRootCommand() *cobra.Command {

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // runArguments runs a command line whose arguments are separated by spaces.
@@ -68,6 +70,18 @@ func TestUsageErrorsChangeNothing(t *testing.T) {
 	}
 	if entries, err := os.ReadDir("."); err != nil || len(entries) > 0 {
 		t.Errorf("the working directory holds %v (error %v), expected nothing", entries, err)
+	}
+}
+
+func TestUsageErrorIsJSONOnRequest(t *testing.T) {
+	clearEnvironment(t)
+	for commandLine, expectsJSON := range map[string]bool{
+		"rollback --json": true, "search --json=true": true, "import --version two --json": true,
+		"rollback --json=false": false, "import --version two -- --json": false,
+	} {
+		code, output, _ := runArguments(t, commandLine, "")
+		require.Equal(t, exitUsage, code)
+		require.Equal(t, expectsJSON, strings.Contains(output, `"exit_code": 2`), "%s: %s", commandLine, output)
 	}
 }
 

@@ -7,13 +7,21 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/client"
+)
+
+var (
+	escapedCharacter = regexp.MustCompile(`\\u[[:xdigit:]]{4}`)
+	// characterToEscape starts with a character that a terminal would interpret, or that parseSynonymSets would not keep.
+	characterToEscape = regexp.MustCompile(`[\p{Cc}\x{2028}-\x{202E}\x{2066}-\x{2069}\x{FEFF}]|^\pZ|\pZ$|=>|` + escapedCharacter.String())
 )
 
 func newOrgSynonymsCommand() *cobra.Command {
@@ -21,7 +29,8 @@ func newOrgSynonymsCommand() *cobra.Command {
 		Use:   "synonyms ORG [--set FILE]",
 		Short: "Show or replace an organization's synonyms",
 		Long: `Print the synonyms of ORG, or replace all of them. They hold at once, in every generation.
-FILE is like the output: each line has one set of words and phrases, separated by commas, and # starts a comment line.`,
+FILE is like the output: each line has one set of words and phrases, separated by commas, and # starts a comment line.
+\u001b stands for the character with that code.`,
 		Example: "  echo 'sso, single sign on' | genswitch org synonyms acme --set -",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -78,22 +87,39 @@ func parseSynonymSets(text string) ([][]string, error) {
 		case len(entries) == 1:
 			return nil, fmt.Errorf("line %d has only the entry %.80q, expected two or more that commas separate", lineNumber, entries[0])
 		case len(entries) > 1:
+			for i, entry := range entries {
+				entries[i] = unescapeSynonym(entry)
+			}
 			sets = append(sets, entries)
 		}
 	}
 }
 
-// formatSynonyms is the inverse of parseSynonymSets, except that it escapes control characters.
+// formatSynonyms is the inverse of parseSynonymSets.
 func formatSynonyms(synonyms *client.Synonyms) table {
 	rows := table{{fmt.Sprintf("# version %d", synonyms.Version)}}
 	for _, set := range synonyms.Sets {
 		entries := make([]string, len(set))
 		for i, entry := range set {
-			if entries[i] = formatCell(entry); strings.ContainsAny(entries[i], `,"`) || strings.HasPrefix(entry, "#") {
+			if entries[i] = escapeSynonym(entry); strings.ContainsAny(entries[i], `,"`) || strings.HasPrefix(entry, "#") {
 				entries[i] = `"` + strings.ReplaceAll(entries[i], `"`, `""`) + `"`
 			}
 		}
 		rows = append(rows, []string{strings.Join(entries, ", ")})
 	}
 	return rows
+}
+
+func escapeSynonym(entry string) string {
+	return characterToEscape.ReplaceAllStringFunc(entry, func(match string) string {
+		character, byteCount := utf8.DecodeRuneInString(match)
+		return fmt.Sprintf(`\u%04x%s`, character, match[byteCount:])
+	})
+}
+
+func unescapeSynonym(entry string) string {
+	return escapedCharacter.ReplaceAllStringFunc(entry, func(match string) string {
+		code, _ := strconv.ParseUint(match[len(`\u`):], 16, 16) // The pattern has four digits.
+		return string(rune(code))
+	})
 }

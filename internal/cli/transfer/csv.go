@@ -66,8 +66,7 @@ func (t *csvTable) readRow() (row, error) {
 				return row{}, newLineError(next.lineNumber, errAlignedTable)
 			}
 		case t.startsSecondFile(next):
-			return row{}, newLineError(next.lineNumber, fmt.Errorf("%.60q starts a second file, but a file has one header; "+
-				"pass each file as its own argument, or import the row as NDJSON if it is a document", next.text))
+			return row{}, newLineError(next.lineNumber, newSecondFileError(next.text))
 		case !t.layout.options.Unquoted && slices.Contains(next.cells, `\N`) && !bytes.Contains(next.text, []byte(`"\N"`)):
 			return row{}, newLineError(next.lineNumber, newBackslashError(`\N`))
 		default:
@@ -80,12 +79,21 @@ func (t *csvTable) readRow() (row, error) {
 // startsSecondFile reports whether candidate starts with a byte order mark, or has the column names that this import accepts:
 // that of the ID in the id column, or mostly such names, with that of the ID among them. A header has no principal.
 func (t *csvTable) startsSecondFile(candidate row) bool {
-	if bytes.HasPrefix(bytes.TrimPrefix(candidate.text, []byte(endOfFileMark)), []byte(byteOrderMark)) {
+	if hasByteOrderMark(candidate.text) {
 		return true
 	}
 	options := t.layout.options
 	index := slices.IndexFunc(candidate.cells, options.isIDColumn)
 	return index >= 0 && (index == t.rows.idIndex || options.areMostlyColumnNames(candidate.cells)) && !slices.ContainsFunc(candidate.cells, isPrincipalList)
+}
+
+func hasByteOrderMark(text []byte) bool {
+	return bytes.HasPrefix(bytes.TrimPrefix(text, []byte(endOfFileMark)), []byte(byteOrderMark))
+}
+
+func newSecondFileError(text []byte) error {
+	return fmt.Errorf("%.60q starts a second file, but a file has one header; "+
+		"pass each file as its own argument, or import the row as NDJSON if it is a document", text)
 }
 
 func (t *csvTable) parseRow(next row) (*client.Operation, error) {

@@ -128,7 +128,9 @@ func (r *rowReader) readQuotedRow() (row, error) {
 	text := bytes.TrimLeft(consumed, "\r\n")
 	result := row{r.lineCount + 1 + countLines(consumed[:len(consumed)-len(text)]), bytes.Clone(bytes.TrimRight(text, "\r\n")), cells}
 	r.lineCount += countLines(consumed)
-	if errors.Is(err, csv.ErrBareQuote) || errors.Is(err, csv.ErrQuote) {
+	if errors.Is(err, csv.ErrBareQuote) && hasByteOrderMark(result.text) {
+		err = newSecondFileError(result.text)
+	} else if errors.Is(err, csv.ErrBareQuote) || errors.Is(err, csv.ErrQuote) {
 		// The boundaries of the following rows are unknown, so the import cannot continue.
 		err = fmt.Errorf(`the row %.60q has a misplaced or unclosed quote; enclose the whole field in quotes, with no space outside them, `+
 			`and write each quote in it as "", or pass --unquoted if the file quotes no field`, result.text)

@@ -86,6 +86,11 @@ func checkPutLimits(put *client.Operation) error {
 	if put.ACL != nil && len(put.ACL.Allow)+len(put.ACL.Deny) > identifier.MaxACLPrincipals {
 		return fmt.Errorf("allow and deny have %d principals together, the limit is %d", len(put.ACL.Allow)+len(put.ACL.Deny), identifier.MaxACLPrincipals)
 	}
+	if put.ContentType != "" {
+		if err := new(document.ContentType).UnmarshalText([]byte(put.ContentType)); err != nil {
+			return err
+		}
+	}
 	if put.Attributes == nil {
 		return nil
 	}

@@ -24,6 +24,7 @@ var (
 )
 
 // decodeText converts input to UTF-8. Undecodable bytes stay invalid, so that their record is refused instead of altered.
+// It resets Encoding if a byte order mark overrides that, so each input needs its own options.
 func (o *SourceOptions) decodeText(input *bufio.Reader) io.Reader {
 	source := encoding.Nop
 	// A read error recurs in the next read.
@@ -34,6 +35,9 @@ func (o *SourceOptions) decodeText(input *bufio.Reader) io.Reader {
 		source = unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)
 	case string(mark) != "\xef\xbb" && o.hasOtherEncoding():
 		source = o.Encoding
+	}
+	if source != o.Encoding {
+		o.Encoding = nil
 	}
 	// It is empty for an encoding without U+FFFD.
 	encodedReplacement, _ := source.NewEncoder().Bytes(replacementCharacter)

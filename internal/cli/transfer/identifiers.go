@@ -18,8 +18,8 @@ var (
 	capitalizedKind = regexp.MustCompile(`(?i)([^a-z_-]|\\[a-z])(user|group)\s*[:：]`)
 	// escapedPrincipal matches an escaped backslash, and the spaces that look like U+0020. Japanese names have U+3000.
 	escapedPrincipal = regexp.MustCompile(`\\\\|[^\PZ \x{3000}]|\p{Cf}`)
-	// escapedID matches control characters, Excel's escapes of them, and spaces without width.
-	escapedID = regexp.MustCompile(`[\p{Cc}\x{200B}\x{2060}\x{FEFF}]|_x00[01][[:xdigit:]]_`)
+	// escapedID matches control characters, Excel's escapes of them, and format characters other than the joiners, which words and emoji have.
+	escapedID = regexp.MustCompile(`\p{Cc}|[^\P{Cf}\x{200C}\x{200D}]|^\p{Cf}|\p{Cf}$|_x00[01][[:xdigit:]]_`)
 	// floatID matches what a spreadsheet or a data frame leaves of an integer.
 	floatID = regexp.MustCompile(`(?i)^-?(\d([.,]\d+E\+?|E\+)\d+|\d+\.0)$`)
 )
