@@ -3,6 +3,7 @@ package deploy
 import (
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -31,5 +32,19 @@ func TestUnitsRestartAfterEveryFailure(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, string(unit), "\nRestart=on-failure\n")
 		require.NotContains(t, string(unit), "RestartPreventExitStatus")
+	}
+}
+
+func TestReleaseArchiveHasEveryDirectoryOfDeploy(t *testing.T) {
+	script, err := os.ReadFile("build_release.sh")
+	require.NoError(t, err)
+	copied := regexp.MustCompile(`cp -R deploy/\{(.*)\}`).FindSubmatch(script)
+	require.NotNil(t, copied)
+	entries, err := os.ReadDir(".")
+	require.NoError(t, err)
+	for _, entry := range entries {
+		if entry.IsDir() {
+			require.Contains(t, strings.Split(string(copied[1]), ","), entry.Name())
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/node"
 )
@@ -61,7 +62,7 @@ Routers and empty nodes wait for that file, so add it to each copy that is read-
 			}
 			clusterID := fmt.Sprintf("%016x", result.ClusterID)
 			if !result.Created {
-				return &exitError{exitRefused, fmt.Errorf("the cluster is already initialized, with the ID %s; its partitions are unchanged", clusterID)}
+				return &exitError{exitRefused, fmt.Errorf("%s, with the ID %s; its partitions are unchanged", localcluster.AlreadyInitializedMessage, clusterID)}
 			}
 			return output.printResult(map[string]any{"cluster_id": clusterID, "partitions": result.PartitionCount, "replicas": result.ReplicaCount, "nodes": result.NodeCount},
 				table{{fmt.Sprintf("Initialized %d partitions with %d replicas each on %d nodes.", result.PartitionCount, result.ReplicaCount, result.NodeCount)},

@@ -30,7 +30,8 @@ func expandJoinList(ctx context.Context, pool *transport.Pool, lookupHost cluste
 		}
 		switch {
 		case len(answering) == 0:
-			return []string{name}, nil
+			// The name would reach only one of the nodes that may be starting.
+			return addresses, nil
 		case len(nodeIDs) == 1 && len(join) >= minNodeCount:
 			return answering, nil
 		}

@@ -34,7 +34,7 @@ func TestJoinNameStandsForItsAnsweringAddresses(t *testing.T) {
 			}[host], nil
 		}
 		actual := expandJoinList(t.Context(), network.NewPool(), lookupHost, []string{"nodes:1", "single:1", "silent:1"}, 1)
-		require.Equal(t, []string{first, second, "single:1", "silent:1"}, actual)
+		require.Equal(t, []string{first, second, "single:1", "unused:1", "stopped:1"}, actual)
 	})
 }
 

@@ -63,6 +63,8 @@ var (
 	progressGauge       = describeMetric("generation_build_progress_ratio", "Share of the snapshot's bytes that is indexed.", "generation")
 	etaGauge            = describeMetric("generation_build_eta_seconds", "Estimated time until the build ends. Absent without a rate.", "generation")
 	generationDiskGauge = describeMetric("generation_disk_bytes", "Size of the generation on all reachable replicas.", "generation")
+
+	clusterReplicasGauge = describeMetric("cluster_replicas", "Replicas, by the states of `genswitch cluster`.", "state")
 )
 
 // newFailureCounter returns an interceptor that costs a successful call one comparison. registerer may be nil.
@@ -151,10 +153,16 @@ func (c *stateCollector) Collect(metrics chan<- prometheus.Metric) {
 
 func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, current *clustermap.Map) {
 	counts, unappliedCount := map[clustermap.ReplicaState]int{clustermap.ReplicaLeader: 0, clustermap.ReplicaFollower: 0}, uint64(0)
+	statuses := map[clustermap.NodeID]*pb.GetStatusResponse{}
+	if status, err := c.replicas.GetStatus(ctx, &pb.GetStatusRequest{}); err == nil {
+		statuses[c.member.id] = status
+		sink.emitGauge(diskGauge, float64(status.DiskBuildBytes))
+	}
+	survey := clustermap.NewSurvey(statuses)
 	for _, group := range current.GetGroups() {
 		if group.HasReplica(c.member.id) {
 			info := describeGroup(c.member.getGroup(changelog.GroupID(group.ID)))
-			counts[group.ClassifyReplica(c.member.id, info)]++
+			counts[current.RefineState(group.ClassifyReplica(c.member.id, info), group, c.member.id, survey)]++
 			unappliedCount += max(info.GetCommitIndex(), info.GetAppliedIndex()) - info.GetAppliedIndex()
 		}
 	}
@@ -186,9 +194,6 @@ func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, curre
 	sink.emitGauge(cacheGauge, float64(load.Memory.CacheBytes))
 	sink.emitGauge(cacheLimitGauge, float64(load.Memory.CacheLimitBytes))
 	sink <- prometheus.MustNewConstMetric(cacheMissCounter, prometheus.CounterValue, float64(load.Memory.CacheMissCount))
-	if status, err := c.replicas.GetStatus(ctx, &pb.GetStatusRequest{}); err == nil {
-		sink.emitGauge(diskGauge, float64(status.DiskBuildBytes))
-	}
 }
 
 func collectCluster(sink metricSink, status *api.Cluster) {
@@ -210,6 +215,13 @@ func collectCluster(sink metricSink, status *api.Cluster) {
 			partitionCounts["leaderless"]++
 		}
 	}
+	replicaCounts := map[string]int{}
+	for _, group := range append([]api.Partition{status.Control}, status.Partitions...) {
+		for _, replica := range group.Replicas {
+			replicaCounts[replica.State]++
+		}
+	}
+	emitCounts(sink, clusterReplicasGauge, replicaCounts)
 	emitCounts(sink, nodesGauge, nodeCounts)
 	emitCounts(sink, partitionsGauge, partitionCounts)
 	sink.emitGauge(movesGauge, float64(status.MoveCount))

@@ -29,8 +29,8 @@ const (
 	// portReleaseTimeout allows the processes of a killed predecessor to exit.
 	portReleaseTimeout = 2 * time.Second
 	startupLogBytes    = 2048
-	// exitAlreadyInitialized is the exit code of `init` for an existing cluster.
-	exitAlreadyInitialized = 3
+	// AlreadyInitializedMessage starts the error of `init` for an existing cluster.
+	AlreadyInitializedMessage = "the cluster is already initialized"
 )
 
 // ErrPortsInUse means that another process has one of the cluster's ports.
@@ -321,11 +321,9 @@ func (c *Cluster) initializeNodes(ctx context.Context) error {
 	for _, org := range slices.Sorted(maps.Keys(c.Layout.SplitOrgs)) {
 		arguments = append(arguments, fmt.Sprintf("--split-org=%s=%d", org, c.Layout.SplitOrgs[org]))
 	}
-	if _, err := c.RunCommand(ctx, arguments...); err != nil {
-		// An earlier Start may have been interrupted between init and writeLayout.
-		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != exitAlreadyInitialized {
-			return err
-		}
+	// An earlier Start may have been interrupted between init and writeLayout. Every refusal of init has the same exit code.
+	if output, err := c.RunCommand(ctx, arguments...); err != nil && !strings.Contains(output, AlreadyInitializedMessage) {
+		return err
 	}
 	c.Layout.Initialized = true
 	return c.writeLayout()

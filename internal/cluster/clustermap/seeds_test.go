@@ -3,6 +3,7 @@ package clustermap
 import (
 	"context"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ import (
 
 func TestOneSeedOfTheClusterInTheCredentialsSuffices(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
-		const ownID, otherID = 1, 2
+		const ownID, otherID, mistypedID = 1, 2, 3
 		network := transporttest.NewNetwork(t)
 		seeds := []string{"silent1.invalid:1", "silent2.invalid:1", "silent3.invalid:1", "silent4.invalid:1"}
 		for _, id := range []uint64{otherID, otherID, otherID, ownID} {
@@ -35,8 +36,13 @@ func TestOneSeedOfTheClusterInTheCredentialsSuffices(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Zero(t, dialCount.Load())
 
-		require.NoError(t, network.GetCredentials().RecordClusterID(ownID))
-		time.Sleep(time.Minute)
+		writeClusterID := func(id uint64) {
+			require.NoError(t, os.RemoveAll(network.GetCredentials().GetClusterIDPath()))
+			require.NoError(t, network.GetCredentials().RecordClusterID(id))
+			time.Sleep(time.Minute)
+		}
+		writeClusterID(mistypedID)
+		writeClusterID(ownID)
 		require.Nil(t, watcher.GetMap(), "only the other cluster has answered")
 		isOwnSeedReachable.Store(true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -44,5 +50,10 @@ func TestOneSeedOfTheClusterInTheCredentialsSuffices(t *testing.T) {
 		first, err := watcher.WaitForMap(ctx, 0)
 		require.NoError(t, err)
 		require.EqualValues(t, ownID, first.Encoded.ClusterId)
+
+		isOwnSeedReachable.Store(false)
+		writeClusterID(otherID)
+		require.NoError(t, watcher.pool.BindFromCredentials())
+		require.EqualValues(t, ownID, watcher.pool.GetClusterID(), "a process that has had a map keeps its cluster")
 	})
 }

@@ -150,15 +150,8 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 		if state.IsHealthy() && descriptions.isLagging(group, node.ID) {
 			state = ReplicaLagging
 		}
-		if state.IsHealthy() && group != m.Control {
-			if survey.Nodes[node.ID] == nil {
-				state = ReplicaUnreachable
-			} else if lacksReadyGeneration(survey.GetReplica(node.ID, group.ID), m.Configuration) {
-				state = ReplicaIndexing
-			}
-		}
+		state = m.RefineState(state, group, node.ID, survey)
 		surveyed := survey.GetReplica(node.ID, group.ID)
-		state = cmp.Or(classifyContent(surveyed), state)
 		if state.IsHealthy() && slices.ContainsFunc(info.UnreachableVoters, func(id uint64) bool { return descriptions[NodeID(id)] != nil }) {
 			state = ReplicaDisconnected
 		}
@@ -192,6 +185,19 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 	}
 	status.Healthy = status.Healthy && status.Leader != ""
 	return status
+}
+
+// RefineState returns the state of the replica of group on node id, given the state of its log and that node's answer in survey.
+func (m *Map) RefineState(state ReplicaState, group *Partition, id NodeID, survey *Survey) ReplicaState {
+	surveyed := survey.GetReplica(id, group.ID)
+	if state.IsHealthy() && group != m.Control {
+		if survey.Nodes[id] == nil {
+			state = ReplicaUnreachable
+		} else if lacksReadyGeneration(surveyed, m.Configuration) {
+			state = ReplicaIndexing
+		}
+	}
+	return cmp.Or(classifyContent(surveyed), state)
 }
 
 // classifyContent returns "" unless the data of replica, which may be nil, is known to differ.

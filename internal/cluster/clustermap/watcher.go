@@ -178,6 +178,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		w.polledAddress.Store(nil)
 		w.failedPollCount.Add(1)
 		ctxtime.TrySleep(ctx, retryDelay)
+		_ = w.pool.BindFromCredentials() // Before the first map, the ID may be corrected. An unreadable file changes nothing.
 	}
 }
 

@@ -19,8 +19,9 @@ type clusterBinding struct {
 	isNode    bool
 
 	mutex sync.Mutex
-	// clusterID changes once, from 0.
-	clusterID uint64
+	// clusterID follows the credentials until BindCluster sets isClusterIDFinal.
+	clusterID        uint64
+	isClusterIDFinal bool
 	// clusterVersion is the highest that the process knows to be committed, or 0.
 	clusterVersion version.Version
 	// peers holds the handshake of each open connection.
@@ -53,20 +54,35 @@ func (p *Pool) BindCluster(clusterID uint64) error {
 	if b.clusterID != 0 && b.clusterID != clusterID {
 		return fmt.Errorf("the cluster ID is %016x, but this process belongs to cluster %016x", clusterID, b.clusterID)
 	}
-	b.clusterID = clusterID
+	b.clusterID, b.isClusterIDFinal = clusterID, clusterID != 0
 	return nil
 }
 
-// BindFromCredentials binds an unbound pool to the cluster of its credentials. It returns ErrNoClusterID if they name none yet.
+// BindFromCredentials binds the pool to the cluster of its credentials, unless BindCluster has bound it.
+// So a later call follows a corrected ID. It returns ErrNoClusterID if they name no cluster.
 func (p *Pool) BindFromCredentials() error {
-	if p.GetClusterID() != 0 {
+	b := p.binding
+	b.mutex.Lock()
+	isFinal := b.isClusterIDFinal
+	b.mutex.Unlock()
+	if isFinal {
 		return nil
 	}
 	clusterID, err := p.credentials.ReadClusterID()
-	if err != nil {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isClusterIDFinal {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return p.BindCluster(clusterID)
+	if b.clusterID != 0 && b.clusterID != clusterID {
+		for ciphertext := range b.peers {
+			_ = ciphertext.Conn.Close() // Its user sees the failure.
+		}
+	}
+	b.clusterID = clusterID
+	return nil
 }
 
 // GetClusterID returns the argument of BindCluster, or 0 before that.

@@ -92,6 +92,12 @@ func TestAuditReportsAndRepairsAGenerationThatLacksDocuments(t *testing.T) {
 	replica := f.waitUntilOnlyUnhealthyReplicaIs(f.Nodes[0], "inconsistent")
 	require.True(t, strings.HasPrefix(replica.AuditFailure, newGeneration+" lacks "), replica.AuditFailure)
 	require.Len(t, regexp.MustCompile(`genswitch_node_audits_total{result="failed"} [1-9]`).FindAllString(scrapeMetrics(t, urls), -1), 1)
+	waitUntil(t, "the node's metric has that state", func() error {
+		if metrics := scrapeMetrics(t, urls); !strings.Contains(metrics, `genswitch_node_replicas{state="inconsistent"} 1`) {
+			return errors.New("no node counts an inconsistent replica")
+		}
+		return nil
+	})
 
 	f.injectBugs(f.Nodes[:1])
 	f.waitUntilHealthy()

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -68,8 +69,27 @@ func TestHAProxyLeavesAStallingRouterAndReturnsToIt(t *testing.T) {
 			assert.NoError(t, f.Routers[1].SetGroupPaused(false))
 		}
 	})
-	const failedCheck = `router2 is DOWN, reason: Layer7 wrong status, code: 503`
+	const failedCheck = `genswitch/router2 is DOWN, reason: Layer7 wrong status, code: 503`
 	waitUntilLogged(failedCheck)
 	endStalls()
-	waitUntilLogged(failedCheck + `(?s:.*)router2 is UP`)
+	waitUntilLogged(failedCheck + `(?s:.*)genswitch/router2 is UP`)
+
+	// Concurrent requests go to different routers, and these have no timeout of their own.
+	stalls.Wait()
+	require.NoError(t, f.Routers[1].SetGroupPaused(true))
+	defer func() { assert.NoError(t, f.Routers[1].SetGroupPaused(false)) }()
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for range 2 * len(f.Routers) {
+		requests.Go(func() {
+			request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, url+"/v1/generations/absent/verify", nil)
+			if !assert.NoError(t, err) {
+				return
+			}
+			if response, err := http.DefaultClient.Do(request); err == nil {
+				assert.NoError(t, response.Body.Close())
+			}
+			assert.NoError(t, f.ctx.Err(), "HAProxy must end a request to the paused router")
+		})
+	}
 }
