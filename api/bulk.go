@@ -23,6 +23,10 @@ const (
 	OpResetSynonyms = "reset_synonyms"
 )
 
+// PlaceholdersParameter, with the value "true", marks a bulk request in which invalid lines stand for failed ones that are not sent.
+// A router that would not withhold the lines which follow them refuses the request.
+const PlaceholdersParameter = "placeholders"
+
 // Operation is one line of a bulk request, or one change of the feed.
 type Operation struct {
 	Op      string `json:"op"`
@@ -46,7 +50,7 @@ type Operation struct {
 	ExactText                bool     `json:"exact_text,omitzero"`
 	// RefusedEdits is for OpSetACL and OpAwaitText, which await them like edits of their own request.
 	RefusedEdits []RefusedEdit `json:"refused_edits,omitempty"`
-	// Refused marks a permission change that has failed in an earlier request. It gets 400, and closes its register.
+	// Refused fails the whole request with 400. It closed a register in releases that withheld no lines.
 	Refused bool `json:"refused,omitzero"`
 	// Group and Principal are for OpAddMember and OpRemoveMember.
 	Group     string `json:"group,omitempty"`
@@ -58,7 +62,7 @@ type Operation struct {
 }
 
 // BulkItem is the outcome of one line: a WriteResult if Status is 200, else Code and Detail. A put has
-// ACLResult whenever its ACL is durable, even if its content has failed.
+// ACLResult whenever its ACL is durable, even if its content has failed. A failed line has Closed if it has closed its register.
 type BulkItem struct {
 	// Line counts from 1.
 	Line   int `json:"line"`
@@ -74,11 +78,9 @@ type BulkItem struct {
 }
 
 // RefusedEdit stands for a put or an attribute update that may be unwritten. `genswitch import` computes the hashes.
-// Only an invalid edit has a LineHash.
 type RefusedEdit struct {
 	Version           int64  `json:"version"`
 	ContentHash       string `json:"content_hash"`
-	LineHash          string `json:"line_hash,omitzero"`
 	IsAttributeUpdate bool   `json:"attribute_update,omitzero"`
 }
 

@@ -67,7 +67,7 @@ type WriteResult struct {
 	Position string `json:"position,omitempty"`
 	// ACLResult is set for a put with an ACL.
 	ACLResult string `json:"acl_result,omitempty"`
-	// Closed means that a register of the write has an unfinished repair, and gives nobody access until that is complete.
+	// Closed means that a register of the write gives nobody access, because of an unfinished repair or an unwritten revocation.
 	Closed bool `json:"closed,omitzero"`
 }
 

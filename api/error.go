@@ -29,6 +29,7 @@ const (
 	CodeRestoreConflict      = "restore_conflict"
 	CodeBackupDamaged        = "backup_damaged"
 	CodeStorageFailed        = "storage_failed"
+	CodeWithheld             = "withheld"
 	CodeRestoring            = "restoring"
 	CodeOverloaded           = "overloaded"
 	CodeUnavailable          = "unavailable"

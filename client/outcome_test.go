@@ -138,12 +138,23 @@ func TestSliceOfANamedUint8IsAList(t *testing.T) {
 	require.JSONEq(t, `{"a":[1,2],"d":"AQI="}`, string(line))
 }
 
+func TestPlaceholderOfAnUnencodableOperationPrecedesLaterOnes(t *testing.T) {
+	url, requests := startScriptedRouter(t, `200 {"items":[{"status":400},{"status":400},{"status":424}]}`)
+	response, err := New([]string{url}, "token").WriteBulk(t.Context(), []Operation{
+		{Op: OpPut, Org: "o", ID: "d", Version: 2, Title: "f\xc3"}, {Op: OpPut, Org: "m\xfcller", ID: "d"}, {Op: OpSetACL, Org: "o", ID: "d"},
+	})
+	require.NoError(t, err)
+	require.Equal(t, []int{400, 400, 424}, listStatuses(response))
+	require.Contains(t, response.Items[0].Detail, "UTF-8")
+	require.Contains(t, <-requests, `/v1/bulk?placeholders=true {"op":"put","org":"o","id":"d"}`+"\n"+`{"op":"put","org":"","id":"d"}`+"\n"+`{"op":"set_acl"`)
+}
+
 func TestBulkRefusesOnlyTheOperationWithInvalidUTF8(t *testing.T) {
 	url, requests := startScriptedRouter(t, `200 {"items":[{"line":1,"status":200}]}`)
 	valid := Operation{Op: OpPut, Org: "müller", Attributes: Attributes{"b": "<\ufffd>", "a": json.Number("9007199254740993"), "c": []string(nil)}}
-	response, err := New([]string{url}, "token").WriteBulk(t.Context(), []Operation{{Op: OpPut, Org: "m\xfcller"}, valid})
+	response, err := New([]string{url}, "token").WriteBulk(t.Context(), []Operation{valid, {Op: OpPut, Org: "m\xfcller"}})
 	require.NoError(t, err)
-	require.Equal(t, []int{400, 200}, listStatuses(response))
+	require.Equal(t, []int{200, 400}, listStatuses(response))
 	require.Equal(t, 2, response.Items[1].Line)
 	require.Contains(t, <-requests, `/v1/bulk {"op":"put","org":"müller","attributes":{"a":9007199254740993,"b":"<`+"\ufffd"+`>","c":null}}`)
 }

@@ -137,6 +137,7 @@ const (
 	CodeRestoreConflict      = api.CodeRestoreConflict
 	CodeBackupDamaged        = api.CodeBackupDamaged
 	CodeStorageFailed        = api.CodeStorageFailed
+	CodeWithheld             = api.CodeWithheld
 	CodeRestoring            = api.CodeRestoring
 	CodeOverloaded           = api.CodeOverloaded
 	CodeUnavailable          = api.CodeUnavailable

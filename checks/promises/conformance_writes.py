@@ -151,22 +151,25 @@ def check_limits(session: Session) -> None:
 
 def check_bulk(session: Session) -> None:
     prefix = b'{"org":"bulk","id":"d",'
-    lines = [b"\xef\xbb\xbf" + prefix + b'"op":"put","version":2}', b"", b"{", b"  ",
-             prefix + b'"op":"put","version":1}', prefix + b'"op":"put","version":2,"title":"other"}',
-             prefix + b'"op":"unknown","version":1}', prefix + b'"op":"delete","version":9,"title":"x"}',
-             prefix + b'"op":"put","version":2}', prefix + b'"op":"put","version":9,"body":"\xff"}',
-             prefix + b'"op":"put","version":9,"body":"' + b"x" * (8 * MEBIBYTE + 1) + b'"}',
-             prefix + b'"op":"set_acl","version":1,"allow":["group:g"]}',
-             b'{"op":"add_member","org":"bulk","group":"g","principal":"user:u","version":"1"}']
+    grants = [prefix + b'"op":"set_acl","version":1,"allow":["group:g"]}',
+              b'{"op":"add_member","org":"bulk","group":"g","principal":"user:u","version":"1"}']
+    lines = [b"\xef\xbb\xbf" + prefix + b'"op":"put","version":2}', b"", b"  ", prefix + b'"op":"put","version":1}',
+             prefix + b'"op":"put","version":2}', prefix + b'"op":"put","version":2,"title":"other"}',
+             prefix + b'"op":"delete","version":9,"title":"x"}', prefix + b'"op":"put","version":9,"body":"\xff"}',
+             prefix + b'"op":"put","version":9,"body":"' + b"x" * (8 * MEBIBYTE + 1) + b'"}', *grants,
+             b'{"org":"bulk","id":"e","op":"put","version":1}', prefix + b'"op":"unknown","version":1}',
+             b'{"org":"bulk","id":"f","op":"put","version":1}', b'{"org":"bulk-2","id":"d","op":"put","version":1}', b"{",
+             b'{"org":"bulk-2","id":"e","op":"put","version":1}', b'{"org":"bulk-2","id":"d","op":"delete","version":2}']
     items = session.expect_response("POST", "/v1/bulk", b"\r\n".join(lines), errors=True).get("items", [])
     session.expect_equal("bulk items", [(item["line"], item["status"], item.get("result") or item["code"]) for item in items], [
-        (1, 200, "applied"), (3, 400, "invalid_request"), (5, 200, "superseded"), (6, 409, "version_conflict"),
-        (7, 400, "invalid_request"), (8, 400, "invalid_request"), (9, 200, "duplicate"), (10, 400, "invalid_request"),
-        (11, 413, "too_large"), (12, 200, "applied"), (13, 200, "applied")])
+        (1, 200, "applied"), (4, 200, "superseded"), (5, 200, "duplicate"), (6, 409, "version_conflict"), (7, 400, "invalid_request"),
+        (8, 400, "invalid_request"), (9, 413, "too_large"), (10, 424, "withheld"), (11, 424, "withheld"), (12, 200, "applied"),
+        (13, 400, "invalid_request"), (14, 424, "withheld"), (15, 200, "applied"), (16, 400, "invalid_request"), (17, 424, "withheld"),
+        (18, 200, "applied")])
     session.expect_response("GET", "/v1/orgs/bulk/documents/d", version=2)
-    # The grants follow a failed put, whose text they await.
+    # The grants follow a failed put, so they are sent again with its correction.
     session.expect_response("GET", "/v1/orgs/bulk/documents/d?user=u", None, 404)
-    session.expect_response("PUT", "/v1/orgs/bulk/documents/d", {"version": 9})
+    session.expect_response("POST", "/v1/bulk", b"\n".join([prefix + b'"op":"put","version":9}', *grants]), errors=False)
     session.expect_response("GET", "/v1/orgs/bulk/documents/d?user=u", version=9)
     session.expect_response("POST", "/v1/bulk", b"\n", errors=False, items=[])
 

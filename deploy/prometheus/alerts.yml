@@ -68,6 +68,12 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanize }} {{ $labels.class }} requests a second get {{ $labels.status }}."}
+      - alert: GenswitchLinesWithheld
+        expr: >
+          sum(increase(genswitch_bulk_line_failures_total{status="424"}[15m])) > 0
+          or sum(genswitch_bulk_line_failures_total{status="424"} unless genswitch_bulk_line_failures_total offset 15m) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Valid bulk lines were withheld after a failed one, and their sender must repeat them."}
       - alert: GenswitchBulkPutsFailing
         expr: >
           sum(rate(genswitch_request_failures_total{class="bulk",status="503"}[2m])) > 0

@@ -61,6 +61,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The control group has no leader: no rollback, no token revocation and no cluster metrics."}
+  - name: the first withheld line, and a later one
+    interval: 1m
+    input_series:
+      - {series: 'genswitch_bulk_line_failures_total{op="put",status="424"}', values: _x4 1x30 2x5}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: GenswitchLinesWithheld
+        exp_alerts: &withheld
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Valid bulk lines were withheld after a failed one, and their sender must repeat them."}
+      - {eval_time: 30m, alertname: GenswitchLinesWithheld}
+      - {eval_time: 38m, alertname: GenswitchLinesWithheld, exp_alerts: *withheld}
   - name: failed revocations in bulk lines, and refused puts that only slow an import
     interval: 1m
     input_series:

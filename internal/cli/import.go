@@ -283,9 +283,13 @@ func printImportSummary(call clientCall, summary transfer.ImportSummary, refused
 		first := summary.FirstRefusals[0]
 		refusal = &exitError{exitPartial, fmt.Errorf("%s: %s (%d of %d records were refused; %s has each with its reason)",
 			first.FormatLocation(), escapeText(first.Detail), summary.RefusedCount, summary.RecordCount, refusedPath)}
-		if !summary.MayHaveWritten {
-			refusal = &exitError{exitRefused, refusal}
-		}
+	}
+	if summary.WithheldCount > 0 {
+		refusal = &exitError{exitPartial, errors.Join(refusal, fmt.Errorf("%d valid records were withheld, since they must follow a failed one, and have only revoked access; "+
+			"correct the input, and import all of it again", summary.WithheldCount))}
+	}
+	if refusal != nil && !summary.MayHaveWritten {
+		refusal = &exitError{exitRefused, refusal}
 	}
 	return errors.Join(refusal, call.printResult(result, table{
 		{"Records", strconv.FormatInt(summary.RecordCount, 10)},
@@ -294,5 +298,6 @@ func printImportSummary(call clientCall, summary transfer.ImportSummary, refused
 		{"Superseded", strconv.FormatInt(summary.SupersededCount, 10)},
 		{"Superseded ACLs", strconv.FormatInt(summary.SupersededACLCount, 10)},
 		{"Refused", strconv.FormatInt(summary.RefusedCount, 10)},
+		{"Withheld", strconv.FormatInt(summary.WithheldCount, 10)},
 	}))
 }

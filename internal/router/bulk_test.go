@@ -13,6 +13,8 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
+const unrelatedInvalidLine = `{"org":"other"}` + "\n"
+
 func formatBulkLine(op string, version int) string {
 	return fmt.Sprintf(`{"op":%q,"org":"o","id":"d","version":%d}`+"\n", op, version)
 }
@@ -77,7 +79,7 @@ func TestRefusalExtendsToLaterWindows(t *testing.T) {
 		}
 		return acknowledgeWrite(request), nil
 	}})
-	body := strings.Repeat("[]\n", maxWindowLines-1) + formatBulkLine("put", 1) +
+	body := strings.Repeat(unrelatedInvalidLine, maxWindowLines-1) + formatBulkLine("put", 1) +
 		formatBulkLine("put", 2) + formatBulkLine("delete", 3) + formatBulkLine("put", 4)
 	reply, err := f.client.WriteBulkLines(t.Context(), []byte(body))
 	require.NoError(t, err)

@@ -107,10 +107,10 @@ func parseVersion(text string) (version, bool) {
 
 var errWrongType = errors.New("wrong JSON type")
 
-// UnmarshalJSONFrom accepts a JSON integer or a decimal string.
+// UnmarshalJSONFrom accepts a JSON integer or a decimal string. null counts as absent.
 func (v *version) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	token, err := decoder.ReadToken()
-	if err != nil {
+	if err != nil || token.Kind() == 'n' {
 		return err
 	}
 	return v.setToken(token)

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/backup"
 )
@@ -71,7 +72,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "DELETE", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version", "epoch", "verbatim"}},
 	{method: "PUT", pattern: synonymsPattern, access: accessOrgWrite, class: classEdit, handle: handleSetSynonyms, maxBodyBytes: maxSearchBodyBytes},
 	{method: "GET", pattern: synonymsPattern, access: accessOrgWrite, class: classQuery, handle: handleGetSynonyms},
-	{method: "POST", pattern: "/v1/bulk", access: accessBulk, class: classBulk, handle: (*server).handleBulk, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true, hasPuts: true},
+	{method: "POST", pattern: "/v1/bulk", access: accessBulk, class: classBulk, handle: (*server).handleBulk, queryNames: []string{api.PlaceholdersParameter}, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true, hasPuts: true},
 	{method: "GET", pattern: "/v1/changes", access: accessFeed, class: classExport, handle: handleChanges, queryNames: []string{"after", "limit", "org", "shard", "snapshot"}, isLongRunning: true},
 	{method: "POST", pattern: "/v1/cuts", access: accessFeed, class: classExport, handle: newCutHandler(handleBeginCut), queryNames: []string{"org"}, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
 	{method: "GET", pattern: "/v1/cuts/lines", access: accessFeed, class: classExport, handle: handleReadCutPage, queryNames: []string{"org", "cursor"}, isLongRunning: true},

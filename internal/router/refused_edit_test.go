@@ -97,23 +97,20 @@ func TestACLOfARefusedPutIsWrittenWhateverPrecedesIt(t *testing.T) {
 	f.expectProblem("POST /v1/bulk", io.MultiReader(strings.NewReader(formatACLPutLine("d", 2, maxBulkBodyBytes))), http.StatusRequestEntityTooLarge, "limit")
 }
 
-func TestGrantAwaitsTheFailedEditBeforeIt(t *testing.T) {
+func TestGrantAwaitsTheRefusedEditBeforeIt(t *testing.T) {
 	t.Parallel()
 	f, takeOperations := startRecordingFixture(t)
 	f.server.limiters[classBulk] = admission.NewLimiter(admission.Config{})
 	const membership = `{"op":"add\u005fmember","org":"o","group":"g","principal":"user:u","version":1}` + "\n"
-	const invalidPut = `{"op":"put","org":"o","id":"d","unknown":1,"version":7}` + "\n"
-	put, update, acl, window := formatBulkLine("put", 7), formatBulkLine("set_attributes", 8), formatBulkLine("set_acl", 3), strings.Repeat("1\n", maxWindowLines)
+	put, update, acl, window := formatBulkLine("put", 7), formatBulkLine("set_attributes", 8), formatBulkLine("set_acl", 3), strings.Repeat(unrelatedInvalidLine, maxWindowLines)
 	update = strings.Replace(update, "}", `,"attributes":{"a":1}}`, 1)
 	awaitingACL, hiddenText := []string{"set_acl d 3, awaiting 7 and 0"}, []string{"await_text d 0, awaiting 7 and 0", "add_member g 1, awaiting 0 and 0"}
 	for body, expected := range map[string][]string{
 		put + acl:                                awaitingACL,
 		put + window + acl:                       awaitingACL,
-		invalidPut + acl:                         awaitingACL,
 		put + update + acl:                       {"set_acl d 3, awaiting 7 and 8"},
 		put + membership:                         hiddenText,
 		put + window + membership:                hiddenText,
-		invalidPut + membership:                  hiddenText,
 		acl + membership + put:                   {"set_acl d 3, awaiting 0 and 0", hiddenText[1]},
 		formatACLPutLine("d", 1, 9) + membership: append([]string{"set_acl d 1, awaiting 7 and 0"}, hiddenText...),
 	} {

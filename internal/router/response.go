@@ -64,6 +64,7 @@ var statusByCode = map[apierror.Code]int{
 	apierror.RestoreConflict:      http.StatusConflict,
 	apierror.BackupDamaged:        http.StatusFailedDependency,
 	apierror.StorageFailed:        http.StatusFailedDependency,
+	apierror.Withheld:             http.StatusFailedDependency,
 	apierror.Restoring:            http.StatusServiceUnavailable,
 	apierror.Overloaded:           http.StatusTooManyRequests,
 	apierror.Unavailable:          http.StatusServiceUnavailable,

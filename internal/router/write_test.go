@@ -209,6 +209,7 @@ func TestRepeatedRecordCountsOnlyLinesThatLostToOtherWrites(t *testing.T) {
 		reply := acknowledgeWrite(request)
 		for i, result := range reply.Results {
 			result.Outcome = map[int64]pb.Outcome{1: pb.Outcome_OUTCOME_SUPERSEDED, 2: pb.Outcome_OUTCOME_DUPLICATE}[result.Version]
+			result.Version = 2
 			if request.Operations[i].Kind == kindPut {
 				result.AclOutcome = result.Outcome
 			}

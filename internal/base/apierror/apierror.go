@@ -39,6 +39,7 @@ const (
 	RestoreConflict      Code = "restore_conflict"
 	BackupDamaged        Code = "backup_damaged"
 	StorageFailed        Code = "storage_failed"
+	Withheld             Code = "withheld"
 	Restoring            Code = "restoring"
 	Overloaded           Code = "overloaded"
 	Unavailable          Code = "unavailable"

@@ -1,9 +1,6 @@
 package document
 
 import (
-	"bytes"
-	"strconv"
-
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/zeebo/xxh3"
@@ -17,21 +14,13 @@ const (
 	UnreadContentHash = iota
 	// InvalidContentHash stands for content that equals no stored one.
 	InvalidContentHash
-	// AnyContentHash stands for the edit that will correct a conflict. Any content of its version does.
+	// AnyContentHash stands for the edit that will correct the conflict of two refused edits with the preceding version.
 	AnyContentHash
 )
 
 // HashContent identifies the content of a put, or that of an attribute update if textDigest is empty. Fences and backups store the result.
 func HashContent(textDigest, attributes []byte) uint64 {
 	return max(xxh3.HashSeed(attributes, xxh3.Hash(textDigest)), AnyContentHash+1)
-}
-
-// HashInvalidLine identifies an invalid line, so that its repetition is not taken for another change. It is never 0.
-func HashInvalidLine(text []byte) uint64 { return max(xxh3.Hash(bytes.TrimSpace(text)), 1) }
-
-// GetInvalidPrincipals stands for the unreadable lists of the ACL in text. The result equals no valid list.
-func GetInvalidPrincipals(text []byte) []string {
-	return []string{strconv.FormatUint(HashInvalidLine(text), 16)}
 }
 
 // HashEditJSON is HashContent for the bulk line of an edit, or the body of a put. It ignores the other members, even invalid ones.

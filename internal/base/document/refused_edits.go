@@ -15,33 +15,24 @@ const MaxRefusedEditsOfKind = 65
 type RefusedEdit struct {
 	Version           int64
 	ContentHash       uint64
-	LineHash          uint64
 	IsAttributeUpdate bool
-	// IsInvalid means that no retry will write the edit.
-	IsInvalid bool
 }
 
-func (e RefusedEdit) competesWith(other RefusedEdit) bool {
-	return e.Version == other.Version && e.IsAttributeUpdate == other.IsAttributeUpdate
+func (e RefusedEdit) conflictsWith(other RefusedEdit) bool {
+	isKnown := func(hash uint64) bool { return hash != UnreadContentHash && hash != AnyContentHash }
+	return e.Version == other.Version && e.IsAttributeUpdate == other.IsAttributeUpdate && e.ContentHash != other.ContentHash && isKnown(e.ContentHash) && isKnown(other.ContentHash)
 }
 
 // RefusedEdits has the highest MaxRefusedEditsOfKind puts and attribute updates of one document, by descending version.
 type RefusedEdits []RefusedEdit
 
-// RemoveCorrected removes the invalid edits whose version a later edit has.
-func (r RefusedEdits) RemoveCorrected(later RefusedEdit) RefusedEdits {
-	return slices.DeleteFunc(r, func(edit RefusedEdit) bool { return edit.IsInvalid && edit.competesWith(later) })
-}
-
 // AddEdit ignores an edit of version 0.
 func (r RefusedEdits) AddEdit(added RefusedEdit) RefusedEdits {
-	if r = r.RemoveCorrected(added); slices.ContainsFunc(r, func(edit RefusedEdit) bool {
-		return edit.competesWith(added) && edit.ContentHash != added.ContentHash && min(edit.ContentHash, added.ContentHash) != UnreadContentHash
-	}) {
+	if slices.ContainsFunc(r, added.conflictsWith) {
 		// The retry will write the earlier edit, and refuse this one.
-		added = RefusedEdit{Version: min(added.Version, math.MaxInt64-1) + 1, ContentHash: AnyContentHash, IsAttributeUpdate: added.IsAttributeUpdate, IsInvalid: true}
+		added = RefusedEdit{Version: min(added.Version, math.MaxInt64-1) + 1, ContentHash: AnyContentHash, IsAttributeUpdate: added.IsAttributeUpdate}
 	}
-	if added.Version == 0 || slices.Contains(r, added) {
+	if added.Version == 0 || added.ContentHash != UnreadContentHash && slices.Contains(r, added) {
 		return r
 	}
 	index, _ := slices.BinarySearchFunc(r, added, func(a, b RefusedEdit) int { return cmp.Compare(b.Version, a.Version) })
@@ -58,7 +49,7 @@ func (r RefusedEdits) AddEdit(added RefusedEdit) RefusedEdits {
 // Encode returns messages that share no memory with r.
 func (r RefusedEdits) Encode() (encoded []*pb.RefusedEdit) {
 	for _, edit := range r {
-		encoded = append(encoded, &pb.RefusedEdit{Version: edit.Version, ContentHash: edit.ContentHash, LineHash: edit.LineHash, IsAttributeUpdate: edit.IsAttributeUpdate})
+		encoded = append(encoded, &pb.RefusedEdit{Version: edit.Version, ContentHash: edit.ContentHash, IsAttributeUpdate: edit.IsAttributeUpdate})
 	}
 	return encoded
 }

@@ -41,8 +41,11 @@ const (
 	Outcome_OUTCOME_RESTORING Outcome = 41
 	// The operation is_invalid, or its edits cannot be deferred, or the leader has not proposed one of WriteRequest.optional_indexes.
 	Outcome_OUTCOME_OMITTED Outcome = 30
-	// Nothing has changed, because the effect depends on the unread content of one of Operation.refused_edits.
+	// One of Operation.refused_edits repeats a version, with unread content or, from record version 5, with other content.
+	// The operation is withheld. In record version 4, it changes nothing.
 	Outcome_OUTCOME_CONTENT_REQUIRED Outcome = 95
+	// The operation must follow a failed one, and has at most closed its register.
+	Outcome_OUTCOME_WITHHELD Outcome = 96
 )
 
 // Enum value maps for Outcome.
@@ -61,6 +64,7 @@ var (
 		41: "OUTCOME_RESTORING",
 		30: "OUTCOME_OMITTED",
 		95: "OUTCOME_CONTENT_REQUIRED",
+		96: "OUTCOME_WITHHELD",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":      0,
@@ -76,6 +80,7 @@ var (
 		"OUTCOME_RESTORING":        41,
 		"OUTCOME_OMITTED":          30,
 		"OUTCOME_CONTENT_REQUIRED": 95,
+		"OUTCOME_WITHHELD":         96,
 	}
 )
 
@@ -175,9 +180,12 @@ type WriteRequest struct {
 	// The SET_ACL operations, in ascending order, that the leader omits if they change nobody's access.
 	OptionalIndexes []uint32 `protobuf:"varint,31,rep,packed,name=optional_indexes,json=optionalIndexes,proto3" json:"optional_indexes,omitempty"`
 	// Record.ends_holds. The leader sets it.
-	EndsHolds     bool `protobuf:"varint,35,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndsHolds bool `protobuf:"varint,35,opt,name=ends_holds,json=endsHolds,proto3" json:"ends_holds,omitempty"`
+	// The cluster version by whose rules the router has prepared operations, or 0 from a router that supports only version 1.
+	// It selects the record's format.
+	ClusterVersion uint32 `protobuf:"varint,36,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -243,6 +251,13 @@ func (x *WriteRequest) GetEndsHolds() bool {
 		return x.EndsHolds
 	}
 	return false
+}
+
+func (x *WriteRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type WriteResult struct {
@@ -2351,7 +2366,7 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x10permission.proto\x1a\frecord.proto\x1a\x13restore_calls.proto\x1a\frepair.proto\x1a\x0esynonyms.proto\x1a\vtoken.proto\"\xd9\x01\n" +
+	"data.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\x10permission.proto\x1a\frecord.proto\x1a\x13restore_calls.proto\x1a\frepair.proto\x1a\x0esynonyms.proto\x1a\vtoken.proto\"\x82\x02\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x127\n" +
 	"\n" +
@@ -2360,7 +2375,8 @@ const file_data_proto_rawDesc = "" +
 	"\ais_bulk\x18\x1e \x01(\bR\x06isBulk\x12)\n" +
 	"\x10optional_indexes\x18\x1f \x03(\rR\x0foptionalIndexes\x12\x1d\n" +
 	"\n" +
-	"ends_holds\x18# \x01(\bR\tendsHoldsJ\x04\b\x02\x10\x03J\x04\b\x0f\x10\x10\"\xc5\x04\n" +
+	"ends_holds\x18# \x01(\bR\tendsHolds\x12'\n" +
+	"\x0fcluster_version\x18$ \x01(\rR\x0eclusterVersionJ\x04\b\x02\x10\x03J\x04\b\x0f\x10\x10\"\xc5\x04\n" +
 	"\vWriteResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.genswitch.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1c\n" +
@@ -2549,7 +2565,7 @@ const file_data_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\"1\n" +
 	"\x12GetErasureResponse\x12\x1b\n" +
-	"\tis_erased\x18\x01 \x01(\bR\bisErased*\xd0\x02\n" +
+	"\tis_erased\x18\x01 \x01(\bR\bisErased*\xe6\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x15\n" +
@@ -2563,7 +2579,8 @@ const file_data_proto_rawDesc = "" +
 	"\x16OUTCOME_EPOCH_CONFLICT\x10\t\x12\x15\n" +
 	"\x11OUTCOME_RESTORING\x10)\x12\x13\n" +
 	"\x0fOUTCOME_OMITTED\x10\x1e\x12\x1c\n" +
-	"\x18OUTCOME_CONTENT_REQUIRED\x10_*\x98\x01\n" +
+	"\x18OUTCOME_CONTENT_REQUIRED\x10_\x12\x14\n" +
+	"\x10OUTCOME_WITHHELD\x10`*\x98\x01\n" +
 	"\x0eSnapshotAction\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_NONE\x10\x00\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_KEEP\x10\x01\x12\x18\n" +

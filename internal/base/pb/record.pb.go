@@ -296,18 +296,28 @@ type Operation struct {
 	// The ACL of such a put is an ordinary write.
 	RepairToken uint64 `protobuf:"fixed64,23,opt,name=repair_token,json=repairToken,proto3" json:"repair_token,omitempty"`
 	// For SET_ACL: the versions of the put and of the attribute update that precede it, or 0. They raise
-	// the document's VersionBounds if the lists differ from the stored ones. The ACL of a put awaits that put.
+	// the document's VersionBounds, in record version 4 only if the lists differ from the stored ones. The ACL of a put
+	// awaits that put if they differ.
 	AwaitedVersion           int64 `protobuf:"varint,24,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
 	AwaitedAttributesVersion int64 `protobuf:"varint,25,opt,name=awaited_attributes_version,json=awaitedAttributesVersion,proto3" json:"awaited_attributes_version,omitempty"`
 	// For an ACL: it does not apply to a text above the awaited version.
 	ExactText bool `protobuf:"varint,26,opt,name=exact_text,json=exactText,proto3" json:"exact_text,omitempty"`
 	// For INSTALL.
 	State *RegisterState `protobuf:"bytes,27,opt,name=state,proto3" json:"state,omitempty"`
+	// For SET_ACL and AWAIT_TEXT: earlier edits of the document that were refused before they reached the log.
+	RefusedEdits []*RefusedEdit `protobuf:"bytes,95,rep,name=refused_edits,json=refusedEdits,proto3" json:"refused_edits,omitempty"`
+	// For SET_ACL, ADD_MEMBER and REMOVE_MEMBER: the line must follow a failed one, and is not written. If it may revoke access,
+	// its register closes until it reaches the operation's version.
+	IsWithheld bool `protobuf:"varint,99,opt,name=is_withheld,json=isWithheld,proto3" json:"is_withheld,omitempty"`
+	// For ADD_MEMBER and REMOVE_MEMBER: the operation is withheld unless it repeats the value of its open register.
+	RequiresStoredValue bool `protobuf:"varint,100,opt,name=requires_stored_value,json=requiresStoredValue,proto3" json:"requires_stored_value,omitempty"`
+	// For BEGIN_*_REPAIR: the lowest version to fence, or 0 for stuck_version. Before record version 4, the lowest one to discard.
+	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
+	// For BEGIN_*_REPAIR, from cluster version 2: a register without a version in that range keeps its value, and gains the fence.
+	AddsFence bool `protobuf:"varint,18,opt,name=adds_fence,json=addsFence,proto3" json:"adds_fence,omitempty"`
 	// For PUT, SET_ATTRIBUTES and AWAIT_TEXT: a later operation of the request may give the document new readers. If this
 	// one is VERSION_CONFLICT or FENCED, the document's bounds then rise to WriteResult.refused_versions.
 	PrecedesGrant bool `protobuf:"varint,28,opt,name=precedes_grant,json=precedesGrant,proto3" json:"precedes_grant,omitempty"`
-	// For SET_ACL and AWAIT_TEXT: earlier edits of the document that were refused before they reached the log.
-	RefusedEdits []*RefusedEdit `protobuf:"bytes,95,rep,name=refused_edits,json=refusedEdits,proto3" json:"refused_edits,omitempty"`
 	// For an ACL: a later operation of the request relies on it. If it is VERSION_CONFLICT, its register closes.
 	ClosesAclOnConflict bool `protobuf:"varint,96,opt,name=closes_acl_on_conflict,json=closesAclOnConflict,proto3" json:"closes_acl_on_conflict,omitempty"`
 	// For DELETE, SET_ACL, ADD_MEMBER and REMOVE_MEMBER: the line is invalid, and is not written. If it would have changed
@@ -316,10 +326,6 @@ type Operation struct {
 	// For AWAIT_TEXT: refused_edits are to follow later membership changes, and acl and exact_text are theirs.
 	// If those would change the access of a reader, the outcome is OMITTED.
 	DefersEdits bool `protobuf:"varint,98,opt,name=defers_edits,json=defersEdits,proto3" json:"defers_edits,omitempty"`
-	// For BEGIN_*_REPAIR: the lowest version to fence, or 0 for stuck_version. Before record version 4, the lowest one to discard.
-	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
-	// For BEGIN_*_REPAIR, from cluster version 2: a register without a version in that range keeps its value, and gains the fence.
-	AddsFence bool `protobuf:"varint,18,opt,name=adds_fence,json=addsFence,proto3" json:"adds_fence,omitempty"`
 	// The next three fields are set in a change that is replayed from a feed: the repairs of its register,
 	// those of a put's ACL, and the timestamp of its position.
 	Repair        *Repair `protobuf:"bytes,10,opt,name=repair,proto3" json:"repair,omitempty"`
@@ -478,18 +484,46 @@ func (x *Operation) GetState() *RegisterState {
 	return nil
 }
 
-func (x *Operation) GetPrecedesGrant() bool {
-	if x != nil {
-		return x.PrecedesGrant
-	}
-	return false
-}
-
 func (x *Operation) GetRefusedEdits() []*RefusedEdit {
 	if x != nil {
 		return x.RefusedEdits
 	}
 	return nil
+}
+
+func (x *Operation) GetIsWithheld() bool {
+	if x != nil {
+		return x.IsWithheld
+	}
+	return false
+}
+
+func (x *Operation) GetRequiresStoredValue() bool {
+	if x != nil {
+		return x.RequiresStoredValue
+	}
+	return false
+}
+
+func (x *Operation) GetMinStuckVersion() int64 {
+	if x != nil {
+		return x.MinStuckVersion
+	}
+	return 0
+}
+
+func (x *Operation) GetAddsFence() bool {
+	if x != nil {
+		return x.AddsFence
+	}
+	return false
+}
+
+func (x *Operation) GetPrecedesGrant() bool {
+	if x != nil {
+		return x.PrecedesGrant
+	}
+	return false
 }
 
 func (x *Operation) GetClosesAclOnConflict() bool {
@@ -509,20 +543,6 @@ func (x *Operation) GetIsInvalid() bool {
 func (x *Operation) GetDefersEdits() bool {
 	if x != nil {
 		return x.DefersEdits
-	}
-	return false
-}
-
-func (x *Operation) GetMinStuckVersion() int64 {
-	if x != nil {
-		return x.MinStuckVersion
-	}
-	return 0
-}
-
-func (x *Operation) GetAddsFence() bool {
-	if x != nil {
-		return x.AddsFence
 	}
 	return false
 }
@@ -583,7 +603,7 @@ type RefusedEdit struct {
 	IsAttributeUpdate bool                   `protobuf:"varint,2,opt,name=is_attribute_update,json=isAttributeUpdate,proto3" json:"is_attribute_update,omitempty"`
 	// document.HashContent, or one of the constants beside it.
 	ContentHash uint64 `protobuf:"fixed64,3,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
-	// document.HashInvalidLine if the edit is an invalid line, and otherwise 0.
+	// Only in records of version 4: a hash of the line if that is invalid, and otherwise 0.
 	LineHash      uint64 `protobuf:"fixed64,4,opt,name=line_hash,json=lineHash,proto3" json:"line_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2093,7 +2113,7 @@ type Record struct {
 	VerificationId uint64 `protobuf:"fixed64,4,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// The first record of a partition carries its range.
 	InitialRange *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
-	// 4. A record of a lower version is applied by the rules of that version, as other replicas have applied it.
+	// 5. A record of a lower version is applied by the rules of that version, as other replicas have applied it.
 	// Release 0.1.0 wrote 0: such a record adds nothing to a register's past writes or to the digest.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Only before version 4: whether the operations maintain RegisterHistory.loss_report. That decides no outcome.
@@ -2464,7 +2484,8 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\xd1\t\n" +
+	"listsBytes\"\xa6\n" +
+	"\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -2482,16 +2503,19 @@ const file_record_proto_rawDesc = "" +
 	"\x1aawaited_attributes_version\x18\x19 \x01(\x03R\x18awaitedAttributesVersion\x12\x1d\n" +
 	"\n" +
 	"exact_text\x18\x1a \x01(\bR\texactText\x121\n" +
-	"\x05state\x18\x1b \x01(\v2\x1b.genswitch.v1.RegisterStateR\x05state\x12%\n" +
-	"\x0eprecedes_grant\x18\x1c \x01(\bR\rprecedesGrant\x12>\n" +
-	"\rrefused_edits\x18_ \x03(\v2\x19.genswitch.v1.RefusedEditR\frefusedEdits\x123\n" +
+	"\x05state\x18\x1b \x01(\v2\x1b.genswitch.v1.RegisterStateR\x05state\x12>\n" +
+	"\rrefused_edits\x18_ \x03(\v2\x19.genswitch.v1.RefusedEditR\frefusedEdits\x12\x1f\n" +
+	"\vis_withheld\x18c \x01(\bR\n" +
+	"isWithheld\x122\n" +
+	"\x15requires_stored_value\x18d \x01(\bR\x13requiresStoredValue\x12*\n" +
+	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12\x1d\n" +
+	"\n" +
+	"adds_fence\x18\x12 \x01(\bR\taddsFence\x12%\n" +
+	"\x0eprecedes_grant\x18\x1c \x01(\bR\rprecedesGrant\x123\n" +
 	"\x16closes_acl_on_conflict\x18` \x01(\bR\x13closesAclOnConflict\x12\x1d\n" +
 	"\n" +
 	"is_invalid\x18a \x01(\bR\tisInvalid\x12!\n" +
-	"\fdefers_edits\x18b \x01(\bR\vdefersEdits\x12*\n" +
-	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12\x1d\n" +
-	"\n" +
-	"adds_fence\x18\x12 \x01(\bR\taddsFence\x12,\n" +
+	"\fdefers_edits\x18b \x01(\bR\vdefersEdits\x12,\n" +
 	"\x06repair\x18\n" +
 	" \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x123\n" +
 	"\n" +

@@ -108,12 +108,14 @@ func (m *Operation) CloneVT() *Operation {
 	r.AwaitedAttributesVersion = m.AwaitedAttributesVersion
 	r.ExactText = m.ExactText
 	r.State = m.State.CloneVT()
+	r.IsWithheld = m.IsWithheld
+	r.RequiresStoredValue = m.RequiresStoredValue
+	r.MinStuckVersion = m.MinStuckVersion
+	r.AddsFence = m.AddsFence
 	r.PrecedesGrant = m.PrecedesGrant
 	r.ClosesAclOnConflict = m.ClosesAclOnConflict
 	r.IsInvalid = m.IsInvalid
 	r.DefersEdits = m.DefersEdits
-	r.MinStuckVersion = m.MinStuckVersion
-	r.AddsFence = m.AddsFence
 	r.Repair = m.Repair.CloneVT()
 	r.AclRepair = m.AclRepair.CloneVT()
 	r.FeedTimestamp = m.FeedTimestamp
@@ -960,6 +962,12 @@ func (this *Operation) EqualVT(that *Operation) bool {
 		return false
 	}
 	if this.DefersEdits != that.DefersEdits {
+		return false
+	}
+	if this.IsWithheld != that.IsWithheld {
+		return false
+	}
+	if this.RequiresStoredValue != that.RequiresStoredValue {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2012,6 +2020,30 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiresStoredValue {
+		i--
+		if m.RequiresStoredValue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.IsWithheld {
+		i--
+		if m.IsWithheld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.DefersEdits {
 		i--
@@ -4119,6 +4151,12 @@ func (m *Operation) SizeVT() (n int) {
 	if m.DefersEdits {
 		n += 3
 	}
+	if m.IsWithheld {
+		n += 3
+	}
+	if m.RequiresStoredValue {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5923,6 +5961,46 @@ func (m *Operation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.DefersEdits = bool(v != 0)
+		case 99:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWithheld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWithheld = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresStoredValue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresStoredValue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11314,6 +11392,46 @@ func (m *Operation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.DefersEdits = bool(v != 0)
+		case 99:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWithheld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWithheld = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresStoredValue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresStoredValue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,7 @@ const hitSourceField = "_source"
 func (s *ndjsonSource) convertHit(result *record) error {
 	document, paths, err := s.options.Mapping.ConvertHit(result.text)
 	if err != nil {
+		s.identifyInvalidLine(document, result)
 		return err
 	}
 	result.hitPaths = paths

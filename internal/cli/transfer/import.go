@@ -46,6 +46,7 @@ type importer struct {
 	inputs  []*inputFile
 	// inputByteCount is the progress through all inputs, first of their validation.
 	inputByteCount atomic.Int64
+	failed         failedRecords
 
 	// The committing goroutine owns the remaining fields.
 	committed      checkpoint
@@ -127,6 +128,7 @@ func (m *importer) saveCheckpoint() error {
 	if err := m.refusals.syncFile(); err != nil {
 		return err
 	}
+	m.committed.Failures = m.failed.listFailures(m.committed.Summary.RecordCount)
 	m.committed.RefusedBytes, m.checkpointTime = m.refusals.byteCount, time.Now()
 	if err := statefile.Write(vfs.Default, m.options.CheckpointPath, checkpointMagic, &m.committed); err != nil {
 		return fmt.Errorf("save the checkpoint (--checkpoint chooses its path): %w", err)

@@ -13,9 +13,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli/transfer/opensearch"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
@@ -107,32 +109,62 @@ func TestACLOfARefusedPutIsCountedByItsFirstResult(t *testing.T) {
 	require.Equal(t, ImportSummary{RecordCount: 1, AppliedCount: 1, MayHaveWritten: true}, summary)
 }
 
-func TestGrantAwaitsAnInvalidEditOfAnEarlierBatch(t *testing.T) {
-	for _, fields := range []string{`"title":"refused by the router"`, `"unknown":1`, "\"title\":\"\xff\""} {
-		for grant, expected := range map[string]string{
-			`{"op":"set_acl","id":"t"}`:       `{"op":"set_acl","org":"acme","id":"t","refused_edits":[{"version":2,`,
-			`{"op":"add_member","group":"g"}`: `{"op":"await_text","org":"acme","id":"t","refused_edits":[{"version":2,`,
-		} {
+func TestPlaceholderOfAFailedRecordPrecedesItsDependents(t *testing.T) {
+	const document, documents, org = `{"op":"put","org":"acme","id":"t"}`, `{"op":"put","org":"acme"}`, `{"op":"","org":"acme"}`
+	mapping, err := opensearch.ParseMapping([]string{"subject=title"})
+	require.NoError(t, err)
+	for failed, placeholder := range map[string]string{
+		`{"id":"t","title":"refused"}`:                 document,
+		`{"id":"t","unknown":1}`:                       document,
+		"{\"id\":\"t\",\"title\":\"\xff\"}":            document,
+		`{"id":"t","body":"C:\Users"}`:                 document,
+		`{"_id":"t","_source":{"subject":{"a":1}}}`:    document,
+		`{"attributes":{"a":NaN},"id":"t"}`:            documents,
+		`{"version":2,"gro`:                            org,
+		`{"title":"refused"}`:                          documents,
+		`{"id":"a"}{"id":"t"}`:                         documents,
+		`{"op":"PUT","id":"t","title":"refused"}`:      org,
+		`{"group":"g","principal":"user:u"}`:           org,
+		`{"op":"remove_member","group":"refused"}`:     org,
+		`{"id":"t","title":"a "b"","op":"add_member"}`: org,
+	} {
+		for _, grant := range []string{`{"op":"set_acl","org":"acme","id":"t"}`, `{"op":"add_member","org":"acme","group":"g"}`, `{"op":"put","org":"acme","id":"t","version":3,"acl":null}`} {
 			mock, options := startMockBulk(t), newImportOptions(t, FormatNDJSON)
-			options.batchRecordLimit, options.Concurrency, mock.getStatus = 1, 1, func(line string) int {
-				if strings.Contains(line, `"put"`) {
+			options.Mapping, options.batchRecordLimit, mock.getStatus = mapping, 1, func(line string) int {
+				if strings.Contains(line, "refused") {
 					return http.StatusRequestEntityTooLarge
 				}
 				return http.StatusOK
 			}
-			_, err := importReader(t.Context(), mock.api, strings.NewReader(`{"id":"t","version":2,`+fields+"}\n"+formatDocuments(0, 3)+grant), options)
+			_, err := importReader(t.Context(), mock.api, strings.NewReader(failed+"\n"+grant), options)
 			require.NoError(t, err)
-			require.Contains(t, strings.Join(mock.lines, "\n"), expected, fields)
+			require.Equal(t, []string{placeholder, grant}, mock.lines, failed)
 		}
 	}
 }
 
-func TestGrantAfterTooManyInvalidEditsEndsTheImport(t *testing.T) {
-	mock := startMockBulk(t)
-	input := strings.Repeat(`{"id":1,"a":1}`+"\n", maxInvalidEditCount+1) + `{"op":"set_acl","id":"t"}`
-	_, err := importReader(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
-	require.ErrorContains(t, err, "correct those first")
-	require.Empty(t, mock.lines)
+func TestWithheldRecordIsCountedButNotListed(t *testing.T) {
+	api := lineTransport(func([]byte) string { return `{"status":424,"code":"withheld","closed":true}` }).newClient()
+	summary, err := importReader(t.Context(), api, strings.NewReader(`{"id":"t","unknown":1}`+"\n"+`{"op":"set_acl","id":"t"}`), newImportOptions(t, FormatNDJSON))
+	require.NoError(t, err)
+	require.Len(t, summary.FirstRefusals, 1)
+	summary.FirstRefusals = nil
+	require.Equal(t, ImportSummary{RecordCount: 2, RefusedCount: 1, WithheldCount: 1, MayHaveWritten: true}, summary)
+}
+
+func TestNoLinePassesAnEditThatCannotBeAwaited(t *testing.T) {
+	for _, edit := range []string{`{"op":"put","id":"t","version":"x"}`, `{"op":"put","id":"t","version":2,"ACL":{}}`, `{"op":"put","id":"t","version":2,"deny":[]}`} {
+		fakeclock.RunTest(t, func(t *testing.T) {
+			options := newImportOptions(t, FormatNDJSON)
+			options.batchRecordLimit = 1
+			api := lineTransport(func(line []byte) string {
+				assert.Contains(t, string(line), `"put"`, edit)
+				return overloadedItem
+			}).newClient()
+			_, err := importReader(t.Context(), api, strings.NewReader(edit+"\n"+`{"op":"add_member","group":"g"}`), options)
+			require.ErrorContains(t, err, "overloaded")
+		})
+	}
 }
 
 func TestTimeoutDuringARetryNamesTheRefusal(t *testing.T) {

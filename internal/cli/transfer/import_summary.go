@@ -6,12 +6,14 @@ const maxSampleRefusals = 5
 
 // ImportSummary counts the records of a prefix of the input, those before a resumption included.
 type ImportSummary struct {
-	// RecordCount is the sum of the next four counts.
+	// RecordCount is the sum of the next five counts.
 	RecordCount     int64 `json:"record_count"`
 	AppliedCount    int64 `json:"applied_count"`
 	DuplicateCount  int64 `json:"duplicate_count"`
 	SupersededCount int64 `json:"superseded_count"`
 	RefusedCount    int64 `json:"refused_count"`
+	// WithheldCount counts the valid records that must follow a refused one. They have at most revoked access.
+	WithheldCount int64 `json:"withheld_count"`
 	// SupersededACLCount counts the records whose ACL lost to one of a higher version, whatever became of their content.
 	SupersededACLCount int64 `json:"superseded_acl_count"`
 	// NoACLCount counts the documents without an ACL. Each keeps the one that it had, if any.
@@ -61,12 +63,13 @@ func (s *ImportSummary) countWrittenRecord(written *record) {
 	}
 }
 
-// addWrittenCounts adds what countWrittenRecord has counted in other.
+// addWrittenCounts adds what countWrittenRecords has counted in other.
 func (s *ImportSummary) addWrittenCounts(other ImportSummary) {
 	s.RecordCount += other.RecordCount
 	s.AppliedCount += other.AppliedCount
 	s.DuplicateCount += other.DuplicateCount
 	s.SupersededCount += other.SupersededCount
+	s.WithheldCount += other.WithheldCount
 	s.SupersededACLCount += other.SupersededACLCount
 	s.NoACLCount += other.NoACLCount
 	s.NoReadersCount += other.NoReadersCount

@@ -12,6 +12,6 @@ var Current = &Support{
 		// counts as version 1, and can hold log records of the formats 0 to 3.
 		{RecordFormat: 4},
 		// 2: docs/development/versions.md lists its changes.
-		{RecordFormat: 4},
+		{RecordFormat: 5},
 	},
 }

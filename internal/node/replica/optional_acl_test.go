@@ -40,3 +40,22 @@ func TestOptionalACLIsOmittedOnlyIfItChangesNobodysAccess(t *testing.T) {
 		require.Equal(t, row.isOmitted, len(omitted) > 0, name)
 	}
 }
+
+func TestWithheldLineOfClusterVersion1IsOmittedUnlessItRevokes(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(1)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{newACLWrite("0", 5, "user:a"), storetest.NewMembership(splitOrg, "g", "user:a", 5, true)}})
+	operations := []*pb.Operation{
+		storetest.NewMembership(splitOrg, "g", "user:a", 6, true), storetest.NewMembership(splitOrg, "g", "user:a", 7, false),
+		storetest.NewMembership(splitOrg, "g", "user:a", 8, true), storetest.NewMembership(splitOrg, "g", "user:b", 6, false),
+		newACLWrite("0", 6, "user:a", "user:b"), newACLWrite("0", 7, "user:b"),
+	}
+	for _, operation := range operations {
+		operation.IsInvalid = true
+	}
+	for clusterVersion, expected := range [][]uint32{nil, {0, 3, 4}} {
+		omitted, err := n.selectOmittedACLs(r.state.Load(), &pb.WriteRequest{Operations: operations, ClusterVersion: uint32(clusterVersion)})
+		require.NoError(t, err)
+		require.Equal(t, expected, omitted)
+	}
+}

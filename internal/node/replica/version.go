@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -34,7 +35,17 @@ func (r *replica) admitRecord(record *pb.Record) error {
 	return config.admitClusterVersion(record.Configuration)
 }
 
-// setRecordFormat gives a new record the format of the partition's applied version, which all its replicas support.
+// getRequestFormat returns the format by whose rules a router has prepared request. Around a finalization, the router's version can
+// differ from the partition's, but it is a committed one, which all replicas support.
+func (r *replica) getRequestFormat(request *pb.WriteRequest) (uint32, error) {
+	versions, requested := r.registry.config.Versions, version.Version(max(request.ClusterVersion, 1))
+	if requested > versions.GetRange().Max {
+		return 0, versions.GetRange().CheckVersion(requested)
+	}
+	return versions.GetDefinition(requested).RecordFormat, nil
+}
+
+// setRecordFormat gives a new record without a format that of the partition's applied version, which all its replicas support.
 func (r *replica) setRecordFormat(record *pb.Record) error {
 	versions, configuration := r.registry.config.Versions, record.Configuration
 	if proposed := version.GetVersion(configuration); proposed > versions.GetRange().Max {
@@ -43,6 +54,6 @@ func (r *replica) setRecordFormat(record *pb.Record) error {
 	if current := r.state.Load(); current != nil {
 		configuration = current.configuration
 	}
-	record.FormatVersion = versions.GetDefinition(version.GetVersion(configuration)).RecordFormat
+	record.FormatVersion = cmp.Or(record.FormatVersion, versions.GetDefinition(version.GetVersion(configuration)).RecordFormat)
 	return nil
 }

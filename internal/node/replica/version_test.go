@@ -51,6 +51,8 @@ func TestRecordFormatFollowsTheVersionOfThePartition(t *testing.T) {
 		configuration.Revision, configuration.ClusterVersion = configuration.Revision+1, clusterVersion
 		return &pb.Record{Configuration: configuration}
 	}
+	requireFormat(4, n, r, &pb.Record{})
+	requireFormat(4, n, r, buildRecord(nextVersion-1))
 	finalization := buildRecord(nextVersion)
 	requireFormat(recordFormatVersion, n, r, &pb.Record{})
 	requireFormat(recordFormatVersion, n, r, finalization)
@@ -78,6 +80,20 @@ func TestRecordFormatFollowsTheVersionOfThePartition(t *testing.T) {
 
 	n.splitParent(r)
 	requireFormat(recordFormatVersion+1, n, n.openReplica(splitChildID), &pb.Record{})
+}
+
+func TestWriteHasTheRecordFormatOfItsRoutersVersion(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(1)
+	for clusterVersion, expected := range []uint32{4, 4, 5} {
+		requested, err := r.getRequestFormat(&pb.WriteRequest{ClusterVersion: uint32(clusterVersion)})
+		require.NoError(t, err)
+		format, err := n.submitAndApply(r, &pb.Record{FormatVersion: requested})
+		require.NoError(t, err)
+		require.Equal(t, expected, format)
+	}
+	_, err := r.getRequestFormat(&pb.WriteRequest{ClusterVersion: uint32(version.Current.GetRange().Max) + 1})
+	require.ErrorIs(t, err, version.ErrUnsupported)
 }
 
 func newPutOperation() *pb.Operation {

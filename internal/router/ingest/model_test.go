@@ -113,7 +113,7 @@ func (s *sourceSystem) drawChanges(kindCount int) (changes []*pb.Operation) {
 	return changes
 }
 
-// sendRequest writes changes in two windows. The router refuses the edits of some requests.
+// sendRequest writes changes in two windows. The router refuses the edits of some requests. Every line has the error of a failed request.
 func (s *sourceSystem) sendRequest(writer *Writer, changes []*pb.Operation) []*Line {
 	request, lines := startUnlimitedBulk(writer), newLines(changes...)
 	if s.random.IntN(4) == 0 {
@@ -125,10 +125,13 @@ func (s *sourceSystem) sendRequest(writer *Writer, changes []*pb.Operation) []*L
 			request.AnnounceMembership(line.Operation.Org, line.Number)
 		}
 	}
-	request.HasLaterLines = firstCount < len(lines)
-	request.WriteLines(s.t.Context(), lines[:firstCount])
-	request.HasLaterLines = false
-	request.WriteLines(s.t.Context(), lines[firstCount:])
+	writeLines(s.t, request, lines[:firstCount])
+	writeLines(s.t, request, lines[firstCount:])
+	if err := request.GetError(); err != nil {
+		for _, line := range lines {
+			line.Err = err
+		}
+	}
 	return lines
 }
 
@@ -145,13 +148,15 @@ func (s *sourceSystem) sendUntilApplied(writer *Writer, changes []*pb.Operation)
 	}
 }
 
-// runSeeds calls run with a cluster that has the initial state of its source.
+// runSeeds calls run with a cluster that has the initial state of its source. Every fourth one is at cluster version 1.
 func runSeeds(t *testing.T, faultLimit recordFault, run func(*sourceSystem, *simulatedCluster)) {
 	t.Parallel()
 	for seed := range uint64(seedCount) {
 		source, cluster := newSourceSystem(t, seed), newSimulatedCluster(t)
 		cluster.registers = maps.Clone(source.registers)
-		cluster.maxAlternations = int(seed%2) * maxOrderedAlternations
+		if seed%4 == 0 {
+			cluster.configuration.ClusterVersion = 1
+		}
 		cluster.injectFaults(seed, faultLimit)
 		run(source, cluster)
 		require.False(t, t.Failed(), "seed %d", seed)
@@ -187,26 +192,53 @@ func (s *sourceSystem) corruptChanges(changes []*pb.Operation, initial registerT
 	return corrupted
 }
 
+// sendWithRetries repeats only the lines with a transient error, as the Go client does. It returns the last outcome of each change.
+func (s *sourceSystem) sendWithRetries(writer *Writer, changes []*pb.Operation) map[*pb.Operation]*Line {
+	outcomes := map[*pb.Operation]*Line{}
+	for len(changes) > 0 {
+		lines := s.sendRequest(writer, changes)
+		changes = nil
+		for _, line := range lines {
+			if outcomes[line.Operation] = line; getCode(line) == "overloaded" || getCode(line) == "unavailable" {
+				changes = append(changes, line.Operation)
+			}
+		}
+	}
+	return outcomes
+}
+
 func TestNoLinePassesAnInvalidOrConflictingOne(t *testing.T) {
 	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
 		changes := source.drawChanges(changeKindCount)
-		pending := source.corruptChanges(changes, cluster.registers)
-		source.requireNoLeak(cluster, pending)
-		// A retry has every failed line, since a router orders only the lines of one request.
-		for mustRetry := true; mustRetry; {
-			lines := source.sendRequest(cluster.newWriter(), pending)
-			pending, mustRetry = nil, false
-			for _, line := range lines {
-				if line.Err != nil {
-					pending, mustRetry = append(pending, line.Operation), mustRetry || getCode(line) == "overloaded" || getCode(line) == "unavailable"
-				}
+		corrupted := source.corruptChanges(changes, cluster.registers)
+		source.requireNoLeak(cluster, corrupted)
+		outcomes := source.sendWithRetries(cluster.newWriter(), corrupted)
+		var corrections []*pb.Operation
+		for i, change := range changes {
+			// A line with a reused version can be superseded.
+			if outcomes[corrupted[i]].Err != nil || !change.EqualVT(corrupted[i]) {
+				corrections = append(corrections, change)
 			}
 		}
-		for _, change := range changes {
-			cluster.registers.applyOperation(t, change)
-		}
+		source.sendUntilApplied(cluster.newWriter(), corrections)
 		for _, id := range source.documents {
-			assert.Equal(t, source.registers.canRead(id), cluster.registers.canRead(id), "%+v after the corrected lines %v", id, changes)
+			assert.Equal(t, source.registers.canRead(id), cluster.registers.canRead(id), "%+v after the corrected lines %v", id, corrupted)
+			assert.Equal(t, listContentVersions(source.registers, id), listContentVersions(cluster.registers, id))
+		}
+	})
+}
+
+func TestFailedLinesDelayNoRevocationOfAValidLine(t *testing.T) {
+	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
+		changes := source.drawChanges(changeKindCount)
+		invalid := source.drawPut(source.documents[source.random.IntN(len(source.documents))], nil)
+		if invalid.IsInvalid = true; source.random.IntN(2) == 0 {
+			invalid = source.drawMembership(invalid.Org)
+			invalid.IsInvalid = true
+		}
+		source.sendWithRetries(cluster.newWriter(), append([]*pb.Operation{invalid}, changes...))
+		for _, id := range source.documents {
+			assert.False(t, cluster.registers.canRead(id) && !source.registers.canRead(id), "%+v after %v and %v", id, invalid, changes)
 		}
 	})
 }
@@ -223,9 +255,9 @@ func TestUserNeverReadsContentThatTheSourceNeverAllowed(t *testing.T) {
 	})
 }
 
-func TestDeferredEditsOfOneDocumentExposeNothing(t *testing.T) {
+func TestSuccessiveRequestsForOneDocumentExposeNothing(t *testing.T) {
 	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
-		source.documents, cluster.maxAlternations = source.documents[:1], 0
+		source.documents = source.documents[:1]
 		for range 3 {
 			changes := source.drawChanges(changeKindCount)
 			source.requireNoLeak(cluster, changes)
@@ -235,8 +267,9 @@ func TestDeferredEditsOfOneDocumentExposeNothing(t *testing.T) {
 	})
 }
 
+// After an unknown outcome, the ACL of a refused put is written even if it repeats its lists, and then awaits the put.
 func TestRefusedEditsHideNothingWhilePermissionsAreUnchanged(t *testing.T) {
-	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
+	runSeeds(t, replyLost, func(source *sourceSystem, cluster *simulatedCluster) {
 		changes := source.drawChanges(editKindCount)
 		cluster.afterOperation = func() {
 			for _, id := range source.documents {

@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/withholding"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
@@ -28,6 +29,12 @@ func newAddition(org string, version int64) *pb.Operation {
 	return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ADD_MEMBER, Org: org, Id: "g", Principal: testUser, Version: version}
 }
 
+func setInvalid(operation *pb.Operation) *pb.Operation {
+	operation.IsInvalid = true
+	return operation
+}
+
+// newLines takes an operation with IsInvalid for an invalid line.
 func newLines(operations ...*pb.Operation) (lines []*Line) {
 	for index, operation := range operations {
 		lines = append(lines, &Line{Number: index + 1, Operation: operation})
@@ -51,7 +58,17 @@ func getCode(line *Line) string {
 }
 
 func writeLines(t *testing.T, request *Request, lines []*Line) (codes []string) {
-	request.WriteLines(t.Context(), lines)
+	var validLines []*Line
+	for _, line := range lines {
+		if operation := line.Operation; !operation.IsInvalid {
+			validLines = append(validLines, line)
+		} else if isMembership(operation) {
+			request.AddInvalidLine(withholding.Scope{Org: operation.Org}, line.Number)
+		} else {
+			request.AddInvalidLine(withholding.Scope{Org: operation.Org, IsDocument: true, ID: operation.Id}, line.Number)
+		}
+	}
+	request.WriteLines(t.Context(), validLines)
 	for _, line := range lines {
 		codes = append(codes, getCode(line))
 	}
@@ -147,14 +164,14 @@ func TestInterleavedMembershipsOfAnUnsplitOrgShareRecords(t *testing.T) {
 
 func TestLagRefusesOnlyTheEditsOfItsOrg(t *testing.T) {
 	cluster := newSimulatedCluster(t)
-	cluster.known = &clustermap.Map{Partitions: []*clustermap.Partition{{ID: 1, Range: keyspace.FullRange}}}
+	cluster.known = &clustermap.Map{Partitions: []*clustermap.Partition{{ID: 1, Range: keyspace.FullRange}}, Configuration: cluster.configuration}
 	cluster.actual = cluster.known
 	cluster.scriptFaults(orgLagging)
 	lines := newLines(newPut("lagging", "d", 1, nil), newPut(wholeOrg, "d", 1, nil), newPut("lagging", "e", 1, nil))
 	require.Equal(t, []string{"overloaded", "applied", "overloaded"}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines))
 }
 
-func TestGrantAwaitsAConflictingPut(t *testing.T) {
+func TestGrantIsWithheldAfterAConflictingPut(t *testing.T) {
 	for _, grant := range []*pb.Operation{newSetACL(splitOrg, "d", 2, testUser), newAddition(splitOrg, 1)} {
 		for firstWindowCount := range 2 {
 			cluster, unrelated := newSimulatedCluster(t), &pb.ACL{Version: 1, Allow: []string{testUser}}
@@ -170,10 +187,10 @@ func TestGrantAwaitsAConflictingPut(t *testing.T) {
 			}
 			lines := newLines(newPut(splitOrg, "d", 2, &pb.ACL{Version: 1}), newPut(wholeOrg, "d", 2, &pb.ACL{Version: 1}), grant)
 			codes := append(writeLines(t, request, lines[:firstWindowCount]), writeLines(t, request, lines[firstWindowCount:])...)
-			require.Equal(t, []string{"version_conflict", "version_conflict", "applied"}, codes)
+			require.Equal(t, []string{"version_conflict", "version_conflict", "withheld"}, codes)
 			cluster.registers.applyOperation(t, newPut(splitOrg, "d", 2, nil))
-			require.Equal(t, !isMembership(grant), cluster.registers.canRead(rowID{org: splitOrg, id: "d"}), "the refused ACL was to exclude the group")
-			cluster.registers.applyOperation(t, newSetACL(splitOrg, "d", 2, testUser))
+			require.False(t, cluster.registers.canRead(rowID{org: splitOrg, id: "d"}))
+			cluster.registers.applyOperation(t, grant)
 			require.True(t, cluster.registers.canRead(rowID{org: splitOrg, id: "d"}))
 		}
 	}
@@ -189,7 +206,7 @@ func TestRefusedRepetitionHidesNothingUnlessItsContentDiffers(t *testing.T) {
 		isReadable  bool
 	}{
 		{storedVersion, storedHash, "applied", true}, {mistakenVersion, storedHash, "applied", true},
-		{storedVersion, storedHash + 1, "applied", false}, {mistakenVersion, storedHash + 1, "applied", false},
+		{storedVersion, storedHash + 1, "overloaded", false}, {mistakenVersion, storedHash + 1, "applied", false},
 		{storedVersion, document.UnreadContentHash, "overloaded", false}, {mistakenVersion, document.UnreadContentHash, "overloaded", false},
 		{storedVersion - 1, document.UnreadContentHash, "applied", true}, {storedVersion + 1, document.UnreadContentHash, "applied", false},
 	} {
@@ -208,61 +225,92 @@ func TestRefusedRepetitionHidesNothingUnlessItsContentDiffers(t *testing.T) {
 	}
 }
 
-func TestInvalidPermissionChangeAloneWritesNothing(t *testing.T) {
-	cluster := newSimulatedCluster(t)
-	operations := []*pb.Operation{newSetACL(wholeOrg, "d", 2), newPut(wholeOrg, "e", 2, &pb.ACL{Version: 2}), newAddition(wholeOrg, 2)}
-	for _, operation := range operations {
-		operation.IsInvalid = true
+func TestWithheldLinesOnlyRevoke(t *testing.T) {
+	const org, group = wholeOrg, "group:g"
+	newRemoval := func(version int64) *pb.Operation {
+		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, Org: org, Id: "g", Principal: testUser, Version: version}
 	}
-	writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...))
-	require.Zero(t, cluster.recordCount)
-}
-
-func TestGrantAwaitsNoEditThatALaterLineHasCorrected(t *testing.T) {
-	invalid, conflicting := newPut(wholeOrg, "d", 2, nil), newPut(wholeOrg, "d", 1, nil)
-	invalid.IsInvalid = true
-	for _, refused := range []*pb.Operation{invalid, conflicting} {
+	invalidPut, invalidRemoval := setInvalid(newPut(org, "d", 2, nil)), setInvalid(newRemoval(2))
+	for name, test := range map[string]struct {
+		invalid, later *pb.Operation
+		code           string
+		isReadable     bool
+	}{
+		"wider ACL":                   {invalidPut, newSetACL(org, "d", 3, "everyone", group), "withheld", true},
+		"equal ACL":                   {invalidPut, newSetACL(org, "d", 3, group), "withheld", true},
+		"narrower ACL":                {invalidPut, newSetACL(org, "d", 3), "withheld", false},
+		"edit without an ACL":         {invalidPut, newPut(org, "d", 3, nil), "withheld", true},
+		"put with an ACL":             {invalidPut, newPut(org, "d", 3, &pb.ACL{Version: 3, Allow: []string{group}}), "applied", true},
+		"other document":              {invalidPut, newSetACL(org, "e", 3, group), "applied", true},
+		"repeated membership":         {invalidPut, newAddition(org, 3), "applied", true},
+		"removal":                     {invalidPut, newRemoval(3), "withheld", false},
+		"delete":                      {invalidRemoval, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: org, Id: "d", Version: 3}, "applied", false},
+		"put after a membership":      {invalidRemoval, newPut(org, "d", 3, &pb.ACL{Version: 3, Allow: []string{group}}), "withheld", true},
+		"revoking put":                {invalidRemoval, newPut(org, "d", 3, &pb.ACL{Version: 3}), "withheld", false},
+		"addition after a membership": {invalidRemoval, newAddition(org, 3), "withheld", true},
+		"other organization":          {invalidRemoval, newAddition(splitOrg, 3), "applied", true},
+	} {
 		cluster := newSimulatedCluster(t)
-		cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 1, nil))
-		refused.Content.Attributes = []byte("other")
-		request := startUnlimitedBulk(cluster.newWriter())
-		for _, line := range newLines(refused, newPut(wholeOrg, "d", 2, nil), newSetACL(wholeOrg, "d", 1, testUser)) {
-			request.WriteLines(t.Context(), []*Line{line})
-		}
-		require.True(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "d"}), "%v", refused)
+		cluster.registers.applyOperation(t, newPut(org, "d", 1, &pb.ACL{Version: 1, Allow: []string{group}}))
+		cluster.registers.applyOperation(t, newAddition(org, 1))
+		lines := newLines(test.invalid, test.later)
+		require.Equal(t, []string{"invalid_request", test.code}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines), name)
+		require.Equal(t, test.isReadable, cluster.registers.canRead(rowID{org: org, id: "d"}), name)
+		require.Equal(t, !test.isReadable && test.code == "withheld", lines[1].Result.Closed, name)
 	}
 }
 
-func TestAlternatingPutsAndMembershipsOfASplitOrgShareRecords(t *testing.T) {
-	const pairCount = maxRecordOperations / 2
+func TestRequestFailsIfAWithheldLineCannotRevoke(t *testing.T) {
+	for _, fault := range []recordFault{recordRefused, requestLost} {
+		for _, later := range []*pb.Operation{newSetACL(wholeOrg, "d", 2), newAddition(wholeOrg, 1)} {
+			cluster := newSimulatedCluster(t)
+			cluster.scriptFaults(fault)
+			request := startUnlimitedBulk(cluster.newWriter())
+			writeLines(t, request, newLines(setInvalid(newPut(wholeOrg, "d", 2, nil)), later))
+			require.True(t, apierror.HasCode(request.GetError(), apierror.Unavailable), "%v after fault %d: %v", later, fault, request.GetError())
+		}
+	}
+}
+
+// With 429, the Go client would repeat the edit without the ACL that was to restrict it.
+func TestRefusedEditIsWithheldIfAnEarlierLineFailsAfterward(t *testing.T) {
 	cluster := newSimulatedCluster(t)
-	// The documents are new, then edited, then repeated.
-	for _, version := range []int64{1, 2, 2} {
-		var operations []*pb.Operation
-		for number := range pairCount {
-			operations = append(operations, newPut(splitOrg, fmt.Sprint(number), version, &pb.ACL{Version: version, Allow: []string{"group:g"}}), newAddition(splitOrg, version))
-		}
-		cluster.recordCount = 0
-		writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...))
-		require.LessOrEqual(t, cluster.recordCount, 4)
-		for number := range pairCount {
-			id := rowID{org: splitOrg, id: fmt.Sprint(number)}
-			require.True(t, cluster.registers.canRead(id) && cluster.registers[id].Content.Version == version, "%+v", id)
-		}
-	}
+	cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 1, &pb.ACL{Version: 1, Allow: []string{testUser}}))
+	cluster.scriptFaults(editsRefused)
+	lines := newLines(newPut(wholeOrg, "d", 2, nil), newSetACL(wholeOrg, "d", 1), newPut(wholeOrg, "d", 3, nil))
+	require.Equal(t, []string{"overloaded", "version_conflict", "withheld"}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines))
 }
 
-// Another sender's put would end the wait, and expose the document under the previous ACL.
-func TestPutThatChangesAccessPrecedesALaterMembership(t *testing.T) {
+func TestGrantFollowsARefusedPutAndUpdateOfOneVersion(t *testing.T) {
+	cluster, update := newSimulatedCluster(t), newPut(wholeOrg, "d", 2, nil)
+	update.Kind, update.Content.Attributes = pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, []byte("redacted")
+	operations := []*pb.Operation{newPut(wholeOrg, "d", 2, nil), update, newSetACL(wholeOrg, "d", 1, testUser)}
+	request := startUnlimitedBulk(cluster.newWriter())
+	request.RefuseEdits(errOverloaded)
+	require.Equal(t, []string{"overloaded", "overloaded", "overloaded"}, writeLines(t, request, newLines(operations...)))
+	require.Equal(t, []string{"applied", "version_conflict", "withheld"}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...)))
+}
+
+func TestLineThatLostToAnotherSenderIsNotMarked(t *testing.T) {
+	cluster := newSimulatedCluster(t)
+	cluster.registers.applyOperation(t, newSetACL(wholeOrg, "d", 900))
+	cluster.scriptFaults(repeatedRecordTruncated, requestLost)
+	lines := newLines(newSetACL(wholeOrg, "d", 1), newSetACL(wholeOrg, "d", 2))
+	require.Equal(t, []string{"superseded", "unavailable"}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines))
+	require.False(t, lines[0].IsSupersededByLaterLine)
+}
+
+// Otherwise another sender's older put could give the new member a text or an ACL that the request has replaced.
+func TestEveryPutPrecedesALaterMembership(t *testing.T) {
 	cluster := newSimulatedCluster(t)
 	var operations []*pb.Operation
-	for number := range int64(8 * maxOrderedAlternations) {
-		cluster.registers.applyOperation(t, newPut(splitOrg, fmt.Sprint(number), 1, &pb.ACL{Version: 1, Allow: []string{"group:g"}}))
-		operations = append(operations, newPut(splitOrg, fmt.Sprint(number), 2, &pb.ACL{Version: 2}), newAddition(splitOrg, number+1))
+	for number := range int64(128) {
+		operations = append(operations, newPut(splitOrg, fmt.Sprint(number), 2, &pb.ACL{Version: 2, Allow: []string{"group:g"}}), newAddition(splitOrg, number+1))
 	}
 	cluster.afterOperation = func() {
 		for number := range cluster.registers[rowID{splitOrg, "g", testUser}].Membership.Version {
-			assert.EqualValues(t, 2, cluster.registers[rowID{org: splitOrg, id: fmt.Sprint(number)}].ACL.Version)
+			stored := cluster.registers[rowID{org: splitOrg, id: fmt.Sprint(number)}]
+			assert.Equal(t, []int64{2, 2}, []int64{stored.Content.Version, stored.ACL.Version})
 		}
 	}
 	require.NotContains(t, writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...)), "unavailable")

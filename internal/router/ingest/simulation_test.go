@@ -14,7 +14,9 @@ import (
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/withholding"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/replica/register"
 )
 
@@ -42,6 +44,23 @@ func (r registerTable) applyOperation(t *testing.T, operation *pb.Operation) (re
 	var err error
 	r[getRowID(operation)], result, err = register.Merge(r[getRowID(operation)], operation, 1)
 	assert.NoError(t, err)
+	return result
+}
+
+// applyRecordOperation applies operation number of request as a store does. failures has the record's earlier conflicts.
+func (r registerTable) applyRecordOperation(t *testing.T, request *pb.WriteRequest, number int, failures *withholding.Failures) (result *pb.WriteResult) {
+	operation := request.Operations[number-1]
+	if request.ClusterVersion < uint32(version.Version2) {
+		var err error
+		assert.False(t, operation.IsWithheld || operation.RequiresStoredValue, "a node of cluster version 1 refuses %v", operation)
+		r[getRowID(operation)], result, err = register.MergeVersion4(r[getRowID(operation)], operation, 1)
+		assert.NoError(t, err)
+		return result
+	}
+	result = r.applyOperation(t, document.RestrictOperation(operation, number, failures))
+	if failure, hasFailed := document.DescribeFailure(operation, number, result); hasFailed {
+		failures.AddFailure(failure)
+	}
 	return result
 }
 
@@ -80,9 +99,10 @@ const (
 type simulatedCluster struct {
 	t *testing.T
 	// drawFault and afterOperation are called under mutex.
-	drawFault       func(*pb.WriteRequest) recordFault
-	afterOperation  func()
-	maxAlternations int
+	drawFault      func(*pb.WriteRequest) recordFault
+	afterOperation func()
+	// configuration is shared by all maps.
+	configuration *pb.Configuration
 
 	mutex       sync.Mutex
 	registers   registerTable
@@ -94,8 +114,9 @@ type simulatedCluster struct {
 
 func newSimulatedCluster(t *testing.T) *simulatedCluster {
 	c := &simulatedCluster{t: t, registers: registerTable{}, drawFault: func(*pb.WriteRequest) recordFault { return noFault }, afterOperation: func() {}}
+	c.configuration = &pb.Configuration{ClusterVersion: uint32(version.Version2)}
 	c.splitAt(math.MaxUint64 / 2)
-	c.known, c.maxAlternations = c.actual, maxOrderedAlternations
+	c.known = c.actual
 	return c
 }
 
@@ -106,7 +127,7 @@ func (c *simulatedCluster) splitAt(boundary uint64) {
 	}
 	c.boundaries = append(c.boundaries, boundary)
 	orgHash, last := keyspace.HashName(splitOrg), &clustermap.Partition{ID: 1, Range: keyspace.FullRange}
-	c.actual = &clustermap.Map{Partitions: []*clustermap.Partition{last}}
+	c.actual = &clustermap.Map{Partitions: []*clustermap.Partition{last}, Configuration: c.configuration}
 	for _, first := range slices.Sorted(slices.Values(c.boundaries)) {
 		next := &clustermap.Partition{ID: keyspace.PartitionID(2 + slices.Index(c.boundaries, first)), Range: keyspace.FullRange}
 		last.Range.Last, next.Range.First = keyspace.Key{OrgHash: orgHash, DocumentHash: first - 1}, keyspace.Key{OrgHash: orgHash, DocumentHash: first}
@@ -115,7 +136,7 @@ func (c *simulatedCluster) splitAt(boundary uint64) {
 }
 
 func (c *simulatedCluster) newWriter() *Writer {
-	return &Writer{maxAlternations: c.maxAlternations, sendRecord: c.handleRecord, config: Config{
+	return &Writer{sendRecord: c.handleRecord, config: Config{
 		WaitForMap: func(context.Context) (*clustermap.Map, error) { return c.known, nil },
 		LearnSplits: func(context.Context, []*clustermap.Partition) (hasLearned bool) {
 			hasLearned, c.known = c.known != c.actual, c.actual
@@ -158,15 +179,17 @@ func (c *simulatedCluster) handleRecord(_ context.Context, request *pb.WriteRequ
 }
 
 func (c *simulatedCluster) applyOperations(request *pb.WriteRequest, count int) (results []*pb.WriteResult) {
+	var failures withholding.Failures
+	isWritten := map[rowID]bool{}
 	for index, operation := range request.Operations[:count] {
 		stored := c.registers[getRowID(operation)]
 		hasSameLists := slices.Equal(stored.ACL.ACL.GetAllow(), operation.Acl.GetAllow()) && slices.Equal(stored.ACL.ACL.GetDeny(), operation.Acl.GetDeny())
 		isNew := !stored.Content.IsPresent && !register.HasReaders(stored.ACL.ACL)
-		if slices.Contains(request.OptionalIndexes, uint32(index)) && (isNew || operation.Acl.Version <= stored.ACL.Version || hasSameLists) {
+		if slices.Contains(request.OptionalIndexes, uint32(index)) && !isWritten[getRowID(operation)] && (isNew || operation.Acl.Version <= stored.ACL.Version || hasSameLists) {
 			results = append(results, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_OMITTED})
 			continue
 		}
-		results = append(results, c.registers.applyOperation(c.t, operation))
+		results, isWritten[getRowID(operation)] = append(results, c.registers.applyRecordOperation(c.t, request, index+1, &failures)), true
 		c.afterOperation()
 	}
 	return results

@@ -101,7 +101,7 @@ func TestImportOrdersPermissionChangesAroundARefusedEdit(t *testing.T) {
 	}
 }
 
-func TestGrantInALaterBatchOfAnImportAwaitsAConflictingEdit(t *testing.T) {
+func TestGrantInALaterBatchOfAnImportFollowsAConflictingEdit(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
 	// This line is too long to share a batch.
 	filler := `{"op":"delete","id":"filler","version":1` + strings.Repeat(" ", 2<<20) + "}\n"
@@ -127,13 +127,8 @@ func TestGrantInALaterBatchOfAnImportAwaitsAConflictingEdit(t *testing.T) {
 			_, err = f.api.GetDocumentAsUser(f.ctx, org, "t-1", "eve")
 			assert.True(t, client.HasCode(err, client.CodeNotFound), "%s: the read by eve returned the error %v, expected not_found", org, err)
 
-			correction := client.Document{Version: 4, Body: "redacted"}
-			if org == "acl-member" {
-				// The refused ACL was to exclude the agents, so the text alone does not let eve read.
-				correction.ACL = &client.ACL{Version: 2, Allow: []string{"group:agents"}}
-			}
-			_, err = f.api.PutDocument(f.ctx, org, "t-1", correction)
-			require.NoError(t, err)
+			const correction = `{"op":"put","id":"t-1","version":4,"body":"redacted"}`
+			require.EqualValues(t, 2, importThroughTransport(f, http.DefaultTransport, org, correction+"\n"+grant).AppliedCount, org)
 			_, err = f.api.GetDocumentAsUser(f.ctx, org, "t-1", "eve")
 			require.NoError(t, err, org)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli"
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
@@ -40,7 +41,7 @@ const (
 	redactionFields   = `"op":"put","id":"t-1","body":"redacted","version":`
 )
 
-// refusedLineCases each have a line that fails, a grant that would let eve read t-1 without that line, and a line that does let her.
+// refusedLineCases each have a line that fails, a grant that would let eve read t-1 without that line, and a line that does let her after that grant.
 var refusedLineCases = map[string]struct{ refused, grant, correction string }{
 	"invalid-acl":            {`"op":"set_acl","id":"t-1","version":2,"allow":["legal"]`, addEveFields, allowLegalFields},
 	"acl-without-version":    {`"op":"set_acl","id":"t-1","allow":[]`, addEveFields, allowLegalFields},
@@ -52,6 +53,10 @@ var refusedLineCases = map[string]struct{ refused, grant, correction string }{
 	"malformed-acl":          {`"op":"set_acl","id":"t-1","version":2,"allow":["user:bo",]`, addEveFields, allowLegalFields},
 	"malformed-put":          {redactionFields + `2,"title":"a "b" c"`, addEveFields, redactionFields + "2"},
 	"malformed-removal":      {`"op":"remove_member","group":"legal","principal":"user:eve","version":2,`, allowLegalFields, legalMemberFields + "3"},
+	"fractional-version":     {redactionFields + "2.5", addEveFields, redactionFields + "2"},
+	"uppercase-op":           {`"op":"PUT","id":"t-1","version":2`, addEveFields, redactionFields + "2"},
+	"wrongly-typed-member":   {`"group":42,` + redactionFields + "2", addEveFields, redactionFields + "2"},
+	"invalid-await":          {`"op":"await_text","id":"t-1","version":2,"unknown":1`, addEveFields, redactionFields + "2"},
 	"reuse-before-acl":       {redactionFields + `1,"unknown":true`, allowEveFields, redactionFields + "2"},
 	"reuse-before-member":    {redactionFields + `1,"title":7`, addEveFields, redactionFields + "2"},
 }
@@ -63,10 +68,10 @@ func TestNoGrantPassesAnInvalidOrConflictingLine(t *testing.T) {
 		org := f.newOrganization(name)
 		require.Equal(t, []int{http.StatusOK, http.StatusOK}, org.writeOrgLines(secretFields, legalMemberFields+"1"))
 		statuses := org.writeOrgLines(test.refused, test.grant)
-		require.Contains(t, [][]int{{http.StatusBadRequest, http.StatusOK}, {http.StatusConflict, http.StatusOK}}, statuses, name)
+		require.Contains(t, [][]int{{http.StatusBadRequest, http.StatusFailedDependency}, {http.StatusConflict, http.StatusFailedDependency}}, statuses, name)
 		t.Log(name)
 		org.requireReaders("t-1")
-		require.Equal(t, []int{http.StatusOK}, org.writeOrgLines(test.correction))
+		require.Equal(t, []int{http.StatusOK, http.StatusOK}, org.writeOrgLines(test.correction, test.grant))
 		org.requireReaders("t-1", "eve")
 	}
 }
@@ -112,10 +117,18 @@ func TestRestoreFencesTheRepairOfAnEarlierRelease(t *testing.T) {
 // otherBatches separates the batches of the lines around it.
 var otherBatches = strings.Repeat(`{"op":"delete","org":"other","id":"d","version":1}`+"\n", 2100)
 
+func (f *fixture) importLines(input string) (exitCode int, output string) {
+	directory, buffer := f.t.TempDir(), &strings.Builder{}
+	return cli.Run(f.ctx, []string{
+		"import", "-", "--format", "ndjson", "--refused", directory + "/refused", "--checkpoint", directory + "/checkpoint",
+		"--url", strings.Join(f.GetRouterURLs(), ","), "--token", f.Token,
+	}, strings.NewReader(input), buffer, buffer), buffer.String()
+}
+
 func (f *fixture) importWithRefusals(input string) {
 	f.t.Helper()
-	directory := f.t.TempDir()
-	f.runClientCommand(5, input, "import", "-", "--format", "ndjson", "--refused", directory+"/refused", "--checkpoint", directory+"/checkpoint")
+	exitCode, output := f.importLines(input)
+	require.Equal(f.t, 5, exitCode, output)
 }
 
 func TestNoGrantOfAnImportPassesARefusedLineOfAnEarlierBatch(t *testing.T) {
@@ -133,7 +146,7 @@ func TestNoGrantOfAnImportPassesARefusedLineOfAnEarlierBatch(t *testing.T) {
 		org := f.newOrganization(name)
 		t.Log(name)
 		org.requireReaders("t-1")
-		org.writeOrgLines(test.correction)
+		org.writeOrgLines(test.correction, test.grant)
 		org.requireReaders("t-1", "eve")
 	}
 }
@@ -146,12 +159,19 @@ func runWithEachSender(f *fixture, name string, test func(org *organization, sen
 		test(org, func(invalid, later string) {
 			// Only import reads a plain document, which has no op.
 			if sender == "bulk" && strings.HasPrefix(invalid, `"op"`) {
-				require.Equal(f.t, []int{http.StatusBadRequest, http.StatusOK}, org.writeOrgLines(invalid, later))
+				require.Equal(f.t, http.StatusBadRequest, org.writeOrgLines(invalid, later)[0])
 			} else {
-				f.importWithRefusals(org.formatOrgLines(invalid) + separator + org.formatOrgLines(later))
+				f.importWithRefusals(org.formatOrgLines(`"op":"delete","id":"other","version":1`, invalid) + separator + org.formatOrgLines(later))
 			}
 		})
 	}
+}
+
+func (o *organization) requireBody(id, expected string) {
+	o.t.Helper()
+	document, err := o.api.GetDocumentAsUser(o.ctx, o.name, id, "eve")
+	require.NoError(o.t, err)
+	require.Equal(o.t, expected, document.Body)
 }
 
 func TestNoEditPassesTheACLOfAnInvalidPut(t *testing.T) {
@@ -161,6 +181,7 @@ func TestNoEditPassesTheACLOfAnInvalidPut(t *testing.T) {
 		"error-in-acl":        redactionFields + `2,"acl":{"version":2,"allow":["user:bo",]}`,
 		"error-before-acl":    redactionFields + `2,"title":"a "b" c","acl":{"version":2}`,
 		"lists-outside-acl":   redactionFields + `2,"deny":["user:eve"]`,
+		"capitalized-acl":     redactionFields + `2,"ACL":{"Version":2}`,
 		"plain-unknown-field": `"id":"t-1","version":2,"subject":"a","allow":[]`,
 		"plain-invalid-list":  `"id":"t-1","version":2,"allow":"user:bo"`,
 		"plain-malformed":     `"id":"t-1","version":2,"allow":["user:bo",]`,
@@ -168,9 +189,9 @@ func TestNoEditPassesTheACLOfAnInvalidPut(t *testing.T) {
 		runWithEachSender(f, name, func(org *organization, sendLines func(invalid, later string)) {
 			org.writeOrgLines(secretFields, addEveFields)
 			sendLines(invalid, redactionFields+"3")
-			org.requireReaders("t-1")
-			org.writeOrgLines(`"op":"set_acl","id":"t-1","version":2,"allow":["user:eve"]`)
-			org.requireReaders("t-1", "eve")
+			org.requireBody("t-1", "secret")
+			org.writeOrgLines(`"op":"set_acl","id":"t-1","version":2,"allow":["user:eve"]`, redactionFields+"3")
+			org.requireBody("t-1", "redacted")
 		})
 	}
 }
@@ -207,7 +228,7 @@ func TestInvalidLineOfAnImportKeepsItsPosition(t *testing.T) {
 	org.requireReaders("t-1", "eve")
 
 	f.importWithRefusals(org.formatOrgLines(addEveFields, allowEveFields, `"id":"t-1","version":4,"allow":"group:legal"`, redactionFields+"5"))
-	org.requireReaders("t-1")
+	org.requireBody("t-1", "secret")
 }
 
 func TestRepeatedInvalidLineDoesNotUndoItsCorrection(t *testing.T) {
@@ -229,12 +250,11 @@ func TestRepeatedInvalidLineDoesNotUndoItsCorrection(t *testing.T) {
 				sendLines(fmt.Sprintf(test.invalidFormat, "a"), addEveFields)
 				org.requireReaders("t-1")
 			}
-			require.Equal(t, []int{http.StatusOK}, org.writeOrgLines(test.correction))
-			sendLines(fmt.Sprintf(test.invalidFormat, "a"), addEveFields)
-			org.requireReaders("t-1", "eve")
-			// Another invalid line reuses the version, and may be a revocation.
-			sendLines(fmt.Sprintf(test.invalidFormat, "b"), addEveFields)
-			org.requireReaders("t-1")
+			require.Equal(t, []int{http.StatusOK, http.StatusOK}, org.writeOrgLines(test.correction, addEveFields))
+			for _, value := range []string{"a", "b"} {
+				sendLines(fmt.Sprintf(test.invalidFormat, value), addEveFields)
+				org.requireReaders("t-1", "eve")
+			}
 		})
 	}
 }

@@ -85,15 +85,12 @@ func TestGrantAfterAConflictingPutExposesNoOldText(t *testing.T) {
 	redaction.ACL, grant.Allow = &client.ACL{Version: secret.Version}, []string{"user:eve"}
 	response, err := probe.api.WriteBulk(probe.ctx, []client.Operation{redaction, grant})
 	require.NoError(t, err)
-	require.NoError(t, response.Items[1].GetError())
-	// If a leader change has repeated the record, the conflicting ACL was superseded instead.
-	if response.Items[0].ACLResult != client.ResultSuperseded {
-		require.Error(t, response.Items[0].GetError())
-		probe.requireReaders("t-1")
-		probe.requireListedRegisters("content t-1")
-	}
+	require.Error(t, response.Items[0].GetError())
+	requireCode(t, response.Items[1].GetError(), client.CodeWithheld)
+	probe.requireReaders("t-1")
+	probe.requireListedRegisters("acl t-1")
 
 	redaction.ACL = nil
-	probe.writeOperations(redaction)
+	probe.writeOperations(redaction, grant)
 	probe.requireReaders("t-1", "eve")
 }

@@ -112,7 +112,8 @@ func (m orgModel) readDocument(id, user string) value {
 // outcome has the result or the error code of a line, and the result of a put's ACL.
 type outcome struct{ result, aclResult string }
 
-func (m orgModel) writeACL(id string, incoming value, epoch int64, awaited, refused editVersions) string {
+// writeACL awaits versions if the lists change, or if isAlone, which is false for the ACL of a put that is not refused.
+func (m orgModel) writeACL(id string, incoming value, epoch int64, awaited, refused editVersions, isAlone bool) string {
 	content, acl := m[getContentName(id)], m[getACLName(id)]
 	changesLists := !acl.hasEqualLists(incoming)
 	result := acl.writePermission(incoming, epoch)
@@ -121,19 +122,19 @@ func (m orgModel) writeACL(id string, incoming value, epoch int64, awaited, refu
 			*version = 0
 		}
 	}
-	if changesLists && !isRefusal(result) {
+	if (changesLists || isAlone) && !isRefusal(result) {
 		content.awaitEdits(awaited)
 		content.awaitEdits(refused)
 	}
 	return result
 }
 
-func (m orgModel) writePutACL(put client.Operation, refused editVersions) string {
+func (m orgModel) writePutACL(put client.Operation, refused editVersions, isRefused bool) string {
 	awaited := editVersions{text: put.Version}
 	if m[getACLName(put.ID)].isRepairing && slices.Contains(m[getContentName(put.ID)].discarded, getLineValue(put)) {
 		awaited.text = 0
 	}
-	return m.writeACL(put.ID, getACLValue(put.ACL), put.ACL.Epoch, awaited, refused)
+	return m.writeACL(put.ID, getACLValue(put.ACL), put.ACL.Epoch, awaited, refused, isRefused)
 }
 
 // getRetryVersions returns what a grant awaits after the refusal of edits, which are of one document.
@@ -149,14 +150,53 @@ func (m orgModel) getRetryVersions(edits ...client.Operation) (retry editVersion
 	return retry
 }
 
-// closeConflictingACL is for a line that got version_conflict, and on whose ACL, if it has one, a later line relies.
-func (m orgModel) closeConflictingACL(line client.Operation) {
-	acl, incoming := m[getACLName(line.ID)], getLineValue(line)
-	if line.ACL != nil {
-		incoming = getACLValue(line.ACL)
+// mayConflict reports whether one of the refused edits of a document has the stored version, or another's, with other content.
+func (m orgModel) mayConflict(edits []client.Operation) bool {
+	for _, edit := range edits {
+		retry, stored := m.getRetryVersions(edit), m[getRegisterName(edit)].value
+		if edit.Op == client.OpSetAttributes {
+			stored = m[getRegisterName(edit)].getAttributes()
+		}
+		version, isOutdated := max(retry.text, retry.attributes), compareValues(stored, getLineValue(edit)) == superseded
+		if version > edit.Version || slices.ContainsFunc(edits, func(other client.Operation) bool {
+			return other.Version == edit.Version && (other.Op != edit.Op && version != 0 || other.Op == edit.Op && getLineValue(other) != getLineValue(edit) && !isOutdated)
+		}) {
+			return true
+		}
 	}
-	if writesRegister(line, getACLName(line.ID)) {
-		acl.refusedVersion = max(acl.refusedVersion, acl.getRetryVersion(acl.value, incoming))
+	return false
+}
+
+// getPermission returns the register of the ACL or the membership that line has, and its value. The register is nil if it has neither.
+func (m orgModel) getPermission(line client.Operation) (*registerModel, value) {
+	switch {
+	case line.ACL != nil:
+		return m[getACLName(line.ID)], getACLValue(line.ACL)
+	case line.Op == client.OpSetACL || isMembership(line):
+		return m[getRegisterName(line)], getLineValue(line)
+	default:
+		return nil, value{}
+	}
+}
+
+func (m orgModel) mayRevoke(line client.Operation) bool {
+	hasOther := func(list, others string) bool {
+		return slices.ContainsFunc(strings.Fields(list), func(principal string) bool { return !slices.Contains(strings.Fields(others), principal) })
+	}
+	switch register, incoming := m.getPermission(line); {
+	case register == nil:
+		return false
+	case isMembership(line):
+		return register.isClosed() || register.isPresent != incoming.isPresent
+	default:
+		return incoming.version > register.version &&
+			(register.isClosed() || register.allow != "" && (hasOther(register.allow, incoming.allow) || hasOther(incoming.deny, register.deny)))
+	}
+}
+
+func (m orgModel) withholdLine(line client.Operation) {
+	if register, incoming := m.getPermission(line); m.mayRevoke(line) && compareValues(register.value, incoming) == applied {
+		register.closeUntilReplaced(incoming)
 	}
 }
 
@@ -167,7 +207,7 @@ func (m orgModel) writePut(line client.Operation) outcome {
 		return outcome{result: conflict}
 	}
 	if line.ACL != nil {
-		if decided.aclResult = m.writePutACL(line, editVersions{}); isRefusal(decided.aclResult) {
+		if decided.aclResult = m.writePutACL(line, editVersions{}, false); isRefusal(decided.aclResult) {
 			return outcome{result: decided.aclResult}
 		}
 	}
@@ -178,7 +218,7 @@ func (m orgModel) writePut(line client.Operation) outcome {
 }
 
 // writeLine applies a line that overload has not refused.
-func (m orgModel) writeLine(line client.Operation, precedesGrant bool, refusedEdits ...client.Operation) (decided outcome) {
+func (m orgModel) writeLine(line client.Operation, refusedEdits ...client.Operation) (decided outcome) {
 	register, incoming := m[getRegisterName(line)], getLineValue(line)
 	switch line.Op {
 	case client.OpPut:
@@ -188,12 +228,9 @@ func (m orgModel) writeLine(line client.Operation, precedesGrant bool, refusedEd
 			register.update = incoming
 		}
 	case client.OpSetACL:
-		decided.result = m.writeACL(line.ID, incoming, line.Epoch, editVersions{line.AwaitedVersion, line.AwaitedAttributesVersion}, m.getRetryVersions(refusedEdits...))
+		decided.result = m.writeACL(line.ID, incoming, line.Epoch, editVersions{line.AwaitedVersion, line.AwaitedAttributesVersion}, m.getRetryVersions(refusedEdits...), true)
 	default:
 		decided.result = register.writePermission(incoming, line.Epoch)
-	}
-	if precedesGrant && isRefusal(decided.result) {
-		register.awaitEdits(m.getRetryVersions(line))
 	}
 	return decided
 }

@@ -110,12 +110,20 @@ func (r *registerModel) storeValue(incoming value) {
 // writePermission writes a delete, an ACL or a membership.
 func (r *registerModel) writePermission(incoming value, epoch int64) string {
 	outcome := r.decideWrite(r.value, incoming, epoch)
-	if outcome == applied {
+	switch outcome {
+	case applied:
 		r.storeValue(incoming)
-	} else if isOverwritten := slices.Contains(r.discarded, value{version: incoming.version}) && r.hasPayload(incoming); outcome == fenced && !isOverwritten && !slices.Contains(r.discarded, incoming) {
-		r.refusedVersion = max(r.refusedVersion, incoming.version)
+	case fenced:
+		r.closeUntilReplaced(incoming)
 	}
 	return outcome
+}
+
+// closeUntilReplaced is for a permission change that is newer than the stored one, and is not written.
+func (r *registerModel) closeUntilReplaced(incoming value) {
+	if isOverwritten := slices.Contains(r.discarded, value{version: incoming.version}) && r.hasPayload(incoming); !isOverwritten && !slices.Contains(r.discarded, incoming) {
+		r.refusedVersion = max(r.refusedVersion, incoming.version)
+	}
 }
 
 // editVersions are the versions of a put and of an attribute update, or 0.

@@ -20,52 +20,91 @@ func isRefusedEdit(line client.Operation, item client.BulkItem) bool {
 	return item.Code == client.CodeOverloaded && isEdit(line)
 }
 
-// appendRefusedEdit raises the version of an edit whose retry will conflict with that of an earlier one.
-func appendRefusedEdit(edits []client.Operation, added client.Operation) []client.Operation {
-	if slices.ContainsFunc(edits, func(edit client.Operation) bool {
-		return edit.Op == added.Op && compareValues(getLineValue(edit), getLineValue(added)) == conflict
-	}) {
-		added.Version++
+// requestModel is what the earlier lines of a request mean for the later ones. Its keys are documents.
+type requestModel struct {
+	orgModel
+	refusedEdits map[string][]client.Operation
+	// statuses has the code of the lines that are withheld after a conflict, or after a refused edit that may get one.
+	statuses map[string]string
+}
+
+// getWithheldCode returns "" unless line follows such a line. A membership change is then withheld only if it may revoke.
+func (r requestModel) getWithheldCode(line client.Operation) (code string) {
+	for id, status := range r.statuses {
+		if isMembership(line) && r.mayRevoke(line) || id == line.ID && line.Op != client.OpDelete && line.ACL == nil {
+			code = max(code, status) // withheld outranks overloaded.
+		}
 	}
-	return append(edits, added)
+	return code
+}
+
+func (r requestModel) addStatus(id, code string) { r.statuses[id] = max(r.statuses[id], code) }
+
+// refuseEdit returns the result of the edit's ACL.
+func (r requestModel) refuseEdit(line client.Operation, item client.BulkItem, laterLines []client.Operation) (aclResult string, _ error) {
+	precedesMembership := slices.ContainsFunc(laterLines, isMembership)
+	precedesACL := slices.ContainsFunc(laterLines, func(later client.Operation) bool { return getRegisterName(later) == getACLName(line.ID) })
+	precedesPutACL := slices.ContainsFunc(laterLines, func(later client.Operation) bool { return later.ID == line.ID && later.ACL != nil })
+	r.refusedEdits[line.ID] = append(r.refusedEdits[line.ID], line)
+	refused, mayConflict := r.getRetryVersions(r.refusedEdits[line.ID]...), r.mayConflict(r.refusedEdits[line.ID])
+	if line.ACL != nil {
+		acl, incoming := r.orgModel[getACLName(line.ID)], getACLValue(line.ACL)
+		changesAccess := r.orgModel[getContentName(line.ID)].isPresent && incoming.version > acl.version && !acl.hasEqualLists(incoming)
+		isWritten := changesAccess || precedesMembership || precedesACL || item.ACLResult != ""
+		switch decided := acl.decideWrite(acl.value, incoming, line.ACL.Epoch); {
+		case r.statuses[line.ID] != "":
+			r.withholdLine(line)
+		case isWritten && mayConflict:
+			r.withholdLine(line)
+			r.addStatus(line.ID, client.CodeOverloaded)
+		case isWritten:
+			if aclResult = r.writePutACL(line, refused, true); aclResult == conflict {
+				r.addStatus(line.ID, client.CodeOverloaded)
+			}
+		case mayConflict && r.mayRevoke(line), (mayConflict || decided == conflict) && precedesPutACL, decided == fenced && !slices.Contains(acl.discarded, incoming):
+			return "", errAmbiguousState // The ACL was omitted, or has closed its register or withheld later lines.
+		}
+	}
+	if precedesMembership && mayConflict {
+		r.addStatus(line.ID, client.CodeOverloaded)
+	} else if precedesMembership {
+		r.orgModel[getContentName(line.ID)].awaitEdits(refused)
+	}
+	if isRefusal(aclResult) {
+		return "", nil
+	}
+	return aclResult, nil
 }
 
 // checkRequest applies lines and compares their outcomes with items. The cluster chooses which edits get 429, and
 // whether to write those of their ACLs that change nobody's access. The model decides everything else.
 func (m orgModel) checkRequest(lines []client.Operation, items []client.BulkItem) (mismatch error) {
-	refusedEdits := map[string][]client.Operation{}
+	r := requestModel{m, map[string][]client.Operation{}, map[string]string{}}
 	for index, line := range lines {
-		item, lastResult := items[index], ""
-		precedesMembership := slices.ContainsFunc(lines[index+1:], isMembership)
-		precedesACL := slices.ContainsFunc(lines[index+1:], func(later client.Operation) bool { return getRegisterName(later) == getACLName(line.ID) })
-		expected := outcome{result: client.CodeOverloaded}
+		item := items[index]
+		expected, err := outcome{result: r.getWithheldCode(line)}, error(nil)
 		switch {
+		case item.Code != client.CodeOverloaded && client.IsTransient(item.GetError()):
+			return errAmbiguousState
+		case expected.result != "" && isEdit(line) && slices.ContainsFunc(lines[index+1:], isMembership) && len(r.refusedEdits) > 0:
+			return errAmbiguousState // The edit may have been refused, and so awaited, before the earlier line failed.
+		case expected.result != "":
+			m.withholdLine(line)
 		case isRefusedEdit(line, item):
-			refusedEdits[line.ID] = appendRefusedEdit(refusedEdits[line.ID], line)
-			refused := m.getRetryVersions(refusedEdits[line.ID]...)
-			if line.ACL != nil {
-				acl, incoming := m[getACLName(line.ID)], getACLValue(line.ACL)
-				changesAccess := m[getContentName(line.ID)].isPresent && incoming.version > acl.version && !acl.hasEqualLists(incoming)
-				if changesAccess || precedesMembership || item.ACLResult != "" {
-					if lastResult = m.writePutACL(line, refused); !isRefusal(lastResult) {
-						expected.aclResult = lastResult
-					}
-				} else if acl.decideWrite(acl.value, incoming, line.ACL.Epoch) == fenced && !slices.Contains(acl.discarded, incoming) {
-					return errAmbiguousState // The ACL was omitted, or has closed its register.
-				}
+			expected.result = client.CodeOverloaded
+			if expected.aclResult, err = r.refuseEdit(line, item, lines[index+1:]); err != nil {
+				return err
 			}
-			if precedesMembership {
-				m[getContentName(line.ID)].awaitEdits(refused)
-			}
+		case line.Op == client.OpSetACL && m.mayConflict(r.refusedEdits[line.ID]):
+			expected.result = client.CodeOverloaded
+			m.withholdLine(line)
+			r.addStatus(line.ID, client.CodeOverloaded)
 		case client.IsTransient(item.GetError()):
 			return errAmbiguousState
 		default:
-			expected = m.writeLine(line, precedesMembership || precedesACL, refusedEdits[line.ID]...)
-			lastResult = expected.result
-		}
-		precedesEdit := slices.ContainsFunc(lines[index+1:], func(later client.Operation) bool { return isEdit(later) && later.ID == line.ID && later.ACL == nil })
-		if lastResult == conflict && (precedesMembership || precedesEdit) {
-			m.closeConflictingACL(line)
+			if expected = m.writeLine(line, r.refusedEdits[line.ID]...); expected.result == conflict || expected.result == fenced && m.getRetryVersions(line) != (editVersions{}) {
+				r.addStatus(line.ID, client.CodeWithheld)
+			}
 		}
 		actual := outcome{cmp.Or(item.Code, item.Result), item.ACLResult}
 		if expected.result == applied && actual.result == duplicate || expected.aclResult == applied && actual.aclResult == duplicate {

@@ -69,7 +69,7 @@ func (s *sourceSystem) drawLine(name client.Register, getVersion func(current in
 
 func (s *sourceSystem) changeRegister(name client.Register) client.Operation {
 	line := s.drawLine(name, func(current int64) int64 { return current + 1 })
-	s.state.writeLine(line, false)
+	s.state.writeLine(line)
 	s.correctLines = append(s.correctLines, line)
 	return line
 }

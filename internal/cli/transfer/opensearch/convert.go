@@ -2,6 +2,7 @@ package opensearch
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -46,6 +47,8 @@ type flatHit struct {
 	valueCount int
 	// indexedDenials has the values of each deny path that are not in values.
 	indexedDenials map[string][]jsontext.Value
+	// objectErr is for the first object at a mapped path. The hit's names may follow it.
+	objectErr error
 }
 
 func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray bool) error {
@@ -56,7 +59,8 @@ func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray boo
 	case kind == '{' && isMapped && !h.mapping.isImported(path) && !h.mapping.importsBelow(path):
 		return decoder.SkipValue()
 	case kind == '{' && isMapped && h.mapping.isImported(path):
-		return fmt.Errorf("%s is an object; map one of its fields, as in %[1]s.name", path)
+		h.objectErr = cmp.Or(h.objectErr, fmt.Errorf("%s is an object; map one of its fields, as in %[1]s.name", path))
+		return decoder.SkipValue()
 	case kind == '{' || kind == '[':
 		return h.addElements(decoder, path, isInArray)
 	}
@@ -89,31 +93,39 @@ func (h *flatHit) addElements(decoder *jsontext.Decoder, path string, isInArray 
 }
 
 // ConvertHit returns the plain document for the JSON of a hit, and the paths at which the hit has a value.
+// With an error, the document has only the org and the id, if those can be read.
 func (m Mapping) ConvertHit(text []byte) (document []byte, paths []string, _ error) {
 	var hit hitJSON
-	if err := json.Unmarshal(text, &hit, lenientStrings); err != nil {
-		return nil, nil, err
-	} else if hit.Source.Kind() != '{' {
-		return nil, nil, errors.New("the hit has no _source object; an index that does not store it cannot be imported")
-	}
 	flat := flatHit{mapping: m, values: map[string][]jsontext.Value{}, isInArray: map[string]bool{}, indexedDenials: map[string][]jsontext.Value{}}
-	if err := flat.addElements(jsontext.NewDecoder(bytes.NewBuffer(hit.Source), lenientStrings), "", false); err != nil {
-		return nil, nil, err
+	err := json.Unmarshal(text, &hit, lenientStrings)
+	if err == nil && hit.Source.Kind() != '{' {
+		err = errors.New("the hit has no _source object; an index that does not store it cannot be imported")
+	} else if err == nil {
+		err = flat.addElements(jsontext.NewDecoder(bytes.NewBuffer(hit.Source), lenientStrings), "", false)
 	}
 	for path, value := range map[string]jsontext.Value{"_id": hit.ID, "_index": hit.Index, "_routing": hit.Routing, "_version": hit.Version} {
 		if m.paths[path] && len(value) > 0 {
 			flat.values[path] = []jsontext.Value{value}
 		}
 	}
-	if err := flat.addIndexedDenials(&hit); err != nil {
-		return nil, nil, err
-	}
-	fields, err := flat.buildFields()
-	if err != nil {
-		return nil, nil, err
+	err = cmp.Or(flat.objectErr, err, flat.addIndexedDenials(&hit))
+	fields, fieldsErr := flat.buildFields()
+	if err = cmp.Or(err, fieldsErr); err != nil {
+		return flat.formatNames(), nil, err
 	}
 	document, err = json.Marshal(fields, lenientStrings, json.Deterministic(true))
 	return document, flat.listPaths(), err
+}
+
+func (h *flatHit) formatNames() []byte {
+	names := map[string]jsontext.Value{}
+	for _, next := range h.mapping.rules {
+		if values := h.values[next.path]; (next.field == fieldID || next.field == fieldOrg) && len(values) == 1 {
+			names[next.field] = values[0]
+		}
+	}
+	text, _ := json.Marshal(names, lenientStrings) // The values have been decoded with these options.
+	return text
 }
 
 func (h *flatHit) buildFields() (map[string]any, error) {

@@ -23,6 +23,8 @@ type boundsModel struct {
 	// With usesExactText, every put of the source has an ACL, and the text can be stuck.
 	usesExactText bool
 	variant       string
+	// Only in record version 4, an ACL that repeats its lists awaits nothing, and so is no change.
+	isVersion4 bool
 }
 
 // sourceState is the source after one change.
@@ -134,7 +136,7 @@ func (m boundsModel) applyPermissions(state boundsState) boundsState {
 			await.AwaitedAttributesVersion = 0
 		}
 		state = state.applyOperation(&pb.Operation{
-			Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Acl: source.buildACL(), ExactText: m.usesExactText && m.variant != "no upper bound",
+			PrecedesGrant: m.isVersion4, Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Acl: source.buildACL(), ExactText: m.usesExactText && m.variant != "no upper bound",
 			AwaitedVersion: await.Version, AwaitedAttributesVersion: await.AwaitedAttributesVersion,
 		})
 	}
@@ -179,7 +181,8 @@ func (m boundsModel) findViolation(state boundsState) string {
 	for _, source := range state.history[:state.changeCount+1] {
 		wasTextAllowed = wasTextAllowed || source.isAllowed() && source.textVersion == state.textVersion
 		wereAttributesAllowed = wereAttributesAllowed || source.isAllowed() && source.visibleVersion == state.visibleVersion
-		hasPermissionChange = hasPermissionChange || source.isDeleted || source.aclIndex != state.history[0].aclIndex || source.isMember != state.history[0].isMember
+		hasPermissionChange = hasPermissionChange || source.isDeleted || source.aclIndex != state.history[0].aclIndex || source.isMember != state.history[0].isMember ||
+			!m.isVersion4 && source.aclVersion != state.history[0].aclVersion
 	}
 	permissions.isDeleted = !isReadable(registers)
 	switch {
@@ -195,22 +198,34 @@ func (m boundsModel) findViolation(state boundsState) string {
 }
 
 func TestBoundsAreSafeAndNoWeakerVariantIs(t *testing.T) {
-	for _, m := range []boundsModel{
+	for _, rule := range []struct {
+		usesExactText bool
+		variant       string
+	}{
 		{false, ""}, {false, "an edit passes a permission change"}, {false, "a membership passes an edit"},
 		{false, "an unchanged ACL clears the bound"}, {false, "a changed ACL replaces the bound"}, {false, "an unchanged ACL waits"},
 		{false, "the text awaits an attribute update"}, {false, "the bound is compared with an attribute update"}, {false, "attributes are not awaited"},
 		{true, ""}, {true, "no upper bound"}, {true, "the text must equal the awaited version"}, {true, "the text must equal the upper bound"},
 	} {
-		var initial []boundsState
-		for index := range int8(2 * len(modelACLs)) {
-			state := boundsState{textVersion: 1, visibleVersion: 1}
-			if state.history[0] = (sourceState{aclIndex: index / 2, aclVersion: 1, textVersion: 1, visibleVersion: 1, isMember: index%2 == 0}); m.usesExactText {
-				state.bounds[2] = 1
-			}
-			initial = append(initial, state)
+		models := []boundsModel{{rule.usesExactText, rule.variant, true}}
+		if rule.variant == "" {
+			models = append(models, boundsModel{usesExactText: rule.usesExactText})
 		}
-		stateCount, counterexample := searchStates(m, initial...)
-		t.Logf("%+v: %d states %s", m, stateCount, counterexample)
-		require.Equal(t, m.variant == "", counterexample == "")
+		for _, m := range models {
+			stateCount, counterexample := searchStates(m, m.listInitialStates()...)
+			t.Logf("%+v: %d states %s", m, stateCount, counterexample)
+			require.Equal(t, m.variant == "", counterexample == "")
+		}
 	}
+}
+
+func (m boundsModel) listInitialStates() (initial []boundsState) {
+	for index := range int8(2 * len(modelACLs)) {
+		state := boundsState{textVersion: 1, visibleVersion: 1}
+		if state.history[0] = (sourceState{aclIndex: index / 2, aclVersion: 1, textVersion: 1, visibleVersion: 1, isMember: index%2 == 0}); m.usesExactText {
+			state.bounds[2] = 1
+		}
+		initial = append(initial, state)
+	}
+	return initial
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/register"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -53,6 +54,17 @@ func setPrecedesGrant(operation *pb.Operation) *pb.Operation {
 
 func setInvalid(operation *pb.Operation) *pb.Operation {
 	operation.IsInvalid = true
+	return operation
+}
+
+func setWithheld(operation *pb.Operation) *pb.Operation {
+	operation.IsWithheld = true
+	return operation
+}
+
+// setRefusedPut names a put whose content equals no stored one.
+func setRefusedPut(operation *pb.Operation, version int64) *pb.Operation {
+	operation.RefusedEdits = []*pb.RefusedEdit{{Version: version, ContentHash: document.InvalidContentHash}}
 	return operation
 }
 
@@ -139,20 +151,20 @@ func TestScenarios(t *testing.T) {
 			{setExactText(newPutWithACL(3, 1, "user:a")), applied, readable}, {setExactText(newPutWithACL(2, 1, "user:a")), superseded, readable},
 			{newPutWithACL(4, 2, "user:a"), applied, readable}, {newPut(5), applied, readable},
 		},
-		"a put with a conflicting ACL is awaited only before a grant": {
+		"version 4: a put with a conflicting ACL is awaited only before a grant": {
 			{newPutWithACL(1, 1, "user:a"), applied, readable}, {newPutWithACL(2, 1, "user:b"), versionConflict, readable},
 			{setPrecedesGrant(newPutWithACL(1, 1, "user:b")), versionConflict, readable},
 			{setPrecedesGrant(newPutWithACL(2, 1, "user:b")), versionConflict, hidden}, {newPut(2), applied, readable},
 		},
-		"after an edit that reuses a version, a grant awaits the next version": {
+		"version 4: after an edit that reuses a version, a grant awaits the next version": {
 			{newPut(2), applied, readable}, {setPrecedesGrant(newRedaction(2)), versionConflict, hidden}, {newPut(2), duplicate, hidden},
 			{newRedaction(3), applied, readable}, {setPrecedesGrant(newUpdate(3)), versionConflict, hidden}, {newUpdate(4), applied, readable},
 		},
-		"a grant awaits a fenced put unless it is the discarded one": {
+		"version 4: a grant awaits a fenced put unless it is the discarded one": {
 			{newPut(9), applied, readable}, {content.NewBegin(0, 9), applied, hidden}, {complete(newPut(8), 2), applied, readable},
 			{setPrecedesGrant(newPut(9)), fenced, readable}, {setPrecedesGrant(newRedaction(9)), fenced, hidden}, {setEpoch(newRedaction(9), 1), applied, readable},
 		},
-		"a grant awaits a fenced version whose content is unknown, but no discarded attribute update": {
+		"version 4: a grant awaits a fenced version whose content is unknown, but no discarded attribute update": {
 			{newPut(8), applied, readable}, {newUpdate(9), applied, readable}, {content.NewBegin(0, 9), applied, hidden}, {complete(newPut(8), 3), applied, readable},
 			{setPrecedesGrant(newUpdate(9)), fenced, readable}, {setPrecedesGrant(newAwait(9)), fenced, hidden}, {newPut(10), applied, readable},
 		},
@@ -172,10 +184,26 @@ func TestScenarios(t *testing.T) {
 			{newOldInstall(0), applied, hidden}, {newOldInstall(8), applied, readable}, {newDelete(8), applied, hidden}, {newPut(900), fenced, hidden},
 			{setEpoch(newPut(900), 1), applied, readable},
 		},
-		"an invalid ACL closes its register until a newer one": {
+		"version 4: an invalid ACL closes its register until a newer one": {
 			{newPutWithACL(1, 5, "user:a"), applied, readable}, {setInvalid(newACL(4, "user:b", 0)), omitted, readable},
 			{setInvalid(newACL(5, "user:a", 0)), omitted, readable}, {setInvalid(newACL(5, "user:b", 0)), omitted, hidden}, {newACL(5, "user:a", 0), duplicate, hidden},
 			{newACL(6, "user:b", 0), applied, readable}, {setInvalid(newACL(0, "user:c", 0)), omitted, hidden}, {newACL(7, "user:c", 0), applied, readable},
+		},
+		"a withheld ACL closes its register only if it revokes, or if that is closed": {
+			{newPutWithACL(1, 5, "user:a"), applied, readable}, {setWithheld(newACL(6, "user:a", 0)), withheld, readable},
+			{setWithheld(newACL(4, "user:b", 0)), withheld, readable}, {setWithheld(newACL(6, "user:b", 0)), withheld, hidden},
+			{setWithheld(newACL(7, "user:a", 0)), withheld, hidden}, {newACL(6, "user:b", 0), applied, hidden}, {newACL(7, "user:a", 0), applied, readable},
+		},
+		"a withheld ACL outlasts a repair's completion that was read before it": {
+			{newPutWithACL(1, 900, "user:a"), applied, readable}, {acl.NewBegin(0, 900), applied, hidden}, {setWithheld(newACL(6, "user:b", 0)), withheld, hidden},
+			{complete(newACL(5, "user:a", 0), 2), applied, hidden}, {newACL(6, "user:b", 0), applied, readable},
+		},
+		"a set_acl awaits its edit even if it repeats the lists": {
+			{newPutWithACL(1, 1, "user:a"), applied, readable}, {newACL(2, "user:a", 3), applied, hidden}, {newPut(2), applied, hidden}, {newPut(3), applied, readable},
+		},
+		"a set_acl only revokes after a refused edit that reuses a version": {
+			{newPutWithACL(2, 1, "user:a"), applied, readable}, {setRefusedPut(newACL(2, "user:a", 0), 2), contentRequired, readable},
+			{setRefusedPut(newACL(3, "user:b", 0), 2), contentRequired, hidden}, {newACL(3, "user:b", 0), applied, readable},
 		},
 		"a put and an attribute update of one version conflict in either order": {
 			{newUpdate(2), applied, hidden}, {storetest.NewPut("", "", 2, "text", nil), versionConflict, hidden},

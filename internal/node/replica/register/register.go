@@ -22,6 +22,7 @@ const (
 	fenced          = pb.Outcome_OUTCOME_FENCED
 	omitted         = pb.Outcome_OUTCOME_OMITTED
 	contentRequired = pb.Outcome_OUTCOME_CONTENT_REQUIRED
+	withheld        = pb.Outcome_OUTCOME_WITHHELD
 )
 
 // Value is one write of a register. The fields of other kinds of register are zero.
@@ -42,6 +43,10 @@ func newContentValue(version int64, content *pb.Content) Value {
 		Version: version, IsPresent: content != nil,
 		TextBytes: content.GetTextBytes(), TextDigest: content.GetTextDigest(), Attributes: content.GetAttributes(),
 	}
+}
+
+func newMembershipValue(operation *pb.Operation) Value {
+	return Value{Version: operation.Version, IsPresent: operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER}
 }
 
 // NewACLValue returns the value of an ACL register. acl may be nil.
@@ -96,6 +101,8 @@ type write struct {
 	// epoch and repairToken are 0 unless the sender has named them.
 	epoch, repairToken uint64
 	timestamp          uint64
+	// isVersion4 selects the results of record version 4.
+	isVersion4 bool
 }
 
 // applyWrite stores incoming if outcome, its result by version alone, is applied and no repair forbids it. It returns the final outcome.

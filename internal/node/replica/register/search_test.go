@@ -17,10 +17,17 @@ const (
 	epochConflict   = pb.Outcome_OUTCOME_EPOCH_CONFLICT
 	fenced          = pb.Outcome_OUTCOME_FENCED
 	omitted         = pb.Outcome_OUTCOME_OMITTED
+	withheld        = pb.Outcome_OUTCOME_WITHHELD
+	contentRequired = pb.Outcome_OUTCOME_CONTENT_REQUIRED
 )
 
+// mergeOperation applies an operation with a field of record version 4 by that version's rules.
 func mergeOperation(state register.State, operation *pb.Operation, timestamp uint64) (register.State, *pb.WriteResult) {
-	state, result, err := register.Merge(state, operation, timestamp)
+	merge := register.Merge
+	if operation.IsInvalid || operation.PrecedesGrant {
+		merge = register.MergeVersion4
+	}
+	state, result, err := merge(state, operation, timestamp)
 	if err != nil {
 		panic(err)
 	}

@@ -197,7 +197,7 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 		isPut, incomingBytes := operation.Kind == pb.OperationKind_OPERATION_KIND_PUT, int64(operation.Acl.SizeVT())
 		setsLiveness := isPut || operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE
 		mayHide := operation.Kind == pb.OperationKind_OPERATION_KIND_AWAIT_TEXT || operation.AwaitedVersion != 0 || operation.AwaitedAttributesVersion != 0 ||
-			len(operation.RefusedEdits) > 0 || operation.IsInvalid
+			len(operation.RefusedEdits) > 0 || operation.IsInvalid || operation.IsWithheld
 		if !setsLiveness && !mayHide && incomingBytes <= maxEmbeddedACLBytes {
 			continue
 		}

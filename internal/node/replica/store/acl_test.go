@@ -81,7 +81,7 @@ func drawACLOperation(random *rand.Rand, minVersion int64, recordVersion uint32)
 	case 2:
 		operation.Kind, operation.Version, operation.Acl = pb.OperationKind_OPERATION_KIND_DELETE, version, nil
 	case 3:
-		if operation.Version, operation.StuckVersion = version, version+1; recordVersion == RecordFormatVersion {
+		if operation.Version, operation.StuckVersion = version, version+1; recordVersion >= version4 {
 			operation.Kind, operation.Acl, operation.State = pb.OperationKind_OPERATION_KIND_INSTALL, nil, &pb.RegisterState{Acl: &pb.ACLState{Acl: acl}}
 		}
 	case 4:
@@ -89,7 +89,7 @@ func drawACLOperation(random *rand.Rand, minVersion int64, recordVersion uint32)
 	case 5:
 		operation.Repair = repair
 	case 6:
-		if recordVersion < RecordFormatVersion {
+		if recordVersion < version4 {
 			operation.Kind, operation.Version, operation.Repair, operation.Acl = pb.OperationKind_OPERATION_KIND_RESET_ACL, repair.Count, repair, nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/register"
@@ -36,32 +37,62 @@ func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Times
 		return nil, err
 	case b.RecordVersion <= legacy.MaxRecordVersion:
 		return b.applyLegacyOperation(operation, timestamp)
-	case operation.Principal != "":
-		return b.applyToMembership(operation, timestamp)
-	default:
-		return b.applyToDocument(operation, timestamp)
+	case b.RecordVersion == version4:
+		return b.applyToRow(operation, timestamp, register.MergeVersion4)
 	}
+	b.operationCount++
+	result, err := b.applyToRow(document.RestrictOperation(operation, b.operationCount, &b.failures), timestamp, register.Merge)
+	if failure, hasFailed := document.DescribeFailure(operation, b.operationCount, result); hasFailed {
+		b.failures.AddFailure(failure)
+	}
+	return result, err
 }
 
-func (b *Batch) applyToMembership(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+// version4 is the last record version in which a conflict withholds no later operation.
+const version4 = 4
+
+type mergeFunction func(register.State, *pb.Operation, uint64) (register.State, *pb.WriteResult, error)
+
+func (b *Batch) applyToRow(operation *pb.Operation, timestamp keyspace.Timestamp, merge mergeFunction) (*pb.WriteResult, error) {
+	if operation.Principal != "" {
+		return b.applyToMembership(operation, timestamp, merge)
+	}
+	return b.applyToDocument(operation, timestamp, merge)
+}
+
+// GetRegisters returns the committed state of the row that operation names.
+func (s *Store) GetRegisters(operation *pb.Operation) (register.State, error) {
+	if operation.Principal != "" {
+		membership, err := s.GetMembership(operation.Org, operation.Id, operation.Principal)
+		return membership.getRegisters(), err
+	}
+	stored, err := s.GetDocument(operation.Org, operation.Id)
+	return stored.getRegisters(), err
+}
+
+func (m Membership) getRegisters() register.State {
+	value := register.Value{Version: m.Version, IsPresent: m.Version != 0 && !m.Removed}
+	return register.State{Membership: register.Register{Value: value, Repair: m.GetRepairState(), Timestamp: m.Timestamp}}
+}
+
+func (b *Batch) applyToMembership(operation *pb.Operation, timestamp keyspace.Timestamp, merge mergeFunction) (*pb.WriteResult, error) {
 	previous, err := b.GetMembership(operation.Org, operation.Id, operation.Principal)
 	if err != nil {
 		return nil, err
 	}
-	current := register.Register{Value: register.Value{Version: previous.Version, IsPresent: previous.Version != 0 && !previous.Removed}, Repair: previous.GetRepairState(), Timestamp: previous.Timestamp}
-	state, result, err := register.Merge(register.State{Membership: current}, operation, uint64(timestamp))
+	state, result, err := merge(previous.getRegisters(), operation, uint64(timestamp))
 	if merged := &state.Membership; merged.Timestamp != previous.Timestamp {
 		err = b.storeMembership(previous, &pb.StoredMembership{Version: merged.Version, Timestamp: merged.Timestamp, Removed: !merged.IsPresent, Repair: merged.Repair})
 	}
 	return result, err
 }
 
-func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Timestamp, merge mergeFunction) (*pb.WriteResult, error) {
 	previous, key, err := b.takeDocument(operation.Org, operation.Id)
 	if err != nil {
 		return nil, err
 	}
-	state, result, err := register.Merge(previous.getRegisters(), operation, uint64(timestamp))
+	state, result, err := merge(previous.getRegisters(), operation, uint64(timestamp))
 	// The hashes alone create no row, since it would have no position.
 	hasNewHashes := !slices.Equal(state.InvalidLineHashes, previous.InvalidLineHashes) && previous.GetLastTimestamp() != 0
 	if !hasNewHashes && max(state.Content.Timestamp, state.ACL.Timestamp, state.BoundsTimestamp) != uint64(timestamp) && state.Attributes.Timestamp == previous.AttributeUpdate.GetTimestamp() {

@@ -8,10 +8,11 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/withholding"
 )
 
 // RecordFormatVersion is the format version of new log records.
-const RecordFormatVersion = 4
+const RecordFormatVersion = 5
 
 // Batch applies one log record of one partition atomically. It reads its own writes.
 type Batch struct {
@@ -25,6 +26,9 @@ type Batch struct {
 	acls       batchACLs
 	// isFenced means that a record before version 4 applies no further operation.
 	isFenced bool
+	// failures has the conflicts among the first operationCount operations.
+	failures       withholding.Failures
+	operationCount int
 
 	// Ancestors must be set to those of the partition before an operation is applied.
 	Ancestors []*pb.Ancestor

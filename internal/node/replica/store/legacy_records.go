@@ -11,7 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store/legacy"
 )
 
-// This file connects package legacy to the store. Records of version 4 reach only CountPositions.
+// This file connects package legacy to the store. Records from version 4 on reach only CountPositions.
 
 // CountPositions returns the number of timestamps that operation may use.
 func (b *Batch) CountPositions(operation *pb.Operation) keyspace.Timestamp {

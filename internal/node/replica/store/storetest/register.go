@@ -90,7 +90,7 @@ func (r Register) DrawOperation(random *rand.Rand, repair *pb.RepairState) *pb.O
 	case choice == 5:
 		operation.Epoch = repair.GetEpoch()
 	case choice == 8 && operation.Content == nil:
-		operation.IsInvalid = true
+		operation.IsWithheld = r.Kind != ContentKind
 	case choice == 6 && r.Kind == ContentKind:
 		return NewAttributeUpdate(r.Org, r.ID, drawVersion())
 	case choice == 7 && r.Kind == ContentKind:

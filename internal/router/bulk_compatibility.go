@@ -1,0 +1,31 @@
+package router
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+)
+
+// This file protects the senders that were written before lines were withheld.
+
+// errRefusedMark fails a whole request. Its sender expects the mark to close a register, and would omit it from later requests.
+var errRefusedMark = newInvalidError(`the field "refused" no longer closes a register: ` +
+	"upgrade genswitch import, or repeat the failed line before each line that relies on it")
+
+// isEarlierGoClient recognizes package client before it named itself. Unlike other users of net/http, it accepts no compression.
+func isEarlierGoClient(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "Go-http-client/") && request.Header.Get("Accept-Encoding") == ""
+}
+
+// convertForEarlierImport replaces the status 424, after which the importer of that release would send dependent lines in later
+// requests. After 400 it protects those, and after 429 it repeats a line behind the edits that the line names.
+func convertForEarlierImport(item *bulkItem, outcome *api.BulkItem) {
+	if !item.isFromEarlierClient || outcome.Code != string(apierror.Withheld) {
+		return
+	}
+	if outcome.Status = http.StatusBadRequest; item.hasRefusedEdits {
+		outcome.Status = http.StatusTooManyRequests
+	}
+}

@@ -1,0 +1,94 @@
+package router
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// answerWithheldLines answers as a partition in which every withheld operation revokes access.
+func answerWithheldLines(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+	reply := acknowledgeWrite(request)
+	for i, operation := range request.Operations {
+		if operation.IsWithheld || operation.RequiresStoredValue || operation.IsInvalid {
+			reply.Results[i] = &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_WITHHELD, IsClosed: true}
+		}
+	}
+	return reply, nil
+}
+
+func TestScopeOfAnInvalidLineSelectsTheWithheldLines(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, &fakeNode{onWrite: answerWithheldLines})
+	later := formatBulkLine("put", 2) + `{"op":"put","org":"o","id":"e","version":2}
+{"op":"put","org":"o","id":"d","version":3,"acl":{"version":3}}
+{"op":"put","org":"other","id":"d","version":2}
+` + formatBulkLine("delete", 4)
+	const (
+		document, documents = "2:424 3:200 4:200 5:200 6:200", "2:424 3:424 4:200 5:200 6:200"
+		org, request        = "2:424 3:424 4:424 5:200 6:200", "2:424 3:424 4:424 5:424 6:200"
+	)
+	for invalid, expected := range map[string]string{
+		`{"op":"put","org":"o","id":"d","version":8.0}`:            document,
+		`{"group":42,"id":"d","op":"put","org":"o","version":1}`:   document,
+		`{"op":"await_text","org":"o","id":"d","version":null}`:    document,
+		`{"op":"put","org":"o","id":"d","body":"a "b"}`:            document,
+		`{"op":"put","org":"o","id":17,"version":1}`:               documents,
+		`{"op":"put","org":"o","id":"\ud800","version":1}`:         documents,
+		`{"op":"put","org":"o","body":NaN,"id":"d"}`:               documents,
+		`{"op":"put","org":"o","id":"x","id":"d","version":1}`:     documents,
+		`{"op":"PUT","org":"o","id":"d","version":1}`:              org,
+		`{"op":"remove_member","org":"o","group":"g","version":1}`: org,
+		`{"op":"put","id":"d","version":1}`:                        request,
+		`{"op":"put","org":"x","id":"d"}{"op":"put","org":"o"}`:    request,
+		`[]`: request,
+		`{"op":"set_synonyms","org":"o","sets":7}`: "2:200 3:200 4:200 5:200 6:200",
+	} {
+		reply, err := f.client.WriteBulkLines(t.Context(), []byte(invalid+"\n"+later))
+		require.NoError(t, err)
+		require.Equal(t, "1:400 "+expected, summarizeItems(reply.Items), invalid)
+	}
+	reply, err := f.client.WriteBulkLines(t.Context(), []byte(formatBulkLine("put", 0)+strings.Repeat(unrelatedInvalidLine, maxWindowLines)+formatBulkLine("set_acl", 2)))
+	require.NoError(t, err)
+	last := reply.Items[len(reply.Items)-1]
+	require.Equal(t, []any{client.CodeWithheld, true}, []any{last.Code, last.Closed}, "a line of the next window")
+}
+
+func TestAwaitTextTakesANullVersionForAnAbsentOne(t *testing.T) {
+	operation, err := parseLine([]byte(`{"op":"await_text","org":"o","id":"d","version":null,"awaited_attributes_version":8}`))
+	require.NoError(t, err)
+	require.EqualValues(t, 8, operation.AwaitedAttributesVersion)
+}
+
+func TestRequestGets503IfAWithheldRevocationIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, &fakeNode{onWrite: func(*pb.WriteRequest) (*pb.WriteResponse, error) {
+		return nil, apierror.New(apierror.Overloaded, "the disk is full")
+	}})
+	f.expectProblem("POST /v1/bulk", strings.NewReader(formatBulkLine("put", 0)+formatBulkLine("set_acl", 2)), http.StatusServiceUnavailable, "repeat the whole request")
+}
+
+func TestSendersOfTheEarlierRuleAreProtected(t *testing.T) {
+	f := startFixture(t, &fakeNode{onWrite: answerWithheldLines})
+	f.expectProblem("POST /v1/bulk", strings.NewReader(`{"op":"set_acl","org":"o","id":"d","deny":["3f"],"refused":true}`), http.StatusBadRequest, "upgrade genswitch import")
+	body := formatBulkLine("put", 0) + formatBulkLine("put", 2) +
+		`{"op":"set_acl","org":"o","id":"d","version":2,"refused_edits":[{"version":2,"content_hash":"1","line_hash":"7"}]}`
+	for isEarlierClient, expected := range map[bool]string{true: "1:400 2:400 3:429", false: "1:400 2:424 3:424"} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+"/v1/bulk", strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+f.token)
+		response, err := (&http.Transport{DisableCompression: isEarlierClient, DisableKeepAlives: true}).RoundTrip(request)
+		require.NoError(t, err)
+		var reply client.BulkResponse
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&reply))
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, summarizeItems(reply.Items))
+	}
+}
