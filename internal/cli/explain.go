@@ -57,7 +57,7 @@ func formatExplanation(e *client.Explanation) table {
 	} else if e.Factor > 0 && e.Factor < 0.99995 {
 		verdict += fmt.Sprintf(", times %.4f (boosts)", e.Factor)
 	} else if !e.Matches {
-		verdict = "does not match: it lacks a required term or phrase, or has an excluded one"
+		verdict = "does not match: it lacks a required term or phrase, has an excluded one, or fails a condition"
 	}
 	rows := table{{fmt.Sprintf("%s version %d in %s (%s) %s", formatCell(e.ID), e.Version, e.Generation, e.Scorer, verdict)}}
 	if e.Stale {

@@ -22,7 +22,7 @@ func TestComparisonSkipsQueryWhosePageIsTooLarge(t *testing.T) {
 
 func TestQueryWithDefaultMinMatchingWordsIsSampled(t *testing.T) {
 	f := startFixture(t, &fakeNode{})
-	f.server.sampler.sampleQuery(&pb.SearchRequest{Org: "o", Query: "printer", MinMatchingWords: 1}, 1)
+	f.server.sampler.sampleQuery(&pb.SearchRequest{Org: "o", Query: "printer", MinMatchingWords: 1}, &pb.SearchResponse{GenerationId: 1})
 	require.Len(t, f.server.sampler.sample.ListQueries(time.Now()), 1)
 }
 
@@ -36,8 +36,8 @@ func TestComparisonRepeatsSortAndMinMatchingWordsOfSampledQuery(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, &fakeNode{})
 			query.Org, query.User, query.Query = "o", "u", "printer jam"
-			f.server.sampler.sampleQuery(query, 1)
-			f.server.sampler.sampleQuery(&pb.SearchRequest{Org: "o", User: "u", Query: "*", Sort: &pb.Sort{Attribute: "updated"}}, 1)
+			f.server.sampler.sampleQuery(query, &pb.SearchResponse{GenerationId: 1})
+			f.server.sampler.sampleQuery(&pb.SearchRequest{Org: "o", User: "u", Query: "*", Sort: &pb.Sort{Attribute: "updated"}}, &pb.SearchResponse{GenerationId: 1})
 			requests, err := parseComparedQueries(f.server.sampler.sample.ListQueries(time.Now()))
 			require.NoError(t, err)
 			require.Len(t, requests, 1)
@@ -46,5 +46,16 @@ func TestComparisonRepeatsSortAndMinMatchingWordsOfSampledQuery(t *testing.T) {
 			require.Equal(t, query.MinMatchingWords, requests[0].MinMatchingWords)
 			require.Equal(t, query.CorrectsTypos, requests[0].CorrectsTypos)
 		})
+	}
+}
+
+func TestSortedListingOfConditionsIsNotSampled(t *testing.T) {
+	reply := &pb.SearchResponse{Statistics: &pb.Statistics{Expansion: &pb.Expansion{AttributeNames: []string{"status"}}}}
+	for text, expectedCount := range map[string]int{
+		"status:open": 0, "* NOT (status:new OR status:(a b))": 0, "vpn status:open": 1, "status:open -vpn": 1, "status:open AND": 1, "error:timeout": 1,
+	} {
+		f := startFixture(t, &fakeNode{})
+		f.server.sampler.sampleQuery(&pb.SearchRequest{Org: "o", Query: text, Sort: &pb.Sort{Attribute: "updated"}}, reply)
+		require.Len(t, f.server.sampler.sample.ListQueries(time.Now()), expectedCount, text)
 	}
 }

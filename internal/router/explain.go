@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"time"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/attribute"
@@ -55,9 +56,17 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	}
 	query.Statistics = reply.Statistics
 	recency := attribute.FindUnixTime(getValue(put.Attributes), scheme.Scorer.Recency.Attribute)
-	explanation, err := search.ParseRequest(scheme, query, search.Environment{}).Explain(ctx, text, recency, search.DecodeStatistics(reply.Statistics))
+	parsed := search.ParseRequest(scheme, query, search.Environment{})
+	conditions, err := parsed.ParseFilter(nil, time.UnixMilli(query.FilterTime))
 	if err != nil {
 		return response{}, err
+	}
+	explanation, err := parsed.Explain(ctx, text, recency, search.DecodeStatistics(reply.Statistics))
+	if err != nil {
+		return response{}, err
+	}
+	if !conditions.MatchesEncoded(getValue(put.Attributes)) {
+		explanation.Matches, explanation.MatchesID, explanation.Score, explanation.Factor = false, false, 0, 1
 	}
 	return response{body: &api.Explanation{
 		Generation: reply.GenerationName, Stale: reply.Stale, ID: x.id, Version: int64(put.Version), Scorer: scheme.Scorer.Type,

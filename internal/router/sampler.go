@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -50,8 +49,8 @@ func (s *sampler) listRecentQueries(ctx context.Context) []api.ComparedQuery {
 
 // sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
 // or is a sorted listing. No scheme changes that, so it would only raise the mean overlap.
-func (s *sampler) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
-	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil && strings.TrimSpace(query.Query) == search.MatchAllQuery {
+func (s *sampler) sampleQuery(query *pb.SearchRequest, reply *pb.SearchResponse) {
+	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil && search.IsListing(query, reply.Statistics.GetExpansion()) {
 		return
 	}
 	sampled, now := api.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter, Sort: formatSort(query.Sort)}, time.Now()
@@ -65,5 +64,5 @@ func (s *sampler) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
 		sampled.Operator, sampled.MinMatchingWords = "or", int(query.MinMatchingWords)
 	}
 	s.sample.OfferQuery(sampled, now)
-	s.mirror.offerQuery(query, answeringID, now)
+	s.mirror.offerQuery(query, reply.GenerationId, now)
 }

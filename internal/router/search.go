@@ -58,7 +58,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	s.sampler.sampleQuery(query, reply.GenerationId)
+	s.sampler.sampleQuery(query, reply)
 	if query.GenerationName != "" && query.GenerationName != reply.GenerationName {
 		return response{}, newInvalidError("generation is %q, but the cursor continues in %q", query.GenerationName, reply.GenerationName)
 	}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -96,7 +97,7 @@ func formatRangeFacets(query *pb.SearchRequest, counts []*pb.RangeCounts) (byNam
 		if facet := query.RangeFacets[i]; facet.Interval == "" {
 			byName[facet.Attribute], err = formatRanges(facet, counts[i].Counts)
 		} else {
-			byName[facet.Attribute], err = formatPeriods(facet, counts[i].Counts)
+			byName[facet.Attribute], err = formatPeriods(facet, counts[i])
 		}
 	}
 	return byName, err
@@ -113,14 +114,20 @@ func formatRanges(facet *pb.RangeFacet, counts map[int64]uint64) (formatted []ra
 	return formatted, nil
 }
 
-func formatPeriods(facet *pb.RangeFacet, counts map[int64]uint64) (formatted []rangeCountJSON, _ error) {
+// formatPeriods takes the bounds from the nodes, whose time zone files may differ from the router's.
+func formatPeriods(facet *pb.RangeFacet, counts *pb.RangeCounts) (formatted []rangeCountJSON, _ error) {
 	calendar, err := attribute.NewCalendar(facet)
 	if err != nil {
 		return nil, err
 	}
-	for _, seconds := range slices.Sorted(maps.Keys(counts)) {
-		start, end := calendar.FindPeriod(time.Unix(seconds, 0))
-		formatted = append(formatted, rangeCountJSON{rangeJSON{GTE: calendar.FormatBound(start), LT: calendar.FormatBound(end)}, counts[seconds]})
+	previousEnd := int64(math.MinInt64)
+	for _, seconds := range slices.Sorted(maps.Keys(counts.Counts)) {
+		start, end := calendar.DecodePeriod(seconds, counts.Periods[seconds])
+		if start.Unix() != seconds || seconds < previousEnd {
+			return nil, attribute.NewZoneConflictError(facet, seconds)
+		}
+		previousEnd = end.Unix()
+		formatted = append(formatted, rangeCountJSON{rangeJSON{GTE: calendar.FormatBound(start), LT: calendar.FormatBound(end)}, counts.Counts[seconds]})
 	}
 	return formatted, nil
 }

@@ -16,8 +16,6 @@ import (
 const (
 	// A document's query has this much of its title, and of its body's text.
 	similarTitleBytes, similarBodyBytes = 256, 1024
-	// similarMarkupBytes of the body are searched for that text.
-	similarMarkupBytes = 256 << 10
 )
 
 type similarRequestJSON struct {
@@ -51,15 +49,15 @@ func handleSimilar(s *server, ctx context.Context, x *exchange) (response, error
 	if err := cmp.Or(x.authorizeAttributes(query), err); err != nil {
 		return response{}, err
 	}
-	text := []byte(truncateText(getValue(put.Body), similarMarkupBytes))
+	text := []byte(getValue(put.Body))
 	if put.ContentType != document.PlainText {
 		var visible analysis.VisibleText
-		visible.Extract(text, put.ContentType)
+		visible.ExtractPrefix(text, put.ContentType, -1, similarBodyBytes)
 		text = visible.Text
 	}
 	query.Query = truncateText(string(getValue(put.Title)), similarTitleBytes) + "\n" + truncateText(string(text), similarBodyBytes)
 	limit := int(query.Limit)
-	query.IsPlain, query.Limit = true, query.Limit+1
+	query.IsPlain, query.Limit, query.AttributeScope = true, query.Limit+1, x.claims.Attributes
 	reply, _, err := runTracedSearch(ctx, s, x, query)
 	if err != nil {
 		return response{}, err

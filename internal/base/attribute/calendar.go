@@ -1,8 +1,10 @@
 package attribute
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"sort"
 	"strconv"
 	"time"
 	_ "time/tzdata" // A container may lack the database of time zones.
@@ -70,6 +72,45 @@ func (c *Calendar) ConvertPrefix(prefix KeyPrefix) (_ KeyPrefix, isTime bool) {
 		prefix = prefix.convertUnixTime(c.fractionDigitCount)
 	}
 	return prefix, byte(prefix>>classShift) == timestampClass
+}
+
+// FindPrecedingPrefix returns the prefix of the last second that a filter orders at or before scalar, a string that is no valid timestamp.
+// A range of times has such a string if it has that second. isFound is false if no range of times has it.
+func (c *Calendar) FindPrecedingPrefix(scalar []byte) (_ KeyPrefix, isFound bool) {
+	if c.takesNumbers || !startsWithYear(scalar) {
+		return 0, false
+	}
+	// A string such as 2026-00 precedes its year.
+	year, _ := strconv.Atoi(string(scalar[1:5]))
+	first, end := time.Date(max(year-1, 0), 1, 1, 0, 0, 0, 0, time.UTC).Unix(), time.Date(year+1, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
+	var buffer, boundBuffer instantBuffer
+	scalar, boundBuffer[0] = normalizeScalar(scalar, &buffer), tagString
+	count := sort.Search(int(end-first), func(seconds int) bool {
+		bound := time.Unix(first+int64(seconds), 0).UTC().AppendFormat(boundBuffer[:1], time.RFC3339)
+		return bytes.Compare(trimZeros(bound[:1+secondBytes]), scalar) > 0
+	})
+	return BuildTimestampPrefix(time.Unix(first+int64(count)-1, 0)), count > 0
+}
+
+// EncodePeriod takes the results of FindPeriod.
+func EncodePeriod(start, end time.Time) *pb.Period {
+	_, startOffset := start.Zone()
+	_, endOffset := end.Zone()
+	return &pb.Period{End: end.Unix(), StartOffset: int32(startOffset), EndOffset: int32(endOffset)}
+}
+
+// DecodePeriod is the inverse of EncodePeriod. It uses c's own time zone rules only if period is nil.
+func (c *Calendar) DecodePeriod(startSeconds int64, period *pb.Period) (start, end time.Time) {
+	if start = time.Unix(startSeconds, 0); period == nil {
+		return c.FindPeriod(start)
+	}
+	return start.In(time.FixedZone("", int(period.StartOffset))), time.Unix(period.End, 0).In(time.FixedZone("", int(period.EndOffset)))
+}
+
+// NewZoneConflictError reports periods of an attribute that no single set of time zone rules gives.
+func NewZoneConflictError(facet *pb.RangeFacet, startSeconds int64) error {
+	return apierror.New(apierror.Unavailable, "range_facets.%s: the machines disagree on the period at %s in %s: install the same tzdata on all of them",
+		facet.Attribute, time.Unix(startSeconds, 0).UTC().Format(time.RFC3339), facet.TimeZone)
 }
 
 // FormatBound returns the JSON of the value that stands for the start or the end of a period. It returns nil

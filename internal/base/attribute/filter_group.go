@@ -18,6 +18,14 @@ type filterGroup struct {
 	members    []*Filter
 }
 
+// JoinFilters returns a filter that requires first and second. second may be nil.
+func JoinFilters(first, second *Filter) *Filter {
+	if second == nil {
+		return first
+	}
+	return &Filter{groups: []filterGroup{{members: []*Filter{first, second}}}, isRelative: first.isRelative || second.isRelative}
+}
+
 // filterParser holds what the nested filters of one request share.
 type filterParser struct {
 	now         time.Time

@@ -21,6 +21,11 @@ const (
 
 func getClassStart(class byte) KeyPrefix { return KeyPrefix(class) << classShift }
 
+// IsString reports whether p is the prefix of one timestamp or text.
+func (p KeyPrefix) IsString() bool {
+	return p >= getClassStart(timestampClass) && p < getClassStart(textClass+1)
+}
+
 func loadKeyPart(key []byte, partIndex int) uint64 {
 	var padded [KeyPrefixBytes]byte
 	copy(padded[:], key[min(len(key), KeyPrefixBytes*partIndex):])

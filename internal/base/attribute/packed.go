@@ -73,6 +73,13 @@ func (f *PackedFilter) cutPair(packed []byte, literal *testedPair) (pair *tested
 	return f.pairs[index], packed[size:]
 }
 
+// MatchesEncoded reports whether one document's encoded attributes pass f, which may be nil.
+func (f *Filter) MatchesEncoded(encoded []byte) bool {
+	var dictionary Dictionary
+	packed := dictionary.AppendPacked(nil, encoded)
+	return f == nil || dictionary.NewPackedFilter(f).Matches(packed)
+}
+
 // Matches reports whether the packed attributes satisfy every condition.
 func (f *PackedFilter) Matches(packed []byte) bool {
 	var literal testedPair

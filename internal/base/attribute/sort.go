@@ -3,7 +3,9 @@ package attribute
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/collate"
@@ -32,6 +34,8 @@ const (
 // come last in both directions. No key is a prefix of another. It is not safe for concurrent use.
 type SortOrder struct {
 	IsDescending bool
+	// IsVersion1 selects the keys of cluster version 1, in which only ASCII digits form numbers.
+	IsVersion1 bool
 
 	key, elementKey, text []byte
 	instant               instantBuffer
@@ -115,7 +119,11 @@ func appendTimestampKey(key, text []byte) []byte {
 func (o *SortOrder) appendTextKey(key, text []byte, validBytes int) []byte {
 	// A cut changes at most the weights of the last letters before it.
 	const maxChangedBytes = 12
-	o.text = appendSortableDigits(o.text[:0], text)
+	folded := text
+	if !o.IsVersion1 && slices.ContainsFunc(text, func(next byte) bool { return next >= utf8.RuneSelf }) {
+		folded = bytes.Map(foldRune, text)
+	}
+	o.text = appendSortableDigits(o.text[:0], folded)
 	end := min(validBytes+maxChangedBytes, len(o.text))
 	for end < len(o.text) && !utf8.RuneStart(o.text[end]) {
 		end++
@@ -129,6 +137,19 @@ func (o *SortOrder) appendTextKey(key, text []byte, validBytes int) []byte {
 		key = append(key, next+1) // UTF-8 has no byte 0xff, so the terminator is below every byte.
 	}
 	return append(key, 0)
+}
+
+// foldRune maps a decimal digit to ASCII, and a letter to lower case: the collator lacks the newer capitals, such as the Georgian ones.
+func foldRune(r rune) rune {
+	if r < utf8.RuneSelf || !unicode.IsDigit(r) {
+		return unicode.ToLower(r)
+	}
+	// Unicode has each set of digits in order from 0, and some sets side by side.
+	first := r
+	for unicode.IsDigit(first - 1) {
+		first--
+	}
+	return '0' + (r-first)%10
 }
 
 // computeWeights returns the collation key of text, which is valid until the next call.

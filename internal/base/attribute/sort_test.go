@@ -17,8 +17,8 @@ func TestSortKeysFollowValueOrder(t *testing.T) {
 	ascending := []string{
 		`false`, `true`, `-10`, `-1.55`, `-1.5`, `0`, `1.5`, `1.55`, `9007199254740992`, `9007199254740993`,
 		`"2024-03-01"`, `"2024-03-01T01:00:00.05+01:00"`, `"2024-03-01T00:00:00.5Z"`, `"2024-03-01T00:00:00.55Z"`, `"2024-03-01 00:01"`,
-		`""`, `"_x"`, `"007"`, `"9"`, `"10"`, `"999999999"`, `"1000000000"`, `"A"`, `"a"`, `"a\u0000"`, `"ab"`, `"adam"`, `"é"`, `"emile"`, `"Émile"`, `"Emma"`,
-		`"INC-9"`, `"inc-10"`, `"Øre"`, `"Otto"`, `"P0 urgent"`, `"P1 high"`, `"Straße"`, `"Strasser"`, `"v1.0.1"`, `"v1.2"`, `"v1.10"`, `"Zoe"`, `"ёж"`, `"Яна"`, `"東京"`,
+		`""`, `"_x"`, `"007"`, `"9"`, `"10"`, `"١١"`, `"１２"`, `"१३"`, `"𝟙𝟜"`, `"999999999"`, `"1000000000"`, `"A"`, `"a"`, `"a\u0000"`, `"ab"`, `"adam"`, `"é"`, `"emile"`, `"Émile"`, `"Emma"`,
+		`"INC-9"`, `"inc-10"`, `"Øre"`, `"Otto"`, `"P0 urgent"`, `"P1 high"`, `"Straße"`, `"Strasser"`, `"v1.0.1"`, `"v1.2"`, `"v1.10"`, `"Zoe"`, `"ёж"`, `"Яна"`, `"ანა"`, `"Ანი"`, `"ბაკური"`, `"会議室９"`, `"会議室１０"`, `"東京"`,
 	}
 	for _, isDescending := range []bool{false, true} {
 		order, values, first := SortOrder{IsDescending: isDescending}, slices.Clone(ascending), "1"
@@ -47,7 +47,7 @@ func TestSortKeysFollowValueOrder(t *testing.T) {
 
 func TestKeyPartsOfLongTextsEqualThoseOfTheWholeKey(t *testing.T) {
 	random, order := rand.New(rand.NewPCG(1, 1)), SortOrder{IsDescending: true}
-	pieces := []string{"a", "ß", "й", "и", "\u0306", "\u0323\u0323\u0323", "l·", "เก", "東", "ﷺ", "한", "12", "0", " ", "\u200b\u200b\u200b\u200b"}
+	pieces := []string{"a", "ß", "й", "и", "\u0306", "\u0323\u0323\u0323", "l·", "เก", "東", "ﷺ", "한", "12", "0", "３", " ", "\u200b\u200b\u200b\u200b"}
 	for range 2000 {
 		value := []byte{tagString}
 		for range random.IntN(60) {
@@ -59,5 +59,12 @@ func TestKeyPartsOfLongTextsEqualThoseOfTheWholeKey(t *testing.T) {
 				t.Fatalf("part %d of %+q is %x, expected %x", partIndex, value[1:], actual, expected)
 			}
 		}
+	}
+}
+
+func TestVersion1KeysCompareOtherDigitsAsText(t *testing.T) {
+	order := SortOrder{IsVersion1: true}
+	if nine := bytes.Clone(order.BuildKey(append([]byte{tagString}, "９"...))); bytes.Compare(order.BuildKey(append([]byte{tagString}, "１０"...)), nine) > 0 {
+		t.Error("the key of １０ is above that of ９, expected the order of version 1")
 	}
 }

@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,11 +13,18 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// conditionOperators has a character of every operator.
-const conditionOperators = ":<>"
+const (
+	// conditionOperators has a character of every operator.
+	conditionOperators = ":<>"
+	// valueSeparators have no effect after a value.
+	valueSeparators = ",;"
+	// afterLastDay is above every timestamp. The first day of the year 10000 would be below them, since filters compare bytes.
+	afterLastDay = "9999-12-32"
+)
 
 var (
 	// conditionPattern captures the name and the operator of status:open, created>2022-01-01 and created:>2022-01-01.
@@ -35,6 +43,20 @@ type attributeCondition struct {
 // MayHaveCondition returns false only if no attribute can change the meaning of the query of request.
 func MayHaveCondition(request *pb.SearchRequest) bool {
 	return !request.IsPlain && strings.ContainsAny(request.Query, conditionOperators)
+}
+
+// IsListing reports whether the query of request has only "*", keywords, and conditions on the attributes of expansion.
+func IsListing(request *pb.SearchRequest, expansion *pb.Expansion) bool {
+	var isWord func(queryItem) bool
+	isWord = func(item queryItem) bool {
+		if item.isGroup {
+			return item.condition == nil && slices.ContainsFunc(item.members, isWord)
+		}
+		return item.condition == nil && (!item.isPrefix || item.text != "") && (!item.isPlainWord() || item.isLiteral || !isKeyword(item.text))
+	}
+	items := splitQuery(request.Query, request.IsPlain, &expander{fixed: expansion})
+	// A keyword at the end is a word.
+	return len(items) > 0 && !items[len(items)-1].isPlainWord() && !slices.ContainsFunc(items, isWord)
 }
 
 // HasRelativeTime reports whether text may have a condition such as created>now-7d.
@@ -58,28 +80,23 @@ func (s *itemScanner) cutConditionName(text string) (_ *attributeCondition, rest
 	return &attributeCondition{name: match[1], operator: match[2]}, rest, true
 }
 
-// setCondition makes the word or the phrase of i, or each one in its group, the value of a copy of condition.
+// setCondition makes the word or the phrase of i the value of a copy of condition.
 func (i *queryItem) setCondition(condition attributeCondition) {
-	for index := range i.members {
-		if member := &i.members[index]; !member.isPlainWord() || !isKeyword(member.text) {
-			member.setCondition(condition)
-		}
-	}
-	if i.isGroup {
-		return
-	}
 	if condition.value, condition.isQuoted = i.text, i.isQuoted; !i.isQuoted {
-		condition.value = cmp.Or(strings.TrimRight(i.text, ",;"), i.text, "*")
+		condition.value = cmp.Or(strings.TrimRight(i.text, valueSeparators), i.text, "*")
 	}
 	i.condition, i.text, i.isPrefix = &condition, "", false
 }
 
 // buildValue returns the condition of a filter that c stands for. A date stands for its whole day.
-func (c *attributeCondition) buildValue() any {
+func (c *attributeCondition) buildValue(isVersion1 bool) any {
 	literal := jsontext.Value(c.value)
 	isNumber := literal.Kind() == '0' && literal.IsValid()
 	day, err := time.Parse(time.DateOnly, c.value)
-	nextDay, isDate := day.AddDate(0, 0, 1).Format(time.DateOnly), err == nil && day.Year() < 9999
+	nextDay, isDate := day.AddDate(0, 0, 1).Format(time.DateOnly), err == nil && (!isVersion1 || day.Year() < 9999)
+	if len(nextDay) > len(time.DateOnly) {
+		nextDay = afterLastDay
+	}
 	switch {
 	case isDate && c.operator == "":
 		return map[string]any{"gte": c.value, "lt": nextDay}
@@ -100,23 +117,59 @@ func (c *attributeCondition) buildValue() any {
 	}
 }
 
-// buildFilter returns the filter of e, whose leaves are all conditions, or its negation.
-func (e *expression) buildFilter(isNegated bool) map[string]any {
+// listValues returns the values of which e, or its negation, requires one. It returns nil for any other expression.
+func (e *expression) listValues(isNegated bool) []any {
+	if e.operator != noOperator || e.isNegated != isNegated {
+		return nil
+	}
+	switch value := e.item.condition.buildValue(false).(type) {
+	case string:
+		return []any{value}
+	case []any:
+		return value
+	default:
+		return nil
+	}
+}
+
+func buildAttributeFilter(name string, value any, isNegated bool) map[string]any {
+	if isNegated {
+		value = map[string]any{"not": value}
+	}
+	return map[string]any{name: value}
+}
+
+// buildFilter returns the filter of e, whose leaves are all conditions, or its negation. The alternative values of one attribute
+// become one list, as do its excluded ones, since a filter has few members.
+func (e *expression) buildFilter(isNegated, isVersion1 bool) any {
 	if isNegated = isNegated != e.isNegated; e.operator == noOperator {
-		value := e.item.condition.buildValue()
-		if isNegated {
-			value = map[string]any{"not": value}
+		return buildAttributeFilter(e.item.condition.name, e.item.condition.buildValue(isVersion1), isNegated)
+	}
+	matchesAny := (e.operator == orOperator) != isNegated
+	var members []any
+	valuesByName := map[string][]any{}
+	for _, operand := range e.operands {
+		if values := operand.listValues(isNegated == matchesAny); values != nil && !isVersion1 {
+			valuesByName[operand.item.condition.name] = append(valuesByName[operand.item.condition.name], values...)
+		} else {
+			members = append(members, operand.buildFilter(isNegated, isVersion1))
 		}
-		return map[string]any{e.item.condition.name: value}
 	}
-	members := make([]any, len(e.operands))
-	for i, operand := range e.operands {
-		members[i] = operand.buildFilter(isNegated)
+	for _, name := range slices.Sorted(maps.Keys(valuesByName)) {
+		members = append(members, buildAttributeFilter(name, valuesByName[name], !matchesAny))
 	}
-	if (e.operator == orOperator) != isNegated {
+	return joinMembers(members, matchesAny)
+}
+
+func joinMembers(members []any, matchesAny bool) any {
+	switch {
+	case len(members) == 1:
+		return members[0]
+	case matchesAny:
 		return map[string]any{"or": members}
+	default:
+		return map[string]any{"and": members}
 	}
-	return map[string]any{"and": members}
 }
 
 // extractConditions moves the conditions of e to q.conditions, and returns the rest of e, or nil.
@@ -134,7 +187,7 @@ func (q *Query) extractConditions(e *expression) *expression {
 	case condition == nil:
 		return e
 	case !hasText:
-		q.conditions = append(q.conditions, e.buildFilter(false))
+		q.conditions = append(q.conditions, e.buildFilter(false, q.isVersion1))
 		return nil
 	case e.isNegated || e.operator == orOperator:
 		q.err = apierror.New(apierror.InvalidRequest, "query has the attribute %.80q in an OR or a negated group with words: "+
@@ -151,19 +204,24 @@ func (q *Query) extractConditions(e *expression) *expression {
 	return rest
 }
 
-// ExtendFilter returns the JSON of a filter that requires both filter, which may be empty, and the conditions of q.
-// It returns an *apierror.Error if q has no meaning.
-func (q *Query) ExtendFilter(filter []byte) ([]byte, error) {
+// ParseFilter returns a filter that requires both filterJSON, which is valid or empty, and the conditions of q. Each has the limits
+// of a filter to itself. The result is nil if there is neither. It returns an *apierror.Error if q has no meaning.
+func (q *Query) ParseFilter(filterJSON []byte, now time.Time) (*attribute.Filter, error) {
 	members := slices.Clip(q.conditions)
-	if q.err != nil {
-		return nil, q.err
-	} else if len(members) == 0 {
-		return filter, nil
-	} else if len(filter) > 0 {
-		members = append(members, jsontext.Value(filter))
+	if q.isVersion1 && len(members) > 0 && len(filterJSON) > 0 {
+		members, filterJSON = append(members, jsontext.Value(filterJSON)), nil
 	}
-	if len(members) == 1 {
-		return json.Marshal(members[0], json.Deterministic(true))
+	filter, err := attribute.ParseFilter(filterJSON, now)
+	if err := cmp.Or(q.err, err); err != nil || len(members) == 0 {
+		return filter, err
 	}
-	return json.Marshal(map[string]any{"and": members}, json.Deterministic(true))
+	encoded, err := json.Marshal(joinMembers(members, false), json.Deterministic(true))
+	if err != nil {
+		return nil, err
+	}
+	conditions, err := attribute.ParseFilter(encoded, now)
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidRequest, "query has an invalid condition: %s", strings.TrimPrefix(apierror.Convert(err).Detail, "filter."))
+	}
+	return attribute.JoinFilters(conditions, filter), nil
 }

@@ -46,7 +46,7 @@ func addTypos(random *rand.Rand, text string, editCount int) string {
 
 func TestEditMatcherFindsExactlyTheNeighbors(t *testing.T) {
 	scheme, matchCount := mustParseScheme(t, `{"analyzer":{"tokenizer":"whitespace"}}`), 0
-	for seed, alphabet := range []string{"ab", "abcz", "aéÿ1", "aбв東", "абвгдеж", "abcdefghijklmnop"} {
+	for seed, alphabet := range []string{"ab", "abcz", "aéÿ1", "aбв東", "абвгдеж", "abcdefghijklmnop", "ałşệª\u0301α", "şčя", "한국어a"} {
 		random := rand.New(rand.NewPCG(uint64(seed), 3))
 		generateTerm := func() string {
 			runes := make([]rune, 1+random.IntN(2+40/len([]rune(alphabet))))
@@ -72,7 +72,9 @@ func TestEditMatcherFindsExactlyTheNeighbors(t *testing.T) {
 				}
 			}
 			require.NoError(t, source.Read(func() error {
-				segment.NewEditMatcher(word, editCount, isPrefix).VisitMatches(source, func(text []byte) { actual = append(actual, string(text)) })
+				matcher := segment.NewEditMatcher(word, editCount, isPrefix)
+				matcher.AllowWholeScripts()
+				matcher.VisitMatches(source, func(text []byte) { actual = append(actual, string(text)) })
 				return nil
 			}))
 			slices.Sort(expected)
@@ -146,7 +148,7 @@ func TestExpandedQueriesMatchReference(t *testing.T) {
 		countExpected, count := reference.NewIndex(scheme, documents[:readableCount]).CountCandidates, newPartitionedCounter(t, scheme, documents[:readableCount], documents[readableCount:])
 		for range 30 {
 			text := strings.Replace(addTypos(random, generateQuery(random), random.IntN(4)), "vpn ", "vpn", random.IntN(2))
-			request := &pb.SearchRequest{Query: text, MatchAny: random.IntN(2) == 0, CorrectsTypos: true}
+			request := &pb.SearchRequest{Query: text, MatchAny: random.IntN(2) == 0, CorrectsTypos: true, QueryVersion: 2}
 			description, query := fmt.Sprintf("seed=%d, request=%v", seed, request), ParseRequest(scheme, request, environment)
 			corrections, _ := typo.FindCorrections(query.ListCorrectableWords(), count)
 			expectedCorrections, _ := typo.FindCorrections(query.ListCorrectableWords(), countExpected)

@@ -5,15 +5,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
-	"github.com/genswitch/genswitch/internal/engine/typo"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -24,12 +25,9 @@ func searchBodies(t *testing.T, scheme *analysis.Scheme, request *pb.SearchReque
 	for i, body := range bodies {
 		documents[i] = reference.Document{ID: fmt.Sprint(i), Body: body}
 	}
-	view, query := buildIndex(scheme, documents...).GetView(), ParseRequest(scheme, request, environment)
-	corrections, err := typo.FindCorrections(query.ListCorrectableWords(), func(words []*pb.Correction, editCount int) ([]*pb.Correction, error) {
-		return view.NewLookup(query).CountCandidates(t.Context(), Options{Accept: func(Ordinal, uint64) bool { return true }}, words, editCount)
-	})
-	require.NoError(t, err)
-	query = query.ApplyCorrections(request, corrections)
+	view := buildIndex(scheme, documents...).GetView()
+	request.QueryVersion = 2
+	query := parseCorrected(t, view, scheme, request, environment)
 	for _, hit := range searchView(t, view, query, Options{Limit: len(bodies)}) {
 		checkSnippet(t, testQuery{query, request.Query, request.MatchAny}, hit, bodies[hit.Ordinal])
 		indexes = append(indexes, int(hit.Ordinal))
@@ -102,11 +100,22 @@ func TestSnippetShowsTheMostQueryWords(t *testing.T) {
 		"Water leaks. " + filler + "The toner is new. " + filler + "Now toner leaks. " + filler + "Buy toner.",
 	} {
 		for _, preset := range []string{"simple", "english"} {
-			query := ParseQuery(getPreset(t, preset), "toner leaks", false)
-			hits := searchView(t, buildIndex(query.scheme, reference.Document{Body: body}).GetView(), query, Options{Limit: 1})
-			snippet, _ := mustBuildSnippet(t, query, hits[0], []byte(body))
-			assert.Contains(t, snippet, "toner leaks")
+			for _, text := range []string{"toner leaks", "toner lea*", "ton* leaks", "ton* lea*"} {
+				query := ParseQuery(getPreset(t, preset), text, false)
+				hits := searchView(t, buildIndex(query.scheme, reference.Document{Body: body}).GetView(), query, Options{Limit: 1})
+				snippet, _ := mustBuildSnippet(t, query, hits[0], []byte(body))
+				assert.Contains(t, snippet, "toner leaks", "%s: %s", preset, text)
+			}
 		}
+	}
+}
+
+func TestPartOfAFoldedCharacterHighlightsThatCharacter(t *testing.T) {
+	query := ParseQuery(mustParseScheme(t, `{"analyzer":{"tokenizer":"unicode","filters":["fold_unicode","split_identifiers"]}}`), "1", false)
+	for body, expected := range map[string][][2]int{"½Cup of 1 sugar": {{0, 2}, {9, 10}}, "½Cup": {{0, 2}}} {
+		hits := searchView(t, buildIndex(query.scheme, reference.Document{Body: body}).GetView(), query, Options{Limit: 1})
+		_, highlights := mustBuildSnippet(t, query, hits[0], []byte(body))
+		assert.Equal(t, expected, highlights)
 	}
 }
 
@@ -181,21 +190,23 @@ func TestConditionsBecomeAFilter(t *testing.T) {
 		{"created>2022-01-31 created:<=2022-12-31", `{"and":[{"created":{"gte":"2022-02-01"}},{"created":{"lt":"2023-01-01"}}]}`, []int{0, 1}},
 		{"created:2022-01-01", `{"created":{"gte":"2022-01-01","lt":"2022-01-02"}}`, []int{0, 1}},
 		{"vpn (priority>=3 OR priority:1)", `{"or":[{"priority":{"gte":3}},{"priority":["1",1]}]}`, []int{0}},
-		{"-(status:open OR created<now-7d)", `{"and":[{"status":{"not":"open"}},{"created":{"not":{"lt":"now-7d"}}}]}`, []int{0, 1}},
-		{`vpn status:(new OR "on hold")`, `{"or":[{"status":"new"},{"status":"on hold"}]}`, []int{0}},
-		{"-status:(new OR (open -spam))", `{"and":[{"status":{"not":"new"}},{"or":[{"status":{"not":"open"}},{"status":"spam"}]}]}`, []int{0, 1}},
+		{"-(status:open OR created<now-7d)", `{"and":[{"created":{"not":{"lt":"now-7d"}}},{"status":{"not":"open"}}]}`, []int{0, 1}},
+		{`vpn status:(new OR "on hold")`, `{"status":["new","on hold"]}`, []int{0}},
+		{"-status:(new OR (open -spam))", `{"and":[{"or":[{"status":{"not":"open"}},{"status":"spam"}]},{"status":{"not":"new"}}]}`, []int{0, 1}},
 		{"status:open, vpn", `{"status":"open"}`, []int{0}}, {"vpn status:open*", `{"status":"open"}`, []int{0}},
 		{"-assignee:*", "", []int{0, 1}}, {"-error:timeout", "", []int{0}}, {"title:status:open", "", []int{}}, {"status://open", "", []int{}},
 		{"error:timeout", "", []int{1}}, {`"status:open"`, "", []int{}}, {"status: open", "", []int{}}, {"salary>5", "", []int{}},
 	} {
 		request := &pb.SearchRequest{Query: test.query, AttributeScope: []string{"status", "created", "priority", "error"}}
 		found, query := searchBodies(t, getPreset(t, "english"), request, environment, "vpn", "error: timeout")
-		filter, err := query.ExtendFilter(nil)
+		filter, err := query.ParseFilter(nil, time.Time{}.AddDate(2000, 0, 0))
 		require.NoError(t, err)
-		assert.Equal(t, test.filter, string(filter), test.query)
+		expectedFilter, err := attribute.ParseFilter([]byte(test.filter), time.Time{}.AddDate(2000, 0, 0))
+		require.NoError(t, err)
+		assert.Equal(t, expectedFilter, filter, test.query)
 		assert.Equal(t, test.expected, found, test.query)
 	}
-	_, err := ParseRequest(getPreset(t, "english"), &pb.SearchRequest{Query: "vpn OR status:open"}, environment).ExtendFilter(nil)
+	_, err := ParseRequest(getPreset(t, "english"), &pb.SearchRequest{Query: "vpn OR status:open"}, environment).ParseFilter(nil, time.Time{})
 	require.ErrorContains(t, err, `"status"`)
 }
 
@@ -207,19 +218,23 @@ func TestAWordThatANDJoinsToAConditionIsRequired(t *testing.T) {
 
 func TestADocumentIDMayBeQuotedOrTypedAsAPrefix(t *testing.T) {
 	for query, expected := range map[string]string{
-		" #48213 ": "48213", "48213*": "48213", `"ticket:9"`: "ticket:9", "“#48213”": "48213", "##77": "#77", "printer": "", "-faq-vpn": "", "48213 vpn": "",
+		" #48213 ": "48213", "48213*": "48213", `"ticket:9"`: "ticket:9", "“#48213”": "48213", "##77": "#77", "printer": "", "-faq-vpn": "-faq-vpn", "_": "_", "-error:e-1": "", "48213 vpn": "",
 	} {
 		assert.Equal(t, expected, ParseQuery(getPreset(t, "english"), query, false).GetDocumentID(), query)
 	}
 }
 
-func TestSynonymsEndAtTheFirstSetThatExceedsTheLimit(t *testing.T) {
+func buildLargestSet() []string {
 	large := []string{"large"}
 	for i := 1; i < synonym.MaxSetSize; i++ {
 		large = append(large, fmt.Sprint("entry", i))
 	}
+	return large
+}
+
+func TestSynonymsEndAtTheFirstSetThatExceedsTheLimit(t *testing.T) {
 	scheme, request := getPreset(t, "simple"), &pb.SearchRequest{Query: strings.Repeat("large ", 5) + "laptop", MatchAny: true}
-	found, query := searchBodies(t, scheme, request, Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{large, {"laptop", "notebook"}})}, "entry1", "notebook")
+	found, query := searchBodies(t, scheme, request, Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{buildLargestSet(), {"laptop", "notebook"}})}, "entry1", "notebook")
 	assert.Equal(t, []int{0}, found)
 	request.Expansion = query.GetExpansion()
 	assert.Equal(t, query.terms, ParseRequest(scheme, request, Environment{}).terms)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -120,7 +121,10 @@ func (a *textAnalyzer) findMatches(q *Query, field []byte, part byteRange, isTit
 	a.matches = a.matches[:0]
 	for _, token := range a.tokens {
 		if start := part.start + int(token.start); token.isMatch {
-			a.matches = append(a.matches, textMatch{byteRange{start, min(part.start+int(token.end), alignToRune(field, start+maxMatchBytes))}, token.term})
+			// A token has no bytes of its own if it is a part of the folding of one character, as 1 is of ½.
+			_, minBytes := utf8.DecodeRune(field[start:])
+			end := min(max(part.start+int(token.end), start+minBytes), alignToRune(field, start+maxMatchBytes))
+			a.matches = append(a.matches, textMatch{byteRange{start, end}, token.term})
 		}
 	}
 	slices.SortFunc(a.matches, func(left, right textMatch) int { return cmp.Compare(left.start, right.start) })

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -21,19 +22,19 @@ func (e *evaluator) locateMatch(scored *evaluation) {
 		return
 	}
 	start, end := layout.GetPositionRange(scored.bestChunk)
-	if position, found := e.findMatch(scored, start, end); found {
+	if position, found := e.findMatch(scored, start, end, nil); found {
 		scored.match = bodyMatch{true, scored.bestChunk, position}
 		return
 	}
-	if position, found := e.findMatch(scored, layout.BodyStart, segment.NoPosition); found {
+	if position, found := e.findMatch(scored, layout.BodyStart, segment.NoPosition, nil); found {
 		scored.match = bodyMatch{true, layout.FindChunk(position), position}
 	} else if !slices.ContainsFunc(e.lookup.query.highlighter.withPrefix, (*sequence).isConstrained) {
 		scored.match = scored.prefixes.match
 	}
 }
 
-// findMatch returns the position of a phrase, or else of the best-surrounded term, from start to end.
-func (e *evaluator) findMatch(scored *evaluation, start, end uint32) (position uint32, found bool) {
+// findMatch returns the position of a phrase, or else of the best-surrounded term or completion, from start to end.
+func (e *evaluator) findMatch(scored *evaluation, start, end uint32, completions []chunkTerm) (position uint32, found bool) {
 	for _, phrase := range e.lookup.query.highlighter.bodyPhrases {
 		if position, found = e.findPhrase(phrase.tokens, phrase, scored, start); found && position < end {
 			return position, true
@@ -46,7 +47,7 @@ func (e *evaluator) findMatch(scored *evaluation, start, end uint32) (position u
 			present = append(present, chunkTerm{positions[:countBelow(positions, end)], e.ranked[i].chunk.factor})
 		}
 	}
-	if len(present) == 0 {
+	if present = append(present, completions...); len(present) == 0 {
 		return 0, false
 	}
 	return findBestAnchor(present), true
@@ -57,6 +58,8 @@ const (
 	positionsBeforeAnchor, positionsAfterAnchor = 7, 18
 	// Anchors are the first maxAnchorPositions of the maxAnchorTerms rarest among the maxShownTerms rarest terms.
 	maxShownTerms, maxAnchorTerms, maxAnchorPositions = 8, 3, 256
+	// maxCompletionPositions of each of the first maxShownTerms prefixes count in the choice of an anchor.
+	maxCompletionPositions = 1024
 )
 
 // chunkTerm is the occurrences of a term in the part of a body that a snippet is to show.
@@ -101,6 +104,48 @@ func (s *searcher) locateCompletions() error {
 			continue
 		}
 		if err := s.visitCompleted(alternative, *documents, setMatch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// relocateWithCompletions moves the match of each hit in s.source to the part of its chunk that has the most of the query,
+// including its prefixes. Ranking has read only the positions of terms.
+func (s *searcher) relocateWithCompletions() error {
+	e, documents := &s.evaluator, &s.matches.candidates
+	hits := s.selectCollected(documents, func(hit *candidate) bool { return hit.match.isFound })
+	getChunkRange := func(document uint32) (start, end uint32) {
+		return e.loadLayout(s.source.segment, document).GetPositionRange(hits[document].match.chunk)
+	}
+	completions, alternatives := map[uint32][]chunkTerm{}, s.query.highlighter.withPrefix
+	for _, alternative := range alternatives[:min(len(alternatives), maxShownTerms)] {
+		if len(hits) == 0 || alternative.isTitleOnly || !s.hasAllTerms(alternative) {
+			continue
+		}
+		starts := map[uint32][]uint32{}
+		err := s.visitCompleted(alternative, *documents, func(document, position uint32) {
+			if start, end := getChunkRange(document); start <= position && position < end && len(starts[document]) < maxCompletionPositions {
+				starts[document] = append(starts[document], position)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		for document, positions := range starts {
+			slices.Sort(positions)
+			completions[document] = append(completions[document], chunkTerm{positions, s.query.prefixWeights[alternative.prefix]})
+		}
+	}
+	for range e.listBatches(s.listUnbounded(slices.Sorted(maps.Keys(completions)))) {
+		for _, term := range e.ranked {
+			e.loadTerm(term.index, e.remaining)
+		}
+		for _, next := range e.remaining {
+			start, end := getChunkRange(next.document)
+			hits[next.document].match.position, _ = e.findMatch(next, start, end, completions[next.document])
+		}
+		if err := s.lookup.passCheckpoint(); err != nil {
 			return err
 		}
 	}

@@ -35,8 +35,12 @@ type queryItem struct {
 	// isLiteral means that text is no keyword, however it is spelled.
 	isLiteral bool
 	// offset is that of a bare word in the query.
-	offset    int
-	condition *attributeCondition // replaces text
+	offset int
+	// condition replaces text. That of a group lacks its value, and applies to each word and phrase in it.
+	condition *attributeCondition
+	// isListMember means that no keyword applies to the item. The parser sets it.
+	isListMember bool
+	correction   *itemCorrection // nil unless the item is a corrected word
 	// hasConditionForm is also true if the name is no attribute.
 	hasConditionForm bool
 }
@@ -167,7 +171,9 @@ func (s *itemScanner) scanItems(start, end, depth int, isQualified bool) (items 
 			word, _ := cutBefore(text, isItemDelimiter)
 			item.text, item.isPrefix, text = strings.TrimRight(word, "*"), strings.HasSuffix(word, "*"), text[len(word):]
 		}
-		if item.offset = offset; condition != nil {
+		if item.offset = offset; item.isGroup {
+			item.condition = condition
+		} else if condition != nil {
 			item.setCondition(*condition)
 		}
 		items = append(items, item)

@@ -30,8 +30,8 @@ type EditMatcher struct {
 	letters  []rune
 	masks    []uint64
 	finalBit uint64
-	// An edit adds only letters from minLetter to maxLetter.
-	minLetter, maxLetter rune
+	// An edit adds only the letters and marks in addedRanges, which is sorted by its first runes, and covers letters.
+	addedRanges []runeRange
 
 	// states[i] is the state after path[:i], for each rune boundary i.
 	path   []byte
@@ -39,11 +39,15 @@ type EditMatcher struct {
 	terms  termIterator
 }
 
+// runeRange is inclusive.
+type runeRange struct{ first, last rune }
+
 // NewEditMatcher takes a word of at most 62 runes, and 1 or 2 as editCount. If isPrefix, it matches the starts of terms.
+// Until AllowWholeScripts, an edit adds only letters from the blocks of 256 code points that word spans.
 func NewEditMatcher(word string, editCount int, isPrefix bool) *EditMatcher {
 	runes := []rune(word)
 	m := &EditMatcher{editCount: editCount, isPrefix: isPrefix, letters: slices.Compact(slices.Sorted(slices.Values(runes))), finalBit: 1 << len(runes)}
-	m.minLetter, m.maxLetter = m.letters[0]&^runePageMask, m.letters[len(m.letters)-1]|runePageMask
+	m.addedRanges = []runeRange{{m.letters[0] &^ runePageMask, m.letters[len(m.letters)-1] | runePageMask}}
 	m.masks, m.states = make([]uint64, len(m.letters)), make([]editState, len(word)+utf8.UTFMax*(editCount+1))
 	for i, r := range runes {
 		m.masks[slices.Index(m.letters, r)] |= 2 << i
@@ -54,8 +58,54 @@ func NewEditMatcher(word string, editCount int, isPrefix bool) *EditMatcher {
 	return m
 }
 
+// AllowWholeScripts lets an edit also add any letter of the word's scripts, and a combining accent. It must precede VisitMatches.
+func (m *EditMatcher) AllowWholeScripts() {
+	var scripts []*unicode.RangeTable
+	for _, letter := range m.letters {
+		if unicode.In(letter, scripts...) || !unicode.IsLetter(letter) || unicode.Is(unicode.Common, letter) {
+			continue
+		}
+		for _, script := range unicode.Scripts {
+			if unicode.Is(script, letter) {
+				scripts = append(scripts, script)
+			}
+		}
+	}
+	m.addedRanges = append(m.addedRanges, combiningAccents)
+	for _, script := range scripts {
+		for _, next := range script.R16 {
+			m.addRange(rune(next.Lo), rune(next.Hi), rune(next.Stride))
+		}
+		for _, next := range script.R32 {
+			m.addRange(rune(next.Lo), rune(next.Hi), rune(next.Stride))
+		}
+	}
+	slices.SortFunc(m.addedRanges, func(left, right runeRange) int { return int(left.first - right.first) })
+}
+
+var combiningAccents = runeRange{0x300, 0x36f}
+
+func (m *EditMatcher) addRange(first, last, stride rune) {
+	if stride == 1 {
+		m.addedRanges = append(m.addedRanges, runeRange{first, last})
+	}
+	for r := first; r <= last && stride > 1; r += stride {
+		m.addedRanges = append(m.addedRanges, runeRange{r, r})
+	}
+}
+
+// findAddedRune returns the first rune of m.addedRanges from r on, or noRune.
+func (m *EditMatcher) findAddedRune(r rune) rune {
+	for _, added := range m.addedRanges {
+		if r <= added.last {
+			return max(r, added.first)
+		}
+	}
+	return noRune
+}
+
 func (m *EditMatcher) canAddLetter(r rune) bool {
-	return m.minLetter <= r && r <= m.maxLetter && (unicode.IsLetter(r) || r > runePageMask && unicode.IsMark(r))
+	return m.findAddedRune(r) == r && (unicode.IsLetter(r) || r > runePageMask && unicode.IsMark(r))
 }
 
 // computeNextState sets next to the state after r, and reports whether any term can continue so.
@@ -77,8 +127,8 @@ func (m *EditMatcher) computeNextState(next, state *editState, r rune) bool {
 
 // findNextRune returns a rune above r, below which state accepts none, or noRune.
 func (m *EditMatcher) findNextRune(state *editState, r rune) rune {
-	if hasEditLeft := state.reached[m.editCount-1] != 0; hasEditLeft && r < m.maxLetter {
-		return max(r+1, m.minLetter, min(m.letters[0], 'A'))
+	if hasEditLeft := state.reached[m.editCount-1] != 0; hasEditLeft {
+		return m.findAddedRune(max(r+1, min(m.letters[0], 'A')))
 	}
 	for i, letter := range m.letters {
 		if letter > r && state.reached[m.editCount]<<1&m.masks[i]|state.swapping[m.editCount]&(m.masks[i]<<1) != 0 {

@@ -29,7 +29,7 @@ func newCountSums(query *pb.SearchRequest) *countSums {
 		sums.facets = append(sums.facets, attribute.NewFacet(name))
 	}
 	for range query.RangeFacets {
-		sums.rangeCounts = append(sums.rangeCounts, &pb.RangeCounts{Counts: map[int64]uint64{}})
+		sums.rangeCounts = append(sums.rangeCounts, &pb.RangeCounts{Counts: map[int64]uint64{}, Periods: map[int64]*pb.Period{}})
 	}
 	return sums
 }
@@ -42,6 +42,12 @@ func (c *countSums) takeCounts(answer *pb.SearchResponse) error {
 	for i, sum := range c.rangeCounts {
 		for key, count := range answer.RangeCounts[i].Counts {
 			sum.Counts[key] += count
+		}
+		for start, period := range answer.RangeCounts[i].Periods {
+			if other := sum.Periods[start]; other != nil && other.End != period.End {
+				return attribute.NewZoneConflictError(c.query.RangeFacets[i], start)
+			}
+			sum.Periods[start] = period
 		}
 		if err := attribute.CheckPeriodCount(c.query.RangeFacets[i].Attribute, len(sum.Counts)); err != nil {
 			return err

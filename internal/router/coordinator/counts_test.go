@@ -28,3 +28,14 @@ func TestGroupsOfSeveralPartitionsCountOnce(t *testing.T) {
 		require.Equal(t, tolerance > 0, page.IsTotalEstimated)
 	}
 }
+
+func TestPartitionsMustAgreeOnTheEndOfAPeriod(t *testing.T) {
+	sums := newCountSums(&pb.SearchRequest{RangeFacets: []*pb.RangeFacet{{Attribute: "created"}}})
+	addPeriod := func(end int64) error {
+		return sums.takeCounts(&pb.SearchResponse{RangeCounts: []*pb.RangeCounts{{Counts: map[int64]uint64{0: 1}, Periods: map[int64]*pb.Period{0: {End: end}}}}})
+	}
+	require.NoError(t, addPeriod(86_400))
+	require.NoError(t, addPeriod(86_400))
+	require.EqualValues(t, 86_400, sums.rangeCounts[0].Periods[0].End)
+	require.ErrorContains(t, addPeriod(82_800), "tzdata")
+}

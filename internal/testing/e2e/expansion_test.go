@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +30,9 @@ func writeExpansionTickets(f *fixture, org string, now time.Time) {
 	addTicket("recent", "Printer offline", "everyone", client.Attributes{"updated": now.Format(time.RFC3339)})
 	addTicket("older", "Printer offline", "everyone", client.Attributes{"updated": now.AddDate(0, 0, -40).Unix()})
 	addTicket("mention", "Duplicate of 48213. Single sign on fails.", "everyone", nil)
-	addTicket("note", "merger", "group:board", nil)
+	addTicket("-Kq3", `<img src="data:image/png;base64,`+strings.Repeat("A", 300_000)+`"><p>A quorum`, "everyone", nil)
+	addTicket("z", "An autograph of a very long name, for the catalog", "everyone", nil)
+	addTicket("note", "merger quorum", "group:board", nil)
 	operations = append(operations, client.Operation{Op: client.OpAddMember, Org: org, Group: "board", Principal: "user:" + readerUser, Version: 1},
 		client.Operation{Op: client.OpSetSynonyms, Org: org, Version: 1, Sets: [][]string{{"sso", "single sign on"}, {"autograph", "signature"}}})
 	response, err := f.api.WriteBulk(f.ctx, operations)
@@ -66,6 +69,9 @@ func TestExpandedQueriesAgreeInWholeAndSplitOrganizations(t *testing.T) {
 	checkQuery("layofs", "")
 	checkQuery("sso", "", "mention")
 	checkQuery("sso fials", "sso fails", "mention")
+	checkQuery("autogrpah", "autograph", "z", "s0", "s1")
+	checkQuery("autogrpah OR mergre -updated:*", "autograph OR merger -updated:*", "note", "z", "s0")
+	checkQuery("-Kq3", "", "-Kq3")
 	checkQuery("printer", "", "recent", "older", "48213")
 	checkQuery("pritner status:open", "printer status:open", "48213")
 	checkQuery("printer -status:open", "", "recent", "older")
@@ -79,6 +85,12 @@ func TestExpandedQueriesAgreeInWholeAndSplitOrganizations(t *testing.T) {
 	require.Regexp(t, `older +\S+`, f.runClientCommand(0, "", "similar", "recent", "--org", "split", "--user", readerUser))
 
 	for _, org := range orgs {
+		require.Regexp(t, `note +\S+`, f.runClientCommand(0, "", "similar", "--org", org, "--user", readerUser, "--", "-Kq3"))
+		for query, expected := range map[string]bool{"printer status:open": true, "printer -status:open": false, "updated>now-7d": false} {
+			explanation, err := f.api.Explain(f.ctx, org, "48213", client.ExplainRequest{Query: query, User: readerUser})
+			require.NoError(t, err)
+			require.Equal(t, [2]bool{expected, expected}, [2]bool{explanation.Matches, explanation.Score > 0}, query)
+		}
 		request := client.SearchRequest{Query: "autograph invalld", Typos: client.TyposAuto, Limit: 7, Total: true}
 		request.Cursor = searchUntilFresh(f, org, request).NextCursor
 		require.NoError(t, discardResult(f.api.SetSynonyms(f.ctx, org, client.Synonyms{Version: 2, Sets: [][]string{}})))

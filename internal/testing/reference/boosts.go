@@ -39,8 +39,19 @@ func (x *Index) computeBoostFactor(document *analyzedDocument, q query, ageDays 
 
 // weighTerm returns the factor of a scored term in chunks.
 func (x *Index) weighTerm(q query, text string) float64 {
-	term := q.scoredTerms[slices.IndexFunc(q.scoredTerms, func(s sequence) bool { return s.Terms[0].Text == text })]
-	return term.weight * x.computeIDF(term, x.chunks)
+	return x.weighScoredTerm(*q.findScoredTerm(text), x.chunks)
+}
+
+// listVariantTerms returns the distinct terms that the query has only as variants, and that w has.
+func (q query) listVariantTerms(w *word) (terms []string) {
+	for _, variant := range w.variants {
+		for _, term := range variant.Terms {
+			if containsAll(q.findScoredTerm(term.Text).sequences, func(s sequence) bool { return s.sources != nil }) && !slices.Contains(terms, term.Text) {
+				terms = append(terms, term.Text)
+			}
+		}
+	}
+	return terms
 }
 
 func (x *Index) measureExactShare(document *analyzedDocument, q query) float64 {
@@ -50,6 +61,9 @@ func (x *Index) measureExactShare(document *analyzedDocument, q query) float64 {
 	words = slices.DeleteFunc(slices.Clone(words), func(w *word) bool { return w == nil || w.isPrefix || len(w.Alternatives[0].Terms) > 1 })
 	for _, w := range words[:min(len(words), 32)] {
 		if countTerm(w.Alternatives[0].Terms[0].Text) == 0 {
+			for _, term := range q.listVariantTerms(w) {
+				totalWeight += float64(min(countTerm(term), 1)) * x.weighTerm(q, term)
+			}
 			continue
 		}
 		stem, exactCount := w.Alternatives[0].Terms[0].Text, countTerm(w.Unstemmed)

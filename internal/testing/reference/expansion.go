@@ -1,11 +1,10 @@
 package reference
 
 import (
+	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
-	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -17,17 +16,16 @@ type word struct {
 	isQuoted, isPrefix, isTitleOnly, isExcluded bool
 	weight                                      float64
 	// variants are its synonyms and corrections.
-	variants []sequence
+	variants   []sequence
+	correction *correctedWord // nil unless the word is a suggestion
 }
 
 func (w *word) listSequences() (sequences []sequence) {
 	for _, alternative := range w.Alternatives {
-		sequences = append(sequences, sequence{alternative, w.isTitleOnly, w.weight, ""})
+		sequences = append(sequences, sequence{Sequence: alternative, isTitleOnly: w.isTitleOnly, weight: w.weight})
 	}
 	for _, variant := range w.variants {
-		if variant.isTitleOnly = w.isTitleOnly; len(w.Alternatives[0].Terms) == 1 && !w.isPrefix {
-			variant.typedTerm = w.Alternatives[0].Terms[0].Text
-		}
+		variant.isTitleOnly = w.isTitleOnly
 		sequences = append(sequences, variant)
 	}
 	return sequences
@@ -54,28 +52,53 @@ func joinTerms(s analysis.Sequence) (joined string) {
 	return joined
 }
 
-// analyzeSets returns the distinct sequences of each set.
-func analyzeSets(scheme *analysis.Scheme, sets [][]string) (analyzed [][]analysis.Sequence) {
-	for _, set := range sets {
-		var sequences []analysis.Sequence
-		for _, entry := range set {
-			if found := scheme.AnalyzeQuery(entry, false).Alternatives; found != nil &&
-				!slices.ContainsFunc(sequences, func(s analysis.Sequence) bool { return slices.Equal(s.Terms, found[0].Terms) }) {
-				sequences = append(sequences, found[0])
+// An entry of a set is its spellings, from the written one.
+type entry []analysis.Sequence
+
+func formatSpelling(s analysis.Sequence) string { return fmt.Sprint(s.Terms, s.Parts) }
+
+// analyzeCompounds returns the scheme's compounds with the initial of one of spellings. Analyzing all for each query would take most of a test's time.
+func analyzeCompounds(scheme *analysis.Scheme, spellings []analysis.Sequence) (sets [][]entry) {
+	for _, set := range scheme.ListCompounds() {
+		if slices.ContainsFunc(spellings, func(s analysis.Sequence) bool { return s.Terms[0].Text[0] == set[0][0] }) {
+			sets = append(sets, []entry{scheme.AnalyzeQuery(set[0], false).Alternatives, scheme.AnalyzeQuery(set[1], false).Alternatives})
+		}
+	}
+	return sets
+}
+
+// analyzeSet returns the distinct entries of set.
+func analyzeSet(scheme *analysis.Scheme, set []string) (entries []entry) {
+	for _, text := range set {
+		spellings := entry(scheme.AnalyzeQuery(text, false).Alternatives)
+		if spellings == nil {
+			continue
+		}
+		for _, compound := range analyzeCompounds(scheme, spellings[:1]) {
+			for i, written := range compound {
+				other := compound[1-i][0]
+				if joinTerms(written[0]) == joinTerms(spellings[0]) && !slices.ContainsFunc(spellings, func(s analysis.Sequence) bool { return formatSpelling(s) == formatSpelling(other) }) {
+					spellings = append(spellings, other)
+				}
 			}
 		}
-		analyzed = append(analyzed, sequences)
+		if !slices.ContainsFunc(entries, func(other entry) bool { return fmt.Sprint(other) == fmt.Sprint(spellings) }) {
+			entries = append(entries, spellings)
+		}
 	}
-	return analyzed
+	return entries
 }
 
 // expandWords adds the synonyms and the joined numbers of every span of each run.
 func expandWords(scheme *analysis.Scheme, request Request, runs [][]*word) {
-	// Analyzing all compounds for each query would take most of a test's time.
-	compounds := slices.DeleteFunc(slices.Clone(scheme.ListCompounds()), func(set []string) bool {
-		return !slices.ContainsFunc(slices.Concat(runs...), func(w *word) bool { return w.Alternatives[0].Terms[0].Text[0] == set[0][0] })
-	})
-	sets := analyzeSets(scheme, slices.Concat(request.Synonyms, compounds))
+	var typed []analysis.Sequence
+	for _, w := range slices.Concat(runs...) {
+		typed = append(typed, w.Alternatives...)
+	}
+	sets := analyzeCompounds(scheme, typed)
+	for _, set := range request.Synonyms {
+		sets = append(sets, analyzeSet(scheme, set))
+	}
 	for _, run := range runs {
 		for first := range run {
 			addSynonyms(sets, run[first:])
@@ -84,27 +107,59 @@ func expandWords(scheme *analysis.Scheme, request Request, runs [][]*word) {
 	}
 }
 
-// addSynonyms expands the spans that start words. A set that has none may have another spelling of the first word.
-func addSynonyms(sets [][]analysis.Sequence, words []*word) {
-	var spans []string
-	joined := ""
-	for _, w := range words {
-		joined += joinTerms(w.Alternatives[0])
-		spans = append(spans, joined)
-	}
-	for _, set := range sets {
-		spans := spans
-		for _, spelling := range words[0].Alternatives[1:] {
-			if spelling.Parts == nil && !slices.ContainsFunc(set, func(s analysis.Sequence) bool { return slices.Contains(spans, joinTerms(s)) }) {
-				spans = []string{joinTerms(spelling)}
-			}
+// findEntries returns the indexes of the entries that are written as span, or else that of the first one that has it as a spelling.
+func findEntries(set []entry, span string) (indexes []int) {
+	for i, spellings := range set {
+		if joinTerms(spellings[0]) == span {
+			indexes = append(indexes, i)
 		}
-		for i, typed := range set {
-			for _, w := range words[:slices.Index(spans, joinTerms(typed))+1] {
-				for _, other := range slices.Concat(set[:i], set[i+1:]) {
-					w.variants = append(w.variants, sequence{Sequence: other, weight: min(1, float64(len(typed.Terms))/float64(len(other.Terms)))})
+	}
+	for i, spellings := range set {
+		if indexes == nil && slices.ContainsFunc(spellings, func(s analysis.Sequence) bool { return s.Parts == nil && joinTerms(s) == span }) {
+			indexes = []int{i}
+		}
+	}
+	return indexes
+}
+
+// addEntries expands words if they match set as span.
+func addEntries(set []entry, span string, words []*word) (isMatch bool) {
+	for _, i := range findEntries(set, span) {
+		for _, other := range slices.Concat(set[:i], set[i+1:]) {
+			for _, spelling := range other {
+				for _, w := range words {
+					weight := min(1, float64(len(set[i][0].Terms))/float64(len(spelling.Terms)))
+					w.variants = append(w.variants, sequence{Sequence: spelling, weight: weight, sources: words, share: 1 / float64(len(other))})
 				}
 			}
+		}
+		isMatch = true
+	}
+	return isMatch
+}
+
+// maxRespelledWords covers the entries of the tests, and bounds the combinations of spellings.
+const maxRespelledWords = 4
+
+// addSynonyms expands the spans that start words. A set that has none as typed is expanded at its first span of other spellings.
+func addSynonyms(sets [][]entry, words []*word) {
+	for _, set := range sets {
+		typedSpan, spans, isMatch := "", []string{""}, false
+		for i, w := range words {
+			typedSpan += joinTerms(w.Alternatives[0])
+			isMatch = addEntries(set, typedSpan, words[:i+1]) || isMatch
+		}
+		for i := 0; i < min(len(words), maxRespelledWords) && !isMatch; i++ {
+			var longer []string
+			for _, span := range spans {
+				for _, spelling := range words[i].Alternatives {
+					if spelling.Parts == nil {
+						longer = append(longer, span+joinTerms(spelling))
+						isMatch = isMatch || addEntries(set, span+joinTerms(spelling), words[:i+1])
+					}
+				}
+			}
+			spans = longer
 		}
 	}
 }
@@ -117,52 +172,9 @@ func addNumbers(scheme *analysis.Scheme, run []*word) {
 		}
 		for i := 0; i < len(texts) && 2 <= len(texts) && len(texts) <= 8; i++ {
 			for _, spelling := range scheme.AnalyzeQuery(strings.Join(texts, " "), false).Alternatives[1:] {
-				run[i].variants = append(run[i].variants, sequence{Sequence: spelling, weight: 1})
+				run[i].variants = append(run[i].variants, sequence{Sequence: spelling, weight: 1, sources: run[:len(texts)], share: 1})
 			}
 		}
 		run = run[max(len(texts), 1):]
-	}
-}
-
-// correctWords applies corrections, and renews the sequences of n's words.
-func (n *node) correctWords(corrections []*pb.Correction, isRequired bool) {
-	for i := range n.children {
-		n.children[i].correctWords(corrections, isRequired)
-	}
-	w := n.word
-	if w == nil {
-		return
-	}
-	text := strings.TrimFunc(w.text, func(r rune) bool { return unicode.IsPunct(r) && !strings.ContainsRune(`-_@#/\%&`, r) })
-	for _, correction := range corrections {
-		if correction.Word == text && correction.IsPrefix == w.isPrefix && !w.isQuoted && !w.isExcluded {
-			w.applyCorrection(correction, isRequired)
-		}
-	}
-	n.sequences = w.listSequences()
-}
-
-func (w *word) applyCorrection(correction *pb.Correction, isRequired bool) {
-	weight := 1.0
-	if correction.DocumentCount > 0 {
-		if weight = 1.0 / 8; isRequired {
-			w.weight, weight = 32*w.weight, 1.0/32
-		}
-	} else {
-		w.weight = 1
-	}
-	for rank, candidate := range correction.Candidates {
-		corrected := analysis.Sequence{Terms: make([]analysis.QueryTerm, max(len(candidate.Terms), 1))}
-		for i, term := range candidate.Terms {
-			corrected.Terms[i] = analysis.QueryTerm{Text: term, Offset: uint32(i)}
-		}
-		if w.isPrefix {
-			corrected.Prefix = candidate.Text
-		}
-		if rank > 0 || correction.DocumentCount > 0 {
-			w.variants = append(w.variants, sequence{Sequence: corrected, weight: weight / float64(min(rank+1, 2))})
-		} else if w.QueryText = (analysis.QueryText{Alternatives: []analysis.Sequence{corrected}}); candidate.Text != corrected.Terms[0].Text {
-			w.Unstemmed = candidate.Text
-		}
 	}
 }

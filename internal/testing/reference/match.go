@@ -195,6 +195,7 @@ func (d *analyzedDocument) matchesList(items []node, matchAny bool, minWordCount
 			if wordCount++; isMatch {
 				foundCount++
 			}
+		case item.isOptional:
 		case !isMatch:
 			return false
 		case item.listSequences(false) != nil:

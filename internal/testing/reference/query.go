@@ -14,8 +14,15 @@ type sequence struct {
 	analysis.Sequence
 	isTitleOnly bool
 	weight      float64
-	// typedTerm, unless empty, is the term for which the sequence is a synonym or a correction.
-	typedTerm string
+	// The terms of a synonym or a correction together weigh at most share of the words in sources.
+	sources []*word
+	share   float64
+}
+
+// A scoredTerm has the highest weight that any of its sequences gives it.
+type scoredTerm struct {
+	text      string
+	sequences []sequence
 }
 
 // A node is a word or a phrase, which matches where any of its sequences does, or else an operation on its children.
@@ -24,6 +31,7 @@ type node struct {
 	children                                []node
 	sequences                               []sequence
 	isNegated, isPhrase, isStopWord, isStar bool
+	isOptional                              bool  // it only adds to scores
 	word                                    *word // of a word or a phrase
 }
 
@@ -34,8 +42,9 @@ type query struct {
 	matchAny, matchesNothing bool
 	items                    []node
 	words                    []*word
-	// scoredTerms and scoredPrefixes are distinct sequences of one term.
-	scoredTerms, scoredPrefixes []sequence
+	scoredTerms              []scoredTerm
+	// scoredPrefixes are distinct sequences of one term.
+	scoredPrefixes []sequence
 }
 
 // treeBuilder omits the words and phrases without a term. Each of its methods returns one node or none.
@@ -60,9 +69,8 @@ func (b *treeBuilder) buildNode(s syntax, isTitleOnly, isExcluded bool) []node {
 		nodes = append(nodes, b.buildNode(child, isTitleOnly, isExcluded)...)
 	}
 	b.endRunIf(s.isNegated || s.isTitleOnly)
-	hasOtherItem := slices.ContainsFunc(nodes, func(n node) bool { return !n.isStopWord && n.listSequences(false) != nil })
-	if s.operator == listOperator && !b.matchAny && hasOtherItem {
-		nodes = slices.DeleteFunc(nodes, func(n node) bool { return n.isStopWord })
+	if s.operator == listOperator && !b.matchAny {
+		nodes = dropStopWords(nodes)
 	}
 	if s.operator != "OR" && !containsAll(nodes, node.matchesAll) {
 		nodes = slices.DeleteFunc(nodes, node.matchesAll)
@@ -74,6 +82,21 @@ func (b *treeBuilder) buildNode(s syntax, isTitleOnly, isExcluded bool) []node {
 		nodes[0].isNegated, nodes[0].isStopWord = !nodes[0].isNegated, false
 	}
 	return nodes
+}
+
+// dropStopWords keeps a suggested stop word if documents have the typed word.
+func dropStopWords(nodes []node) (kept []node) {
+	hasWord := slices.ContainsFunc(nodes, func(n node) bool { return !n.isStopWord && n.listSequences(false) != nil })
+	hasSuggestion := slices.ContainsFunc(nodes, func(n node) bool { return n.isStopWord && n.word.hasExactMatches() })
+	for _, n := range nodes {
+		if n.isStopWord && !n.word.hasExactMatches() && (hasWord || hasSuggestion) {
+			n.word.weight = 0
+			continue
+		}
+		n.isOptional = n.isStopWord && hasWord
+		kept = append(kept, n)
+	}
+	return kept
 }
 
 // conditionForm matches a word such as error:timeout, whose exclusion lists the other documents as NOT does.
@@ -94,10 +117,13 @@ func (b *treeBuilder) buildLeaf(s syntax, isTitleOnly, isExcluded bool) []node {
 		return []node{{word: star, sequences: star.listSequences(), isStar: true, isNegated: true, isPhrase: true}}
 	}
 	analyzed := b.scheme.AnalyzeQuery(text, isPrefix)
-	if analyzed.Alternatives == nil {
+	if analyzed.Alternatives == nil && s.correction == nil {
 		return nil
+	} else if analyzed.Alternatives == nil {
+		analyzed = analysis.QueryText{Alternatives: []analysis.Sequence{buildCandidateSequence(s.correction.Candidates[0])}, IsOptional: true}
 	}
-	leaf := b.addWord(&word{QueryText: analyzed, text: text, isQuoted: s.isQuoted, isPrefix: isPrefix, isTitleOnly: isTitleOnly, isExcluded: isExcluded})
+	*s.word = word{QueryText: analyzed, text: text, isQuoted: s.isQuoted, isPrefix: isPrefix, isTitleOnly: isTitleOnly, isExcluded: isExcluded, correction: s.correction}
+	leaf := b.addWord(s.word)
 	return []node{{word: leaf, sequences: leaf.listSequences(), isPhrase: s.isQuoted, isStopWord: analyzed.IsOptional && !s.isQuoted && !isTitleOnly && !s.hasHyphen}}
 }
 
@@ -116,7 +142,7 @@ func (n *node) splitWords() {
 	if n.sequences != nil {
 		var tokens []sequence
 		for _, token := range splitSequence(n.sequences[0].Sequence) {
-			tokens = append(tokens, sequence{token, n.sequences[0].isTitleOnly, n.sequences[0].weight, ""})
+			tokens = append(tokens, sequence{Sequence: token, isTitleOnly: n.sequences[0].isTitleOnly, weight: n.sequences[0].weight})
 		}
 		n.sequences = append(tokens, n.sequences[1:]...)
 	}
@@ -142,56 +168,87 @@ func splitSequence(whole analysis.Sequence) (parts []analysis.Sequence) {
 	return parts
 }
 
-func parseQuery(scheme *analysis.Scheme, request Request) query {
-	text, matchAny := request.Query, request.MatchAny
-	builder := treeBuilder{scheme: scheme, matchAny: matchAny, runs: [][]*word{nil}}
-	q := query{matchAny: matchAny, items: builder.buildNode(parseSyntax(scheme, text), false, false)}
+func buildQuery(scheme *analysis.Scheme, request Request, root syntax) query {
+	builder := treeBuilder{scheme: scheme, matchAny: request.MatchAny, runs: [][]*word{nil}}
+	q := query{matchAny: request.MatchAny, items: builder.buildNode(root, false, false)}
 	if len(q.items) == 1 && q.items[0].operator == listOperator && !q.items[0].isNegated {
 		q.items = q.items[0].children
 	}
 	q.matchesNothing = q.listSequences() == nil && (builder.hasTextToFind || !builder.hasStarOrNot)
-	isSeen := map[string]bool{}
-	isNew := func(value any) bool {
-		key := fmt.Sprintf("%#v", value)
-		defer func() { isSeen[key] = true }()
-		return !isSeen[key]
-	}
 	expandWords(scheme, request, builder.runs)
+	return q
+}
+
+func parseQuery(scheme *analysis.Scheme, request Request) query {
+	root := parseSyntax(scheme, request.Query)
+	q := buildQuery(scheme, request, root)
+	if len(request.Corrections) > 0 {
+		q = buildQuery(scheme, request, substituteSuggestions(root, request.Corrections))
+	}
+	requiresExactWord := node{operator: listOperator, children: q.items}.requiresExactWord(q.matchAny)
 	for i := range q.items {
-		q.items[i].correctWords(request.Corrections, !matchAny || len(q.items) == 1)
-		if matchAny && q.items[i].isWord() {
+		q.items[i].correctWords(scheme, requiresExactWord)
+		if q.matchAny && q.items[i].isWord() {
 			q.items[i].splitWords()
 		}
 	}
 	q.words = node{children: q.items}.listWords()
-	q.items = slices.DeleteFunc(q.items, func(n node) bool { return matchAny && n.isWord() && !isNew(n.listSequences(false)) })
 	for _, s := range q.listSequences() {
-		for _, part := range s.Parts {
-			s.Terms = slices.Concat([]analysis.QueryTerm{{Text: part.Text}, {Text: part.Pair}}, s.Terms)
-		}
-		for _, part := range splitSequence(s.Sequence) {
-			switch {
-			case part.Prefix != "":
-				q.scoredPrefixes = addScored(q.scoredPrefixes, sequence{Sequence: part, weight: min(s.weight, 1)})
-			case part.Terms[0].Text != "":
-				q.scoredTerms = addScored(q.scoredTerms, sequence{Sequence: part, weight: s.weight, typedTerm: s.typedTerm})
+		for _, part := range splitSequence(s.includeParts()) {
+			if part.Prefix != "" {
+				q.addScoredPrefix(sequence{Sequence: part, weight: s.weight})
+			} else if part.Terms[0].Text != "" {
+				q.addScoredTerm(part.Terms[0].Text, s)
 			}
 		}
 	}
+	isSeen := map[string]bool{}
+	q.items = slices.DeleteFunc(q.items, func(n node) bool {
+		key := ""
+		for _, s := range n.listSequences(false) {
+			key += fmt.Sprintf("%#v %t", s.Sequence, s.isTitleOnly)
+		}
+		isRepeated := q.matchAny && n.isWord() && isSeen[key]
+		isSeen[key] = isSeen[key] || n.isWord()
+		return isRepeated
+	})
 	return q
 }
 
-// addScored keeps the highest weight of a repeated term, and its first typedTerm unless it has been typed itself.
-func addScored(scored []sequence, added sequence) []sequence {
-	for i, other := range scored {
+// includeParts returns s with the terms of its parts among its own.
+func (s sequence) includeParts() analysis.Sequence {
+	for _, part := range s.Parts {
+		s.Terms = slices.Concat([]analysis.QueryTerm{{Text: part.Text}, {Text: part.Pair}}, s.Terms)
+	}
+	return s.Sequence
+}
+
+// addScoredPrefix keeps the highest weight of a repeated prefix.
+func (q *query) addScoredPrefix(added sequence) {
+	for i, other := range q.scoredPrefixes {
 		if other.Prefix == added.Prefix && other.Terms[0] == added.Terms[0] {
-			if scored[i].weight = max(other.weight, added.weight); added.typedTerm == "" {
-				scored[i].typedTerm = ""
-			}
-			return scored
+			q.scoredPrefixes[i].weight = max(other.weight, added.weight)
+			return
 		}
 	}
-	return append(scored, added)
+	q.scoredPrefixes = append(q.scoredPrefixes, added)
+}
+
+func (q *query) addScoredTerm(text string, s sequence) {
+	if term := q.findScoredTerm(text); term != nil {
+		term.sequences = append(term.sequences, s)
+	} else {
+		q.scoredTerms = append(q.scoredTerms, scoredTerm{text, []sequence{s}})
+	}
+}
+
+func (q *query) findScoredTerm(text string) *scoredTerm {
+	for i := range q.scoredTerms {
+		if q.scoredTerms[i].text == text {
+			return &q.scoredTerms[i]
+		}
+	}
+	return nil
 }
 
 // listSequences returns the sequences that are not excluded.

@@ -99,12 +99,16 @@ func (x *Index) SearchWithMinWords(queryText string, matchAny bool, minWordCount
 // FindHits is Search with all options.
 func (x *Index) FindHits(request Request) []Hit {
 	q, id := parseQuery(x.scheme, request), strings.TrimPrefix(strings.TrimSpace(request.Query), "#")
+	terms := make([]weightedTerm, len(q.scoredTerms))
+	for i, term := range q.scoredTerms {
+		terms[i] = weightedTerm{term.text, x.weighScoredTerm(term, x.titles), x.weighScoredTerm(term, x.chunks)}
+	}
 	var hits []Hit
 	for i := range x.documents {
-		if document := &x.documents[i]; document.id == id && idPattern.MatchString(id) && q.scoredTerms != nil {
-			hits = append(hits, Hit{ID: id, Score: x.computeIDScore(q)})
+		if document := &x.documents[i]; document.id == id && idPattern.MatchString(id) && (q.scoredTerms != nil || q.matchesNothing) {
+			hits = append(hits, Hit{ID: id, Score: x.computeIDScore(terms, len(q.scoredPrefixes))})
 		} else if document.matchesQuery(q, request.MinWordCount) {
-			score := x.scoreTerms(document, q.scoredTerms, true)
+			score := x.scoreTerms(document, terms)
 			for _, prefix := range q.scoredPrefixes {
 				score += prefix.weight * x.scorePrefix(document, prefix.Sequence)
 			}
@@ -119,21 +123,34 @@ func (x *Index) FindHits(request Request) []Hit {
 var idPattern = regexp.MustCompile(`^\S*[-_0-9]\S*$`)
 
 // computeIDScore returns 1 more than the limit of all other scores.
-func (x *Index) computeIDScore(q query) float64 {
+func (x *Index) computeIDScore(terms []weightedTerm, prefixCount int) float64 {
 	titleBoost := x.scheme.Scorer.TitleBoost
-	score := 1 + float64(len(q.scoredPrefixes))*(titleBoost+1)
-	for _, term := range q.scoredTerms {
-		score += term.weight * (titleBoost*x.computeIDF(term, x.titles) + x.computeIDF(term, x.chunks))
+	score := 1 + float64(prefixCount)*(titleBoost+1)
+	for _, term := range terms {
+		score += titleBoost*term.titleWeight + term.chunkWeight
 	}
 	return score
 }
 
-func (x *Index) scoreTerms(document *analyzedDocument, terms []sequence, usesIDF bool) float64 {
-	chunkScore := 0.0
-	for _, chunk := range document.chunks {
-		chunkScore = max(chunkScore, x.scorePassage(terms, usesIDF, chunk, x.chunks))
+// weightedTerm has the weights of a term, which include its inverse document frequencies.
+type weightedTerm struct {
+	text                     string
+	titleWeight, chunkWeight float64
+}
+
+func (x *Index) scoreTerms(document *analyzedDocument, terms []weightedTerm) float64 {
+	var titleScore, chunkScore float64
+	for _, term := range terms {
+		titleScore += term.titleWeight * x.weighFrequency(term.text, document.title, x.titles)
 	}
-	return x.scheme.Scorer.TitleBoost*x.scorePassage(terms, usesIDF, document.title, x.titles) + chunkScore
+	for _, chunk := range document.chunks {
+		sum := 0.0
+		for _, term := range terms {
+			sum += term.chunkWeight * x.weighFrequency(term.text, chunk, x.chunks)
+		}
+		chunkScore = max(chunkScore, sum)
+	}
+	return x.scheme.Scorer.TitleBoost*titleScore + chunkScore
 }
 
 // scorePrefix returns the score of the best term that prefix matches, without its inverse document frequency.
@@ -141,7 +158,7 @@ func (x *Index) scorePrefix(document *analyzedDocument, prefix analysis.Sequence
 	for _, positions := range []termPositions{document.titlePositions, document.bodyPositions} {
 		for term := range positions {
 			if matchesTerm(prefix, 0, term) {
-				score = max(score, x.scoreTerms(document, []sequence{{Sequence: analysis.Sequence{Terms: []analysis.QueryTerm{{Text: term}}}, weight: 1}}, false))
+				score = max(score, x.scoreTerms(document, []weightedTerm{{term, 1, 1}}))
 			}
 		}
 	}
@@ -152,32 +169,43 @@ func compareRanks(a, b Hit) int {
 	return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(a.ID, b.ID))
 }
 
-func (x *Index) computeIDF(term sequence, s statistics) float64 {
-	n, df := float64(s.passageCount), float64(max(s.documentFrequencies[term.Terms[0].Text], s.documentFrequencies[term.typedTerm]))
+func (x *Index) computeIDF(term string, s statistics) float64 {
+	n, df := float64(s.passageCount), float64(s.documentFrequencies[term])
 	if x.scheme.Scorer.Type == analysis.ScorerBM25 {
 		return math.Log(1 + (n-df+0.5)/(df+0.5))
 	}
 	return 1 + math.Log((n+1)/(df+1))
 }
 
-func (x *Index) scorePassage(terms []sequence, usesIDF bool, p passage, s statistics) float64 {
-	scorer, length, averageLength := x.scheme.Scorer, float64(p.tokenCount), float64(s.tokenCount)/float64(s.passageCount)
-	sum := 0.0
-	for _, term := range terms {
-		tf := float64(p.termFrequencies[term.Terms[0].Text])
-		if tf == 0 {
-			continue
+func (x *Index) weighScoredTerm(term scoredTerm, s statistics) (maxWeight float64) {
+	for _, use := range term.sequences {
+		weight, sourceWeight, isCounted := use.weight*x.computeIDF(term.text, s), 0.0, map[string]bool{}
+		for _, source := range use.sources {
+			for _, typed := range source.listTypedTerms() {
+				if !isCounted[typed] {
+					sourceWeight, isCounted[typed] = sourceWeight+source.weight*x.computeIDF(typed, s), true
+				}
+			}
 		}
-		weight := math.Sqrt(tf / length)
-		if scorer.Type == analysis.ScorerBM25 {
-			weight = tf / (tf + scorer.K1*(1-scorer.B+scorer.B*length/averageLength))
+		if len(isCounted) > 0 {
+			weight = min(weight, use.share*sourceWeight/float64(len(use.includeParts().Terms)))
 		}
-		if usesIDF {
-			weight *= x.computeIDF(term, s)
-		}
-		sum += term.weight * weight
+		maxWeight = max(maxWeight, weight)
 	}
-	return sum
+	return maxWeight
+}
+
+// weighFrequency returns the part of a term's score that depends on the passage.
+func (x *Index) weighFrequency(term string, p passage, s statistics) float64 {
+	scorer, length, averageLength := &x.scheme.Scorer, float64(p.tokenCount), float64(s.tokenCount)/float64(s.passageCount)
+	switch tf := float64(p.termFrequencies[term]); {
+	case tf == 0:
+		return 0
+	case scorer.Type == analysis.ScorerBM25:
+		return tf / (tf + scorer.K1*(1-scorer.B+scorer.B*length/averageLength))
+	default:
+		return math.Sqrt(tf / length)
+	}
 }
 
 func (s *statistics) addPassage(tokens []analysis.Token) passage {

@@ -34,6 +34,9 @@ type syntax struct {
 	operator, text                                      string
 	children                                            []syntax
 	isQuoted, isTitleOnly, isNegated, hasHyphen, hasNot bool
+	// word receives the analysis of a word or a phrase.
+	word       *word
+	correction *correctedWord
 }
 
 func (s syntax) isPlainWord() bool { return !s.isQuoted && !s.isTitleOnly && !s.hasHyphen }
@@ -66,7 +69,7 @@ func cutGroup(text string) (inside, rest string, isGroup bool) {
 func splitItems(scheme *analysis.Scheme, text string) (items []syntax) {
 	for bounds := itemPattern.FindStringIndex(text); bounds != nil; bounds = itemPattern.FindStringIndex(text) {
 		match := itemPattern.FindStringSubmatch(text)
-		item := syntax{text: match[1] + match[4] + match[5], isQuoted: match[1]+match[5] == "", hasHyphen: match[2] != "", isTitleOnly: match[3] != ""}
+		item := syntax{text: match[1] + match[4] + match[5], isQuoted: match[1]+match[5] == "", hasHyphen: match[2] != "", isTitleOnly: match[3] != "", word: new(word)}
 		fromWord, keyword := text[bounds[1]-len(match[5]):], strings.TrimRight(keywordPattern.FindString(match[0]), "(（")
 		text = text[bounds[1]:]
 		if inside, rest, isGroup := cutGroup(fromWord[len(keyword):]); isGroup && keyword != "" {

@@ -103,13 +103,15 @@ type columnReader struct {
 	addWork func(int) error
 	// err is the first error of addWork. From then on, columns have no blocks.
 	err error
+	// The body of a loop over readColumn, which must not wait, adds its work to blockWork.
+	blockWork int
 
 	missing      []catalog.Ordinal
 	privateCells [catalog.BlockSize]uint64
 }
 
 func (r *columnReader) resetReader(cache *ColumnCache, view *catalog.View, addWork func(int) error) {
-	r.cache, r.view, r.addWork, r.err = cache, view, addWork, nil
+	r.cache, r.view, r.addWork, r.err, r.blockWork = cache, view, addWork, nil, 0
 }
 
 // readColumn yields the blocks of a column that have some of documents. The loop's body may remove documents. It
@@ -125,7 +127,7 @@ func (r *columnReader) readColumn(c column, documents *bitset.BitSet) iter.Seq[c
 			} else if !r.yieldBlock(c, block, count, yield) {
 				return
 			}
-			r.err = r.addWork(count)
+			r.err, r.blockWork = r.addWork(count+r.blockWork), 0
 		}
 	}
 }

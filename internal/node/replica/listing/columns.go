@@ -16,6 +16,8 @@ type columnKey struct {
 	attribute string
 	// partIndex selects a part of the sort keys.
 	partIndex int
+	// isVersion1 is that of their attribute.SortOrder.
+	isVersion1 bool
 }
 
 type columnKind int
@@ -54,7 +56,7 @@ func newGroupColumn(view *catalog.View, name string) column {
 }
 
 func newKeyColumn(view *catalog.View, name string, order *attribute.SortOrder, partIndex int) column {
-	key := columnKey{ascendingKeyColumn, name, partIndex}
+	key := columnKey{ascendingKeyColumn, name, partIndex, order.IsVersion1}
 	if order.IsDescending {
 		key.kind = descendingKeyColumn
 	}

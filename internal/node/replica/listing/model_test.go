@@ -151,7 +151,7 @@ func convertRequest(t testing.TB, request *api.SearchRequest) *pb.SearchRequest 
 	}
 	converted := &pb.SearchRequest{
 		Query: request.Query, Limit: uint32(request.Limit), Filter: encodeJSON(request.Filter), CountTotal: request.Total, Facets: request.Facets,
-		GroupBy: request.GroupBy, Statistics: &pb.Statistics{},
+		GroupBy: request.GroupBy, Statistics: &pb.Statistics{}, QueryVersion: 2,
 	}
 	if request.Sort != nil {
 		converted.Sort = &pb.Sort{Attribute: request.Sort.Attribute, Descending: request.Sort.Order == api.OrderDescending}
@@ -307,6 +307,38 @@ func TestCountsOverTheLimitAreRefusedOrSampled(t *testing.T) {
 		request.Filter = map[string]any{"created": api.Range{GT: "1970-01-01"}}
 		_, _, err = state.findHits(t, convertRequest(t, &request), principals, nil)
 		require.NoError(t, err)
+	}
+}
+
+func TestEachPeriodCountsTheMatchesOfItsRange(t *testing.T) {
+	m, principals := newModel(t, 1), []string{"everyone"}
+	values := []any{
+		"2026-03-05T09:00:00Z", "2026-03-05T10:00:00+01:00[Europe/Berlin]", "2026-03-01T10:00:00 CET", "2026-03-01T10:00:00,5Z", "2026-03-01 10:00 +02:00",
+		"2026-03", "2026", "2026-02-30", "2026-03-05T25:00:00Z", "9999-12-31T23:00:00-02:00", []any{"2026-03-05", "2026-04 review"}, "unknown",
+	}
+	for i, value := range values {
+		m.timestamp++
+		m.writeDocument(fmt.Sprint(i), modelDocument{"vpn", api.Attributes{"created": value}, &pb.ACL{Allow: principals}, m.timestamp})
+	}
+	m.updateIndex()
+	state := modelState{model: m, catalog: m.catalog.GetView(orgName), index: m.index.GetView()}
+	for _, interval := range []string{api.IntervalHour, api.IntervalDay, api.IntervalMonth} {
+		request := convertRequest(t, &api.SearchRequest{Query: "*", Limit: 20, Total: true, RangeFacets: map[string]api.RangeFacet{"created": {Interval: interval, TimeZone: "Europe/Berlin"}}})
+		_, answer, err := state.findHits(t, request, principals, nil)
+		require.NoError(t, err)
+		calendar, err := attribute.NewCalendar(request.RangeFacets[0])
+		require.NoError(t, err)
+		var sum uint64
+		for seconds, count := range answer.RangeCounts[0].Counts {
+			require.Contains(t, answer.RangeCounts[0].Periods, seconds)
+			start, end := calendar.DecodePeriod(seconds, answer.RangeCounts[0].Periods[seconds])
+			bounds := map[string]json.RawMessage{"gte": calendar.FormatBound(start), "lt": calendar.FormatBound(end)}
+			hits, _, err := state.findHits(t, convertRequest(t, &api.SearchRequest{Query: "*", Limit: 20, Filter: map[string]any{"created": bounds}}), principals, nil)
+			require.NoError(t, err)
+			require.Len(t, hits, int(count), "%s from %s", interval, start)
+			sum += count
+		}
+		require.EqualValues(t, len(values), sum, "expected each value but one to count, and the array twice")
 	}
 }
 

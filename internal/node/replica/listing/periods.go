@@ -7,8 +7,12 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
+
+// workPerText is the cost of finding the period of a string that is no timestamp.
+const workPerText = 2000
 
 // period is one period of a calendar, with the number of matches in it.
 type period struct {
@@ -18,7 +22,7 @@ type period struct {
 	lastOrdinal catalog.Ordinal
 	// nextIndex is that of the following period, or 0 until that is needed.
 	nextIndex  uint32
-	start, end int64 // Unix seconds
+	start, end time.Time
 }
 
 // periodCounter counts timestamps by period. It asks the calendar only once for each day or hour in UTC.
@@ -30,6 +34,10 @@ type periodCounter struct {
 	periods        []period
 	indexesByStart map[int64]uint32
 	nonEmptyCount  int
+	// countsText means that a string which is no timestamp counts in the period whose range, as a filter, has it.
+	countsText bool
+	// work is that of the current block beyond its cells, in the units of search.Lookup.AddWork.
+	work *int
 }
 
 // countPeriods is countRanges for a facet with an interval.
@@ -39,7 +47,7 @@ func (l *matchList) countPeriods(facet *pb.RangeFacet) (*pb.RangeCounts, error) 
 		return nil, apierror.New(apierror.InvalidRequest, "range_facets.%s: %v", facet.Attribute, err)
 	}
 	l.table.reset(maxMemoCount)
-	c := periodCounter{calendar: calendar, firstIndexes: &l.table, indexesByStart: map[int64]uint32{}}
+	c := periodCounter{calendar: calendar, firstIndexes: &l.table, indexesByStart: map[int64]uint32{}, countsText: !search.IsVersion1(l.Request), work: &l.blockWork}
 	c.periods = []period{{endPrefix: attribute.MultipleElementsFlag, count: 1}}
 	reader := l.Documents.NewAttributeReader(facet.Attribute)
 	for block := range l.readColumn(newPrefixColumn(l.Documents, facet.Attribute), &l.matches) {
@@ -48,10 +56,10 @@ func (l *matchList) countPeriods(facet *pb.RangeFacet) (*pb.RangeCounts, error) 
 			return nil, err
 		}
 	}
-	result := &pb.RangeCounts{Counts: make(map[int64]uint64, c.nonEmptyCount)}
+	result := &pb.RangeCounts{Counts: make(map[int64]uint64, c.nonEmptyCount), Periods: make(map[int64]*pb.Period, c.nonEmptyCount)}
 	for _, next := range c.periods[1:] {
 		if next.count > 0 {
-			result.Counts[next.start] = next.count
+			result.Counts[next.start.Unix()], result.Periods[next.start.Unix()] = next.count, attribute.EncodePeriod(next.start, next.end)
 		}
 	}
 	return result, nil
@@ -62,21 +70,27 @@ func (c *periodCounter) addBlock(block *columnBlock, reader catalog.AttributeRea
 	for i, word := range block.words {
 		for cells := block.getCells(i); word != 0; word &= word - 1 {
 			prefix, ordinal := attribute.KeyPrefix(cells[getLowestBit(word)]), block.getOrdinal(i, getLowestBit(word))
-			if c.addTimestamp(prefix, ordinal); prefix < attribute.MultipleElementsFlag {
+			if isCounted := c.addTimestamp(prefix, ordinal); prefix < attribute.MultipleElementsFlag && (isCounted || !prefix.IsString()) {
 				continue
 			}
 			for element := range attribute.ListElements(reader.GetValue(ordinal)) {
-				c.addTimestamp(attribute.KeyPrefix(order.BuildKeyPart(element, 0)), ordinal)
+				if c.addTimestamp(attribute.KeyPrefix(order.BuildKeyPart(element, 0)), ordinal) || !c.countsText {
+					continue
+				}
+				*c.work += workPerText
+				if preceding, isFound := c.calendar.FindPrecedingPrefix(element); isFound {
+					c.addTimestamp(preceding, ordinal)
+				}
 			}
 		}
 	}
 }
 
-// addTimestamp counts a match once in the period of prefix, if that is of a time.
-func (c *periodCounter) addTimestamp(prefix attribute.KeyPrefix, ordinal catalog.Ordinal) {
+// addTimestamp counts a match once in the period of prefix, if that is of a time that the calendar has.
+func (c *periodCounter) addTimestamp(prefix attribute.KeyPrefix, ordinal catalog.Ordinal) (isCounted bool) {
 	prefix, isTime := c.calendar.ConvertPrefix(prefix)
 	if !isTime {
-		return
+		return false
 	}
 	// A multiplication by an odd number and a rotation are reversible, so hashes do not collide.
 	truncated := c.calendar.TruncatePrefix(prefix)
@@ -91,7 +105,7 @@ func (c *periodCounter) addTimestamp(prefix attribute.KeyPrefix, ordinal catalog
 	index := entry.value
 	for ; prefix >= c.periods[index].endPrefix; index = c.periods[index].nextIndex {
 		if c.periods[index].nextIndex == 0 {
-			nextIndex := c.findPeriod(time.Unix(c.periods[index].end, 0))
+			nextIndex := c.findPeriod(c.periods[index].end)
 			c.periods[index].nextIndex = nextIndex
 		}
 	}
@@ -100,6 +114,7 @@ func (c *periodCounter) addTimestamp(prefix attribute.KeyPrefix, ordinal catalog
 			c.nonEmptyCount++
 		}
 	}
+	return index != 0
 }
 
 // findPeriod returns the index of the period of instant.
@@ -107,7 +122,7 @@ func (c *periodCounter) findPeriod(instant time.Time) uint32 {
 	start, end := c.calendar.FindPeriod(instant)
 	if c.indexesByStart[start.Unix()] == 0 {
 		c.indexesByStart[start.Unix()] = uint32(len(c.periods))
-		c.periods = append(c.periods, period{endPrefix: attribute.BuildTimestampPrefix(end), start: start.Unix(), end: end.Unix()})
+		c.periods = append(c.periods, period{endPrefix: attribute.BuildTimestampPrefix(end), start: start, end: end})
 	}
 	return c.indexesByStart[start.Unix()]
 }

@@ -3,7 +3,6 @@ package query
 import (
 	"errors"
 	"math"
-	"strings"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -128,9 +127,11 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	}
 	subject := getSubject()
 	answer.OmitsAwaitingDocuments = v.Catalog.HasAwaitingDocument(subject)
-	filter, err := parseFilter(request, w.query)
+	filter, err := w.query.ParseFilter(request.Filter, time.UnixMilli(request.FilterTime))
 	if err != nil {
 		return err
+	} else if fault.IsInjected(fault.IgnoreFilters) {
+		filter = nil
 	}
 	hits, err := (&listing.Search{
 		Request: request, Filter: filter, Lookup: lookup, Documents: v.Catalog, Subject: subject, IsIndexStale: v.IsStale,
@@ -163,20 +164,6 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 func (w *worker) selectAttributes(document catalog.Document) ([]byte, error) {
 	attributes := attribute.SelectNames(document.GetAttributes(), w.request.Attributes)
 	return attributes, w.chargePage(len(attributes))
-}
-
-// parseFilter returns nil if request has no filter, and its query no condition.
-func parseFilter(request *pb.SearchRequest, query *search.Query) (*attribute.Filter, error) {
-	filterJSON, err := query.ExtendFilter(request.Filter)
-	if len(filterJSON) == 0 || fault.IsInjected(fault.IgnoreFilters) {
-		return nil, err
-	}
-	filter, err := attribute.ParseFilter(filterJSON, time.UnixMilli(request.FilterTime))
-	if err != nil {
-		// The router has validated request.Filter.
-		return nil, apierror.New(apierror.InvalidRequest, "query has an invalid condition: %s", strings.TrimPrefix(apierror.Convert(err).Detail, "filter."))
-	}
-	return filter, nil
 }
 
 // convertHits returns hits that refer to exactly the texts that the view names.

@@ -35,7 +35,7 @@ func drawScalar(random *rand.Rand, name string) any {
 	case "ticket":
 		return fmt.Sprint(selectOne(random, "INC-", "INC-", "inc-0"), random.IntN(400))
 	case "name":
-		return selectOne(random, "adam", "Adam", "Émile", "emile", "Zoe", "Øre", "Яна", "東京") + selectOne(random, "", " 0 b", " 1 a", " 9", " 10")
+		return selectOne(random, "adam", "Adam", "Émile", "emile", "Zoe", "Øre", "Яна", "東京") + selectOne(random, "", " 0 b", " 1 a", " 9", " 10", " ２", " １１")
 	}
 	return strings.Repeat("Re: printer ", selectOne(random, 1, 4)) + fmt.Sprint(random.IntN(100))
 }

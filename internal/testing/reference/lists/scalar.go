@@ -8,12 +8,14 @@ import (
 	"math/big"
 	"regexp"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/text/collate"
 	"golang.org/x/text/language"
+	"golang.org/x/text/width"
 
 	"github.com/genswitch/genswitch/api"
 )
@@ -71,7 +73,7 @@ func parseScalar(value any) *scalar {
 	return parsed
 }
 
-// parseString knows only the timestamps of RFC 3339, and dates.
+// parseString knows only the timestamps of RFC 3339, dates, and ASCII and full-width digits.
 func parseString(text string) *scalar {
 	for _, layout := range []string{time.RFC3339, time.DateOnly} {
 		if instant, err := time.Parse(layout, text); err == nil {
@@ -79,14 +81,22 @@ func parseString(text string) *scalar {
 			return &scalar{class: timestampClass, identity: `"` + text, text: text, instant: instant.UTC()}
 		}
 	}
-	padded := digitsPattern.ReplaceAllStringFunc(text, func(digits string) string { return fmt.Sprintf("%040s", digits) })
+	padded := digitsPattern.ReplaceAllStringFunc(width.Fold.String(text), func(digits string) string { return fmt.Sprintf("%040s", digits) })
 	key := collate.New(language.Und, collate.Loose).KeyFromString(new(collate.Buffer), padded)
 	return &scalar{class: textClass, identity: `"` + text, text: text, collationKey: bytes.Clone(key)}
 }
 
 // getInstant returns the time that s stands for in a facet with unit.
 func (s *scalar) getInstant(unit string) (_ time.Time, isTime bool) {
-	if unit == "" || s.class != numberClass {
+	if unit == "" && s.class == textClass && yearPattern.MatchString(s.text) {
+		// The text counts with the last second that a range orders before it.
+		first := time.Date(0, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
+		count := sort.Search(int(time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC).Unix()-first), func(seconds int) bool {
+			order, _ := compareToBound(s, parseString(time.Unix(first+int64(seconds), 0).UTC().Format(time.RFC3339)))
+			return order < 0
+		})
+		return time.Unix(first+int64(count)-1, 0), count > 0
+	} else if unit == "" || s.class != numberClass {
 		return s.instant, unit == "" && s.class == timestampClass
 	}
 	seconds, _ := s.number.Float64()
