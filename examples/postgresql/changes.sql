@@ -1,12 +1,19 @@
--- Returns the bulk line of outbox entry $1, or NULL while the entry must wait. It is one statement, so the
+-- Returns the bulk line of the revocation $1. It reads none of your tables, so no lock on them delays it.
+-- It must name documents and members as the next statement does.
+SELECT jsonb_build_object('org', key[2], 'version', revoked_version) || CASE
+    WHEN key[1] = 'member' THEN jsonb_build_object('op', 'remove_member', 'group', key[3], 'principal', 'user:' || key[4])
+    ELSE jsonb_build_object('op', 'set_acl', 'id', key[1] || '-' || key[3], 'allow', '[]'::jsonb)
+END
+FROM search_outbox WHERE id = $1;
+
+-- Returns the bulk line of any other outbox entry $1, or NULL while the entry must wait. It is one statement, so the
 -- version and the pending revocations come from the same snapshot as the rows that the line describes.
-SELECT jsonb_build_object('org', key[2], 'version', coalesce(revoked_version, version, 1)) || CASE
+SELECT jsonb_build_object('org', key[2], 'version', coalesce(version, 1)) || CASE
     WHEN key[1] = 'member' THEN jsonb_build_object('group', key[3], 'principal', 'user:' || key[4])
     ELSE jsonb_build_object('id', key[1] || '-' || key[3])
 END || CASE
-    WHEN key[1] = 'member' AND (is_revocation OR NOT EXISTS (SELECT FROM team_members WHERE (org, team, agent) = (key[2], key[3], key[4])))
+    WHEN key[1] = 'member' AND NOT EXISTS (SELECT FROM team_members WHERE (org, team, agent) = (key[2], key[3], key[4]))
         THEN '{"op": "remove_member"}'
-    WHEN is_revocation THEN '{"op": "set_acl", "allow": []}'
     -- A new member waits for the earlier revocations of the team's documents, and a document for those of the team's members.
     WHEN EXISTS (
         SELECT FROM search_outbox AS pending

@@ -67,5 +67,5 @@ func openOutbox(ctx context.Context, databaseURL string, readTimeout time.Durati
 		return err
 	}
 	pool, err = pgxpool.NewWithConfig(ctx, config)
-	return outbox{pool}, err
+	return outbox{Pool: pool}, err
 }

@@ -224,3 +224,16 @@ func TestSilentDatabaseEndsStatementAndIdleConnections(t *testing.T) {
 	require.NoError(t, database.QueryRow(t.Context(), "SELECT pg_backend_pid()").Scan(&laterPID))
 	require.NotEqual(t, earlierPID, laterPID)
 }
+
+func TestLockedTablesDelayNoRevocation(t *testing.T) {
+	f := startFedFixture(t)
+	f.executeSQL("DELETE FROM team_members; UPDATE tickets SET requester = 'eve'")
+	maintenance, err := f.database.Begin(t.Context())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, maintenance.Rollback(t.Context())) }()
+	_, err = maintenance.Exec(t.Context(), "LOCK TABLE tickets, comments, team_members IN ACCESS EXCLUSIVE MODE")
+	require.NoError(t, err)
+	defer f.runFeeders(f.search)()
+	f.waitUntilSent("is_revocation")
+	require.False(t, f.canRead("ann") || f.canRead("bob"))
+}

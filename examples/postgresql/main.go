@@ -76,6 +76,7 @@ func runFeeders(ctx context.Context, databaseURL string, search *client.Client, 
 				return err
 			}
 			defer database.Close()
+			database.readsRevocations = source.isRevocation
 			feeder{source, database, search, window, printError}.feedQueue(ctx)
 			return nil
 		})

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -24,10 +25,24 @@ const (
 )
 
 //go:embed changes.sql
-var changesQuery string
+var changesFile string
+
+// getLineQuery returns the statement of changes.sql for one kind of entry.
+func getLineQuery(isRevocation bool) string {
+	if isRevocation {
+		return lineQueries[0]
+	}
+	return lineQueries[len(lineQueries)-1]
+}
+
+var lineQueries = regexp.MustCompile(`;\s*\n`).Split(strings.TrimRight(changesFile, "; \r\n"), -1)
 
 // outbox is a pool of connections to the database.
-type outbox struct{ *pgxpool.Pool }
+type outbox struct {
+	*pgxpool.Pool
+	// readsRevocations is the kind of the entries that readChange and readOperation get.
+	readsRevocations bool
+}
 
 // change is the claimed entries of one key, and the bulk line that covers them all.
 type change struct {
@@ -151,7 +166,7 @@ func (o outbox) scheduleEditRevocations(ctx context.Context, entryIDs []int64) e
 
 // readChange returns a change without a line if it must wait for a revocation, or has been sent meanwhile.
 func (o outbox) readChange(ctx context.Context, entryIDs []int64) (change, error) {
-	return scanChange(o.QueryRow(ctx, changesQuery, entryIDs[0]), entryIDs)
+	return scanChange(o.QueryRow(ctx, getLineQuery(o.readsRevocations), entryIDs[0]), entryIDs)
 }
 
 func scanChange(row pgx.Row, entryIDs []int64) (change, error) {
@@ -167,8 +182,7 @@ func scanChange(row pgx.Row, entryIDs []int64) (change, error) {
 
 // readOperation returns the op of an entry's line, even if the line cannot be converted to UTF-8. It is empty if the entry must wait.
 func (o outbox) readOperation(ctx context.Context, entryID int64) (op string, err error) {
-	lineQuery := strings.TrimRight(changesQuery, ";\r\n")
-	err = o.QueryRow(ctx, "SELECT coalesce(("+lineQuery+") ->> 'op', '')", entryID).Scan(&op)
+	err = o.QueryRow(ctx, "SELECT coalesce(("+getLineQuery(o.readsRevocations)+") ->> 'op', '')", entryID).Scan(&op)
 	return op, err
 }
 

@@ -88,8 +88,12 @@ func TestRevocationIsRepeatedOnceTheDatabaseHasPassedItsWinner(t *testing.T) {
 // readFirstChange returns the change of the first entry that matches condition, and a feeder that can send it.
 func (f *fixture) readFirstChange(condition string) (feeder, change) {
 	sender := feeder{outbox: f.openOutbox(), search: f.search, printError: f.Errorf}
-	entries := queryRows[struct{ ID int64 }](f, "SELECT id FROM search_outbox WHERE "+condition+" ORDER BY id")
+	entries := queryRows[struct {
+		ID           int64
+		IsRevocation bool
+	}](f, "SELECT id, is_revocation FROM search_outbox WHERE "+condition+" ORDER BY id")
 	require.NotEmpty(f, entries)
+	sender.outbox.readsRevocations = entries[0].IsRevocation
 	first, err := sender.outbox.readChange(f.Context(), []int64{entries[0].ID})
 	f.requireNoError(err)
 	return sender, first
