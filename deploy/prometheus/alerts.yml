@@ -48,7 +48,7 @@ groups:
         annotations: {summary: "The p99 of permission changes is {{ $value | humanizeDuration }}."}
       - alert: GenswitchRevocationsFailing
         expr: >
-          sum(rate(genswitch_request_failures_total{class=~"permission|permission bulk|refused edit",status=~"429|503"}[2m])) > 0
+          sum(rate(genswitch_request_failures_total{class=~"permission|permission bulk|unread bulk|refused edit",status=~"429|503"}[2m])) > 0
           or sum(rate(genswitch_bulk_line_failures_total{op=~"delete|set_acl|add_member|remove_member|erase_org",status=~"429|503"}[2m])) > 0
         for: 5m
         labels: {severity: critical}

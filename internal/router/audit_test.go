@@ -29,6 +29,14 @@ func captureLog(t testing.TB, logger **slog.Logger) func() string {
 	}
 }
 
+func TestInvalidErasureLineIsLogged(t *testing.T) {
+	f := startFixture(t, &fakeNode{})
+	readLog := f.captureAuditLog()
+	f.useClaims(&pb.TokenClaims{Role: pb.Role_ROLE_WRITE})
+	f.sendRequest("POST /v1/bulk", strings.NewReader(`{"op":"erase_org","org":"acme"}`+"\n"+`{"op":"erase_org","version":1}`+"\n"+`{"op":"delete","org":"acme"}`))
+	assert.Regexp(t, `"admin line" token_id=t1 op=erase_org org=acme .* status=400\n.*op=erase_org org="" .* status=400\n$`, readLog())
+}
+
 func TestRequestForProfileIsLogged(t *testing.T) {
 	f := startFixture(t, &fakeNode{})
 	readLog := f.captureAuditLog()

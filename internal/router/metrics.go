@@ -15,6 +15,9 @@ import (
 // durationBuckets have bounds at the targets for revocations (25 ms) and queries (150 ms).
 var durationBuckets = []float64{.001, .0025, .005, .01, .025, .05, .1, .15, .25, .5, 1, 2.5, 5, 10}
 
+// classUnreadBulk is the label of a bulk request that fails before its admission has classified it. It may hold revocations.
+const classUnreadBulk requestClass = "unread bulk"
+
 // routerMetrics have no label that a client chooses, so their number is bounded and they reveal no data.
 type routerMetrics struct {
 	// durations holds resolved series, so that a successful request hashes no labels.
@@ -51,7 +54,7 @@ func newRouterMetrics(registerer prometheus.Registerer) *routerMetrics {
 	}
 	// A series that starts at 0 makes rate() count its first failures.
 	for _, status := range []string{"429", "503"} {
-		for _, class := range []requestClass{classQuery, classBulk, classEdit, classRefusedEdit, classPermission, classPermissionBulk, classExport, classAdmin, classRollback} {
+		for _, class := range []requestClass{classQuery, classBulk, classEdit, classRefusedEdit, classPermission, classPermissionBulk, classUnreadBulk, classExport, classAdmin, classRollback} {
 			metrics.failures.WithLabelValues(string(class), status)
 		}
 		for _, kind := range append([]pb.OperationKind{kindEraseOrg}, writeRoleKinds...) {
@@ -67,6 +70,9 @@ func (m *routerMetrics) recordRequest(x *exchange, status int) {
 		class = cmp.Or(x.class, x.endpoint.class)
 	}
 	if status >= http.StatusBadRequest {
+		if status == http.StatusServiceUnavailable && class == classBulk && x.class == "" {
+			class = classUnreadBulk
+		}
 		m.failures.WithLabelValues(string(class), strconv.Itoa(status)).Inc()
 		return
 	}

@@ -74,22 +74,24 @@ func TestHAProxyLeavesAStallingRouterAndReturnsToIt(t *testing.T) {
 	endStalls()
 	waitUntilLogged(failedCheck + `(?s:.*)genswitch/router2 is UP`)
 
-	// Concurrent requests go to different routers, and these have no timeout of their own.
+	// Concurrent requests go to different routers.
 	stalls.Wait()
 	require.NoError(t, f.Routers[1].SetGroupPaused(true))
 	defer func() { assert.NoError(t, f.Routers[1].SetGroupPaused(false)) }()
+	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+	defer cancel()
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	for range 2 * len(f.Routers) {
 		requests.Go(func() {
-			request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, url+"/v1/generations/absent/verify", nil)
+			request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+"/v1/generations/absent/verify", nil)
 			if !assert.NoError(t, err) {
 				return
 			}
 			if response, err := http.DefaultClient.Do(request); err == nil {
 				assert.NoError(t, response.Body.Close())
 			}
-			assert.NoError(t, f.ctx.Err(), "HAProxy must end a request to the paused router")
+			assert.NoError(t, ctx.Err(), "HAProxy must end a request to the paused router")
 		})
 	}
 }
