@@ -43,7 +43,7 @@ func (m *importer) checkDenyPaths(ctx context.Context) error {
 	paths := m.options.Mapping.ListDenyPaths()
 	if len(paths) == 0 || m.options.Index != nil {
 		return nil
-	} else if slices.ContainsFunc(m.inputs, func(input *inputFile) bool { return input.seeker == nil }) {
+	} else if m.hasPipe() {
 		return errors.New("a --field for deny is checked before the first write, which a pipe does not allow; save the hits to a file")
 	}
 	for next, err := range m.iterateRecords() {

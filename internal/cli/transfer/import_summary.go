@@ -2,7 +2,17 @@ package transfer
 
 import "github.com/genswitch/genswitch/client"
 
-const maxSampleRefusals = 5
+const (
+	maxSampleRefusals = 5
+	// maxSupersededDocumentCount limits the documents whose superseded ACLs a later record can remove from SupersededACLCount.
+	maxSupersededDocumentCount = 250_000
+)
+
+// aclOutcome is that of a record with an ACL.
+type aclOutcome struct {
+	documentHash uint64
+	isSuperseded bool
+}
 
 // ImportSummary counts the records of a prefix of the input, those before a resumption included.
 type ImportSummary struct {
@@ -15,6 +25,7 @@ type ImportSummary struct {
 	// WithheldCount counts the valid records that must follow a refused one. They have at most revoked access.
 	WithheldCount int64 `json:"withheld_count"`
 	// SupersededACLCount counts the records whose ACL lost to one of a higher version, whatever became of their content.
+	// It omits those that precede a record whose ACL the document has, as when a resumed import repeats both.
 	SupersededACLCount int64 `json:"superseded_acl_count"`
 	// NoACLCount counts the documents without an ACL. Each keeps the one that it had, if any.
 	NoACLCount int64 `json:"no_acl_count"`
@@ -28,6 +39,10 @@ type ImportSummary struct {
 	MayHaveWritten bool `json:"-"`
 	// FirstRefusals are the first refused lines, without their text.
 	FirstRefusals []Refusal `json:"first_refusals,omitempty"`
+
+	// Only a batch's summary has aclOutcomes, and only the import's has supersededCounts, by documentHash.
+	aclOutcomes      []aclOutcome
+	supersededCounts map[uint64]int64
 }
 
 func (s *ImportSummary) countRefusal(refusal Refusal) {
@@ -52,10 +67,15 @@ func (s *ImportSummary) countWrittenRecord(written *record) {
 	default:
 		s.DuplicateCount++
 	}
+	aclResult := outcome.ACLResult
+	if written.op == client.OpSetACL {
+		aclResult = outcome.Result
+	}
+	if aclResult != "" && !outcome.SupersededByLaterLine {
+		s.aclOutcomes = append(s.aclOutcomes, aclOutcome{written.documentHash, aclResult == client.ResultSuperseded})
+	}
 	switch {
-	case outcome.SupersededByLaterLine:
-	case outcome.ACLResult == client.ResultSuperseded || written.op == client.OpSetACL && outcome.Result == client.ResultSuperseded:
-		s.SupersededACLCount++
+	case outcome.SupersededByLaterLine, aclResult == client.ResultSuperseded:
 	case written.op == client.OpPut && !written.hasACL:
 		s.NoACLCount++
 	case written.hasNoReaders:
@@ -70,10 +90,26 @@ func (s *ImportSummary) addWrittenCounts(other ImportSummary) {
 	s.DuplicateCount += other.DuplicateCount
 	s.SupersededCount += other.SupersededCount
 	s.WithheldCount += other.WithheldCount
-	s.SupersededACLCount += other.SupersededACLCount
+	for _, outcome := range other.aclOutcomes {
+		s.countACLOutcome(outcome)
+	}
 	s.NoACLCount += other.NoACLCount
 	s.NoReadersCount += other.NoReadersCount
 	for path, count := range other.HitPathCounts {
 		s.countHitPath(path, count)
+	}
+}
+
+func (s *ImportSummary) countACLOutcome(outcome aclOutcome) {
+	if !outcome.isSuperseded {
+		s.SupersededACLCount -= s.supersededCounts[outcome.documentHash]
+		delete(s.supersededCounts, outcome.documentHash)
+		return
+	}
+	if s.supersededCounts == nil {
+		s.supersededCounts = map[uint64]int64{}
+	}
+	if s.SupersededACLCount++; len(s.supersededCounts) < maxSupersededDocumentCount {
+		s.supersededCounts[outcome.documentHash]++
 	}
 }

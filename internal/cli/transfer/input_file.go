@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"slices"
 	"sync/atomic"
 )
 
@@ -56,6 +57,10 @@ func (m *importer) addInputs(inputs []Input) (err error) {
 	return nil
 }
 
+func (m *importer) hasPipe() bool {
+	return slices.ContainsFunc(m.inputs, func(input *inputFile) bool { return input.seeker == nil })
+}
+
 func (m *importer) closeInputs() {
 	for _, input := range m.inputs {
 		if input.spool != nil {
@@ -95,7 +100,7 @@ func (f *inputFile) readRecords(yield func(record, error) bool) error {
 	}
 	for {
 		next, err := records.readRecord()
-		if next.fileName, next.isFromPipe = f.displayName, f.seeker == nil; err != nil || !yield(next, nil) {
+		if next.fileName = f.displayName; err != nil || !yield(next, nil) {
 			return err
 		}
 	}

@@ -42,9 +42,9 @@ type hitJSON struct {
 type flatHit struct {
 	mapping Mapping
 	// values has nil for an unmapped path.
-	values     map[string][]jsontext.Value
-	isInArray  map[string]bool
-	valueCount int
+	values             map[string][]jsontext.Value
+	isInArray, hasNull map[string]bool
+	valueCount         int
 	// indexedDenials has the values of each deny path that are not in values.
 	indexedDenials map[string][]jsontext.Value
 	// objectErr is for the first object at a mapped path. The hit's names may follow it.
@@ -52,13 +52,13 @@ type flatHit struct {
 }
 
 func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray bool) error {
-	kind, isMapped := decoder.PeekKind(), h.mapping.paths[path]
+	kind, isMapped := decoder.PeekKind(), h.mapping.importedPaths[path]
 	switch {
 	case len(path) > maxPathBytes || h.valueCount > maxValueCount:
 		return fmt.Errorf("%.80q exceeds the limit of %d bytes in a path, or of %d mapped values", path, maxPathBytes, maxValueCount)
-	case kind == '{' && isMapped && !h.mapping.isImported(path) && !h.mapping.importsBelow(path):
+	case h.mapping.skippedPaths[path]:
 		return decoder.SkipValue()
-	case kind == '{' && isMapped && h.mapping.isImported(path):
+	case kind == '{' && isMapped:
 		h.objectErr = cmp.Or(h.objectErr, fmt.Errorf("%s is an object; map one of its fields, as in %[1]s.name", path))
 		return decoder.SkipValue()
 	case kind == '{' || kind == '[':
@@ -68,6 +68,8 @@ func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray boo
 	if kind != 'n' && isMapped {
 		h.values[path], h.isInArray[path] = append(h.values[path], value.Clone()), h.isInArray[path] || isInArray
 		h.valueCount++
+	} else if isMapped {
+		h.hasNull[path] = true
 	} else if kind != 'n' && len(h.values) < MaxPathCount {
 		h.values[path] = nil
 	}
@@ -96,7 +98,7 @@ func (h *flatHit) addElements(decoder *jsontext.Decoder, path string, isInArray 
 // With an error, the document has only the org and the id, if those can be read.
 func (m Mapping) ConvertHit(text []byte) (document []byte, paths []string, _ error) {
 	var hit hitJSON
-	flat := flatHit{mapping: m, values: map[string][]jsontext.Value{}, isInArray: map[string]bool{}, indexedDenials: map[string][]jsontext.Value{}}
+	flat := flatHit{mapping: m, values: map[string][]jsontext.Value{}, isInArray: map[string]bool{}, hasNull: map[string]bool{}, indexedDenials: map[string][]jsontext.Value{}}
 	err := json.Unmarshal(text, &hit, lenientStrings)
 	if err == nil && hit.Source.Kind() != '{' {
 		err = errors.New("the hit has no _source object; an index that does not store it cannot be imported")
@@ -104,7 +106,7 @@ func (m Mapping) ConvertHit(text []byte) (document []byte, paths []string, _ err
 		err = flat.addElements(jsontext.NewDecoder(bytes.NewBuffer(hit.Source), lenientStrings), "", false)
 	}
 	for path, value := range map[string]jsontext.Value{"_id": hit.ID, "_index": hit.Index, "_routing": hit.Routing, "_version": hit.Version} {
-		if m.paths[path] && len(value) > 0 {
+		if m.importedPaths[path] && len(value) > 0 {
 			flat.values[path] = []jsontext.Value{value}
 		}
 	}

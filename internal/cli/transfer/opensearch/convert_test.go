@@ -80,3 +80,36 @@ func TestRuleBelowIgnoredPathApplies(t *testing.T) {
 	_, _, err = convertSource(t, "acl=- acl=deny:user", `{"acl": {"denied": "ann"}}`)
 	require.ErrorContains(t, err, "acl is an object")
 }
+
+func TestIgnoredArrayCountsTowardNoLimit(t *testing.T) {
+	document, _, err := convertSource(t, "chunks.text=body chunks.vector=-", `{"chunks": [{"text": "a", "vector": [`+strings.Repeat("1,", maxValueCount+1)+"1]}]}")
+	require.NoError(t, err)
+	require.Contains(t, document, `"body":"a"`)
+}
+
+func TestDefaultFieldSurvivesACopyOfItsPath(t *testing.T) {
+	for rules, expected := range map[string]string{
+		"title=attributes.sort _id=attributes.legacy": `{"attributes":{"legacy":"1","sort":"a"},"body":"b","id":"1","title":"a"}`,
+		"title=- _id=body":                            `{"body":"1","id":"1"}`,
+		"title=body":                                  `{"body":"a","id":"1"}`,
+	} {
+		document, _, err := convertSource(t, rules, `{"title": "a", "body": "b"}`)
+		require.NoError(t, err)
+		require.Equal(t, expected, document)
+	}
+	for _, rules := range []string{"a=id b=id", "a=attributes.x b=attributes.y c=attributes.x"} {
+		_, err := ParseMapping(strings.Fields(rules))
+		require.ErrorContains(t, err, "both set")
+	}
+}
+
+func TestNullValueThatIsNoPrincipalDeniesNobody(t *testing.T) {
+	mapping, err := ParseMapping([]string{"blocked=deny"})
+	require.NoError(t, err)
+	for nullValue, expected := range map[string]string{"none": `"deny":[]`, "group:guests": `"deny":["group:guests"]`} {
+		document, _, err := mapping.ConvertHit([]byte(`{"_id": "1", "_source": {"blocked": null}, "fields": {"blocked": ["` + nullValue + `"]},
+			"matched_queries": ["` + denyQueryPrefix + `blocked"]}`))
+		require.NoError(t, err)
+		require.Contains(t, string(document), expected)
+	}
+}

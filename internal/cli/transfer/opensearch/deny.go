@@ -9,6 +9,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/internal/base/identifier"
 )
 
 // denyQueryPrefix and a deny path are the name of the query that matches the hits with an indexed value there.
@@ -32,7 +34,7 @@ func (x *Index) buildDenyRequest(ctx context.Context, paths []string) (request d
 		}
 		query, nestedPath := object{"exists": object{"field": path}}, ""
 		for name, types := range capabilities.Fields {
-			if types["nested"] != nil && isBelow(path, name) {
+			if types["nested"] != nil && isAtOrBelow(path, name) {
 				nestedPath = max(nestedPath, name)
 			}
 		}
@@ -62,7 +64,11 @@ func (x *Index) buildDenyRequest(ctx context.Context, paths []string) (request d
 // addIndexedDenials adds what OpenSearch has indexed at each deny path to the values of _source, since its filters have used that. It
 // differs for a multi-field, an alias, a target of copy_to, a normalizer, a null_value and a number in a string.
 func (h *flatHit) addIndexedDenials(hit *hitJSON) error {
-	for _, path := range h.mapping.ListDenyPaths() {
+	for _, next := range h.mapping.rules {
+		path := next.path
+		if next.field != fieldDeny {
+			continue
+		}
 		var indexed []jsontext.Value
 		if field := hit.Fields[path]; field != nil {
 			if err := json.Unmarshal(field, &indexed, lenientStrings); err != nil {
@@ -75,14 +81,18 @@ func (h *flatHit) addIndexedDenials(hit *hitJSON) error {
 			isListed[principal] = true
 		}
 		for _, value := range indexed {
-			// A float field returns a large integer of _source rounded, with an exponent.
-			if principal, err := formatPrincipal(path, value); err == nil && !isListed[principal] {
+			// A float field returns a large integer of _source rounded, with an exponent. A null_value such as "none" may be no principal.
+			principal, err := formatPrincipal(path, value)
+			if err == nil && h.hasNull[path] {
+				err = identifier.ValidatePrincipal(path, next.argument+principal)
+			}
+			if err == nil && !isListed[principal] {
 				h.indexedDenials[path], isListed[principal] = append(h.indexedDenials[path], value), true
 			}
 		}
 		var names []string
 		_ = json.Unmarshal(hit.MatchedQueries, &names, lenientStrings) // Only a hit from a file has another form.
-		if len(isListed) == 0 && slices.Contains(names, denyQueryPrefix+path) {
+		if len(isListed) == 0 && !h.hasNull[path] && slices.Contains(names, denyQueryPrefix+path) {
 			return fmt.Errorf("the index has a value at %s for the deny list, but _source omits it", path)
 		}
 	}

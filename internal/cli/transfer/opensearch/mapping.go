@@ -31,28 +31,51 @@ type rule struct {
 // Mapping says which values of a hit form a document. It is immutable.
 type Mapping struct {
 	rules []rule
-	paths map[string]bool
+	// importedPaths are those of the rules that ignore nothing. skippedPaths are ignored, and have no imported path at or below them.
+	importedPaths, skippedPaths map[string]bool
 	// explicitCount is the number of rules, at the start, that are no defaults.
 	explicitCount int
 }
 
 // ParseMapping reads rules of the form PATH=FIELD. The ID, the title and the body default to _id, title and body.
 func ParseMapping(texts []string) (Mapping, error) {
-	mapping := Mapping{paths: map[string]bool{}, explicitCount: len(texts)}
+	mapping := Mapping{importedPaths: map[string]bool{}, skippedPaths: map[string]bool{}, explicitCount: len(texts)}
 	for _, text := range texts {
 		next, isValid := parseRule(text)
 		if !isValid {
 			return Mapping{}, fmt.Errorf("%q is not PATH=FIELD, where FIELD is id, org, version, title, body, attributes.NAME, -, "+
 				"or allow or deny with an optional :user or :group", text)
 		}
-		mapping.rules, mapping.paths[next.path] = append(mapping.rules, next), true
+		if index := slices.IndexFunc(mapping.rules, next.conflictsWith); index >= 0 {
+			return Mapping{}, fmt.Errorf("%q and %q both set a field that has one path", texts[index], text)
+		}
+		mapping.rules = append(mapping.rules, next)
 	}
 	for _, next := range []rule{{path: "_id", field: fieldID}, {path: fieldTitle, field: fieldTitle}, {path: fieldBody, field: fieldBody}} {
-		if !mapping.paths[next.path] && len(mapping.listPaths(next.field)) == 0 {
-			mapping.rules, mapping.paths[next.path] = append(mapping.rules, next), true
+		if !slices.ContainsFunc(mapping.rules[:mapping.explicitCount], next.isReplacedBy) {
+			mapping.rules = append(mapping.rules, next)
 		}
 	}
+	for _, next := range mapping.rules {
+		if next.field != fieldIgnored {
+			mapping.importedPaths[next.path] = true
+		}
+	}
+	for _, ignored := range mapping.listPaths(fieldIgnored) {
+		mapping.skippedPaths[ignored] = !slices.ContainsFunc(mapping.rules, func(next rule) bool { return next.field != fieldIgnored && isAtOrBelow(next.path, ignored) })
+	}
 	return mapping, nil
+}
+
+func (r rule) conflictsWith(other rule) bool {
+	return r.field == other.field && r.argument == other.argument && r.path != other.path &&
+		slices.Contains([]string{fieldID, fieldOrg, fieldVersion, fieldAttributes}, r.field)
+}
+
+// isReplacedBy reports whether explicit fills the field of the default r, ignores its path, or moves its text to the other field of text.
+func (r rule) isReplacedBy(explicit rule) bool {
+	isText := func(field string) bool { return field == fieldTitle || field == fieldBody }
+	return explicit.field == r.field || explicit.path == r.path && (explicit.field == fieldIgnored || isText(r.field) && isText(explicit.field))
 }
 
 func parseRule(text string) (_ rule, isValid bool) {
@@ -75,16 +98,7 @@ func (m Mapping) listPaths(field string) (paths []string) {
 	return paths
 }
 
-// isImported reports whether a rule other than one that ignores it names path.
-func (m Mapping) isImported(path string) bool {
-	return slices.ContainsFunc(m.rules, func(next rule) bool { return next.field != fieldIgnored && next.path == path })
-}
-
-func (m Mapping) importsBelow(path string) bool {
-	return slices.ContainsFunc(m.rules, func(next rule) bool { return next.field != fieldIgnored && isBelow(next.path, path) })
-}
-
-func isBelow(path, parent string) bool { return strings.HasPrefix(path, parent+".") }
+func isAtOrBelow(path, parent string) bool { return strings.HasPrefix(path+".", parent+".") }
 
 // ListDenyPaths returns the paths of the deny list. If one is misspelled, every document loses a restriction.
 func (m Mapping) ListDenyPaths() []string { return m.listPaths(fieldDeny) }
@@ -92,7 +106,7 @@ func (m Mapping) ListDenyPaths() []string { return m.listPaths(fieldDeny) }
 // ComparePaths returns the paths of countByPath that no rule names, and those of the explicit rules that it lacks.
 func (m Mapping) ComparePaths(countByPath map[string]int64) (unmapped, missing []string) {
 	unmapped = slices.DeleteFunc(slices.Sorted(maps.Keys(countByPath)), func(path string) bool {
-		return m.paths[path] || slices.ContainsFunc(m.listPaths(fieldIgnored), func(ignored string) bool { return isBelow(path, ignored) })
+		return m.importedPaths[path] || slices.ContainsFunc(m.listPaths(fieldIgnored), func(ignored string) bool { return isAtOrBelow(path, ignored) })
 	})
 	for _, next := range m.rules[:m.explicitCount] {
 		if countByPath[next.path] == 0 && next.field != fieldIgnored && !slices.Contains(missing, next.path) {
