@@ -9,7 +9,8 @@ import (
 // requestTimeout bounds one request to a bucket, with its retries.
 const requestTimeout = 45 * time.Second
 
-// bucket stores objects under names with slashes. Every write is atomic and durable.
+// bucket stores objects under names with slashes. Every change is durable, and every write atomic. An object counts as absent
+// only on the word of the storage itself: a gateway's error page and a missing mount are errors.
 type bucket interface {
 	// readObject returns fs.ErrNotExist if there is no such object.
 	readObject(ctx context.Context, name string) ([]byte, error)

@@ -1,14 +1,18 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -21,9 +25,30 @@ const maxFileCallCount = 256
 
 var fileCallSlots = semaphore.NewWeighted(maxFileCallCount)
 
-// runFileCall abandons call when ctx ends or after requestTimeout, since a system call on a network filesystem can block for ever.
-func runFileCall[Result any](ctx context.Context, call func() (Result, error)) (none Result, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+// fileBucket is a directory that all nodes have mounted.
+type fileBucket struct {
+	root string
+	// timeout bounds one call.
+	timeout time.Duration
+	// filesystem creates and syncs directories.
+	filesystem vfs.FS
+}
+
+// checkMount tells an absent object with name from an absent filesystem, whose mount point is an empty local directory.
+func (b fileBucket) checkMount(name string) error {
+	if name == descriptorName || name == "." {
+		return nil
+	}
+	_, err := os.Stat(filepath.Join(b.root, descriptorName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the object %q has disappeared: the directory is unmounted or deleted", descriptorName)
+	}
+	return err
+}
+
+// runFileCall abandons call, which concerns name, when ctx ends or after the timeout: a system call on a network filesystem can block for ever.
+func runFileCall[Result any](ctx context.Context, b fileBucket, name string, call func() (Result, error)) (none Result, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	if err := fileCallSlots.Acquire(ctx, 1); err != nil {
 		return none, err
@@ -32,8 +57,11 @@ func runFileCall[Result any](ctx context.Context, call func() (Result, error)) (
 	done := make(chan error, 1)
 	go func() {
 		defer fileCallSlots.Release(1)
-		var err error
-		result, err = call()
+		err := b.checkMount(name)
+		if err == nil {
+			result, err = call()
+			err = cmp.Or(b.checkMount(name), err)
+		}
 		done <- err
 	}()
 	select {
@@ -44,25 +72,22 @@ func runFileCall[Result any](ctx context.Context, call func() (Result, error)) (
 	}
 }
 
-func runFileChange(ctx context.Context, change func() error) error {
-	_, err := runFileCall(ctx, func() (any, error) { return nil, change() })
+func (b fileBucket) runChange(ctx context.Context, name string, change func() error) error {
+	_, err := runFileCall(ctx, b, name, func() (any, error) { return nil, change() })
 	return err
 }
 
-// fileBucket is a directory that all nodes have mounted.
-type fileBucket struct{ root string }
-
 func (b fileBucket) readObject(ctx context.Context, name string) ([]byte, error) {
-	return runFileCall(ctx, func() ([]byte, error) { return os.ReadFile(filepath.Join(b.root, name)) })
+	return runFileCall(ctx, b, name, func() ([]byte, error) { return os.ReadFile(filepath.Join(b.root, name)) })
 }
 
 func (b fileBucket) writeObject(ctx context.Context, name string, content []byte, isExclusive bool) error {
-	return runFileChange(ctx, func() error { return writeFile(filepath.Join(b.root, name), content, isExclusive) })
+	return b.runChange(ctx, name, func() error { return b.writeFile(filepath.Join(b.root, name), content, isExclusive) })
 }
 
-func writeFile(path string, content []byte, isExclusive bool) error {
+func (b fileBucket) writeFile(path string, content []byte, isExclusive bool) error {
 	directory := filepath.Dir(path)
-	if err := statefile.CreateDirectory(vfs.Default, directory); err != nil {
+	if err := statefile.CreateDirectory(b.filesystem, directory); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(directory, filepath.Base(path)+".*"+temporarySuffix)
@@ -79,19 +104,19 @@ func writeFile(path string, content []byte, isExclusive bool) error {
 		publishFile = os.Link
 	}
 	if err := publishFile(file.Name(), path); errors.Is(err, fs.ErrNotExist) {
-		// An erasure has deleted the temporary file. The object itself must not count as missing.
-		return writeFile(path, content, isExclusive)
+		// Writing content again could undo the erasure that has deleted the file. The object itself must not count as missing.
+		return fmt.Errorf("the temporary file %s has been deleted during the write", file.Name())
 	} else if err != nil {
 		return err
 	}
-	return statefile.SyncDirectory(vfs.Default, directory)
+	return statefile.SyncDirectory(b.filesystem, directory)
 }
 
 func (b fileBucket) updateObject(ctx context.Context, name string, modify func([]byte) ([]byte, error)) error {
-	return runFileChange(ctx, func() error { return updateFile(filepath.Join(b.root, name), modify) })
+	return b.runChange(ctx, name, func() error { return b.updateFile(filepath.Join(b.root, name), modify) })
 }
 
-func updateFile(path string, modify func([]byte) ([]byte, error)) error {
+func (b fileBucket) updateFile(path string, modify func([]byte) ([]byte, error)) error {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -105,7 +130,7 @@ func updateFile(path string, modify func([]byte) ([]byte, error)) error {
 	if err := errors.Join(lockedErr, currentErr); err != nil {
 		return err
 	} else if !os.SameFile(locked, current) {
-		return updateFile(path, modify)
+		return b.updateFile(path, modify)
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -114,7 +139,7 @@ func updateFile(path string, modify func([]byte) ([]byte, error)) error {
 	if content, err = modify(content); err != nil || content == nil {
 		return err
 	}
-	return writeFile(path, content, false)
+	return b.writeFile(path, content, false)
 }
 
 func (b fileBucket) listObjects(ctx context.Context, directory string) iter.Seq2[string, error] {
@@ -123,7 +148,7 @@ func (b fileBucket) listObjects(ctx context.Context, directory string) iter.Seq2
 
 // walkDirectory returns false once yield has.
 func (b fileBucket) walkDirectory(ctx context.Context, directory string, yield func(string, error) bool) bool {
-	entries, err := runFileCall(ctx, func() ([]fs.DirEntry, error) { return os.ReadDir(filepath.Join(b.root, directory)) })
+	entries, err := runFileCall(ctx, b, directory, func() ([]fs.DirEntry, error) { return os.ReadDir(filepath.Join(b.root, directory)) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && directory != "lost+found" {
 		return yield("", err)
 	}
@@ -136,14 +161,22 @@ func (b fileBucket) walkDirectory(ctx context.Context, directory string, yield f
 }
 
 func (b fileBucket) deleteObjects(ctx context.Context, names []string) error {
-	return runFileChange(ctx, func() error {
+	return b.runChange(ctx, names[0], func() error {
+		var directories []string
 		for _, name := range names {
-			path := filepath.Join(b.root, name)
-			if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := os.Remove(filepath.Join(b.root, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			if strings.HasPrefix(name, chunksDirectory) {
-				_ = os.Remove(filepath.Dir(path)) // This fails until its last chunk is gone.
+			directories = append(directories, filepath.Dir(name))
+		}
+		// Without this, a power loss could bring erased lines back after the erasure's pending record is gone.
+		for _, directory := range slices.Compact(directories) {
+			path := filepath.Join(b.root, directory)
+			if err := statefile.SyncDirectory(b.filesystem, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			if strings.HasPrefix(directory, chunksDirectory) {
+				_ = os.Remove(path) // This fails until its last chunk is gone.
 			}
 		}
 		return nil

@@ -1,25 +1,47 @@
 package repository
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
-func TestWriteSurvivesTheDeletionOfItsTemporaryFile(t *testing.T) {
-	bucket := fileBucket{t.TempDir()}
-	var deletionCount atomic.Int32
+func TestWriteFailsAfterTheDeletionOfItsTemporaryFile(t *testing.T) {
+	r, directory := createTestRepository(t)
+	var isDeleted atomic.Bool
 	go func() {
-		for deletionCount.Load() < 3 && t.Context().Err() == nil {
-			if paths, _ := filepath.Glob(filepath.Join(bucket.root, "*"+temporarySuffix)); len(paths) > 0 && os.Remove(paths[0]) == nil {
-				deletionCount.Add(1)
-			}
+		for !isDeleted.Load() && t.Context().Err() == nil {
+			paths, _ := filepath.Glob(filepath.Join(directory, "*"+temporarySuffix))
+			isDeleted.Store(len(paths) > 0 && os.Remove(paths[0]) == nil)
 		}
 	}()
-	for content := make([]byte, 1<<20); deletionCount.Load() < 3; {
-		require.NoError(t, bucket.writeObject(t.Context(), "chunk", content, false))
+	var err error
+	for content := make([]byte, 1<<20); err == nil && !isDeleted.Load(); {
+		err = r.bucket.writeObject(t.Context(), "chunk", content, false)
 	}
+	require.ErrorContains(t, err, "has been deleted during the write")
+	require.NotErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestDeletionSyncsItsDirectories(t *testing.T) {
+	r, directory := createTestRepository(t)
+	names := []string{"chunks/1/a", "chunks/1/b", "chunks/2/a"}
+	for _, name := range names {
+		require.NoError(t, r.bucket.writeObject(t.Context(), name, nil, false))
+	}
+	var syncedPaths []string
+	bucket := fileBucket{directory, requestTimeout, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync {
+			syncedPaths = append(syncedPaths, operation.Path)
+		}
+		return nil
+	}))}
+	require.NoError(t, bucket.deleteObjects(t.Context(), names[1:]))
+	require.Equal(t, []string{directory + "/chunks/1", directory + "/chunks/2"}, syncedPaths)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minio-go/v7"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -44,12 +45,12 @@ func (o *Opener) locateRepository(url string) (*Repository, error) {
 	if !slices.ContainsFunc(o.roots, func(root Location) bool { return root.contains(location) }) {
 		return nil, apierror.New(apierror.Forbidden, "%s is outside the backup roots %v of a node: start every node with a --backup-root that contains it", location, o.roots)
 	}
-	r := &Repository{URL: location.String(), Descriptor: &pb.RepositoryDescriptor{}, bucket: fileBucket{location.path}}
+	r := &Repository{URL: location.String(), Descriptor: &pb.RepositoryDescriptor{}, bucket: fileBucket{location.path, requestTimeout, vfs.Default}}
 	if location.bucket == "" {
 		return r, nil
 	}
 	client, err := o.getS3Client()
-	r.bucket = s3Bucket{client, location.bucket, strings.TrimLeft(location.path+"/", "/")}
+	r.bucket = s3Bucket{client, location.bucket, strings.TrimLeft(location.path+"/", "/"), requestTimeout}
 	return r, r.convertError(".", err)
 }
 

@@ -1,0 +1,124 @@
+package repository
+
+import (
+	"encoding/xml"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+)
+
+// responseFault answers in place of the S3 server. getResponse carries the request out, and returns the correct response.
+type responseFault func(writer http.ResponseWriter, request *http.Request, getResponse func() *httptest.ResponseRecorder)
+
+// s3Server is an in-memory S3 service with conditional writes.
+type s3Server struct {
+	// mutex guards the other fields.
+	mutex      sync.Mutex
+	objects    map[string]string
+	isUnsorted bool
+	// fault answers the next faultCount requests.
+	fault      responseFault
+	faultCount int
+}
+
+func startS3Server(t *testing.T) (*s3Server, s3Bucket) {
+	service := &s3Server{objects: map[string]string{}}
+	server := httptest.NewTLSServer(service)
+	t.Cleanup(server.Close)
+	client, err := minio.NewCore(server.Listener.Addr().String(), &minio.Options{
+		Creds: credentials.NewStaticV4("test-key", "test-secret", ""), Region: "us-east-1", Secure: true, Transport: server.Client().Transport, MaxRetries: 1,
+	})
+	require.NoError(t, err)
+	return service, s3Bucket{client, "backups", "search/", requestTimeout}
+}
+
+func (s *s3Server) setFault(fault responseFault, count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.fault, s.faultCount = fault, count
+}
+
+func (s *s3Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body) // A client that has left gets no response.
+	s.mutex.Lock()
+	fault := s.fault
+	if s.faultCount--; s.faultCount < 0 {
+		fault = sendResponse
+	}
+	s.mutex.Unlock()
+	fault(writer, request, func() *httptest.ResponseRecorder {
+		response := httptest.NewRecorder()
+		status, content := s.runRequest(request, body)
+		response.Header().Set("ETag", formatEntityTag(content))
+		response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		response.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		response.Code = status
+		response.Body.WriteString(content)
+		return response
+	})
+}
+
+func sendResponse(writer http.ResponseWriter, _ *http.Request, getResponse func() *httptest.ResponseRecorder) {
+	response := getResponse()
+	maps.Copy(writer.Header(), response.Header())
+	writer.WriteHeader(response.Code)
+	_, _ = response.Body.WriteTo(writer) // The client notices a failure.
+	writer.(http.Flusher).Flush()
+}
+
+func formatEntityTag(content string) string { return fmt.Sprintf(`"%x"`, xxh3.HashString(content)) }
+
+func (s *s3Server) runRequest(request *http.Request, body []byte) (status int, content string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key, query, expectedTag := strings.TrimPrefix(request.URL.Path, "/backups/"), request.URL.Query(), request.Header.Get("If-Match")
+	switch existing, exists := s.objects[key]; {
+	case query.Has("list-type"):
+		offset, _ := strconv.Atoi(query.Get("continuation-token")) // It is 0 without a token.
+		return http.StatusOK, s.formatListing(query.Get("prefix"), query.Get("start-after"), offset)
+	case query.Has("delete"):
+		var deletion struct {
+			Keys []string `xml:"Object>Key"`
+		}
+		if xml.Unmarshal(body, &deletion) != nil {
+			return http.StatusBadRequest, ""
+		}
+		maps.DeleteFunc(s.objects, func(key, _ string) bool { return slices.Contains(deletion.Keys, key) })
+		return http.StatusOK, "<DeleteResult></DeleteResult>"
+	case !exists && (request.Method == http.MethodGet || expectedTag != ""):
+		return http.StatusNotFound, "<Error><Code>NoSuchKey</Code></Error>"
+	case request.Method == http.MethodGet:
+		return http.StatusOK, existing
+	case exists && (request.Header.Get("If-None-Match") != "" || expectedTag != "" && expectedTag != formatEntityTag(existing)):
+		return http.StatusPreconditionFailed, "<Error><Code>PreconditionFailed</Code></Error>"
+	}
+	s.objects[key] = string(body)
+	return http.StatusOK, ""
+}
+
+func (s *s3Server) formatListing(prefix, startAfter string, offset int) string {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(s.objects)), func(key string) bool { return !strings.HasPrefix(key, prefix) || key <= startAfter })
+	if s.isUnsorted {
+		slices.Reverse(keys)
+	}
+	end := min(offset+listingPageSize, len(keys))
+	var listing strings.Builder
+	fmt.Fprintf(&listing, "<ListBucketResult><IsTruncated>%t</IsTruncated><NextContinuationToken>%d</NextContinuationToken>", end < len(keys), end)
+	for _, key := range keys[offset:end] {
+		fmt.Fprintf(&listing, "<Contents><Key>%s</Key></Contents>", key)
+	}
+	return listing.String() + "</ListBucketResult>"
+}
