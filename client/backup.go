@@ -31,8 +31,12 @@ func (c *Client) ListBackups(ctx context.Context, repositoryURL string, before i
 }
 
 // StartBackupTask starts a task under an id that the caller chooses, unless that task exists. Poll GetBackupTask until it is done.
-func (c *Client) StartBackupTask(ctx context.Context, id string, request BackupTaskRequest) (*BackupTask, error) {
-	return callJSON[BackupTask](ctx, c, http.MethodPut, "/v1/backup-tasks/"+escapeSegment(id), request)
+func (c *Client) StartBackupTask(ctx context.Context, id string, task BackupTaskRequest) (*BackupTask, error) {
+	outgoing := request{method: http.MethodPut, path: "/v1/backup-tasks/" + escapeSegment(id)}
+	if task.Action == api.BackupPrune {
+		return sendCommand[BackupTask](ctx, c, outgoing, task, nil)
+	}
+	return sendJSON[BackupTask](ctx, c, outgoing, task)
 }
 
 // GetBackupTask waits up to half a second for the end of a task. After CodeNotFound, the controller has changed: start the task again, which resumes it.
@@ -47,10 +51,10 @@ func (c *Client) ListBackupSchedules(ctx context.Context) (*BackupScheduleList, 
 
 // SetBackupSchedule adds a schedule, or replaces the one with its URL.
 func (c *Client) SetBackupSchedule(ctx context.Context, schedule BackupSchedule) (*BackupScheduleList, error) {
-	return callJSON[BackupScheduleList](ctx, c, http.MethodPut, backupSchedulesPath, schedule)
+	return sendCommand[BackupScheduleList](ctx, c, request{method: http.MethodPut, path: backupSchedulesPath}, schedule, nil)
 }
 
 // DeleteBackupSchedule keeps the backups. It succeeds if the repository has no schedule.
 func (c *Client) DeleteBackupSchedule(ctx context.Context, repositoryURL string) (*BackupScheduleList, error) {
-	return callJSON[BackupScheduleList](ctx, c, http.MethodDelete, backupSchedulesPath+"?url="+url.QueryEscape(repositoryURL), nil)
+	return sendCommand[BackupScheduleList](ctx, c, request{method: http.MethodDelete, path: backupSchedulesPath + "?url=" + url.QueryEscape(repositoryURL)}, nil, nil)
 }

@@ -33,7 +33,7 @@ func (c *Client) CreateRestore(ctx context.Context, id, org string) (*Restore, e
 // CreateRestoreFromSource is CreateRestore for backups that the nodes read from a repository. Called again with the same id, it resumes
 // after a failure, or selects another backup.
 func (c *Client) CreateRestoreFromSource(ctx context.Context, id, org string, source RestoreSource) (*Restore, error) {
-	return callJSON[Restore](ctx, c, http.MethodPut, formatRestorePath(id), api.CreateRestoreRequest{Org: org, Source: &source})
+	return sendCommand[Restore](ctx, c, request{method: http.MethodPut, path: formatRestorePath(id)}, api.CreateRestoreRequest{Org: org, Source: &source}, nil)
 }
 
 // ListRestores returns the latest restores that have ended, and then the others.
@@ -82,7 +82,8 @@ func (c *Client) CommitUpload(ctx context.Context, id string, commit CommitUploa
 	return callJSON[Restore](ctx, c, http.MethodPost, formatRestorePath(id)+"/commit", commit)
 }
 
-// ActivateRestore opens the target with the last complete backup, and discards an unfinished upload. That promotes a standby.
+// ActivateRestore opens the target with the last complete backup, and discards an unfinished upload. A standby that follows a repository first loads
+// the latest backup. If it cannot, the result is CodeRestoreConflict, or WaitForRestore returns a restore that has not ended.
 func (c *Client) ActivateRestore(ctx context.Context, id string) (*Restore, error) {
 	return callJSON[Restore](ctx, c, http.MethodPost, formatRestorePath(id)+"/activate", nil)
 }

@@ -25,7 +25,8 @@ const (
 // exitCodeByTaskFailure omits the codes that exit with exitFailure.
 var exitCodeByTaskFailure = map[string]int{
 	client.CodeInvalidRequest: exitRefused, client.CodeForbidden: exitRefused, client.CodeNotFound: exitRefused, client.CodeRestoring: exitRefused,
-	client.CodeUnavailable: exitIncomplete, client.CodeOverloaded: exitIncomplete, client.CodeStorageFailed: exitIncomplete,
+	client.CodeEpochConflict: exitRefused,
+	client.CodeUnavailable:   exitIncomplete, client.CodeOverloaded: exitIncomplete, client.CodeStorageFailed: exitIncomplete,
 }
 
 // parseRepositoryURLs returns a usage error that starts with name.

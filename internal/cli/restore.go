@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
@@ -214,7 +215,8 @@ func newRestoreStatusCommand() *cobra.Command {
 func newRestoreActivateCommand() *cobra.Command {
 	return configureRestoreEnd(&cobra.Command{
 		Use: "activate", Short: "Open the target with its last complete backup; this promotes a standby",
-		Long: "Discard an unfinished upload, check that every partition has its lines, and open the target. It takes no further increment afterwards.",
+		Long: "Discard an unfinished upload, check that every partition has its lines, and open the target. It takes no further increment afterwards.\n" +
+			"A standby first loads the latest backup. If that fails, it stays closed, unless no node could read the repository from the start.",
 	}, transfer.ActivateRestore)
 }
 
@@ -227,13 +229,30 @@ func newRestoreCancelCommand() *cobra.Command {
 func configureRestoreEnd(command *cobra.Command, endRestore func(context.Context, *client.Client, string) (*client.Restore, error)) *cobra.Command {
 	command.Args = cobra.NoArgs
 	return configureRestoreCommand(command, func(ctx context.Context, call clientCall, org string) error {
-		restore, err := transfer.FindRestore(ctx, call.client, org)
-		if err == nil {
-			restore, err = endRestore(ctx, call.client, restore.ID)
-		}
+		found, err := transfer.FindRestore(ctx, call.client, org)
 		if err != nil {
 			return err
 		}
+		restore, err := endRestore(ctx, call.client, found.ID)
+		if latest := cmp.Or(restore, found); client.HasCode(err, client.CodeRestoreConflict) && latest.Backup > 0 && latest.Source.Follow && !latest.HasEnded() {
+			return fmt.Errorf("%w\nThe standby stays closed. Repair the cause and repeat the command, or accept the loss of later backups with `%s`", err, formatForcedActivation(*latest))
+		} else if err != nil {
+			return err
+		}
+		if restore.State == api.RestoreActive && restore.Failure != "" {
+			command.PrintErrf("Warning: %s.\n", restore.Failure)
+		} else if restore.State == api.RestoreActive && restore.Source != nil && restore.Backup < restore.Source.Backup {
+			command.PrintErrf("Warning: the target has opened with backup %d, before it had loaded backup %d.\n", restore.Backup, restore.Source.Backup)
+		}
 		return call.printResult(restore, formatRestores(*restore))
 	})
+}
+
+// formatForcedActivation returns the command that opens standby with its last complete backup.
+func formatForcedActivation(standby client.Restore) string {
+	command := fmt.Sprintf("genswitch restore %s --backup %d --activate", standby.Source.URL, standby.Backup)
+	if standby.Org != "" {
+		command += fmt.Sprintf(" --org %q --as %q", standby.Source.Org, standby.Org)
+	}
+	return command
 }

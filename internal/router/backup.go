@@ -54,6 +54,13 @@ func handleStartBackupTask(s *server, ctx context.Context, x *exchange) (respons
 	if err != nil {
 		return response{}, err
 	}
+	if text := x.request.Header.Get(api.SequenceHeader); text != "" && body.Action == api.BackupPrune {
+		sequence, err := parseSequence("the header "+api.SequenceHeader, text)
+		if err != nil {
+			return response{}, err
+		}
+		request.CommandSequence = &sequence
+	}
 	x.auditFields = []any{"action", body.Action, "url", redactURL(body.URL)}
 	return runBackupTask(ctx, s, request)
 }
@@ -64,7 +71,8 @@ func handleGetBackupTask(s *server, ctx context.Context, x *exchange) (response,
 
 func changeBackupSchedules(ctx context.Context, s *server, x *exchange, schedule *pb.BackupSchedule) (response, error) {
 	x.auditFields = []any{"url", redactURL(schedule.GetUrl())}
-	list, err := callControl(ctx, s, pb.ControlClient.ChangeBackupSchedules, &pb.ChangeBackupSchedulesRequest{Schedule: schedule})
+	request := &pb.ChangeBackupSchedulesRequest{Schedule: schedule}
+	list, err := callConditionalCommand(ctx, s, x, pb.ControlClient.ChangeBackupSchedules, request, &request.Identity)
 	return response{body: restore.FormatSchedules(list)}, err
 }
 

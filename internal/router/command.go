@@ -52,12 +52,27 @@ func callCommand[Request, Reply any](ctx context.Context, s *server, x *exchange
 	return reply, err
 }
 
+// callConditionalCommand is callCommand for a request of which the controller decides whether it needs a sequence.
+func callConditionalCommand[Request, Reply any](ctx context.Context, s *server, x *exchange,
+	method func(pb.ControlClient, context.Context, *Request, ...grpc.CallOption) (*Reply, error), request *Request, identity **pb.CommandIdentity,
+) (*Reply, error) {
+	if x.request.Header.Get(api.SequenceHeader) == "" {
+		if reply, err := callControl(ctx, s, method, request); !apierror.HasCode(err, apierror.PreconditionRequired) {
+			return reply, err
+		}
+	}
+	return callCommand(ctx, s, x, method, request, identity)
+}
+
 // computeRequestID covers the request's content, so that a client's reused ID cannot suppress another request.
 // It omits the name of a node, because a drain that was started by address is polled by ID.
 func computeRequestID(x *exchange) []byte {
 	name := x.name
-	if x.endpoint.pattern == drainPattern {
+	switch x.endpoint.pattern {
+	case drainPattern:
 		name = ""
+	case restorePattern:
+		name = x.id
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %s %s %q %q %s", x.getRequestID(), x.endpoint.method, x.endpoint.pattern, name, x.query.Encode(), x.body))
 	return digest[:requestIDBytes]

@@ -124,7 +124,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: restorePattern + "/upload", access: accessClusterAdmin, class: classAdmin, handle: handleStartUpload, maxBodyBytes: maxSmallBodyBytes},
 	{method: "POST", pattern: restorePattern + "/lines", access: accessClusterAdmin, class: classRestore, handle: handleUploadLines, maxBodyBytes: backup.MaxLineBytes, queryNames: []string{"upload", "format", "stream", "offset"}, isLongRunning: true},
 	{method: "POST", pattern: restorePattern + "/commit", access: accessClusterAdmin, class: classAdmin, handle: handleCommitUpload, maxBodyBytes: maxSmallBodyBytes},
-	{method: "POST", pattern: restorePattern + "/activate", access: accessClusterAdmin, class: classAdmin, handle: handleActivateRestore},
+	{method: "POST", pattern: restorePattern + "/activate", access: accessClusterAdmin, class: classAdmin, handle: handleActivateRestore, isLongRunning: true},
 
 	{method: "GET", pattern: "/healthz", access: accessPublic, class: classPublic, handle: (*server).handleHealth},
 	{method: "GET", pattern: "/readyz", access: accessPublic, class: classPublic, handle: (*server).handleReadiness, queryNames: []string{"check"}},

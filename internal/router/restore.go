@@ -35,8 +35,8 @@ func handleGetRestore(s *server, ctx context.Context, x *exchange) (response, er
 }
 
 // changeRestore answers 202 while the cluster works on the change.
-func changeRestore(ctx context.Context, s *server, request *pb.ChangeRestoreRequest) (response, error) {
-	reply, err := callControl(ctx, s, pb.ControlClient.ChangeRestore, request)
+func changeRestore(ctx context.Context, s *server, x *exchange, request *pb.ChangeRestoreRequest) (response, error) {
+	reply, err := callConditionalCommand(ctx, s, x, pb.ControlClient.ChangeRestore, request, &request.Identity)
 	if err != nil {
 		return response{}, err
 	}
@@ -66,7 +66,7 @@ func handleCreateRestore(s *server, ctx context.Context, x *exchange) (response,
 	} else if source := creation.Source; source != nil {
 		x.auditFields = []any{"url", redactURL(source.Url), "source_org", source.Org, "target_org", creation.Org}
 	}
-	return changeRestore(ctx, s, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Creation{Creation: creation}})
+	return changeRestore(ctx, s, x, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Creation{Creation: creation}})
 }
 
 func handleStartUpload(s *server, ctx context.Context, x *exchange) (response, error) {
@@ -78,7 +78,7 @@ func handleStartUpload(s *server, ctx context.Context, x *exchange) (response, e
 	if err != nil {
 		return response{}, err
 	}
-	return changeRestore(ctx, s, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_UploadStart{UploadStart: start}})
+	return changeRestore(ctx, s, x, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_UploadStart{UploadStart: start}})
 }
 
 func handleCommitUpload(s *server, ctx context.Context, x *exchange) (response, error) {
@@ -90,15 +90,15 @@ func handleCommitUpload(s *server, ctx context.Context, x *exchange) (response, 
 	if err != nil {
 		return response{}, err
 	}
-	return changeRestore(ctx, s, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Commit{Commit: commit}})
+	return changeRestore(ctx, s, x, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Commit{Commit: commit}})
 }
 
 func handleActivateRestore(s *server, ctx context.Context, x *exchange) (response, error) {
-	return changeRestore(ctx, s, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Activation{Activation: true}})
+	return changeRestore(ctx, s, x, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Activation{Activation: true}})
 }
 
 func handleCancelRestore(s *server, ctx context.Context, x *exchange) (response, error) {
-	return changeRestore(ctx, s, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Cancellation{Cancellation: true}})
+	return changeRestore(ctx, s, x, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Cancellation{Cancellation: true}})
 }
 
 func handleUploadLines(s *server, ctx context.Context, x *exchange) (response, error) {

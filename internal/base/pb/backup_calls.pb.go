@@ -77,11 +77,12 @@ func (BackupAction) EnumDescriptor() ([]byte, []int) {
 }
 
 type ChunkLocation struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Url          string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	RepositoryId uint64                 `protobuf:"fixed64,2,opt,name=repository_id,json=repositoryId,proto3" json:"repository_id,omitempty"`
-	Kind         ManifestKind           `protobuf:"varint,3,opt,name=kind,proto3,enum=genswitch.v1.ManifestKind" json:"kind,omitempty"`
-	Sequence     uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// 0 accepts any repository, in a ScanChunk without a chunk.
+	RepositoryId uint64       `protobuf:"fixed64,2,opt,name=repository_id,json=repositoryId,proto3" json:"repository_id,omitempty"`
+	Kind         ManifestKind `protobuf:"varint,3,opt,name=kind,proto3,enum=genswitch.v1.ManifestKind" json:"kind,omitempty"`
+	Sequence     uint64       `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Unset for WriteChunk.
 	Chunk         *ChunkInfo `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -299,10 +300,12 @@ type LoadChunkRequest struct {
 	// If set, only the lines of source_org are sent, as those of target_org.
 	SourceOrg string `protobuf:"bytes,3,opt,name=source_org,json=sourceOrg,proto3" json:"source_org,omitempty"`
 	TargetOrg string `protobuf:"bytes,4,opt,name=target_org,json=targetOrg,proto3" json:"target_org,omitempty"`
-	// Without line_indexes. A line's index is complete_index plus its index in the chunk.
-	Record        *RestoreRecord `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Without line_indexes.
+	Record *RestoreRecord `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	// A line's index is this plus its index in the chunk. At cluster version 1 it is unset, and record.complete_index takes its role.
+	FirstLineIndex *uint64 `protobuf:"varint,6,opt,name=first_line_index,json=firstLineIndex,proto3,oneof" json:"first_line_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadChunkRequest) Reset() {
@@ -368,6 +371,13 @@ func (x *LoadChunkRequest) GetRecord() *RestoreRecord {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *LoadChunkRequest) GetFirstLineIndex() uint64 {
+	if x != nil && x.FirstLineIndex != nil {
+		return *x.FirstLineIndex
+	}
+	return 0
 }
 
 type LoadChunkResponse struct {
@@ -748,9 +758,11 @@ type BackupTaskRequest struct {
 	// For PRUNE.
 	KeepSeconds uint64 `protobuf:"varint,6,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
 	// For ERASE.
-	Org           string `protobuf:"bytes,7,opt,name=org,proto3" json:"org,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Org string `protobuf:"bytes,7,opt,name=org,proto3" json:"org,omitempty"`
+	// For PRUNE: the client's CommandIdentity.sequence, if it has sent one.
+	CommandSequence *uint64 `protobuf:"varint,8,opt,name=command_sequence,json=commandSequence,proto3,oneof" json:"command_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupTaskRequest) Reset() {
@@ -830,6 +842,13 @@ func (x *BackupTaskRequest) GetOrg() string {
 		return x.Org
 	}
 	return ""
+}
+
+func (x *BackupTaskRequest) GetCommandSequence() uint64 {
+	if x != nil && x.CommandSequence != nil {
+		return *x.CommandSequence
+	}
+	return 0
 }
 
 type BackupTask struct {
@@ -955,7 +974,9 @@ func (x *BackupTask) GetProblems() []string {
 type ChangeBackupSchedulesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Replaces the schedule of its URL, or removes that if its interval is 0. Without it, the request only reads.
-	Schedule      *BackupSchedule `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Schedule *BackupSchedule `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// Unset if the client has sent no sequence.
+	Identity      *CommandIdentity `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +1014,13 @@ func (*ChangeBackupSchedulesRequest) Descriptor() ([]byte, []int) {
 func (x *ChangeBackupSchedulesRequest) GetSchedule() *BackupSchedule {
 	if x != nil {
 		return x.Schedule
+	}
+	return nil
+}
+
+func (x *ChangeBackupSchedulesRequest) GetIdentity() *CommandIdentity {
+	if x != nil {
+		return x.Identity
 	}
 	return nil
 }
@@ -1106,7 +1134,7 @@ var File_backup_calls_proto protoreflect.FileDescriptor
 
 const file_backup_calls_proto_rawDesc = "" +
 	"\n" +
-	"\x12backup_calls.proto\x12\fgenswitch.v1\x1a\fbackup.proto\x1a\tcut.proto\x1a\frecord.proto\x1a\rrestore.proto\"\xc1\x01\n" +
+	"\x12backup_calls.proto\x12\fgenswitch.v1\x1a\fbackup.proto\x1a\rcommand.proto\x1a\tcut.proto\x1a\frecord.proto\x1a\rrestore.proto\"\xc1\x01\n" +
 	"\rChunkLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x12.\n" +
@@ -1124,7 +1152,7 @@ const file_backup_calls_proto_rawDesc = "" +
 	"\verased_orgs\x18\x03 \x03(\tR\n" +
 	"erasedOrgs\x12\x1d\n" +
 	"\n" +
-	"is_expired\x18\x04 \x01(\bR\tisExpired\"\xec\x01\n" +
+	"is_expired\x18\x04 \x01(\bR\tisExpired\"\xb0\x02\n" +
 	"\x10LoadChunkRequest\x127\n" +
 	"\blocation\x18\x01 \x01(\v2\x1b.genswitch.v1.ChunkLocationR\blocation\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1d\n" +
@@ -1132,7 +1160,9 @@ const file_backup_calls_proto_rawDesc = "" +
 	"source_org\x18\x03 \x01(\tR\tsourceOrg\x12\x1d\n" +
 	"\n" +
 	"target_org\x18\x04 \x01(\tR\ttargetOrg\x123\n" +
-	"\x06record\x18\x05 \x01(\v2\x1b.genswitch.v1.RestoreRecordR\x06record\"2\n" +
+	"\x06record\x18\x05 \x01(\v2\x1b.genswitch.v1.RestoreRecordR\x06record\x12-\n" +
+	"\x10first_line_index\x18\x06 \x01(\x04H\x00R\x0efirstLineIndex\x88\x01\x01B\x13\n" +
+	"\x11_first_line_index\"2\n" +
 	"\x11LoadChunkResponse\x12\x1d\n" +
 	"\n" +
 	"line_count\x18\x01 \x01(\x04R\tlineCount\"l\n" +
@@ -1162,7 +1192,7 @@ const file_backup_calls_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
 	"\abackups\x18\x02 \x03(\v2\x1b.genswitch.v1.BackupSummaryR\abackups\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x122\n" +
-	"\x15pending_erasure_count\x18\x04 \x01(\x04R\x13pendingErasureCount\"\xd3\x01\n" +
+	"\x15pending_erasure_count\x18\x04 \x01(\x04R\x13pendingErasureCount\"\x98\x02\n" +
 	"\x11BackupTaskRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1a.genswitch.v1.BackupActionR\x06action\x12\x10\n" +
@@ -1170,7 +1200,9 @@ const file_backup_calls_proto_rawDesc = "" +
 	"\ais_full\x18\x04 \x01(\bR\x06isFull\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12!\n" +
 	"\fkeep_seconds\x18\x06 \x01(\x04R\vkeepSeconds\x12\x10\n" +
-	"\x03org\x18\a \x01(\tR\x03org\"\xe3\x02\n" +
+	"\x03org\x18\a \x01(\tR\x03org\x12.\n" +
+	"\x10command_sequence\x18\b \x01(\x04H\x00R\x0fcommandSequence\x88\x01\x01B\x13\n" +
+	"\x11_command_sequence\"\xe3\x02\n" +
 	"\n" +
 	"BackupTask\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.genswitch.v1.BackupTaskRequestR\arequest\x12\x17\n" +
@@ -1185,9 +1217,10 @@ const file_backup_calls_proto_rawDesc = "" +
 	"byte_count\x18\x06 \x01(\x04R\tbyteCount\x123\n" +
 	"\x06backup\x18\a \x01(\v2\x1b.genswitch.v1.BackupSummaryR\x06backup\x12!\n" +
 	"\fbackup_count\x18\b \x01(\x04R\vbackupCount\x12\x1a\n" +
-	"\bproblems\x18\t \x03(\tR\bproblems\"X\n" +
+	"\bproblems\x18\t \x03(\tR\bproblems\"\x93\x01\n" +
 	"\x1cChangeBackupSchedulesRequest\x128\n" +
-	"\bschedule\x18\x01 \x01(\v2\x1c.genswitch.v1.BackupScheduleR\bschedule\"\xa8\x01\n" +
+	"\bschedule\x18\x01 \x01(\v2\x1c.genswitch.v1.BackupScheduleR\bschedule\x129\n" +
+	"\bidentity\x18\x02 \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"\xa8\x01\n" +
 	"\x14BackupScheduleStatus\x128\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1c.genswitch.v1.BackupScheduleR\bschedule\x12<\n" +
 	"\vlast_backup\x18\x02 \x01(\v2\x1b.genswitch.v1.BackupSummaryR\n" +
@@ -1244,6 +1277,7 @@ var file_backup_calls_proto_goTypes = []any{
 	(*KeyRange)(nil),                     // 19: genswitch.v1.KeyRange
 	(*RestoreRecord)(nil),                // 20: genswitch.v1.RestoreRecord
 	(*BackupSchedule)(nil),               // 21: genswitch.v1.BackupSchedule
+	(*CommandIdentity)(nil),              // 22: genswitch.v1.CommandIdentity
 }
 var file_backup_calls_proto_depIdxs = []int32{
 	16, // 0: genswitch.v1.ChunkLocation.kind:type_name -> genswitch.v1.ManifestKind
@@ -1260,20 +1294,21 @@ var file_backup_calls_proto_depIdxs = []int32{
 	11, // 11: genswitch.v1.BackupTask.request:type_name -> genswitch.v1.BackupTaskRequest
 	8,  // 12: genswitch.v1.BackupTask.backup:type_name -> genswitch.v1.BackupSummary
 	21, // 13: genswitch.v1.ChangeBackupSchedulesRequest.schedule:type_name -> genswitch.v1.BackupSchedule
-	21, // 14: genswitch.v1.BackupScheduleStatus.schedule:type_name -> genswitch.v1.BackupSchedule
-	8,  // 15: genswitch.v1.BackupScheduleStatus.last_backup:type_name -> genswitch.v1.BackupSummary
-	14, // 16: genswitch.v1.BackupScheduleList.schedules:type_name -> genswitch.v1.BackupScheduleStatus
-	2,  // 17: genswitch.v1.Chunks.WriteChunk:input_type -> genswitch.v1.WriteChunkRequest
-	4,  // 18: genswitch.v1.Chunks.LoadChunk:input_type -> genswitch.v1.LoadChunkRequest
-	6,  // 19: genswitch.v1.Chunks.ScanChunk:input_type -> genswitch.v1.ScanChunkRequest
-	3,  // 20: genswitch.v1.Chunks.WriteChunk:output_type -> genswitch.v1.WriteChunkResponse
-	5,  // 21: genswitch.v1.Chunks.LoadChunk:output_type -> genswitch.v1.LoadChunkResponse
-	7,  // 22: genswitch.v1.Chunks.ScanChunk:output_type -> genswitch.v1.ScanChunkResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 14: genswitch.v1.ChangeBackupSchedulesRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	21, // 15: genswitch.v1.BackupScheduleStatus.schedule:type_name -> genswitch.v1.BackupSchedule
+	8,  // 16: genswitch.v1.BackupScheduleStatus.last_backup:type_name -> genswitch.v1.BackupSummary
+	14, // 17: genswitch.v1.BackupScheduleList.schedules:type_name -> genswitch.v1.BackupScheduleStatus
+	2,  // 18: genswitch.v1.Chunks.WriteChunk:input_type -> genswitch.v1.WriteChunkRequest
+	4,  // 19: genswitch.v1.Chunks.LoadChunk:input_type -> genswitch.v1.LoadChunkRequest
+	6,  // 20: genswitch.v1.Chunks.ScanChunk:input_type -> genswitch.v1.ScanChunkRequest
+	3,  // 21: genswitch.v1.Chunks.WriteChunk:output_type -> genswitch.v1.WriteChunkResponse
+	5,  // 22: genswitch.v1.Chunks.LoadChunk:output_type -> genswitch.v1.LoadChunkResponse
+	7,  // 23: genswitch.v1.Chunks.ScanChunk:output_type -> genswitch.v1.ScanChunkResponse
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_backup_calls_proto_init() }
@@ -1282,9 +1317,12 @@ func file_backup_calls_proto_init() {
 		return
 	}
 	file_backup_proto_init()
+	file_command_proto_init()
 	file_cut_proto_init()
 	file_record_proto_init()
 	file_restore_proto_init()
+	file_backup_calls_proto_msgTypes[3].OneofWrappers = []any{}
+	file_backup_calls_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

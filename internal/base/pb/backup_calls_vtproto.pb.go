@@ -99,6 +99,10 @@ func (m *LoadChunkRequest) CloneVT() *LoadChunkRequest {
 	r.SourceOrg = m.SourceOrg
 	r.TargetOrg = m.TargetOrg
 	r.Record = m.Record.CloneVT()
+	if rhs := m.FirstLineIndex; rhs != nil {
+		tmpVal := *rhs
+		r.FirstLineIndex = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -246,6 +250,10 @@ func (m *BackupTaskRequest) CloneVT() *BackupTaskRequest {
 	r.Sequence = m.Sequence
 	r.KeepSeconds = m.KeepSeconds
 	r.Org = m.Org
+	if rhs := m.CommandSequence; rhs != nil {
+		tmpVal := *rhs
+		r.CommandSequence = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -293,6 +301,7 @@ func (m *ChangeBackupSchedulesRequest) CloneVT() *ChangeBackupSchedulesRequest {
 	}
 	r := new(ChangeBackupSchedulesRequest)
 	r.Schedule = m.Schedule.CloneVT()
+	r.Identity = m.Identity.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -464,6 +473,9 @@ func (this *LoadChunkRequest) EqualVT(that *LoadChunkRequest) bool {
 		return false
 	}
 	if !this.Record.EqualVT(that.Record) {
+		return false
+	}
+	if p, q := this.FirstLineIndex, that.FirstLineIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -673,6 +685,9 @@ func (this *BackupTaskRequest) EqualVT(that *BackupTaskRequest) bool {
 	if this.Org != that.Org {
 		return false
 	}
+	if p, q := this.CommandSequence, that.CommandSequence; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -742,6 +757,9 @@ func (this *ChangeBackupSchedulesRequest) EqualVT(that *ChangeBackupSchedulesReq
 		return false
 	}
 	if !this.Schedule.EqualVT(that.Schedule) {
+		return false
+	}
+	if !this.Identity.EqualVT(that.Identity) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1042,6 +1060,11 @@ func (m *LoadChunkRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstLineIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FirstLineIndex))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Record != nil {
 		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
@@ -1441,6 +1464,11 @@ func (m *BackupTaskRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommandSequence != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CommandSequence))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Org) > 0 {
 		i -= len(m.Org)
 		copy(dAtA[i:], m.Org)
@@ -1627,6 +1655,16 @@ func (m *ChangeBackupSchedulesRequest) MarshalToSizedBufferVT(dAtA []byte) (int,
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Identity != nil {
+		size, err := m.Identity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.Schedule != nil {
 		size, err := m.Schedule.MarshalToSizedBufferVT(dAtA[:i])
@@ -1852,6 +1890,9 @@ func (m *LoadChunkRequest) SizeVT() (n int) {
 		l = m.Record.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FirstLineIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FirstLineIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2010,6 +2051,9 @@ func (m *BackupTaskRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CommandSequence != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CommandSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2070,6 +2114,10 @@ func (m *ChangeBackupSchedulesRequest) SizeVT() (n int) {
 	_ = l
 	if m.Schedule != nil {
 		l = m.Schedule.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Identity != nil {
+		l = m.Identity.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2837,6 +2885,26 @@ func (m *LoadChunkRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLineIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstLineIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3842,6 +3910,26 @@ func (m *BackupTaskRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Org = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommandSequence", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommandSequence = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4270,6 +4358,42 @@ func (m *ChangeBackupSchedulesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) 
 				m.Schedule = &BackupSchedule{}
 			}
 			if err := m.Schedule.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Identity == nil {
+				m.Identity = &CommandIdentity{}
+			}
+			if err := m.Identity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

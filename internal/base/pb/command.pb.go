@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Identifies a command: an operator's request to change a generation, the route or a drain.
+// Identifies a command: an operator's request to change a generation, the route, a drain, or what backups keep and restore.
 // All its attempts carry the same identity.
 type CommandIdentity struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -97,9 +97,13 @@ type CommandRecord struct {
 	RoutedGenerationIds []uint64 `protobuf:"varint,20,rep,packed,name=routed_generation_ids,json=routedGenerationIds,proto3" json:"routed_generation_ids,omitempty"`
 	IsCutover           bool     `protobuf:"varint,22,opt,name=is_cutover,json=isCutover,proto3" json:"is_cutover,omitempty"`
 	// A switch whose if_epoch shows that it repeats the one that began the epoch.
-	IsRetry       bool `protobuf:"varint,46,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetry bool `protobuf:"varint,46,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	// In place of a generation or a node: the schedule or the pruning of a repository, or the source of a restore.
+	BackupTarget string `protobuf:"bytes,47,opt,name=backup_target,json=backupTarget,proto3" json:"backup_target,omitempty"`
+	// The first backup that a pruning keeps.
+	MinBackupSequence uint64 `protobuf:"varint,48,opt,name=min_backup_sequence,json=minBackupSequence,proto3" json:"min_backup_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommandRecord) Reset() {
@@ -221,6 +225,20 @@ func (x *CommandRecord) GetIsRetry() bool {
 		return x.IsRetry
 	}
 	return false
+}
+
+func (x *CommandRecord) GetBackupTarget() string {
+	if x != nil {
+		return x.BackupTarget
+	}
+	return ""
+}
+
+func (x *CommandRecord) GetMinBackupSequence() uint64 {
+	if x != nil {
+		return x.MinBackupSequence
+	}
+	return 0
 }
 
 type GateCheck struct {
@@ -512,7 +530,7 @@ const file_command_proto_rawDesc = "" +
 	"\x0fCommandIdentity\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x87\x04\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xdc\x04\n" +
 	"\rCommandRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x129\n" +
@@ -530,7 +548,9 @@ const file_command_proto_rawDesc = "" +
 	"\x15routed_generation_ids\x18\x14 \x03(\x04R\x13routedGenerationIds\x12\x1d\n" +
 	"\n" +
 	"is_cutover\x18\x16 \x01(\bR\tisCutover\x12\x19\n" +
-	"\bis_retry\x18. \x01(\bR\aisRetryJ\x04\b\x02\x10\x03\"\xaf\x01\n" +
+	"\bis_retry\x18. \x01(\bR\aisRetry\x12#\n" +
+	"\rbackup_target\x18/ \x01(\tR\fbackupTarget\x12.\n" +
+	"\x13min_backup_sequence\x180 \x01(\x04R\x11minBackupSequenceJ\x04\b\x02\x10\x03\"\xaf\x01\n" +
 	"\tGateCheck\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +

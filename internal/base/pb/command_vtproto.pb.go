@@ -59,6 +59,8 @@ func (m *CommandRecord) CloneVT() *CommandRecord {
 	r.HasChangedEpoch = m.HasChangedEpoch
 	r.IsCutover = m.IsCutover
 	r.IsRetry = m.IsRetry
+	r.BackupTarget = m.BackupTarget
+	r.MinBackupSequence = m.MinBackupSequence
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -258,6 +260,12 @@ func (this *CommandRecord) EqualVT(that *CommandRecord) bool {
 		return false
 	}
 	if this.IsRetry != that.IsRetry {
+		return false
+	}
+	if this.BackupTarget != that.BackupTarget {
+		return false
+	}
+	if this.MinBackupSequence != that.MinBackupSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -488,6 +496,22 @@ func (m *CommandRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinBackupSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinBackupSequence))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.BackupTarget) > 0 {
+		i -= len(m.BackupTarget)
+		copy(dAtA[i:], m.BackupTarget)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BackupTarget)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.IsRetry {
 		i--
@@ -933,6 +957,13 @@ func (m *CommandRecord) SizeVT() (n int) {
 	}
 	if m.IsRetry {
 		n += 3
+	}
+	l = len(m.BackupTarget)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MinBackupSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinBackupSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1553,6 +1584,57 @@ func (m *CommandRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRetry = bool(v != 0)
+		case 47:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupTarget", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackupTarget = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinBackupSequence", wireType)
+			}
+			m.MinBackupSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinBackupSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

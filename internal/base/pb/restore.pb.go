@@ -271,9 +271,10 @@ type RestoreSource struct {
 	// The last backup to load. It is 0 while a standby follows the repository, and in a request for the latest one.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Follows  bool   `protobuf:"varint,4,opt,name=follows,proto3" json:"follows,omitempty"`
-	// The restore is activated after that backup. One that follows is also activated after a failure.
+	// The restore is activated after that backup. With follows, this is a promotion, which a failure withdraws.
 	Activates bool `protobuf:"varint,5,opt,name=activates,proto3" json:"activates,omitempty"`
 	// Why the last attempt to load has failed. Only a restore that follows tries again without a request.
+	// After a promotion without the repository, it is the warning.
 	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

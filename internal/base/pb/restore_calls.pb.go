@@ -31,7 +31,9 @@ type ChangeRestoreRequest struct {
 	//	*ChangeRestoreRequest_Commit
 	//	*ChangeRestoreRequest_Activation
 	//	*ChangeRestoreRequest_Cancellation
-	Change        isChangeRestoreRequest_Change `protobuf_oneof:"change"`
+	Change isChangeRestoreRequest_Change `protobuf_oneof:"change"`
+	// For a creation that replaces a source. Unset if the client has sent no sequence.
+	Identity      *CommandIdentity `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +125,13 @@ func (x *ChangeRestoreRequest) GetCancellation() bool {
 		}
 	}
 	return false
+}
+
+func (x *ChangeRestoreRequest) GetIdentity() *CommandIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
 }
 
 type isChangeRestoreRequest_Change interface {
@@ -821,7 +830,7 @@ var File_restore_calls_proto protoreflect.FileDescriptor
 
 const file_restore_calls_proto_rawDesc = "" +
 	"\n" +
-	"\x13restore_calls.proto\x12\fgenswitch.v1\x1a\frecord.proto\x1a\rrestore.proto\"\xb3\x02\n" +
+	"\x13restore_calls.proto\x12\fgenswitch.v1\x1a\rcommand.proto\x1a\frecord.proto\x1a\rrestore.proto\"\xee\x02\n" +
 	"\x14ChangeRestoreRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12;\n" +
 	"\bcreation\x18\x02 \x01(\v2\x1d.genswitch.v1.RestoreCreationH\x00R\bcreation\x12E\n" +
@@ -830,7 +839,8 @@ const file_restore_calls_proto_rawDesc = "" +
 	"\n" +
 	"activation\x18\x05 \x01(\bH\x00R\n" +
 	"activation\x12$\n" +
-	"\fcancellation\x18\x06 \x01(\bH\x00R\fcancellationB\b\n" +
+	"\fcancellation\x18\x06 \x01(\bH\x00R\fcancellation\x129\n" +
+	"\bidentity\x18\a \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentityB\b\n" +
 	"\x06change\"X\n" +
 	"\x0fRestoreCreation\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x123\n" +
@@ -905,33 +915,35 @@ var file_restore_calls_proto_goTypes = []any{
 	(*AdvanceRestoreResponse)(nil), // 10: genswitch.v1.AdvanceRestoreResponse
 	(*InspectRestoreRequest)(nil),  // 11: genswitch.v1.InspectRestoreRequest
 	(*InspectRestoreResponse)(nil), // 12: genswitch.v1.InspectRestoreResponse
-	(*RestoreSource)(nil),          // 13: genswitch.v1.RestoreSource
-	(*RestoreUpload)(nil),          // 14: genswitch.v1.RestoreUpload
-	(*Restore)(nil),                // 15: genswitch.v1.Restore
-	(*RestoreRecord)(nil),          // 16: genswitch.v1.RestoreRecord
-	(*Operation)(nil),              // 17: genswitch.v1.Operation
-	(*KeyRange)(nil),               // 18: genswitch.v1.KeyRange
-	(*RestoreProgress)(nil),        // 19: genswitch.v1.RestoreProgress
+	(*CommandIdentity)(nil),        // 13: genswitch.v1.CommandIdentity
+	(*RestoreSource)(nil),          // 14: genswitch.v1.RestoreSource
+	(*RestoreUpload)(nil),          // 15: genswitch.v1.RestoreUpload
+	(*Restore)(nil),                // 16: genswitch.v1.Restore
+	(*RestoreRecord)(nil),          // 17: genswitch.v1.RestoreRecord
+	(*Operation)(nil),              // 18: genswitch.v1.Operation
+	(*KeyRange)(nil),               // 19: genswitch.v1.KeyRange
+	(*RestoreProgress)(nil),        // 20: genswitch.v1.RestoreProgress
 }
 var file_restore_calls_proto_depIdxs = []int32{
 	1,  // 0: genswitch.v1.ChangeRestoreRequest.creation:type_name -> genswitch.v1.RestoreCreation
 	2,  // 1: genswitch.v1.ChangeRestoreRequest.upload_start:type_name -> genswitch.v1.RestoreUploadStart
 	3,  // 2: genswitch.v1.ChangeRestoreRequest.commit:type_name -> genswitch.v1.RestoreCommit
-	13, // 3: genswitch.v1.RestoreCreation.source:type_name -> genswitch.v1.RestoreSource
-	14, // 4: genswitch.v1.RestoreUploadStart.upload:type_name -> genswitch.v1.RestoreUpload
-	15, // 5: genswitch.v1.ListRestoresResponse.restores:type_name -> genswitch.v1.Restore
-	6,  // 6: genswitch.v1.ListRestoresResponse.upload_progress:type_name -> genswitch.v1.UploadProgress
-	16, // 7: genswitch.v1.InstallLinesRequest.record:type_name -> genswitch.v1.RestoreRecord
-	17, // 8: genswitch.v1.InstallLinesRequest.operations:type_name -> genswitch.v1.Operation
-	18, // 9: genswitch.v1.AdvanceRestoreResponse.range:type_name -> genswitch.v1.KeyRange
-	19, // 10: genswitch.v1.AdvanceRestoreResponse.progress:type_name -> genswitch.v1.RestoreProgress
-	18, // 11: genswitch.v1.InspectRestoreResponse.range:type_name -> genswitch.v1.KeyRange
-	19, // 12: genswitch.v1.InspectRestoreResponse.progress:type_name -> genswitch.v1.RestoreProgress
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 3: genswitch.v1.ChangeRestoreRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	14, // 4: genswitch.v1.RestoreCreation.source:type_name -> genswitch.v1.RestoreSource
+	15, // 5: genswitch.v1.RestoreUploadStart.upload:type_name -> genswitch.v1.RestoreUpload
+	16, // 6: genswitch.v1.ListRestoresResponse.restores:type_name -> genswitch.v1.Restore
+	6,  // 7: genswitch.v1.ListRestoresResponse.upload_progress:type_name -> genswitch.v1.UploadProgress
+	17, // 8: genswitch.v1.InstallLinesRequest.record:type_name -> genswitch.v1.RestoreRecord
+	18, // 9: genswitch.v1.InstallLinesRequest.operations:type_name -> genswitch.v1.Operation
+	19, // 10: genswitch.v1.AdvanceRestoreResponse.range:type_name -> genswitch.v1.KeyRange
+	20, // 11: genswitch.v1.AdvanceRestoreResponse.progress:type_name -> genswitch.v1.RestoreProgress
+	19, // 12: genswitch.v1.InspectRestoreResponse.range:type_name -> genswitch.v1.KeyRange
+	20, // 13: genswitch.v1.InspectRestoreResponse.progress:type_name -> genswitch.v1.RestoreProgress
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_restore_calls_proto_init() }
@@ -939,6 +951,7 @@ func file_restore_calls_proto_init() {
 	if File_restore_calls_proto != nil {
 		return
 	}
+	file_command_proto_init()
 	file_record_proto_init()
 	file_restore_proto_init()
 	file_restore_calls_proto_msgTypes[0].OneofWrappers = []any{

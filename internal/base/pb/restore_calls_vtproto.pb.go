@@ -25,6 +25,7 @@ func (m *ChangeRestoreRequest) CloneVT() *ChangeRestoreRequest {
 	}
 	r := new(ChangeRestoreRequest)
 	r.Id = m.Id
+	r.Identity = m.Identity.CloneVT()
 	if m.Change != nil {
 		r.Change = m.Change.(interface {
 			CloneVT() isChangeRestoreRequest_Change
@@ -344,6 +345,9 @@ func (this *ChangeRestoreRequest) EqualVT(that *ChangeRestoreRequest) bool {
 		}
 	}
 	if this.Id != that.Id {
+		return false
+	}
+	if !this.Identity.EqualVT(that.Identity) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -816,6 +820,16 @@ func (m *ChangeRestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Identity != nil {
+		size, err := m.Identity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.Id) > 0 {
 		i -= len(m.Id)
@@ -1569,6 +1583,10 @@ func (m *ChangeRestoreRequest) SizeVT() (n int) {
 	if vtmsg, ok := m.Change.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.Identity != nil {
+		l = m.Identity.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2094,6 +2112,42 @@ func (m *ChangeRestoreRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			b := bool(v != 0)
 			m.Change = &ChangeRestoreRequest_Cancellation{Cancellation: b}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Identity == nil {
+				m.Identity = &CommandIdentity{}
+			}
+			if err := m.Identity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

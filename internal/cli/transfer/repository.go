@@ -40,8 +40,12 @@ func RestoreRepository(ctx context.Context, apiClient *client.Client, org string
 	restore, err := watchRestore(ctx, apiClient, onProgress, func(ctx context.Context) (*client.Restore, error) {
 		return apiClient.CreateRestoreFromSource(ctx, id, org, source)
 	})
-	if err == nil && (restore.Failure != "" || restore.State == api.RestoreCanceled) {
+	switch {
+	case err != nil:
+	case restore.Failure != "" || restore.State == api.RestoreCanceled:
 		err = errors.New(cmp.Or(restore.Failure, "another request has canceled the restore"))
+	case restore.HasEnded() != source.Activate || restore.Source.Follow != source.Follow || source.Backup != 0 && restore.Backup != source.Backup:
+		err = newRestoreConflict("restore %q is in the state %s with backup %d: another request has changed it", restore.ID, restore.State, restore.Backup)
 	}
 	return restore, err
 }

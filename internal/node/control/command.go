@@ -32,7 +32,7 @@ type command struct {
 type conflictRule func(record, later *pb.CommandRecord) bool
 
 func hasSameTarget(record, later *pb.CommandRecord) bool {
-	return later.GenerationName == record.GenerationName && later.NodeId == record.NodeId
+	return later.GenerationName == record.GenerationName && later.NodeId == record.NodeId && later.BackupTarget == record.BackupTarget
 }
 
 // conflictsWithRemoval is the rule of drop and pause, whose safety depends on their generation's role in the route.
@@ -107,10 +107,10 @@ func clearGateDetails(history *pb.CommandHistory) {
 
 // isFinalRefusal is false if another attempt may succeed, or may have.
 func isFinalRefusal(code apierror.Code) bool {
-	return code != apierror.Unavailable && code != apierror.ReplicaNotReady && code != apierror.CommandExpired
+	return code != apierror.Unavailable && code != apierror.ReplicaNotReady && code != apierror.CommandExpired && code != apierror.PreconditionRequired
 }
 
-// applyIfCurrent leaves next in an undefined state if it fails. A command that changes nothing has no conflict, but
+// applyIfCurrent leaves next in an undefined state if it fails. A command that changes and prunes nothing has no conflict, but
 // its record still refuses the earlier commands that would undo it.
 func (attempt command) applyIfCurrent(before, next *pb.ClusterMap) (*pb.CommandRecord, error) {
 	later, err := listLaterCommands(before, attempt.identity)
@@ -126,7 +126,7 @@ func (attempt command) applyIfCurrent(before, next *pb.ClusterMap) (*pb.CommandR
 			record.RoutedGenerationIds = append(record.RoutedGenerationIds, route.ActiveGenerationId, route.PreviousGenerationId, route.Rollout.GetGenerationId())
 		}
 	}
-	if record.HasChangedMap = !next.EqualVT(before); !record.HasChangedMap {
+	if record.HasChangedMap = !next.EqualVT(before); !record.HasChangedMap && record.MinBackupSequence == 0 {
 		return record, nil
 	}
 	return record, checkConflicts(record, later, attempt.conflicts)
@@ -164,6 +164,8 @@ func checkConflicts(record *pb.CommandRecord, later []*pb.CommandRecord, conflic
 		subject := fmt.Sprintf("generation %q", other.GenerationName)
 		if other.HasChangedEpoch {
 			subject = "the route"
+		} else if other.BackupTarget != "" {
+			subject = other.BackupTarget
 		} else if other.NodeId != 0 {
 			subject = "node " + clustermap.NodeID(other.NodeId).String()
 		}

@@ -12,7 +12,10 @@ import (
 
 func newBackupCoordinator(c *controller) *backup.Coordinator {
 	restores := &restore.Coordinator{ReadMap: c.readMap, UpdateMap: c.updateMap, Watcher: c.Watcher, Dispatcher: c.Dispatcher, Logger: c.Logger}
-	return backup.NewCoordinator(c.termContext, backup.Config{Restores: restores, Opener: c.Repositories, Pool: c.Pool, MirrorGenerations: mirrorGenerations})
+	commitCommand := func(ctx context.Context, identity *pb.CommandIdentity, apply func(*pb.ClusterMap, *pb.CommandRecord) error) (*pb.ClusterMap, *pb.CommandRecord, error) {
+		return c.commitCommand(ctx, command{identity, apply, hasSameTarget})
+	}
+	return backup.NewCoordinator(c.termContext, backup.Config{Restores: restores, Opener: c.Repositories, Pool: c.Pool, MirrorGenerations: mirrorGenerations, CommitCommand: commitCommand})
 }
 
 // callBackups runs a method of the backup coordinator on the leader.

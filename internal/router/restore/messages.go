@@ -120,6 +120,7 @@ func ParseBatch(restoreID string, query url.Values, body []byte) (_ *upload.Batc
 	if err != nil {
 		return nil, err
 	}
+	batch.FirstIndex = batch.Record.CompleteIndex
 	batch.Lines, err = parseLines(int(formatVersion), body)
 	return batch, err
 }

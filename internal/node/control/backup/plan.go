@@ -15,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/cluster/cut"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 const (
@@ -31,6 +32,9 @@ type uploadPlan struct {
 	firstSequence uint64
 	streams       []chunkStream
 	erasedOrgs    []string
+	// hasFixedIndexes means that all attempts give a line the same index, even if an erasure empties other lines between them.
+	// The nodes of cluster version 1 add the number of lines that earlier chunks have sent.
+	hasFixedIndexes bool
 }
 
 // chunkStream has, in order, all chunks with lines of keys.
@@ -54,6 +58,7 @@ func (j *job) planUpload(ctx context.Context, current *pb.Restore, target *pb.Ba
 	plan := &uploadPlan{
 		upload:   &pb.RestoreUpload{FormatVersion: backup.CutVersion, After: current.Position, Sequence: last.Sequence, StartTime: last.StartTime},
 		position: cut.FormatPosition(last.CutId, j.repository.Descriptor.ClusterId), firstSequence: manifests[0].Sequence,
+		hasFixedIndexes: version.GetVersion(j.Restores.Watcher.GetMap().Configuration) >= version.Version2,
 	}
 	var chunks []*pb.ChunkLocation
 	for _, manifest := range manifests {
@@ -148,6 +153,9 @@ func divideIntoStreams(scope keyspace.Range, chunks []*pb.ChunkLocation) (stream
 // computeFingerprint covers all that decides the stream and the index of a line.
 func (p *uploadPlan) computeFingerprint() string {
 	var hasher xxh3.Hasher
+	if p.hasFixedIndexes {
+		_, _ = fmt.Fprintln(&hasher, "fixed indexes")
+	}
 	for _, stream := range p.streams {
 		_, _ = fmt.Fprintln(&hasher, stream.keys) // A Hasher never fails.
 		for _, location := range stream.chunks {

@@ -35,7 +35,7 @@ func listActiveSchedules(current *pb.ClusterMap) []*pb.BackupSchedule {
 // ChangeBackupSchedules implements the call of pb.ControlServer.
 func (c *Coordinator) ChangeBackupSchedules(ctx context.Context, request *pb.ChangeBackupSchedulesRequest) (*pb.BackupScheduleList, error) {
 	if request.Schedule != nil {
-		if err := c.setSchedule(ctx, request.Schedule); err != nil {
+		if err := c.setSchedule(ctx, request.Schedule, request.Identity); err != nil {
 			return nil, err
 		}
 	}
@@ -51,19 +51,27 @@ func (c *Coordinator) ChangeBackupSchedules(ctx context.Context, request *pb.Cha
 	return list, err
 }
 
-func (c *Coordinator) setSchedule(ctx context.Context, schedule *pb.BackupSchedule) error {
-	location, err := repository.ParseLocation(schedule.Url)
-	if schedule.Url = location.String(); err == nil && schedule.IntervalSeconds > 0 {
-		var j *job
-		if j, err = c.openJob(ctx, schedule.Url, true); err == nil {
-			err = j.checkNodes(ctx)
-		}
-	}
-	if err != nil {
+func (c *Coordinator) setSchedule(ctx context.Context, schedule *pb.BackupSchedule, identity *pb.CommandIdentity) error {
+	current, readErr := c.Restores.ReadMap(ctx)
+	location, refusal := repository.ParseLocation(schedule.Url)
+	if err := cmp.Or(readErr, refusal); err != nil {
+		return err
+	} else if err := requireSequence(current, identity); err != nil {
 		return err
 	}
-	_, err = c.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error {
-		if index := findSchedule(next, schedule.Url); index >= 0 {
+	if schedule.Url = location.String(); schedule.IntervalSeconds > 0 {
+		var j *job
+		if j, refusal = c.openJob(ctx, schedule.Url, true); refusal == nil {
+			refusal = j.checkNodes(ctx)
+		}
+	}
+	_, _, err := c.CommitCommand(ctx, identity, func(next *pb.ClusterMap, record *pb.CommandRecord) error {
+		if record.BackupTarget = "the schedule of " + schedule.Url; refusal != nil {
+			return refusal
+		}
+		if index := findSchedule(next, schedule.Url); index >= 0 && next.BackupSchedules[index].EqualVT(schedule) {
+			return nil
+		} else if index >= 0 {
 			next.BackupSchedules = slices.Delete(next.BackupSchedules, index, index+1)
 		}
 		if schedule.IntervalSeconds > 0 {
@@ -88,7 +96,7 @@ func (c *Coordinator) runSchedule(ctx context.Context, schedule *pb.BackupSchedu
 		for {
 			select {
 			case <-maintenanceDue:
-				for c.maintainRepository(ctx, schedule.Url, keep) != nil && ctxtime.TrySleep(ctx, min(interval, maxMaintenanceInterval)) {
+				for c.maintainRepository(ctx, schedule) != nil && ctxtime.TrySleep(ctx, min(interval, maxMaintenanceInterval)) {
 				}
 			case <-ctx.Done():
 				return
@@ -132,15 +140,15 @@ func (c *Coordinator) takeDueBackup(ctx context.Context, url string, interval ti
 	return manifest, getDelay()
 }
 
-func (c *Coordinator) maintainRepository(ctx context.Context, url string, keep time.Duration) error {
-	j, err := c.openJob(ctx, url, true)
+func (c *Coordinator) maintainRepository(ctx context.Context, schedule *pb.BackupSchedule) error {
+	j, err := c.openJob(ctx, schedule.Url, true)
 	if err != nil {
 		return err
 	}
 	// The steps are independent, so each runs even if another has failed.
-	if err = cmp.Or(j.removeErasedLines(ctx), j.takeBase(ctx, false)); keep == 0 {
+	if err = cmp.Or(j.removeErasedLines(ctx), j.takeBase(ctx, false)); schedule.KeepSeconds == 0 {
 		return err
 	}
-	_, pruneErr := j.pruneBackups(ctx, keep)
+	_, pruneErr := j.pruneBySchedule(ctx, schedule)
 	return cmp.Or(err, pruneErr)
 }

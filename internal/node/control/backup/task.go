@@ -90,7 +90,8 @@ func (c *Coordinator) RunBackupTask(ctx context.Context, request *pb.BackupTaskR
 			return nil, err
 		}
 	}
-	if request.Action != pb.BackupAction_BACKUP_ACTION_UNSPECIFIED && !request.EqualVT(t.request) {
+	repetition := request.CloneVT()
+	if repetition.CommandSequence = t.request.CommandSequence; request.Action != pb.BackupAction_BACKUP_ACTION_UNSPECIFIED && !repetition.EqualVT(t.request) {
 		return nil, apierror.New(apierror.InvalidRequest, "backup task %q exists with another request: use a new ID", request.Id)
 	}
 	status := &pb.BackupTask{}
@@ -113,7 +114,7 @@ func (j *job) runTask(ctx context.Context, request *pb.BackupTaskRequest, result
 	case pb.BackupAction_BACKUP_ACTION_VERIFY:
 		return j.verifyBackups(ctx, request.Sequence, result)
 	case pb.BackupAction_BACKUP_ACTION_PRUNE:
-		result.BackupCount, err = j.pruneBackups(ctx, time.Duration(request.KeepSeconds)*time.Second)
+		result.BackupCount, err = j.pruneByRequest(ctx, request)
 		return err
 	case pb.BackupAction_BACKUP_ACTION_ERASE:
 		return j.eraseOrg(ctx, request.Org)

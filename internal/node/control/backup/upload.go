@@ -13,8 +13,8 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/upload"
 )
 
-// lineCountBits divides the index of a chunk's first line: the number of earlier chunks in its stream is above it, and the number of their
-// lines that were sent below. Partitions store that index, so it is all that a successor needs to resume.
+// lineCountBits divides an index: the number of earlier chunks in its stream is above it. Below it, a line has its index in its chunk, and
+// a record's CompleteIndex the number of lines that the earlier chunks have sent. Partitions store that, so it is all that a successor needs to resume.
 const lineCountBits = 40
 
 // runUpload resumes or starts the upload of plan, and commits it.
@@ -30,9 +30,9 @@ func (l *loader) runUpload(ctx context.Context, current *pb.Restore, plan *uploa
 	}
 	var sentCount atomic.Uint64
 	streams, streamContext := errgroup.WithContext(ctx)
-	for index, stream := range plan.streams {
+	for index := range plan.streams {
 		streams.Go(func() error {
-			lineCount, err := l.loadStream(streamContext, current, uint32(index), stream, received.CompleteIndexes[index])
+			lineCount, err := l.loadStream(streamContext, current, plan, uint32(index), received.CompleteIndexes[index])
 			sentCount.Add(lineCount)
 			return err
 		})
@@ -55,14 +55,13 @@ func (l *loader) runUpload(ctx context.Context, current *pb.Restore, plan *uploa
 	}
 	commit := &pb.RestoreCommit{UploadNumber: current.UploadNumber, LineCount: received.LineCount, Position: plan.position}
 	return retryTransientErrors(ctx, func() error {
-		_, err := l.Restores.ChangeRestore(ctx, &pb.ChangeRestoreRequest{Id: l.restoreID, Change: &pb.ChangeRestoreRequest_Commit{Commit: commit}})
-		return err
+		return l.changeRestore(ctx, &pb.ChangeRestoreRequest{Change: &pb.ChangeRestoreRequest_Commit{Commit: commit}})
 	})
 }
 
 func (l *loader) startUpload(ctx context.Context, current *pb.Restore, plan *uploadPlan) (*pb.Restore, error) {
 	start := &pb.RestoreUploadStart{UploadNumber: current.UploadNumber + 1, Upload: plan.upload}
-	if _, err := l.Restores.ChangeRestore(ctx, &pb.ChangeRestoreRequest{Id: l.restoreID, Change: &pb.ChangeRestoreRequest_UploadStart{UploadStart: start}}); err != nil {
+	if err := l.changeRestore(ctx, &pb.ChangeRestoreRequest{Change: &pb.ChangeRestoreRequest_UploadStart{UploadStart: start}}); err != nil {
 		return nil, err
 	}
 	started, err := l.waitForRestore(ctx)
@@ -87,8 +86,9 @@ func (l *loader) measureUpload(ctx context.Context, current *pb.Restore) (receiv
 	return received, err
 }
 
-// loadStream continues at the chunk whose first line has resumeIndex. It returns the number of lines that the whole stream has sent.
-func (l *loader) loadStream(ctx context.Context, current *pb.Restore, streamIndex uint32, stream chunkStream, resumeIndex uint64) (lineCount uint64, _ error) {
+// loadStream continues at the chunk whose records have resumeIndex. It returns the number of lines that the whole stream has sent.
+func (l *loader) loadStream(ctx context.Context, current *pb.Restore, plan *uploadPlan, streamIndex uint32, resumeIndex uint64) (lineCount uint64, _ error) {
+	stream := plan.streams[streamIndex]
 	targetKey := stream.keys.First
 	if current.Org != "" {
 		targetKey.OrgHash = keyspace.HashName(current.Org)
@@ -96,21 +96,26 @@ func (l *loader) loadStream(ctx context.Context, current *pb.Restore, streamInde
 	lineCount = resumeIndex % (1 << lineCountBits)
 	for chunkIndex := resumeIndex >> lineCountBits; chunkIndex < uint64(len(stream.chunks)); chunkIndex++ {
 		reply, err := callReplica(ctx, l.nodes, targetKey, pb.ChunksClient.LoadChunk, func(keyspace.PartitionID) *pb.LoadChunkRequest {
-			return &pb.LoadChunkRequest{
+			request := &pb.LoadChunkRequest{
 				Location: stream.chunks[chunkIndex], Range: stream.keys.Encode(), SourceOrg: current.Source.Org, TargetOrg: current.Org,
 				Record: &pb.RestoreRecord{RestoreId: l.restoreID, UploadNumber: current.UploadNumber, Stream: streamIndex, CompleteIndex: chunkIndex<<lineCountBits | lineCount},
 			}
+			if plan.hasFixedIndexes {
+				request.FirstLineIndex = new(chunkIndex << lineCountBits)
+			}
+			return request
 		})
 		if err != nil {
 			return 0, err
 		}
 		lineCount += reply.LineCount
+		l.recordProgress()
 	}
 	return lineCount, nil
 }
 
 // sendErasures must follow the last chunk: it then includes every organization of which a line was missing.
-// Each attempt uses new indexes, since the list can grow.
+// The list can grow, so a longer one has higher indexes.
 func (l *loader) sendErasures(ctx context.Context, current *pb.Restore, plan *uploadPlan, previousIndex uint64) (lineCount uint64, _ error) {
 	recorded, err := l.repository.ReadErasures(ctx, plan.firstSequence)
 	if err != nil {
@@ -122,5 +127,9 @@ func (l *loader) sendErasures(ctx context.Context, current *pb.Restore, plan *up
 			batch.Lines = append(batch.Lines, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: cmp.Or(current.Org, org)})
 		}
 	}
+	if plan.hasFixedIndexes {
+		batch.Record.CompleteIndex = uint64(len(batch.Lines)) << lineCountBits
+	}
+	batch.FirstIndex = batch.Record.CompleteIndex
 	return uint64(len(batch.Lines)), retryTransientErrors(ctx, func() error { return batch.InstallWithRetries(ctx, l.Restores.Dispatcher, l.Restores.Watcher) })
 }

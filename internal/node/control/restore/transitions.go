@@ -73,7 +73,7 @@ func checkScopeIsFree(m *pb.ClusterMap, org string) error {
 
 func addRestore(next *pb.ClusterMap, id string, creation *pb.RestoreCreation, erasedOrgCount int) error {
 	if existing, err := findRestore(next, id); err == nil {
-		return replaceSource(existing, creation)
+		return ReplaceSource(existing, creation)
 	}
 	if err := checkScopeIsFree(next, creation.Org); err != nil {
 		return err
@@ -90,14 +90,14 @@ func describeSource(source *pb.RestoreSource) string {
 	return fmt.Sprintf("%s from %s", backup.DescribeScope(source.Org), source.Url)
 }
 
-// replaceSource lets a repeated creation resume a restore after a failure, or choose another backup of its repository.
-func replaceSource(restore *pb.Restore, creation *pb.RestoreCreation) error {
+// ReplaceSource lets a repeated creation resume a restore after a failure, or choose another backup of its repository.
+func ReplaceSource(restore *pb.Restore, creation *pb.RestoreCreation) error {
 	switch source := creation.Source; {
 	case restore.Org != creation.Org:
 		return newConflict("restore %q covers %s, expected %s", restore.Id, backup.DescribeScope(restore.Org), backup.DescribeScope(creation.Org))
 	case describeSource(restore.Source) != describeSource(source):
 		return newConflict("restore %q reads %s, expected %s: cancel it first", restore.Id, describeSource(restore.Source), describeSource(source))
-	case source == nil || checkTakesUploads(restore) != nil || restore.Source.Follows && restore.Source.Activates:
+	case source == nil || CheckTakesUploads(restore) != nil:
 	case !source.Follows && source.Sequence < restore.LastBackup.GetSequence():
 		return newConflict("restore %q has backup %d already, which is later than %d: cancel it first", restore.Id, restore.LastBackup.Sequence, source.Sequence)
 	default:
@@ -128,7 +128,8 @@ func isCanceled(restore *pb.Restore) bool {
 	return restore.Phase == phaseCanceling || restore.Phase == phaseCanceled
 }
 
-func checkTakesUploads(restore *pb.Restore) error {
+// CheckTakesUploads refuses a restore whose activation or cancellation has been requested.
+func CheckTakesUploads(restore *pb.Restore) error {
 	switch {
 	case isActivated(restore):
 		return newConflict("restore %q has been activated, so it takes no further backup", restore.Id)
@@ -158,7 +159,7 @@ func checkChain(restore *pb.Restore, upload *pb.RestoreUpload, position string) 
 }
 
 func startUpload(restore *pb.Restore, start *pb.RestoreUploadStart) error {
-	switch err := checkTakesUploads(restore); {
+	switch err := CheckTakesUploads(restore); {
 	case err != nil:
 		return err
 	case restore.Source != nil && start.Upload.Sequence == 0:
@@ -180,7 +181,7 @@ func startUpload(restore *pb.Restore, start *pb.RestoreUploadStart) error {
 
 // commitUpload advances the restore's position, if received is all lines of the upload.
 func commitUpload(restore *pb.Restore, commit *pb.RestoreCommit, received *pb.UploadProgress, unixTime int64) error {
-	switch err := checkTakesUploads(restore); {
+	switch err := CheckTakesUploads(restore); {
 	case commit.UploadNumber == restore.UploadNumber && restore.Upload == nil && commit.Position == restore.Position && !isCanceled(restore):
 		return nil
 	case err != nil:
@@ -199,11 +200,12 @@ func commitUpload(restore *pb.Restore, commit *pb.RestoreCommit, received *pb.Up
 	return nil
 }
 
-func requestActivation(restore *pb.Restore) error {
+// RequestActivation opens the scope of restore with its last complete backup.
+func RequestActivation(restore *pb.Restore) error {
 	switch {
 	case isActivated(restore):
 	case isCanceled(restore):
-		return checkTakesUploads(restore)
+		return CheckTakesUploads(restore)
 	case restore.BackupCount == 0:
 		return newConflict("restore %q has no complete backup: repeat the restore, or cancel it", restore.Id)
 	case restore.Phase == phaseApplying:

@@ -45,7 +45,7 @@ func newStandby(t *testing.T) (*pb.ClusterMap, *pb.Restore) {
 func TestIncompleteUploadIsNeitherCommittedNorActivated(t *testing.T) {
 	_, restore := newReceivingRestore(t)
 	require.ErrorContains(t, commitUpload(restore, fullCommit, &pb.UploadProgress{LineCount: 9}, 1), "have 9 lines of upload 1, expected 10")
-	require.ErrorContains(t, requestActivation(restore), "no complete backup")
+	require.ErrorContains(t, RequestActivation(restore), "no complete backup")
 	require.ErrorContains(t, startUpload(restore, newUpload(2, "", "full.c")), "no full backup yet")
 }
 
@@ -72,7 +72,7 @@ func TestActivationWaitsForTheCommittedIncrement(t *testing.T) {
 	finishPhase(m, restore, newReplies(4, 6))
 	require.NoError(t, commitUpload(restore, &pb.RestoreCommit{UploadNumber: 2, LineCount: 2, Position: "next.c"}, &pb.UploadProgress{LineCount: 2}, 1))
 	require.ErrorContains(t, startUpload(restore, newUpload(3, "", "next.c")), "still applying")
-	require.NoError(t, requestActivation(restore))
+	require.NoError(t, RequestActivation(restore))
 	require.Equal(t, phaseApplying, restore.Phase)
 
 	finishPhase(m, restore, newReplies(5, 7))
@@ -82,7 +82,7 @@ func TestActivationWaitsForTheCommittedIncrement(t *testing.T) {
 	require.Equal(t, phaseActive, reportRestore(m, restore).Phase)
 
 	require.NoError(t, addRestore(m, "r", &pb.RestoreCreation{Org: ""}, 0))
-	require.NoError(t, requestActivation(restore))
+	require.NoError(t, RequestActivation(restore))
 	require.ErrorContains(t, requestCancellation(restore), "is active")
 	require.ErrorContains(t, startUpload(restore, newUpload(3, "", "next.c")), "has been activated")
 	require.Empty(t, m.Configuration.Restores)
@@ -90,7 +90,7 @@ func TestActivationWaitsForTheCommittedIncrement(t *testing.T) {
 
 func TestActivationFailsIfPartitionsHaveLostLines(t *testing.T) {
 	m, restore := newStandby(t)
-	require.NoError(t, requestActivation(restore))
+	require.NoError(t, RequestActivation(restore))
 	finishPhase(m, restore, newReplies(4, 0))
 	require.Contains(t, restore.Failure, "have 4 lines of the restore, expected 10")
 	require.Empty(t, m.Configuration.EndedRestoreIds)

@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
+)
+
+// addStandby adds a standby that has loaded backup 1.
+func (f *fixture) addStandby() *pb.Restore {
+	standby := &pb.Restore{
+		Id: "standby", Phase: pb.RestorePhase_RESTORE_PHASE_IDLE, BackupCount: 1, LastBackup: &pb.RestoreUpload{Sequence: 1}, Source: &pb.RestoreSource{Url: f.url, Follows: true},
+	}
+	f.updateMap(func(next *pb.ClusterMap) { next.Configuration.Restores = []*pb.Restore{standby} })
+	return standby
+}
+
+func (f *fixture) getStandby() *pb.Restore {
+	return findRestore(f.Restores.Watcher.GetMap().Encoded, "standby")
+}
+
+func (f *fixture) activateStandby() error {
+	_, err := f.ChangeRestore(f.t.Context(), &pb.ChangeRestoreRequest{Id: "standby", Change: &pb.ChangeRestoreRequest_Activation{Activation: true}})
+	return err
+}
+
+func TestLineIndexesDoNotDependOnErasedLines(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0, "erased", "shop")
+	target := f.addBackup(2, 1, 0, "shop")
+	l, current := &loader{job: f.newJob()}, &pb.Restore{Source: &pb.RestoreSource{}}
+	plan, err := l.planUpload(t.Context(), current, target)
+	require.NoError(t, err)
+	for _, remainingCount := range []uint64{2, 1} {
+		requests := make(chan *pb.LoadChunkRequest, 2)
+		for _, node := range f.nodes {
+			node.loadChunk = func(request *pb.LoadChunkRequest) *pb.LoadChunkResponse {
+				requests <- request
+				return &pb.LoadChunkResponse{LineCount: remainingCount}
+			}
+		}
+		_, err := l.loadStream(t.Context(), current, plan, 0, 0)
+		require.NoError(t, err)
+		<-requests
+		second := <-requests
+		require.EqualValues(t, 1<<lineCountBits, second.GetFirstLineIndex())
+		require.Equal(t, 1<<lineCountBits|remainingCount, second.Record.CompleteIndex)
+	}
+	// An upload that began with the numbering of cluster version 1 starts again.
+	plan.hasFixedIndexes = false
+	require.NotEqual(t, plan.upload.Fingerprint, plan.computeFingerprint())
+}
+
+func TestCallAvoidsNodesWithoutTheRepository(t *testing.T) {
+	f := newFixture(t)
+	manifest := f.addBackup(1, 1, 0, "shop")
+	for index, node := range f.nodes {
+		node.Opener = repository.NewOpener(nil)
+		err := f.newJob().scanChunk(t.Context(), manifest, manifest.Chunks[0], nil)
+		require.Equal(t, index < len(f.nodes)-1, err == nil, "error: %v", err)
+	}
+}
+
+func TestPromotionIsRefusedWhileAnyNodeReadsTheRepository(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0)
+	standby := f.addStandby()
+	f.Opener = repository.NewOpener(nil)
+	f.nodes[0].Opener, f.nodes[1].Opener = f.Opener, f.Opener
+	require.ErrorContains(t, f.activateStandby(), "the promotion is refused")
+	require.True(t, standby.EqualVT(f.getStandby()))
+}
+
+func TestRepeatedPromotionWaitsForTheLatestBackup(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0)
+	f.addStandby()
+	for sequence := uint64(2); sequence <= 3; sequence++ {
+		f.addBackup(sequence, 1, 0)
+		require.NoError(t, f.activateStandby())
+		require.Equal(t, sequence, f.getStandby().Source.Sequence)
+	}
+}
+
+// The loader has found backup 1 current just before a request replaced its source.
+func TestLoaderOfAReplacedSourceChangesNothing(t *testing.T) {
+	f := newFixture(t)
+	l := &loader{job: f.newJob(), restoreID: f.addStandby().Id, source: &pb.RestoreSource{Sequence: 1, Follows: true, Activates: true}}
+	f.updateMap(func(next *pb.ClusterMap) {
+		next.Configuration.Restores[0].Source = &pb.RestoreSource{Sequence: 2, Follows: true, Activates: true}
+	})
+	for _, request := range []*pb.ChangeRestoreRequest{
+		{Change: &pb.ChangeRestoreRequest_Activation{Activation: true}},
+		{Change: &pb.ChangeRestoreRequest_UploadStart{UploadStart: &pb.RestoreUploadStart{UploadNumber: 1, Upload: &pb.RestoreUpload{Sequence: 3}}}},
+	} {
+		require.ErrorIs(t, l.changeRestore(t.Context(), request), errSourceReplaced)
+	}
+	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_IDLE, f.getStandby().Phase)
+}

@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// Every set of manifests before the latest is unreadable in turn. Backup N is 6 - N hours old.
+func TestPruningNeedsEvidenceOfAge(t *testing.T) {
+	firstSequences := []uint64{1, 1, 3, 3, 5, 6}
+	for damagedBits := range 1 << (len(firstSequences) - 1) {
+		f := newFixture(t)
+		isDamaged := func(index int) bool { return damagedBits&(1<<index) != 0 }
+		for index, firstSequence := range firstSequences {
+			if f.addBackup(uint64(index+1), firstSequence, time.Duration(5-index)*time.Hour); isDamaged(index) {
+				f.damageObject("backups/*-%d", index+1)
+			}
+		}
+		for oldCount := range len(firstSequences) + 1 {
+			// A backup is provably old if it, or a later one, is old and readable.
+			keptIndex := oldCount
+			for keptIndex > 0 && isDamaged(keptIndex-1) {
+				keptIndex--
+			}
+			if keptIndex = min(keptIndex, len(firstSequences)-1); isDamaged(keptIndex) {
+				keptIndex = max(keptIndex-1, 0)
+			}
+			actual, err := f.newJob().findFirstNeededSequence(t.Context(), time.Now().Add(time.Duration(oldCount-5)*time.Hour-30*time.Minute))
+			require.NoError(t, err)
+			require.Equal(t, firstSequences[keptIndex], max(actual, 1), "damaged: %05b, old backups: %d", damagedBits, oldCount)
+		}
+	}
+}
+
+func TestReplacedSchedulePrunesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, time.Hour)
+	f.addBackup(2, 2, 0)
+	schedule := &pb.BackupSchedule{Url: f.url, IntervalSeconds: 2, KeepSeconds: 2}
+	for expectedCount, current := range []*pb.BackupSchedule{{Url: f.url, IntervalSeconds: 2}, schedule} {
+		f.updateMap(func(next *pb.ClusterMap) { next.BackupSchedules = []*pb.BackupSchedule{current} })
+		require.NoError(t, f.maintainRepository(t.Context(), schedule))
+		require.Len(t, f.findObjects("backups/*"), 2-expectedCount)
+	}
+}
