@@ -7,6 +7,9 @@ import threading
 
 def read_whole_request(connection: socket.socket, data: bytes) -> bytes:
     """Continue data, which has the headers of a request, to the end of its body."""
+    if b"\r\nExpect: 100-continue" in data:
+        connection.sendall(b"HTTP/1.1 100 Continue\r\n\r\n")
+        data = data.replace(b"\r\nExpect: 100-continue", b"")
     length = re.search(rb"\r\nContent-Length: (\d+)", data)
     while length and len(data.partition(b"\r\n\r\n")[2]) < int(length[1]) and (received := connection.recv(65536)):
         data += received
