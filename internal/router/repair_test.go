@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 func TestRepairWithoutTextHasThePriorityOfAPermissionChange(t *testing.T) {
@@ -61,6 +62,14 @@ func TestInvalidRepairsAndBoundsNameTheirField(t *testing.T) {
 		{"PUT /v1/orgs/o/documents/d", `{"version":1,"acl":{"version":1,"awaited_version":1}}`, "acl.awaited_version"},
 	} {
 		f.expectProblem(row[0], strings.NewReader(row[1]), http.StatusBadRequest, row[2])
+	}
+}
+
+func TestRepairAcceptsHalfOfASurrogatePairOnlyInAText(t *testing.T) {
+	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) { return acknowledgeWrite(request), nil }})
+	for members, expectedStatus := range map[string]int{`"id":"d","body":"\ud83d"`: http.StatusOK, `"id":"\ud83d","body":"\ud83d"`: http.StatusBadRequest} {
+		reply, text := f.sendRequest("POST /v1/orgs/o/repairs/complete", strings.NewReader(`{"write":{"op":"put","version":1,`+members+`},"repair_token":"1"}`))
+		require.Equal(t, expectedStatus, reply.StatusCode, text)
 	}
 }
 

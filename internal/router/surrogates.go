@@ -13,8 +13,10 @@ import (
 var textFields = []string{"title", "body", "attributes", "filter", "query", "text"}
 
 // replaceLoneSurrogates returns the JSON object data with U+FFFD for each lone surrogate in its textFields, or nil
-// unless that makes it valid.
-func replaceLoneSurrogates(data []byte) (repaired jsontext.Value) {
+// unless that makes it valid. The same holds for the bulk line in its member "write".
+func replaceLoneSurrogates(data []byte) jsontext.Value { return replaceInTextFields(data, true) }
+
+func replaceInTextFields(data []byte, mayHaveLine bool) (repaired jsontext.Value) {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowInvalidUTF8(true))
 	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '{' || !utf8.Valid(data) {
 		return nil
@@ -25,16 +27,18 @@ func replaceLoneSurrogates(data []byte) (repaired jsontext.Value) {
 		if err != nil {
 			return nil
 		}
-		isText := slices.Contains(textFields, name.String())
+		isText, isLine := slices.Contains(textFields, name.String()), mayHaveLine && name.String() == "write"
 		value, err := decoder.ReadValue()
 		if err != nil {
 			return nil
-		} else if !isText {
+		} else if !isText && !isLine {
 			continue
 		}
 		endOffset := int(decoder.InputOffset())
 		repaired = append(repaired, data[copiedOffset:endOffset-len(value)]...)
-		if repaired, err = jsontext.AppendFormat(repaired, value, jsontext.AllowInvalidUTF8(true)); err != nil {
+		if isLine {
+			repaired = append(repaired, replaceInTextFields(value, false)...)
+		} else if repaired, err = jsontext.AppendFormat(repaired, value, jsontext.AllowInvalidUTF8(true)); err != nil {
 			return nil
 		}
 		copiedOffset = endOffset

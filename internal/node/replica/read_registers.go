@@ -40,6 +40,9 @@ func (s *Service) GetRegister(ctx context.Context, request *pb.GetRegisterReques
 	return serveStoreRead(ctx, s, request.PartitionId, org, key, func() (*pb.RegisterStatus, error) {
 		if name.GetKind() == api.RegisterMembership {
 			membership, err := s.store.GetMembership(org, name.Id, name.Principal)
+			if s.store.IsErased(org, key) {
+				membership.StoredMembership = &pb.StoredMembership{}
+			}
 			return describeMembership(membership), err
 		}
 		document, err := s.store.GetDocument(org, name.GetId())

@@ -56,3 +56,16 @@ func TestRepairCommandLeavesNoNamedMistake(t *testing.T) {
 	runRepair(0, "both", putWithACL, append(formatRange(minVersion, laterVersion), formatRange(minVersion, earlierVersion)...)...)
 	org.requireReaders("both", "ann")
 }
+
+func TestErasedMembershipHasNoRegister(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1, RouterCount: 1})
+	org := f.newOrganization("acme")
+	membership := org.newMembership(client.OpAddMember, "staff", "user:eve")
+	org.writeOperations(membership)
+	require.NoError(t, discardResult(callUntilAnswered(f.ctx, func() (any, error) { return f.api.EraseOrg(f.ctx, org.name) })))
+	state, err := callUntilAnswered(f.ctx, func() (*client.RegisterState, error) {
+		return f.api.GetRegister(f.ctx, org.name, getRegister(membership))
+	})
+	require.NoError(t, err)
+	require.Zero(t, state.Version)
+}

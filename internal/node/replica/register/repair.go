@@ -10,7 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// maxFenceCount bounds the size of a register. A further repair drops its oldest fence.
+// maxFenceCount bounds the size of a register. A further repair first joins two fences, or in record version 4 drops the oldest.
 const maxFenceCount = 64
 
 // IsClosed is Register.IsClosed for the register that has repair, which may be nil.
@@ -72,7 +72,7 @@ func (r *Register) hasDiscarded(version int64, valueHash uint64) bool {
 }
 
 // beginRepair starts the next epoch. It discards stuck if that has operation.StuckVersion, and otherwise only changes the range of that fence, or adds it.
-func (r *Register) beginRepair(operation *pb.Operation, stuck Value, timestamp uint64) pb.Outcome {
+func (r *Register) beginRepair(operation *pb.Operation, stuck Value, begin *write) pb.Outcome {
 	version, minVersion := operation.StuckVersion, operation.MinStuckVersion
 	if minVersion == version {
 		minVersion = 0
@@ -87,9 +87,12 @@ func (r *Register) beginRepair(operation *pb.Operation, stuck Value, timestamp u
 	case version != 0 && version != stuck.Version && !isAdded && (fence == nil || fence.MinVersion == minVersion):
 		return versionConflict
 	}
-	repair := r.copyRepair(timestamp)
+	repair := r.copyRepair(begin.timestamp)
+	if version != 0 && (version == stuck.Version || isAdded) && len(repair.Fences) >= maxFenceCount && !begin.isVersion4 {
+		repair.Fences = joinNearestFences(repair.Fences)
+	}
 	// The completing write is read from the source after this point, so it includes a refused revocation.
-	repair.Epoch, repair.Token, repair.IsRepairing, repair.RefusedVersion = repair.Epoch+1, timestamp, true, 0
+	repair.Epoch, repair.Token, repair.IsRepairing, repair.RefusedVersion = repair.Epoch+1, begin.timestamp, true, 0
 	switch {
 	case version == 0:
 	case version == stuck.Version:
@@ -111,8 +114,25 @@ func appendFence(fences []*pb.Fence, added *pb.Fence) []*pb.Fence {
 	return append(fences[max(0, len(fences)+1-maxFenceCount):], added)
 }
 
+// joinNearestFences replaces the two fences with the fewest versions between them by one that covers both. It modifies fences.
+func joinNearestFences(fences []*pb.Fence) []*pb.Fence {
+	getMinVersion := func(fence *pb.Fence) int64 { return cmp.Or(fence.MinVersion, fence.Version) }
+	slices.SortStableFunc(fences, func(a, b *pb.Fence) int { return cmp.Compare(a.Version, b.Version) })
+	getGap := func(index int) int64 { return getMinVersion(fences[index+1]) - fences[index].Version }
+	nearest := 0
+	for index := range len(fences) - 1 {
+		if getGap(index) < getGap(nearest) {
+			nearest = index
+		}
+	}
+	if upper := fences[nearest+1]; getMinVersion(fences[nearest]) < getMinVersion(upper) {
+		upper.MinVersion = getMinVersion(fences[nearest])
+	}
+	return slices.Delete(fences, nearest, nearest+1)
+}
+
 // beginContentRepair also covers the attribute update and the bounds, since they hold versions of the content.
-func (s *State) beginContentRepair(operation *pb.Operation, timestamp uint64) pb.Outcome {
+func (s *State) beginContentRepair(operation *pb.Operation, begin *write) pb.Outcome {
 	stuck, version := s.Content.Value, operation.StuckVersion
 	switch version {
 	case stuck.Version:
@@ -125,7 +145,7 @@ func (s *State) beginContentRepair(operation *pb.Operation, timestamp uint64) pb
 			stuck = s.Attributes.Value
 		}
 	}
-	outcome := s.Content.beginRepair(operation, stuck, timestamp)
+	outcome := s.Content.beginRepair(operation, stuck, begin)
 	if outcome != applied {
 		return outcome
 	}
@@ -135,6 +155,9 @@ func (s *State) beginContentRepair(operation *pb.Operation, timestamp uint64) pb
 		if s.Attributes = (Register{}); containsVersion(operation, s.Bounds.ExactTextVersion) {
 			s.Bounds.ExactTextVersion = 1
 		}
+	} else if s.Attributes.Version != 0 && !begin.isVersion4 {
+		// A reader of the feed discards the update of the earlier epoch, so the feed repeats it.
+		s.Attributes.Timestamp = begin.timestamp - 1
 	}
 	return outcome
 }

@@ -15,7 +15,9 @@ import (
 
 // CountPositions returns the number of timestamps that operation may use.
 func (b *Batch) CountPositions(operation *pb.Operation) keyspace.Timestamp {
-	if b.RecordVersion > legacy.MaxRecordVersion {
+	if b.RecordVersion > version4 && operation.Kind == pb.OperationKind_OPERATION_KIND_BEGIN_CONTENT_REPAIR {
+		return 2 // The first is for an attribute update that it keeps.
+	} else if b.RecordVersion > legacy.MaxRecordVersion {
 		return keyspace.Timestamp(register.CountPositions(operation.State))
 	}
 	return legacy.CountPositions(operation, b.RecordVersion)

@@ -108,7 +108,7 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64, admit func(byt
 func (m Membership) buildChange() *pb.Operation {
 	change := &pb.Operation{
 		Kind: pb.OperationKind_OPERATION_KIND_ADD_MEMBER, Org: strings.Clone(m.Org), Id: strings.Clone(m.Group),
-		Principal: strings.Clone(m.Principal), Version: m.Version, Epoch: m.Repair.GetEpoch(),
+		Principal: strings.Clone(m.Principal), Version: m.Version, Epoch: m.GetRepairState().GetEpoch(),
 	}
 	if m.IsClosed() {
 		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_RESET_MEMBER, max(int64(change.Epoch), 1)
@@ -126,7 +126,7 @@ func (b *Batch) BuildMembershipChange(update Update) (change *pb.Change, isReset
 }
 
 func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit func(byteCount int) error) (_ *pb.Operation, err error) {
-	change := &pb.Operation{Org: document.Org, Id: document.ID, Epoch: document.ContentRepair.GetEpoch()}
+	change := &pb.Operation{Org: document.Org, Id: document.ID, Epoch: document.GetContentRepairState().GetEpoch()}
 	isContent, isUpdate := document.ContentTimestamp == timestamp, document.AttributeUpdate.GetTimestamp() == timestamp
 	awaited := register.DecodeBounds(document.Bounds).OmitReached(document.Version, document.GetVisibleVersion())
 	// The feed has no upper bounds, so it treats an ACL that is meant only for an earlier text as closed.
@@ -140,7 +140,7 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 		change.Kind, change.Version = pb.OperationKind_OPERATION_KIND_RESET_CONTENT, max(int64(change.Epoch), 1)
 		// The ACL of a put shares this position, and so has no change of its own.
 		if document.AclTimestamp == timestamp {
-			if change.Acl, change.AclEpoch = (&pb.ACL{}), document.AclRepair.GetEpoch(); !withholdsACL {
+			if change.Acl, change.AclEpoch = (&pb.ACL{}), document.GetACLRepairState().GetEpoch(); !withholdsACL {
 				if err := admit(document.GetACLBytes()); err != nil {
 					return nil, err
 				}
@@ -152,7 +152,7 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 			return nil, err
 		}
 		change, err = r.BuildPut(document)
-		if change.Epoch, change.AclEpoch = document.ContentRepair.GetEpoch(), document.AclRepair.GetEpoch(); withholdsACL {
+		if change.Epoch, change.AclEpoch = document.GetContentRepairState().GetEpoch(), document.GetACLRepairState().GetEpoch(); withholdsACL {
 			// The ACL may share this position, and then has no reset of its own.
 			change.Acl = &pb.ACL{}
 		} else if change.Acl.GetVersion() == 0 || document.IsAwaiting() && document.AclTimestamp != timestamp {
@@ -168,13 +168,13 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 		}
 		err = admit(change.SizeVT())
 	case isACL && withholdsACL:
-		change.Kind, change.Epoch = pb.OperationKind_OPERATION_KIND_RESET_ACL, document.AclRepair.GetEpoch()
+		change.Kind, change.Epoch = pb.OperationKind_OPERATION_KIND_RESET_ACL, document.GetACLRepairState().GetEpoch()
 		change.Version = max(int64(change.Epoch), 1)
 	case isACL:
 		if err := admit(document.GetACLBytes()); err != nil {
 			return nil, err
 		}
-		change.Kind, change.Epoch = pb.OperationKind_OPERATION_KIND_SET_ACL, document.AclRepair.GetEpoch()
+		change.Kind, change.Epoch = pb.OperationKind_OPERATION_KIND_SET_ACL, document.GetACLRepairState().GetEpoch()
 		change.AwaitedVersion, change.AwaitedAttributesVersion = awaited.AwaitedVersion, awaited.AwaitedAttributesVersion
 		change.Acl, err = r.ReadACL(document)
 	case awaited.AwaitedVersion != 0 || awaited.AwaitedAttributesVersion != 0:
