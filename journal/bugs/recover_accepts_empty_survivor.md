@@ -6,8 +6,8 @@
 
 **Cause.** Any replica with a membership counted.
 
-**Fix.** In [the central plan](recover_without_voter.md), a survivor must have the group's state and belong to the newest membership. Otherwise the command refuses, unless an ancestor still has the keys.
+**Fix.** In [the central plan](recover_without_voter.md), a survivor must have the group's state and belong to the newest membership, unless [its log is the greatest](recover_ignores_removed_voter.md). Otherwise the command refuses, unless an ancestor still has the keys.
 
-**Test.** `changelog.TestPlanRecoveryCountsNoEmptyOrRemovedReplica` and `node.TestRecoveryRefusesKeysThatOnlyEmptyReplicaHas`.
+**Test.** `changelog.TestPlanRecoveryCountsNoEmptyOrExcludedReplica` and `node.TestRecoveryRefusesKeysThatOnlyEmptyReplicaHas`.
 
 **Cost.** None.

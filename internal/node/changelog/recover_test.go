@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -164,4 +165,32 @@ func TestLeaderPadsLogToIndexOfRecoveredMembership(t *testing.T) {
 	c.setPlacement(nodeC, 3, 4)
 	c.waitUntilPlaced(nodeC, 3, 4)
 	c.requireValues(1, acknowledged, nodeC, 3, 4)
+}
+
+func TestRecoveryKeepsEntriesThatOnlyRemovedVoterHas(t *testing.T) {
+	const added = 3
+	runWithQuiescentCluster(t, 4, 1, func(t *testing.T, c *testCluster) {
+		c.stopNode(nodeC)
+		acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB)
+		diskBeforeRemoval := c.copyDisk(nodeA)
+		c.setPlacement(nodeB, nodeC, added)
+		var moved *pb.RaftMembership
+		c.waitUntil("the move has ended", func() bool {
+			g, _ := c.findReplica(nodeB, 1)
+			g.update(func() { moved = g.state.Membership })
+			return !slices.Contains(raftgroup.CollectNodeIDs(raftgroup.ListMembers(moved)), c.nodes[nodeA].id)
+		})
+		c.stopNode(nodeA, nodeB, added)
+		c.startNode(nodeC)
+		lagging, _ := c.findReplica(nodeC, 1)
+		lagging.update(func() { lagging.learnMembership(moved) })
+		c.nodes[nodeA].disk = diskBeforeRemoval
+		c.startNode(nodeA)
+		c.requireNoService(1, nodeA, nodeC)
+		require.NotNil(t, c.getHost(nodeA).GetGroup(1), "a member that lacks its entries has removed the replica")
+		c.recoverGroup(1, nodeA, nodeC)
+		c.requireValues(1, acknowledged, nodeC)
+		c.setPlacement(nodeC)
+		c.waitUntilPlaced(nodeC)
+	})
 }

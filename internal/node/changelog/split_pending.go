@@ -86,7 +86,8 @@ func (s *splitter) prepareToDiscardState(ctx context.Context, splits []*pb.RaftS
 func (s *splitter) removeAfterPendingSplits(membership *pb.RaftMembership) {
 	g := s.group
 	remove := func() {
-		if !g.isDetached() {
+		// A recovery can make the replica a member again.
+		if g.isRemoved && !g.isDetached() {
 			g.state.Membership = raftgroup.MergeMemberships(g.state.Membership, membership)
 			g.removeReplica()
 		}

@@ -9,9 +9,11 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-func TestPlanRecoveryCountsNoEmptyOrRemovedReplica(t *testing.T) {
+func TestPlanRecoveryCountsNoEmptyOrExcludedReplica(t *testing.T) {
 	empty := &pb.RaftReplicaReport{MemberId: 1, IsProven: true, Membership: &pb.RaftMembership{Index: 5, Voters: []uint64{1, 2, 3}}}
 	removed := &pb.RaftReplicaReport{MemberId: 4, IsProven: true, LastTerm: 1, LastIndex: 2, Membership: &pb.RaftMembership{Index: 1, Voters: []uint64{2, 3, 4}}}
+	require.Same(t, removed, Planner{Number: 1}.PlanGroup([]*pb.RaftReplicaReport{removed, empty}).Source)
+	empty.Membership.Excluded = []uint64{4}
 	require.Nil(t, Planner{Number: 1}.PlanGroup([]*pb.RaftReplicaReport{removed, empty}))
 }
 
