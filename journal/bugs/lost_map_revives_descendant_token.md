@@ -21,7 +21,7 @@ A lost map that contains every request of the restored disks is still adopted. I
 **Test** `e2e.TestRouterThatMissedRestoreAdoptsRestoredHistory`, `control.TestRequestsAfterRestoreOutlastLostMap`, `control.TestLostMapDoesNotConfirmDeliveryOfRevocation`,
 `router.TestLeaseRequiresMapFromHistoryOfPartition` and `clustermap.TestLostMapUndoesOnlyRequestsAfterRestore`.
 
-**Cost** Protocol version 4. A map grows by about 14 bytes for each controller, up to 1,024; a lost history with more is taken for a successor, and only the named tokens stay revoked.
+**Cost** Protocol version 4. A map grows by about 14 bytes for each controller, now [without a limit](lost_map_with_many_controllers_counts_as_successor.md).
 A router that is more than 7 controllers behind a partition's configuration needs a newer map for its lease. While a node's lost map awaits `recover`, routers can refuse all but administrative requests.
 
 **Failed attempts** Deleting the previous fix's check of versions in `runDelivery` failed `e2e.TestLostMapRevivesNoToken`. A controller that is restored with its memory continues its branch, so that fix stays.

@@ -7,20 +7,18 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-const (
-	maxBranchCount = 1024
-	// Every partition stores a configuration's origin, and sends it with each lease.
-	maxOriginBranchCount = 8
-)
+// Every partition stores a configuration's origin, and sends it with each lease.
+const maxOriginBranchCount = 8
 
 // RecordBranch marks next as a successor of previous that the controller with branchID commits. Restored disks assign
-// versions again, but under a new controller, so a version and its branch identify one map.
+// versions again, but under a new controller, so a version and its branch identify one map. A map keeps every
+// branch, since any may be the only evidence of another history.
 func RecordBranch(next, previous *pb.ClusterMap, branchID uint64) {
 	if len(next.Branches) == 0 {
 		next.Branches = []*pb.MapBranch{{}}
 	}
 	if next.Branches[len(next.Branches)-1].Id != branchID {
-		next.Branches = getLatestBranches(append(next.Branches, &pb.MapBranch{FirstVersion: next.Version, Id: branchID}), maxBranchCount)
+		next.Branches = append(slices.Clip(next.Branches), &pb.MapBranch{FirstVersion: next.Version, Id: branchID})
 	}
 	// A change of the controller's own, such as the end of a build, does not show that the operator has chosen this history.
 	if next.Commands.EqualVT(previous.Commands) && slices.EqualFunc(next.Tokens, previous.Tokens, (*pb.TokenRecord).EqualVT) {
@@ -28,15 +26,12 @@ func RecordBranch(next, previous *pb.ClusterMap, branchID uint64) {
 	}
 	next.LastRequestVersion = next.Version
 	if next.Configuration.GetRevision() != previous.Configuration.GetRevision() {
-		next.Configuration.Origin = &pb.MapOrigin{Version: next.Version, Branches: getLatestBranches(next.Branches, maxOriginBranchCount)}
+		latestBranches := slices.Clip(next.Branches[max(len(next.Branches)-maxOriginBranchCount, 0):])
+		next.Configuration.Origin = &pb.MapOrigin{Version: next.Version, Branches: latestBranches}
 	}
 }
 
-func getLatestBranches(branches []*pb.MapBranch, maxCount int) []*pb.MapBranch {
-	return slices.Clip(branches[max(len(branches)-maxCount, 0):])
-}
-
-// findBranchID fails if the branch of version has been pruned.
+// findBranchID fails if an origin or an earlier release has pruned the branch of version.
 func findBranchID(branches []*pb.MapBranch, version uint64) (id uint64, isKnown bool) {
 	for _, branch := range slices.Backward(branches) {
 		if branch.FirstVersion <= version {

@@ -52,16 +52,20 @@ func TestLostMapUndoesOnlyRequestsAfterRestore(t *testing.T) {
 	}
 }
 
-func TestPrunedBranchIsNeitherBypassedNorAncestor(t *testing.T) {
+func TestLostMapUndoesRequestAfterAnyNumberOfControllers(t *testing.T) {
 	first := commitOnBranch(&pb.ClusterMap{Version: 1, Configuration: &pb.Configuration{}}, 1, advanceRevision)
-	last := first
-	for i := range uint64(maxBranchCount) {
-		last = commitOnBranch(last, i+2, advanceRevision)
+	restored, last := commitOnBranch(first, 2, advanceRevision), first
+	for i := range uint64(1100) {
+		last = commitOnBranch(last, i+3, advanceRevision)
 	}
-	require.Len(t, last.Branches, maxBranchCount)
-	require.Len(t, last.Configuration.Origin.Branches, maxOriginBranchCount)
+	require.True(t, UndoesRequest(last, restored))
+	require.True(t, HasBypassed(last, restored.Configuration.Origin))
 	require.False(t, HasBypassed(last, first.Configuration.Origin))
-	require.False(t, IsAncestor(first, last.Configuration.Origin))
+	require.Len(t, last.Configuration.Origin.Branches, maxOriginBranchCount)
+	require.False(t, IsAncestor(first, last.Configuration.Origin), "the origin lacks that branch")
+
+	last.Branches = last.Branches[100:]
+	require.False(t, HasBypassed(last, first.Configuration.Origin), "an earlier release has pruned that branch")
 }
 
 func TestOnlyNodeThatRecoveryRemovedAcceptsItsMapFromRouter(t *testing.T) {

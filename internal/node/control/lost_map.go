@@ -15,19 +15,22 @@ func (c *controller) isFromOtherHistory(published *clustermap.Map) bool {
 	return clustermap.UndoesRequest(published.Encoded, c.State.getMap())
 }
 
-// SupersedeMap returns a map that replaces lost, in a router that missed a restore of the disks.
+// SupersedeMap returns a map that replaces lost, in a router that missed a restore of the disks or a recovery.
 func (s *Service) SupersedeMap(ctx context.Context, lost *pb.ClusterMap) (*pb.ClusterMap, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.ClusterMap, error) {
 		return c.updateMap(ctx, func(next *pb.ClusterMap) error {
 			// A greater version must not hide that nodes hold lost maps too.
-			if err := c.checkHistory(ctx, next); err != nil || !clustermap.UndoesRequest(lost, next) && !clustermap.HasUnrecordedRestore(next, lost) {
+			if err := c.checkHistory(ctx, next); err != nil {
 				return err
 			}
-			next.SupersededNonce = lost.Nonce
-			if lost.Version+1 >= next.Version {
-				// The nonce makes this a change even if the two histories have equal versions.
-				next.Version, next.Nonce = lost.Version+1, lost.Nonce
+			if clustermap.UndoesRequest(lost, next) || clustermap.HasUnrecordedRestore(next, lost) {
+				next.SupersededNonce = lost.Nonce
+				if lost.Version+1 >= next.Version {
+					// The nonce makes this a change even if the two histories have equal versions.
+					next.Version, next.Nonce = lost.Version+1, lost.Nonce
+				}
 			}
+			// An ancestor of next has no revocation that next lacks.
 			copyRevocations(next, lost)
 			return nil
 		})

@@ -88,6 +88,29 @@ func TestRequestsAfterRestoreOutlastLostMap(t *testing.T) {
 	}
 }
 
+func TestMapThatRecoveryLackedStillRevokesItsTokens(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, id := range []string{"revoked", "valid"} {
+			f.expectCode("")(f.CreateToken(t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: id}}))
+		}
+		ancestor := f.log.state.getMap()
+		lost := ancestor.CloneVT()
+		lost.Version++
+		_, _, err := markRevoked(lost, &pb.RevokeTokenRequest{Id: "revoked"})
+		require.NoError(t, err)
+		recovered, err := f.RemoveNodes(t.Context(), &pb.RemoveNodesRequest{RecoveryNumber: 1e12})
+		require.NoError(t, err)
+
+		for _, reported := range []*pb.ClusterMap{ancestor, lost} {
+			next, err := f.SupersedeMap(t.Context(), reported)
+			require.NoError(t, err)
+			require.Equal(t, reported == lost, access.IsRevoked(&pb.TokenClaims{Id: "revoked"}, next))
+			require.False(t, access.IsRevoked(&pb.TokenClaims{Id: "valid"}, next))
+			require.Equal(t, recovered.SupersededNonce, next.SupersededNonce, "export positions stay valid")
+		}
+	})
+}
+
 func TestLostMapDoesNotConfirmDeliveryOfRevocation(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		lost := f.buildLostMap()
