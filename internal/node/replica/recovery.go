@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -23,12 +24,10 @@ const (
 // It returns ctx.Err() if ctx ends first.
 func (s *Service) WaitUntilRecovered(ctx context.Context) error {
 	for _, r := range s.getReplicas() {
-		// A replica that is removed meanwhile has no group, and one that is not initialized has no state.
-		for group := s.config.GetGroup(changelog.GroupID(r.id)); group != nil && group.WaitForReadBarrier(ctx) != nil; group = s.config.GetGroup(changelog.GroupID(r.id)) {
-			if err := ctxtime.Sleep(ctx, recoveryPollInterval); err != nil {
-				return err
-			}
+		if err := s.waitUntilCaughtUp(ctx, r, recoveryPollInterval); err != nil {
+			return err
 		}
+		// A replica that is not initialized has no state.
 		for current := r.state.Load(); current != nil && !current.isIndexed(); current = r.state.Load() {
 			if err := ctxtime.Sleep(ctx, recoveryPollInterval); err != nil {
 				return err
@@ -37,6 +36,33 @@ func (s *Service) WaitUntilRecovered(ctx context.Context) error {
 	}
 	s.indexer.PreloadActiveGenerations(ctx)
 	return ctx.Err()
+}
+
+// waitUntilCaughtUp returns nil once r has passed a read barrier, or has been removed.
+func (s *Service) waitUntilCaughtUp(ctx context.Context, r *replica, retryInterval time.Duration) error {
+	return ctxtime.RetryUntilSuccess(ctx, retryInterval, func() error {
+		if group := s.config.GetGroup(changelog.GroupID(r.id)); group != nil {
+			return group.WaitForReadBarrier(ctx)
+		}
+		return nil
+	})
+}
+
+// DeleteLostGenerations deletes the files that a crash has left of the generations of a lost history, which no erasure would reach.
+// Until a replica has applied its log, they look like those of a generation that a later record creates.
+func (s *Service) DeleteLostGenerations(ctx context.Context) {
+	var deletions sync.WaitGroup
+	defer deletions.Wait()
+	for _, r := range s.getReplicas() {
+		deletions.Go(func() {
+			if s.waitUntilCaughtUp(ctx, r, time.Second) != nil {
+				return
+			}
+			r.applyMutex.RLock()
+			defer r.applyMutex.RUnlock()
+			r.deleteLostGenerations()
+		})
+	}
 }
 
 // CountMissingReplicas returns the number of partitions that current places on this node, and that it cannot search yet.
