@@ -33,7 +33,7 @@ After the fixes, seeds 1 to 12 passed on a shared machine with `genswitch chaos 
 - Apply commits to the store before it updates the catalog. A process that is paused between the two for over 10 s could sweep a text that
   the catalog still lists, and a round would report corruption as in the first row.
 - A proof asks the voters of the newest committed membership that a reply names. A voter whose promotion is committed, but known as such
-  to none of them, is not asked. Overlapping majorities seem to cover it; this was argued, not model-checked.
+  to none of them, is not asked. Overlapping majorities seem to cover it; [the model now checks it](replication-limits.md).
 - Empty answers make a second old disk in one group silent: entries that only those two held are lost, and no operator is asked.
 - Pebble's source marks `DisableWAL` as untested. That a crash leaves a prefix of the batches rests on this repository's crash tests,
   and should be checked again at each upgrade.

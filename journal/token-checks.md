@@ -17,7 +17,7 @@ The check adds about 24 bytes to a call, and no message. Its effect on throughpu
 Three details were missing from the first draft:
 
 - A request of over 128 KiB bypasses the multiplexed link, so the check also travels as gRPC metadata.
-- A new leader may hold the revocation in its log without having applied it. It passes one read barrier in each term before it checks a write's token. No test forces that state.
+- A new leader may hold the revocation in its log without having applied it. It passes one read barrier in each term before it checks a write's token. `TestFirstTokenCheckOfTermWaitsForCommittedRevocation` forces that state on one replica.
 - A 401 must mean that a write was not applied. After an attempt with an unknown outcome, it becomes a 503.
 
 The lease stays. It refuses a revoked token before admission, and keeps a router's revision within the 128 revocations that a partition lists.

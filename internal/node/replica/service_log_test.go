@@ -12,12 +12,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
@@ -92,6 +94,31 @@ func TestReadConfirmsTheRecordsThatWereAppliedAfterItsBarrier(t *testing.T) {
 			cancel()
 		}), "confirmed entry", name)
 	}
+}
+
+func TestFirstTokenCheckOfTermWaitsForCommittedRevocation(t *testing.T) {
+	n, group := openLeadingNode(t)
+	r, status := n.getReplica(keyspace.PartitionID(splitChildID)), group.GetStatus()
+	ctx := transport.WithTokenCheck(t.Context(), &pb.TokenCheck{TokenId: "revoked", Revision: 1})
+	revoking := &pb.Configuration{Revision: 2, Route: &pb.Route{}, RecentRevocations: &pb.RecentRevocations{Revocations: []*pb.Revocation{{TokenId: "revoked", Revision: 2}}}}
+	data, err := (&pb.Record{Configuration: revoking}).MarshalVT()
+	require.NoError(t, err)
+	// As on a new leader, the last barrier is of an earlier term, and the revocation is committed but not applied.
+	r.barrierTerm.Store(status.Term - 1)
+	r.applyMutex.RLock()
+	var proposal errgroup.Group
+	proposal.Go(func() error {
+		_, err := group.Propose(t.Context(), data, changelog.ClassUrgent)
+		return err
+	})
+	require.Eventually(t, func() bool { return group.GetStatus().CommitIndex > status.CommitIndex }, time.Minute, time.Millisecond)
+	canceled, cancel := context.WithCancel(ctx)
+	cancel()
+	unappliedErr := r.checkTokenOnLeader(canceled, group)
+	r.applyMutex.RUnlock()
+	require.NoError(t, proposal.Wait())
+	require.ErrorContains(t, unappliedErr, "read barrier")
+	require.True(t, apierror.HasCode(r.checkTokenOnLeader(ctx, group), apierror.Unauthenticated))
 }
 
 func TestLeaderKeepsWriteOutsideItsRangeOutOfTheLog(t *testing.T) {

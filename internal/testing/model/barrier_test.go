@@ -44,6 +44,7 @@ type barrierModel struct {
 
 	omitsFloor, omitsProof, omitsIncarnations, omitsConfirmation      bool
 	repliesWhileEmpty, acceptsOverlappingSnapshot, keepsOldMembership bool
+	ignoresNamedMemberships                                           bool
 }
 
 type barrierProcess struct {
@@ -137,18 +138,33 @@ func (m *barrierModel) addFaultSteps(current barrierState, addStep func(bool, fu
 			p.lastIndex, p.commitIndex, p.floor, p.isUnproven = lastIndex, 0, lastIndex, true
 		})
 	}
-	voters := memberships[m.countMemberships(current.commitIndex)][0] | memberships[m.countMemberships(current.proposedIndex)][1]
+	voters, proposedVoters := m.findProofVoters(&current)
 	addStep(faulty.isUnproven && current.isFenced && (faulty.lastIndex >= current.requiredIndex || m.omitsProof), func(next *barrierState) {
 		next.processes[faultyMember].isUnproven, next.processes[faultyMember].floor, next.requiredIndex = false, faulty.lastIndex, 0
 	})
 	addStep(faulty.isUnproven && !current.isFenced, func(next *barrierState) {
 		next.isFenced, next.fenceIndex = true, current.proposedIndex
 		for member := range memberCount {
-			if p := &next.processes[member]; voters&(1<<member) != 0 {
-				p.hasAnsweredProof, next.requiredIndex = true, max(next.requiredIndex, p.lastIndex)
+			p := &next.processes[member]
+			if p.hasAnsweredProof = (voters|proposedVoters)&(1<<member) != 0; voters&(1<<member) != 0 {
+				next.requiredIndex = max(next.requiredIndex, p.lastIndex)
 			}
 		}
 	})
+}
+
+// findProofVoters returns the voters of the newest membership whose commit a reply to the proof names, and those that the logs of
+// the replies propose. The commit of a later membership may be known to none of them.
+func (m *barrierModel) findProofVoters(s *barrierState) (voters, proposedVoters memberSet) {
+	for number, previous := 0, -1; number != previous; {
+		previous, voters = number, memberships[number][0]|memberships[number][1]
+		for member, process := range s.processes[:memberCount] {
+			if voters&(1<<member) != 0 && !m.ignoresNamedMemberships {
+				number, proposedVoters = max(number, m.countMemberships(process.commitIndex)), proposedVoters|memberships[m.countMemberships(process.lastIndex)][1]
+			}
+		}
+	}
+	return voters, proposedVoters
 }
 
 // findConfirmedIndex returns the last entry that an acknowledgement or an answer may have reflected, in the group or its child.
@@ -240,19 +256,20 @@ func TestBarrierReflectsEveryConfirmedEntryUnlessARuleIsOmitted(t *testing.T) {
 		model   barrierModel
 		isStale bool
 	}{
-		"writes":                       {model: barrierModel{entries: writes}},
-		"move":                         {model: barrierModel{entries: move}},
-		"write in a joint membership":  {model: barrierModel{entries: []entryKind{membershipEntry, writeEntry, membershipEntry}}},
-		"write before a move":          {model: barrierModel{entries: []entryKind{writeEntry, membershipEntry, membershipEntry}}},
-		"split":                        {model: barrierModel{entries: split}},
-		"split with an empty voter":    {model: barrierModel{entries: split, startsEmpty: true}},
-		"no confirmation":              {barrierModel{entries: writes, omitsConfirmation: true}, true},
-		"no floor":                     {barrierModel{entries: writes, omitsFloor: true}, true},
-		"no proof":                     {barrierModel{entries: writes, omitsProof: true}, true},
-		"no incarnations in replies":   {barrierModel{entries: writes, omitsIncarnations: true}, true},
-		"membership of the request":    {barrierModel{entries: move, keepsOldMembership: true}, true},
-		"an empty voter replies":       {barrierModel{entries: split, startsEmpty: true, repliesWhileEmpty: true}, true},
-		"a child overlaps with parent": {barrierModel{entries: split, acceptsOverlappingSnapshot: true}, true},
+		"writes":                        {model: barrierModel{entries: writes}},
+		"move":                          {model: barrierModel{entries: move}},
+		"write in a joint membership":   {model: barrierModel{entries: []entryKind{membershipEntry, writeEntry, membershipEntry}}},
+		"write before a move":           {model: barrierModel{entries: []entryKind{writeEntry, membershipEntry, membershipEntry}}},
+		"split":                         {model: barrierModel{entries: split}},
+		"split with an empty voter":     {model: barrierModel{entries: split, startsEmpty: true}},
+		"no confirmation":               {barrierModel{entries: writes, omitsConfirmation: true}, true},
+		"no floor":                      {barrierModel{entries: writes, omitsFloor: true}, true},
+		"no proof":                      {barrierModel{entries: writes, omitsProof: true}, true},
+		"no incarnations in replies":    {barrierModel{entries: writes, omitsIncarnations: true}, true},
+		"membership of the request":     {barrierModel{entries: move, keepsOldMembership: true}, true},
+		"a proof in the old membership": {barrierModel{entries: move, ignoresNamedMemberships: true}, true},
+		"an empty voter replies":        {barrierModel{entries: split, startsEmpty: true, repliesWhileEmpty: true}, true},
+		"a child overlaps with parent":  {barrierModel{entries: split, acceptsOverlappingSnapshot: true}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			description, stateCount := test.model.findStaleRead()
