@@ -37,5 +37,5 @@ Moving a discarded replica aside was not built: a node's replicas share one stor
 
 - Two histories draw the same term with a probability of about n in 2^28, for n elections. The digests remain for that, and for a machine that is rolled back with its memory, which passes no proof.
 - Releases that keep only 8 jumps have [dropped the earlier ones](bugs/reboots_hide_second_history.md) for good.
-- Histories without a common member meet only if a leader tries to place a replica on a node of the other, or in `recover`.
+- Histories without a common member meet only [through a map](bugs/retired_copies_delete_second_history.md), if a leader tries to place a replica on a node of the other, or in `recover`.
 - A node that the map lacks [registers only after a recovery that it has missed](bugs/restored_disks_wipe_last_later_node.md).

@@ -150,13 +150,7 @@ func TestUnknownNodeWithoutRunningPeersStopsRestoredDisk(t *testing.T) {
 	c.waitUntilHealthy(0)
 	added := c.nodes[1]
 	addedID := c.findNodeID(added)
-	c.waitUntil(func() error {
-		_, err := dispatch.CallControl(t.Context(), c.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.DrainStatus, error) {
-			return client.DrainNode(ctx, &pb.DrainNodeRequest{Node: restored.Listen})
-		})
-		return err
-	})
-	c.waitUntilHealthy(1)
+	c.drainNode(restored)
 	c.writeMembership()
 	c.waitUntil(func() error { return c.checkStoredMap(added) })
 	lostVersion := c.watcher.GetMap().Version
@@ -172,6 +166,47 @@ func TestUnknownNodeWithoutRunningPeersStopsRestoredDisk(t *testing.T) {
 	identities, err := identifyNodes(t.Context(), c.pool, []string{added.Listen})
 	require.NoError(t, err)
 	require.EqualValues(t, addedID, identities[0].Id)
+}
+
+func TestRetiredNodeKeepsSecondHistory(t *testing.T) {
+	c := startCluster(t, 1)
+	restored := c.nodes[0]
+	restoreDisk := c.copyDisks(restored)
+	added := c.startUnlistedNode()
+	c.drainNode(restored)
+	c.writeMembership()
+	c.waitUntil(func() error { return c.checkStoredMap(added) })
+	// The node of a map without this list was retired after a failure, and would discard its data.
+	retiring := c.watcher.GetMap().Encoded.CloneVT()
+	retiring.DrainedNodes = nil
+	c.stopWatcher()
+	stopNodes(restored, added)
+	require.NoError(t, os.RemoveAll(restored.MarkDirectory))
+	restoreDisk()
+	c.startWatcher()
+	c.waitUntilHealthy(0)
+	c.stopWatcher()
+	restored.stopNode()
+
+	for _, node := range []*testNode{restored, added} {
+		require.NoError(t, (&dataDirectory{filesystem: vfs.Default, root: node.DataDirectory}).saveMap(retiring))
+	}
+	added.startNode()
+	c.waitUntilAnswering(added)
+	for range 2 {
+		require.ErrorIs(t, Run(c.newContext(), restored.Config), errRetiredHistory)
+	}
+}
+
+// drainNode returns once node is the only retired one.
+func (c *testCluster) drainNode(node *testNode) {
+	c.waitUntil(func() error {
+		_, err := dispatch.CallControl(c.t.Context(), c.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.DrainStatus, error) {
+			return client.DrainNode(ctx, &pb.DrainNodeRequest{Node: node.Listen})
+		})
+		return err
+	})
+	c.waitUntilHealthy(1)
 }
 
 // checkStoredMap returns nil if node would start with the watcher's map.

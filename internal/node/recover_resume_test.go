@@ -217,13 +217,7 @@ func TestRecoveryDoesNotResumeFromRetiredNode(t *testing.T) {
 	retired := c.nodes[0]
 	retired.stopNode()
 	added := c.startUnlistedNode()
-	c.waitUntil(func() error {
-		_, err := dispatch.CallControl(t.Context(), c.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.DrainStatus, error) {
-			return client.DrainNode(ctx, &pb.DrainNodeRequest{Node: retired.Listen})
-		})
-		return err
-	})
-	c.waitUntilHealthy(1)
+	c.drainNode(retired)
 	c.checkReplicas()
 	stopNodes(c.nodes[1:]...)
 	// The node exits once it learns of its drain, so that no recovery can start from it.
