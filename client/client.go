@@ -161,6 +161,7 @@ func (c *Client) sendWithRetries(ctx context.Context, outgoing request, output a
 	}
 	index := c.selectRouter(-1)
 	var unknownOutcome error
+	var aclResult string
 	for attempt := 0; ; attempt++ {
 		isLast := attempt+1 >= c.maxAttempts
 		var err error
@@ -172,6 +173,11 @@ func (c *Client) sendWithRetries(ctx context.Context, outgoing request, output a
 		}
 		if IsOutcomeUnknown(err) && !outgoing.isReadOnly() && !isDialError(err) {
 			unknownOutcome = err
+		}
+		if response := getError(err); response != nil {
+			// A retry repeats the stored lists, and so has no result for them.
+			aclResult = cmp.Or(aclResult, response.ACLResult)
+			response.ACLResult = aclResult
 		}
 		var retryAfter time.Duration
 		if response := getError(err); response != nil && isRetryableRefusal(response.Status) {

@@ -158,3 +158,19 @@ func TestBulkRefusesOnlyTheOperationWithInvalidUTF8(t *testing.T) {
 	require.Equal(t, 2, response.Items[1].Line)
 	require.Contains(t, <-requests, `/v1/bulk {"op":"put","org":"müller","attributes":{"a":9007199254740993,"b":"<`+"\ufffd"+`>","c":null}}`)
 }
+
+func TestErrorOfAPutKeepsTheACLResultOfAnEarlierAttempt(t *testing.T) {
+	url, _ := startScriptedRouter(t, `429 {"code":"overloaded","acl_result":"applied"}`, `429 {"code":"overloaded"}`)
+	_, err := New([]string{url}, "token", WithMaxAttempts(2)).PutDocument(t.Context(), "o", "d", Document{Version: 1})
+	require.Equal(t, ResultApplied, getError(err).ACLResult)
+}
+
+func TestRetryOfAPutWithAnACLRepeatsTheInvalidLineOfItsDocument(t *testing.T) {
+	const invalid, refused = `{"status":400,"code":"invalid_request"}`, `{"status":429}`
+	url, requests := startScriptedRouter(t, `200 {"items":[`+invalid+","+invalid+","+refused+`]}`, `200 {"items":[`+invalid+`,{"status":200}]}`)
+	response, err := New([]string{url}, "token").WriteBulk(t.Context(), []Operation{{ID: "other"}, {ID: "d"}, {ID: "d", ACL: &ACL{}}})
+	require.NoError(t, err)
+	require.Equal(t, []int{400, 400, 200}, listStatuses(response))
+	require.Contains(t, <-requests, "other")
+	require.NotContains(t, <-requests, "other")
+}

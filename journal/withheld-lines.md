@@ -36,6 +36,7 @@ Format 4 is not copied into `store/legacy`, which would have repeated about 500 
 - An edit can get 429 before an earlier line of its document gets 409. A client would repeat it alone, so statuses are decided after the last record.
 - The importer took `"acl": null` for an ACL, which would have let such a put pass a failed ACL.
 - The importer let later lines pass a refused edit without a valid version, or with its ACL under another name. Such a line now keeps its position.
+- Once a `set_acl` awaited whatever its lists, an import would have hidden every edited document after a plain 429, since it then sends each put's ACL alone. Its lines name their edits in each later grant, so they keep the earlier rule unless the register is closed (`ignores_equal_lists`).
 
 ## Cost
 
@@ -43,3 +44,8 @@ Format 4 is not copied into `store/legacy`, which would have repeated about 500 
 - One invalid document withholds its organization's changed memberships. A line without a readable `org` withholds the rest of its request or import.
 - A withheld revocation is not acknowledged: a late, older grant can win.
 - Nothing protects a later request that omits the failed line.
+
+## What withholding cannot fix
+
+A second CSV header among text columns (`import_takes_unlisted_header_for_row`) stays a row. Withholding starts at a line that fails, and there no line does: the input is
+[byte for byte a valid file](csv-one-header.md). To withhold the rows after a doubtful one would need the same guess as to refuse them.

@@ -213,6 +213,10 @@ func showImportProgress(call clientCall, options *transfer.ImportOptions, totalB
 		display.endLine()
 		call.command.PrintErrf("Warning: %s is skipped as a title or footer: %.80q\n", row.FormatLocation(), row.Text)
 	}
+	options.OnAbandonedEdits = func() {
+		display.endLine()
+		call.command.PrintErrln("Warning: the cluster has refused edits for a minute. The import leaves those to --resume, and reads on to send the later revocations.")
+	}
 	return display.endLine
 }
 

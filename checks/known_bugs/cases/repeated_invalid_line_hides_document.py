@@ -1,6 +1,6 @@
 """A bulk request has invalid lines, their corrections and a membership change. Sending it twice must leave the documents readable.
 
-With --control, it is sent once.
+The corrections and the membership change are withheld, and sent again after the first attempt. With --control, it is sent once.
 """
 import json
 
@@ -20,9 +20,11 @@ def run_scenario(is_control: bool) -> tuple[list[int], list[int]]:
     with start_cluster("--nodes", "1", "--routers", "1", "--partitions", "1") as cluster:
         for document_id in document_ids:
             cluster.put_document(document_id, 1, "ticket", allow=["group:agents"])
-        for _ in range(1 if is_control else 2):
+        for attempt in range(1 if is_control else 2):
             items = cluster.require_success("POST", "/v1/bulk", "\n".join(json.dumps({"org": "acme", **line}) for line in LINES).encode())["items"]
-            assert [item["status"] for item in items] == [400, 200, 400, 200, 200], items
+            assert [item["status"] for item in items] == [400, 424, 400, 424, 200 if attempt else 424], items
+            if not attempt:
+                cluster.write_bulk([{"org": "acme", **line} for line, item in zip(LINES, items) if item["status"] == 424])
         return [200, 200], [cluster.send_request("GET", f"/v1/orgs/acme/documents/{document_id}?user=ann")[0] for document_id in document_ids]
 
 

@@ -311,6 +311,8 @@ type Operation struct {
 	IsWithheld bool `protobuf:"varint,99,opt,name=is_withheld,json=isWithheld,proto3" json:"is_withheld,omitempty"`
 	// For ADD_MEMBER and REMOVE_MEMBER: the operation is withheld unless it repeats the value of its open register.
 	RequiresStoredValue bool `protobuf:"varint,100,opt,name=requires_stored_value,json=requiresStoredValue,proto3" json:"requires_stored_value,omitempty"`
+	// For SET_ACL: it awaits nothing if it repeats the lists of its open register. Its sender names the edits again in each later grant.
+	IgnoresEqualLists bool `protobuf:"varint,101,opt,name=ignores_equal_lists,json=ignoresEqualLists,proto3" json:"ignores_equal_lists,omitempty"`
 	// For BEGIN_*_REPAIR: the lowest version to fence, or 0 for stuck_version. Before record version 4, the lowest one to discard.
 	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
 	// For BEGIN_*_REPAIR, from cluster version 2: a register without a version in that range keeps its value, and gains the fence.
@@ -501,6 +503,13 @@ func (x *Operation) GetIsWithheld() bool {
 func (x *Operation) GetRequiresStoredValue() bool {
 	if x != nil {
 		return x.RequiresStoredValue
+	}
+	return false
+}
+
+func (x *Operation) GetIgnoresEqualLists() bool {
+	if x != nil {
+		return x.IgnoresEqualLists
 	}
 	return false
 }
@@ -2484,7 +2493,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\xa6\n" +
+	"listsBytes\"\xd6\n" +
 	"\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
@@ -2507,7 +2516,8 @@ const file_record_proto_rawDesc = "" +
 	"\rrefused_edits\x18_ \x03(\v2\x19.genswitch.v1.RefusedEditR\frefusedEdits\x12\x1f\n" +
 	"\vis_withheld\x18c \x01(\bR\n" +
 	"isWithheld\x122\n" +
-	"\x15requires_stored_value\x18d \x01(\bR\x13requiresStoredValue\x12*\n" +
+	"\x15requires_stored_value\x18d \x01(\bR\x13requiresStoredValue\x12.\n" +
+	"\x13ignores_equal_lists\x18e \x01(\bR\x11ignoresEqualLists\x12*\n" +
 	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12\x1d\n" +
 	"\n" +
 	"adds_fence\x18\x12 \x01(\bR\taddsFence\x12%\n" +

@@ -110,6 +110,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.State = m.State.CloneVT()
 	r.IsWithheld = m.IsWithheld
 	r.RequiresStoredValue = m.RequiresStoredValue
+	r.IgnoresEqualLists = m.IgnoresEqualLists
 	r.MinStuckVersion = m.MinStuckVersion
 	r.AddsFence = m.AddsFence
 	r.PrecedesGrant = m.PrecedesGrant
@@ -968,6 +969,9 @@ func (this *Operation) EqualVT(that *Operation) bool {
 		return false
 	}
 	if this.RequiresStoredValue != that.RequiresStoredValue {
+		return false
+	}
+	if this.IgnoresEqualLists != that.IgnoresEqualLists {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2020,6 +2024,18 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IgnoresEqualLists {
+		i--
+		if m.IgnoresEqualLists {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.RequiresStoredValue {
 		i--
@@ -4157,6 +4173,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.RequiresStoredValue {
 		n += 3
 	}
+	if m.IgnoresEqualLists {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6001,6 +6020,26 @@ func (m *Operation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RequiresStoredValue = bool(v != 0)
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresEqualLists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresEqualLists = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11432,6 +11471,26 @@ func (m *Operation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RequiresStoredValue = bool(v != 0)
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresEqualLists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresEqualLists = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

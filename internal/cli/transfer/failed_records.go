@@ -18,13 +18,12 @@ func (k *recordKey) getScope() (_ withholding.Scope, affectsAccess bool) {
 	return withholding.NewScope(k.op, k.org, k.id)
 }
 
+// describeLine takes a put with an ACL for any other: the router needs its document's failure in case it refuses the text.
 func (k *recordKey) describeLine() withholding.Line {
 	line := withholding.Line{Org: k.org, ID: k.id, Number: k.number}
 	switch {
 	case k.isMembershipChange():
 		line.Kind = withholding.MembershipLine
-	case k.hasACL:
-		line.Kind = withholding.PutWithACL
 	case k.op == client.OpPut || k.op == client.OpSetAttributes || k.op == client.OpSetACL:
 		line.Kind = withholding.DocumentLine
 	}

@@ -34,6 +34,8 @@ type ImportOptions struct {
 	OnValidationProgress func(inputBytes int64)
 	// OnSkippedLine, if not nil, is called before the first write for each caption above a header, and each row that SkipFooter ignores.
 	OnSkippedLine func(Refusal)
+	// OnAbandonedEdits, if not nil, is called when the import stops repeating refused edits, and reads on for the revocations.
+	OnAbandonedEdits func()
 	// batchRecordLimit, if not 0, replaces maxBatchRecords in a test.
 	batchRecordLimit int
 }
@@ -79,6 +81,9 @@ func Import(ctx context.Context, api *client.Client, inputs []Input, options Imp
 		}
 		return err
 	}); err != nil {
+		return ImportSummary{}, err
+	}
+	if err := checkCheckpointPath(options.CheckpointPath); err != nil {
 		return ImportSummary{}, err
 	}
 	if options.Resume {

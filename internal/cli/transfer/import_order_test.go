@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/transfer/opensearch"
@@ -96,6 +99,156 @@ func TestRefusedEditsStopTheInputAtTheMemoryLimit(t *testing.T) {
 		synctest.Wait()
 		require.InDelta(t, maxRefusedBytes*9/8, input.Size()-int64(input.Len()), maxRefusedBytes/8)
 	})
+}
+
+func TestRevocationFollowsAnyAmountOfRefusedRecords(t *testing.T) {
+	const bodyBytes = maxBatchBytes / 2
+	for item, expectedErr := range map[string]string{overloadedItem: "overloaded", `{"status":409,"code":"version_conflict"}`: ""} {
+		fakeclock.RunTest(t, func(t *testing.T) {
+			input := strings.Repeat(`{"id":1,"body":"`+strings.Repeat("a", bodyBytes)+"\"}\n", 5*maxRefusedBytes/4/bodyBytes) + `{"op":"set_acl","id":1}`
+			var lastLines []string
+			var mutex sync.Mutex
+			api := lineTransport(func(line []byte) string {
+				if len(line) > bodyBytes {
+					return item
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				lastLines = append(lastLines, string(bytes.TrimSpace(line)))
+				return appliedItem
+			}).newClient()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*retryTimeout)
+			defer cancel()
+			summary, err := importReader(ctx, api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+			if expectedErr == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, expectedErr)
+				require.Zero(t, summary.RecordCount, "the checkpoint has passed a refused edit")
+			}
+			require.GreaterOrEqual(t, len(lastLines), 2)
+			require.Equal(t, `{"op":"put","org":"acme","id":"1"}`, lastLines[len(lastLines)-2])
+			require.Contains(t, lastLines[len(lastLines)-1], `"set_acl"`)
+		})
+	}
+}
+
+func TestImportOfAnOpenPipeEndsAfterItsEditsAreAbandoned(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		defer func() { require.NoError(t, writer.Close()) }()
+		startTime := time.Now()
+		_, err := importReader(t.Context(), lineTransport(func([]byte) string { return overloadedItem }).newClient(),
+			io.MultiReader(strings.NewReader(formatDocuments(0, 1000)), reader), newImportOptions(t, FormatNDJSON))
+		require.ErrorContains(t, err, "overloaded")
+		require.InDelta(t, 2*retryTimeout, time.Since(startTime), float64(retryTimeout/4))
+	})
+}
+
+func TestLinesFollowAnEditThatReusesTheVersionOfARefusedOne(t *testing.T) {
+	const refused, placeholder = `{"op":"put","id":"t","version":8,"body":"password"}`, `{"op":"put","org":"acme","id":"t"}`
+	for _, later := range []string{
+		`{"op":"put","id":"t","version":8,"acl":{"version":8,"allow":["everyone"]}}`,
+		`{"op":"put","id":"t","version":8}` + "\n" + `{"op":"add_member","group":"everyone"}`,
+	} {
+		for batchRecordLimit := 1; batchRecordLimit <= 3; batchRecordLimit++ {
+			fakeclock.RunTest(t, func(t *testing.T) {
+				options, grantCount := newImportOptions(t, FormatNDJSON), 0
+				options.batchRecordLimit, options.Concurrency = batchRecordLimit, 1
+				var mutex sync.Mutex
+				api := requestTransport(func(body string) (status int) {
+					mutex.Lock()
+					defer mutex.Unlock()
+					// A router that sees both edits withholds the grant itself.
+					if before, _, hasGrant := strings.Cut(body, "everyone"); hasGrant && !strings.Contains(before, "password") {
+						grantCount++
+						assert.Contains(t, before, placeholder, "%d records in a batch", batchRecordLimit)
+					}
+					if strings.Contains(body, `"put","org":"acme","id":"t","version"`) {
+						return http.StatusTooManyRequests
+					}
+					return http.StatusOK
+				}).newClient()
+				_, err := importReader(t.Context(), api, strings.NewReader(refused+"\n"+later), options)
+				require.Error(t, err)
+				require.Positive(t, grantCount)
+			})
+		}
+	}
+}
+
+// requestTransport returns the status of a whole request, whose lines are all applied if that is 200.
+type requestTransport func(body string) (status int)
+
+func (getStatus requestTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPost {
+		body, err := io.ReadAll(request.Body)
+		if request.Body = io.NopCloser(bytes.NewReader(body)); err != nil {
+			return nil, err
+		} else if status := getStatus(string(body)); status != http.StatusOK {
+			return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+		}
+	}
+	return lineTransport(func([]byte) string { return appliedItem }).RoundTrip(request)
+}
+
+func (getStatus requestTransport) newClient() *client.Client {
+	return client.New([]string{"http://router"}, "token", client.WithoutRetries(), client.WithHTTPClient(&http.Client{Transport: getStatus}))
+}
+
+func TestEditFollowsAnACLThatFailsWithoutItsRefusedPut(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		options, lines := newImportOptions(t, FormatNDJSON), []string(nil)
+		options.batchRecordLimit = 1
+		api := lineTransport(func(line []byte) string {
+			if bytes.Contains(line, []byte("set_acl")) {
+				return `{"status":409,"code":"version_conflict"}`
+			} else if bytes.Contains(line, []byte(`"acl"`)) {
+				return `{"status":503}`
+			}
+			lines = append(lines, string(bytes.TrimSpace(line)))
+			return appliedItem
+		}).newClient()
+		_, err := importReader(t.Context(), api, strings.NewReader(`{"id":"t","version":8,"acl":{"version":7}}`+"\n"+`{"id":"t","version":9}`), options)
+		require.Error(t, err)
+		require.Equal(t, []string{`{"op":"put","org":"acme","id":"t"}`, `{"op":"put","org":"acme","id":"t","version":9}`}, lines)
+	})
+}
+
+func TestSecondRequestOfABatchFollowsTheFailureInItsFirst(t *testing.T) {
+	mock := startMockBulk(t)
+	mock.getStatus = func(line string) int {
+		if strings.Contains(line, "refused by the router") {
+			return http.StatusBadRequest
+		}
+		return http.StatusOK
+	}
+	// The refused_edits of the set_acl lines enlarge the batch beyond one request.
+	const pairCount = 900
+	pair := `{"op":"put","org":"acme","id":"%d","version":1,"body":"` + strings.Repeat("a", maxBatchBytes/pairCount-120) + `"}` + "\n" + `{"op":"set_acl","org":"acme","id":"%[1]d"}` + "\n"
+	input := `{"id":"t","body":"refused by the router"}` + "\n"
+	for index := range pairCount {
+		input += fmt.Sprintf(pair, index)
+	}
+	require.Less(t, len(input), maxBatchBytes-1000)
+	_, err := importReader(t.Context(), mock.api, strings.NewReader(input+`{"op":"add_member","group":"g"}`), newImportOptions(t, FormatNDJSON))
+	require.NoError(t, err)
+	require.Equal(t, `{"op":"put","org":"acme","id":"t"}`, mock.lines[len(mock.lines)-2])
+}
+
+func TestImportReplacesNothingButACheckpoint(t *testing.T) {
+	for name, create := range map[string]func(path string) error{
+		"FIFO":       func(path string) error { return unix.Mkfifo(path, 0o600) },
+		"directory":  func(path string) error { return os.Mkdir(path, 0o700) },
+		"other file": func(path string) error { return os.WriteFile(path, []byte("notes"), 0o600) },
+	} {
+		options := newImportOptions(t, FormatNDJSON)
+		require.NoError(t, create(options.CheckpointPath))
+		_, err := importReader(t.Context(), startMockBulk(t).api, strings.NewReader(formatDocuments(0, 1)), options)
+		require.ErrorContains(t, err, "is not the checkpoint of an import", name)
+		_, err = os.Stat(options.CheckpointPath)
+		require.NoError(t, err, name)
+	}
 }
 
 func TestACLOfARefusedPutIsCountedByItsFirstResult(t *testing.T) {

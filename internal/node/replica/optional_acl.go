@@ -61,7 +61,7 @@ func (s *Service) selectOmittedACLs(current *state, request *pb.WriteRequest) (o
 
 // mayChangeAccess is false only if the same users can read the document before and after operation.
 func (s *Service) mayChangeAccess(operation *pb.Operation) (bool, error) {
-	if operation.IsInvalid {
+	if operation.IsInvalid || operation.IsWithheld {
 		state, err := s.store.GetRegisters(operation)
 		return state.MayRevoke(operation), err
 	}

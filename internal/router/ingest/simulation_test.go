@@ -52,7 +52,7 @@ func (r registerTable) applyRecordOperation(t *testing.T, request *pb.WriteReque
 	operation := request.Operations[number-1]
 	if request.ClusterVersion < uint32(version.Version2) {
 		var err error
-		assert.False(t, operation.IsWithheld || operation.RequiresStoredValue, "a node of cluster version 1 refuses %v", operation)
+		assert.False(t, operation.IsWithheld || operation.RequiresStoredValue || operation.IgnoresEqualLists, "a node of cluster version 1 refuses %v", operation)
 		r[getRowID(operation)], result, err = register.MergeVersion4(r[getRowID(operation)], operation, 1)
 		assert.NoError(t, err)
 		return result
@@ -185,7 +185,11 @@ func (c *simulatedCluster) applyOperations(request *pb.WriteRequest, count int) 
 		stored := c.registers[getRowID(operation)]
 		hasSameLists := slices.Equal(stored.ACL.ACL.GetAllow(), operation.Acl.GetAllow()) && slices.Equal(stored.ACL.ACL.GetDeny(), operation.Acl.GetDeny())
 		isNew := !stored.Content.IsPresent && !register.HasReaders(stored.ACL.ACL)
-		if slices.Contains(request.OptionalIndexes, uint32(index)) && !isWritten[getRowID(operation)] && (isNew || operation.Acl.Version <= stored.ACL.Version || hasSameLists) {
+		changesNothing := isNew || operation.Acl.GetVersion() <= stored.ACL.Version || hasSameLists
+		if operation.IsWithheld {
+			changesNothing = !stored.MayRevoke(operation)
+		}
+		if slices.Contains(request.OptionalIndexes, uint32(index)) && !isWritten[getRowID(operation)] && changesNothing {
 			results = append(results, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_OMITTED})
 			continue
 		}

@@ -9,9 +9,12 @@ import (
 
 // This file adapts records to cluster version 1, whose partitions withhold nothing themselves.
 
-// convertToVersion1 replaces elements of operations. A withheld one closes its register as an invalid one. An operation on which a
+// convertToVersion1 replaces operations of request. A withheld one closes its register as an invalid one. An operation on which a
 // later one of the record relies protects its own register after a conflict, since that later one is then still written.
-func convertToVersion1(operations []*pb.Operation) {
+func convertToVersion1(request *pb.WriteRequest) {
+	operations := request.Operations
+	// An earlier leader would omit an ACL that repeats the lists of a closed register.
+	request.OptionalIndexes = slices.DeleteFunc(request.OptionalIndexes, func(index uint32) bool { return operations[index].IsWithheld })
 	type documentID struct{ org, id string }
 	hasLaterACL, hasLaterEdit, hasLaterMembership := map[documentID]bool{}, map[documentID]bool{}, map[string]bool{}
 	for i, operation := range slices.Backward(operations) {
@@ -30,9 +33,9 @@ func convertToVersion1(operations []*pb.Operation) {
 		case isEdit && operation.Acl == nil:
 			hasLaterEdit[id] = true
 		}
-		if precedesGrant || closesACL {
+		if precedesGrant || closesACL || operation.IgnoresEqualLists {
 			operations[i] = operation.CloneVT()
-			operations[i].PrecedesGrant, operations[i].ClosesAclOnConflict = precedesGrant, closesACL
+			operations[i].PrecedesGrant, operations[i].ClosesAclOnConflict, operations[i].IgnoresEqualLists = precedesGrant, closesACL, false
 		}
 	}
 }

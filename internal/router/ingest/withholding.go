@@ -23,8 +23,6 @@ func (f *failureTracker) restrictStep(s step) (_ step, mustWrite bool) {
 	if !s.operation.IsWithheld {
 		return s, true
 	}
-	// The leader would omit an ACL that repeats the lists of a closed register.
-	s.isOptional = false
 	if mustWrite = s.operation.Acl != nil || isMembership(s.operation); !mustWrite {
 		s.line.isWithheld = true
 	}

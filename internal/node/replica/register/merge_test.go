@@ -62,6 +62,11 @@ func setWithheld(operation *pb.Operation) *pb.Operation {
 	return operation
 }
 
+func setIgnoresEqualLists(operation *pb.Operation) *pb.Operation {
+	operation.IgnoresEqualLists = true
+	return operation
+}
+
 // setRefusedPut names a put whose content equals no stored one.
 func setRefusedPut(operation *pb.Operation, version int64) *pb.Operation {
 	operation.RefusedEdits = []*pb.RefusedEdit{{Version: version, ContentHash: document.InvalidContentHash}}
@@ -200,6 +205,10 @@ func TestScenarios(t *testing.T) {
 		},
 		"a set_acl awaits its edit even if it repeats the lists": {
 			{newPutWithACL(1, 1, "user:a"), applied, readable}, {newACL(2, "user:a", 3), applied, hidden}, {newPut(2), applied, hidden}, {newPut(3), applied, readable},
+		},
+		"a set_acl that ignores equal lists awaits its edit if it reopens the register": {
+			{newPutWithACL(1, 1, "user:a"), applied, readable}, {setIgnoresEqualLists(newACL(2, "user:a", 3)), applied, readable},
+			{setWithheld(newACL(3, "user:b", 0)), withheld, hidden}, {setIgnoresEqualLists(newACL(4, "user:a", 3)), applied, hidden}, {newPut(3), applied, readable},
 		},
 		"a set_acl only revokes after a refused edit that reuses a version": {
 			{newPutWithACL(2, 1, "user:a"), applied, readable}, {setRefusedPut(newACL(2, "user:a", 0), 2), contentRequired, readable},
