@@ -96,7 +96,7 @@ func (r *repair) parseSourceLines(output []byte, states []client.RegisterState) 
 		if line == nil && state.Kind == client.RegisterACL {
 			_ = json.Unmarshal(linesByKind[client.RegisterContent]["acl"], &line, jsontext.AllowInvalidUTF8(true)) // Any other value has no version.
 		}
-		if err := r.checkUnrepaired(state, line.getVersion()); err != nil {
+		if err := r.checkKeptValue(state, line.getVersion()); err != nil {
 			return nil, err
 		}
 	}

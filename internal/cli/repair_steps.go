@@ -126,11 +126,11 @@ func (r *repair) hasStuckFence(state client.RegisterState) bool {
 	return slices.ContainsFunc(r.stuckVersions, func(version int64) bool { return slices.Contains(state.FencedVersions, version) })
 }
 
-// checkUnrepaired fails if a register that is not being repaired may be stuck too: opening the other one would then expose its mistake.
+// checkKeptValue fails if a value that no begin has discarded may be stuck too: the completion would then expose that mistake.
 // state precedes the reading of the source, whose sourceVersion is 0 if COMMAND has printed none.
-func (r *repair) checkUnrepaired(state client.RegisterState, sourceVersion int64) error {
+func (r *repair) checkKeptValue(state client.RegisterState, sourceVersion int64) error {
 	for index, minVersion := range r.minVersions {
-		if state.RepairToken == "" && state.Version >= minVersion && state.Version > sourceVersion && (sourceVersion != 0 || state.Version <= r.stuckVersions[index]) {
+		if state.Version >= minVersion && state.Version > sourceVersion && (sourceVersion != 0 || state.Version <= r.stuckVersions[index]) {
 			return fmt.Errorf("the %s has version %d, which may be a mistake too, and no line has that version or a later one: "+
 				"print the %[1]s, or add --stuck-version %[2]d with its --min-stuck-version", state.Kind, state.Version)
 		}

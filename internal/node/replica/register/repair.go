@@ -86,6 +86,8 @@ func (r *Register) beginRepair(operation *pb.Operation, stuck Value, begin *writ
 		return epochConflict
 	case version != 0 && version != stuck.Version && !isAdded && (fence == nil || fence.MinVersion == minVersion):
 		return versionConflict
+	case version != stuck.Version && containsVersion(operation, stuck.Version) && !r.hasFence(stuck.Version) && !begin.isVersion4:
+		return versionConflict // The wider fence would keep a value that it declares a mistake.
 	}
 	repair := r.copyRepair(begin.timestamp)
 	if version != 0 && (version == stuck.Version || isAdded) && len(repair.Fences) >= maxFenceCount && !begin.isVersion4 {

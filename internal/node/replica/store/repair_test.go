@@ -44,6 +44,21 @@ func TestFeedHasTheEpochOfAnEarlierReleasesRepair(t *testing.T) {
 	}
 }
 
+func TestWiderFenceCannotCoverTheStoredVersion(t *testing.T) {
+	s := openACLStore(t)
+	beginRepair := func(epoch uint64, minVersion int64) pb.Outcome {
+		begin := newDocumentOperation(pb.OperationKind_OPERATION_KIND_BEGIN_CONTENT_REPAIR, 0)
+		begin.Epoch, begin.MinStuckVersion, begin.StuckVersion = epoch, minVersion, 900
+		result, _ := s.applyOperation(version4+1, begin)
+		return result.Outcome
+	}
+	s.applyOperation(version4+1, newDocumentOperation(pb.OperationKind_OPERATION_KIND_DELETE, 900))
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, beginRepair(0, 900))
+	s.applyOperation(version4+1, newDocumentOperation(pb.OperationKind_OPERATION_KIND_DELETE, 800))
+	require.Equal(t, pb.Outcome_OUTCOME_VERSION_CONFLICT, beginRepair(1, 800))
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, beginRepair(1, 801))
+}
+
 func TestNoNumberOfRepairsDropsAFence(t *testing.T) {
 	const repairCount, stride = 70, 1000
 	s := openACLStore(t)
