@@ -5,6 +5,9 @@ import "encoding/json"
 // MaxComparedQueries limits the queries of one comparison.
 const MaxComparedQueries = 10_000
 
+// MaxCompareRequestBytes limits the JSON of a CompareRequest.
+const MaxCompareRequestBytes = 16 << 20
+
 // ComparedQuery is one query of a comparison. Its fields but Judgments are those of SearchRequest.
 type ComparedQuery struct {
 	Org              string          `json:"org"`

@@ -1,17 +1,19 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/cli/queryfile"
 )
 
@@ -52,14 +54,26 @@ func (f *queryFlags) readQueries(input io.Reader) (queries []client.ComparedQuer
 		return nil, newUsageError("%w", err)
 	}
 	for _, query := range parsed {
-		if f.judgmentsPath == "" || slices.ContainsFunc(slices.Collect(maps.Values(query.Judgments)), func(grade int) bool { return grade > 0 }) {
+		// Other grades affect no measure, and are nearly all of a TREC pool.
+		if maps.DeleteFunc(query.Judgments, func(_ string, grade int) bool { return grade <= 0 }); f.judgmentsPath == "" || len(query.Judgments) > 0 {
 			queries = append(queries, query.ComparedQuery)
 		}
 	}
 	if len(queries) == 0 {
 		return nil, newUsageError("--judgments: none of the %d queries has a document with a grade above 0", len(parsed))
 	}
-	return queries, nil
+	return queries, checkRequestSize(queries)
+}
+
+// checkRequestSize refuses queries that no router would accept, before a rebuild spends hours on its generation.
+func checkRequestSize(queries []client.ComparedQuery) error {
+	name := strings.Repeat("g", identifier.MaxBytes)
+	encoded, err := json.Marshal(client.CompareRequest{Baseline: name, Candidate: name, Queries: queries})
+	if err == nil && len(encoded) > api.MaxCompareRequestBytes {
+		return newUsageError("the queries and their judgments with a grade above 0 have %d bytes as JSON, the limit is %d MiB: compare them in parts",
+			len(encoded), api.MaxCompareRequestBytes>>20)
+	}
+	return err
 }
 
 func (f *queryFlags) parseFiles(input io.Reader) (queries []queryfile.Query, err error) {

@@ -110,14 +110,18 @@ func convertScheme(text []byte) ([]byte, error) {
 	if json.Compact(&compact, bytes.TrimPrefix(text, []byte("\ufeff"))) == nil {
 		text = compact.Bytes()
 	}
+	var root yaml.Node
 	var sections map[string]any
-	if err := yaml.Unmarshal(text, &sections); err != nil {
+	err := yaml.Unmarshal(text, &root)
+	if keepDatesAsText(&root); err == nil {
+		err = root.Decode(&sections)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("expected an object with analyzer, chunker and scorer: %w", err)
 	}
 	overrides, _ := sections["overrides"].([]any)
 	for i, override := range overrides {
 		if fields, isObject := override.(map[string]any); isObject {
-			var err error
 			if overrides[i], err = expandPreset(fmt.Sprintf("scheme.overrides[%d]", i), fields); err != nil {
 				return nil, err
 			}
@@ -128,6 +132,16 @@ func convertScheme(text []byte) ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(merged)
+}
+
+// keepDatesAsText keeps a name such as 2024-01-15 from being decoded as a time, whose JSON is another text.
+func keepDatesAsText(node *yaml.Node) {
+	if node.Kind == yaml.ScalarNode && node.ShortTag() == "!!timestamp" {
+		node.Tag = "!!str"
+	}
+	for _, child := range node.Content {
+		keepDatesAsText(child)
+	}
 }
 
 // expandPreset returns sections without the key "preset". Each field that they have replaces that of the preset.

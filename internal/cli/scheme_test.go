@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -31,4 +33,11 @@ func TestSchemeFileOverridesSingleFieldsOfAPreset(t *testing.T) {
 			t.Errorf("%s: scheme=%+v, error=%v, expected %+v", overrides, actual, err, expected)
 		}
 	}
+}
+
+func TestNamesThatLookLikeDatesStayText(t *testing.T) {
+	scheme, err := loadScheme("-", strings.NewReader("preset: simple\noverrides:\n- orgs: [2024-01-15, 2024-1-5 10:00:00]\n  scorer: {type: bm25, recency: {attribute: 2024-02-01}}"))
+	require.NoError(t, err)
+	require.Equal(t, []string{"2024-01-15", "2024-1-5 10:00:00"}, scheme.Overrides[0].Orgs)
+	require.Equal(t, "2024-02-01", scheme.Overrides[0].Scheme.Scorer.Recency.Attribute)
 }

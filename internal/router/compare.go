@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	maxCompareBodyBytes = 16 << 20
+	maxCompareBodyBytes = api.MaxCompareRequestBytes
 	// compareParallelism bounds the load that a comparison adds to live traffic.
 	compareParallelism = 4
 	// compareTimeout keeps the response within the timeouts of clients and proxies. Later queries are skipped.
@@ -130,8 +131,10 @@ func parseComparedQueries(queries []api.ComparedQuery) ([]*pb.SearchRequest, err
 	return requests, nil
 }
 
-// collectAnswer fills answer. It returns false without an error if the answer was stale or refused
-// for overload or its size, which says nothing about the generation's scheme.
+var skippedCodes = []apierror.Code{apierror.Overloaded, apierror.TooLarge, apierror.InvalidRequest, apierror.Restoring}
+
+// collectAnswer fills answer. It returns false without an error if the answer was stale, or refused for a reason that
+// concerns only its query or its organization. A query can become invalid after it was sampled, when a document gets a new attribute.
 func (s *server) collectAnswer(ctx context.Context, template *pb.SearchRequest, generationName string, answer *compare.Answer) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -139,7 +142,7 @@ func (s *server) collectAnswer(ctx context.Context, template *pb.SearchRequest, 
 	request.GenerationName = generationName
 	start := time.Now()
 	reply, err := s.searcher.RunSearch(ctx, request)
-	if apierror.HasCode(err, apierror.Overloaded) || apierror.HasCode(err, apierror.TooLarge) {
+	if slices.ContainsFunc(skippedCodes, func(code apierror.Code) bool { return apierror.HasCode(err, code) }) {
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -11,13 +11,15 @@ import (
 	"github.com/genswitch/genswitch/internal/router/compare"
 )
 
-func TestComparisonSkipsQueryWhosePageIsTooLarge(t *testing.T) {
-	f := startFixture(t, &fakeNode{onSearch: func(*fakeSearch) (*pb.SearchResponse, error) {
-		return nil, apierror.New(apierror.TooLarge, "the page exceeds its limit")
-	}})
-	isCompared, err := f.server.collectAnswer(t.Context(), &pb.SearchRequest{Org: "o", Query: "q", Limit: 10}, "g2", &compare.Answer{})
-	require.NoError(t, err)
-	require.False(t, isCompared)
+func TestComparisonSkipsRefusedQueryButNotRefusedGeneration(t *testing.T) {
+	for code, isSkipped := range map[apierror.Code]bool{
+		apierror.TooLarge: true, apierror.InvalidRequest: true, apierror.Restoring: true, apierror.GenerationNotReady: false,
+	} {
+		f := startFixture(t, &fakeNode{onSearch: func(*fakeSearch) (*pb.SearchResponse, error) { return nil, apierror.New(code, "refused") }})
+		isCompared, err := f.server.collectAnswer(t.Context(), &pb.SearchRequest{Org: "o", Query: "q", Limit: 10}, "g2", &compare.Answer{})
+		require.Equal(t, isSkipped, err == nil, "%s: %v", code, err)
+		require.False(t, isCompared)
+	}
 }
 
 func TestQueryWithDefaultMinMatchingWordsIsSampled(t *testing.T) {

@@ -80,7 +80,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: "/v1/cuts/seal", access: accessFeed, class: classExport, handle: newCutHandler(handleSealCut), queryNames: []string{"org"}, maxBodyBytes: maxCutBodyBytes, isLongRunning: true},
 	{method: "POST", pattern: "/v1/analyze", access: accessClusterAdmin, class: classExport, handle: (*server).handleAnalyze, maxBodyBytes: maxTextBodyBytes},
 
-	{method: "POST", pattern: "/v1/generations", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCreateGeneration, maxBodyBytes: maxSmallBodyBytes},
+	{method: "POST", pattern: "/v1/generations", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCreateGeneration, maxBodyBytes: maxSchemeBodyBytes},
 	{method: "GET", pattern: "/v1/generations", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleListGenerations},
 	{method: "GET", pattern: generationPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetGeneration, queryNames: []string{"cutover_sequence"}},
 	{method: "DELETE", pattern: generationPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDropGeneration, queryNames: []string{"force", "if_id", "if_epoch"}},

@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"net/http"
 
@@ -61,15 +62,20 @@ func callControl[Request, Reply any](ctx context.Context, s *server,
 	})
 }
 
+// maxSchemeBodyBytes holds the largest valid scheme with all its defaults, also if it is indented.
+const maxSchemeBodyBytes = 1 << 20
+
 func parseScheme(data []byte) (*analysis.Scheme, error) {
 	switch {
 	case len(data) == 0 || jsontext.Value(data).Kind() == 'n':
 		return nil, newInvalidError("scheme is required")
-	case len(data) > maxSmallBodyBytes:
-		return nil, apierror.New(apierror.TooLarge, "scheme has %d bytes, the limit is %d", len(data), maxSmallBodyBytes)
+	case len(data) > maxSchemeBodyBytes:
+		return nil, apierror.New(apierror.TooLarge, "scheme has %d bytes, the limit is %d", len(data), maxSchemeBodyBytes)
 	}
 	scheme, err := analysis.ParseScheme(data)
-	if err != nil {
+	if errors.Is(err, analysis.ErrSchemeTooLarge) {
+		return nil, apierror.New(apierror.TooLarge, "%v", err)
+	} else if err != nil {
 		return nil, newInvalidError("%v", err)
 	}
 	return scheme, nil

@@ -8,6 +8,6 @@
 
 **Fix** `too_large` skips the query, and `min_matching_words: 1` is sampled. A compared query has no field for the others, so their omission stays, and is now documented.
 
-**Test** `router.TestComparisonSkipsQueryWhosePageIsTooLarge` and `router.TestQueryWithDefaultMinMatchingWordsIsSampled`.
+**Test** `router.TestComparisonSkipsRefusedQueryButNotRefusedGeneration` and `router.TestQueryWithDefaultMinMatchingWordsIsSampled`.
 
 **Cost** None.

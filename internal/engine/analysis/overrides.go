@@ -7,11 +7,21 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/genswitch/genswitch/internal/base/identifier"
 )
 
-// MaxOverrideCount bounds the overrides of a scheme.
-const MaxOverrideCount = 32
+const (
+	// MaxOverrideCount bounds the overrides of a scheme.
+	MaxOverrideCount = 32
+	// maxOrgListBytes bounds their lists of organizations together, as JSON. All other fields have small limits, so
+	// this bounds a scheme in every spelling.
+	maxOrgListBytes = 64 << 10
+)
+
+// ErrSchemeTooLarge means that the overrides name too many organizations.
+var ErrSchemeTooLarge = errors.New("scheme is too large")
 
 // Override gives some organizations another scheme.
 type Override struct {
@@ -48,13 +58,17 @@ func parseOverrides(base schemeJSON) (overrides []Override, _ error) {
 	if len(base.Overrides) > MaxOverrideCount {
 		return nil, fmt.Errorf("scheme.overrides has %d entries, expected at most %d", len(base.Overrides), MaxOverrideCount)
 	}
-	indexesByOrg := map[string]int{}
+	indexesByOrg, orgListBytes := map[string]int{}, 0
 	for i, wire := range base.Overrides {
 		field := fmt.Sprintf("scheme.overrides[%d]", i)
 		if len(wire.Orgs) == 0 || wire.Analyzer == nil && wire.Chunker == nil && wire.Scorer == nil {
 			return nil, fmt.Errorf("%s requires orgs, and an analyzer, a chunker or a scorer", field)
 		}
 		orgs := slices.Compact(slices.Sorted(slices.Values(wire.Orgs)))
+		encodedOrgs, _ := json.Marshal(orgs) // The names are from valid JSON.
+		if orgListBytes += len(encodedOrgs); orgListBytes > maxOrgListBytes {
+			return nil, fmt.Errorf("%w: the orgs of its overrides up to %s have %d bytes as JSON, the limit is %d (64 KiB)", ErrSchemeTooLarge, field, orgListBytes, maxOrgListBytes)
+		}
 		for _, org := range orgs {
 			if len(org) == 0 || len(org) > identifier.MaxBytes {
 				return nil, fmt.Errorf("%s.orgs has a name of %d bytes, expected 1 to %d", field, len(org), identifier.MaxBytes)

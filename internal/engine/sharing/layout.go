@@ -66,3 +66,6 @@ func (l Layout) EncodeIndexScheme(position int) []byte {
 	scheme.Overrides = nil
 	return scheme.EncodeJSON()
 }
+
+// AssumeIndexBytes returns the size of an index of textBytes for which there is no sample.
+func AssumeIndexBytes(textBytes uint64) uint64 { return textBytes / 2 }

@@ -13,14 +13,13 @@ import (
 )
 
 const (
-	// estimateTimeout allows for the samples of a saturated node. diskSampleTimeout leaves time for the rest of a creation.
+	// estimateTimeout allows for the samples of a saturated node. diskSampleTimeout exceeds the time after which a node
+	// answers without a sample, and leaves time for the rest of a creation.
 	estimateTimeout   = 45 * time.Second
-	diskSampleTimeout = 3 * time.Second
+	diskSampleTimeout = 4 * time.Second
 	// A node with space for maxIndexBytesPerTextByte and maxIndexBytesPerDocument needs no sample before a build.
 	maxIndexBytesPerTextByte = 3
 	maxIndexBytesPerDocument = 300
-	// indexBytesPerTextByte takes the place of a sample that has failed.
-	indexBytesPerTextByte = 0.5
 	// coordinationSeconds covers the start of a build, its last units and its gate.
 	coordinationSeconds = 0.25
 )
@@ -105,8 +104,9 @@ func (c *controller) checkDiskSpace(ctx context.Context, creation *pb.CreateGene
 		return textBytes*maxIndexBytesPerTextByte+documentCount*maxIndexBytesPerDocument > status.DiskBuildBytes
 	})
 	for i, estimate := range estimates {
+		// Without an answer, the text of the overrides' organizations is unknown.
 		if errs[i] != nil && sharing.ListUses(request.Generation)[0].Id == request.Generation.Id {
-			estimate.DiskBytes = uint64(float64(estimate.TextBytes) * indexBytesPerTextByte)
+			estimate.DiskBytes = sharing.AssumeIndexBytes(estimate.TextBytes)
 		}
 		if estimate.DiskBytes > estimate.AvailableDiskBytes {
 			return apierror.New(apierror.InsufficientDisk, "node %s needs about %d bytes for the generation, but has %d available for builds",

@@ -130,9 +130,9 @@ func (r *replica) measureIndexingLag(current *state, queueDelay time.Duration) *
 		report.QueueNanoseconds = int64(queueDelay)
 	}
 	for _, g := range current.indexes {
-		if g.GetSettings().Ready {
+		if settings := g.GetSettings(); settings.Ready {
 			g.VisitReplayLags(func(org string, lag time.Duration) {
-				if lag > maxUnpacedLag {
+				if lag > maxUnpacedLag && settings.IsReadyFor(org) {
 					report.OrgNanoseconds[org] = max(report.OrgNanoseconds[org], int64(lag))
 				}
 			})

@@ -83,7 +83,7 @@ func (s *Service) CountMissingReplicas(current *clustermap.Map) (count int) {
 // isIndexed reports whether no ready generation lags by more than a query would wait.
 func (s *state) isIndexed() bool {
 	for _, g := range s.indexes {
-		if settings := g.GetSettings(); settings.Ready && !settings.Paused && g.GetBacklog().GetAge() > query.MaxFreshnessWait {
+		if settings := g.GetSettings(); settings.Ready && !settings.Paused && g.GetBacklog(settings.ReadyScope).GetAge() > query.MaxFreshnessWait {
 			return false
 		}
 	}

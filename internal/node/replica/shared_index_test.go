@@ -11,23 +11,29 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/sharing"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
+
+// planOverride returns a ready generation that has the initial scheme, but the paragraph chunker for org.
+func planOverride(t *testing.T, id uint64, org string, configuration *pb.Configuration) *pb.Generation {
+	scheme := strings.TrimSuffix(analysis.InitialSchemeJSON, "}") + `,"overrides":[{"orgs":["` + org + `"],"chunker":{"type":"paragraph"}}]}`
+	planned := &pb.Generation{Id: id, Uuid: []byte{1}, Scheme: []byte(scheme), Ready: true}
+	require.NoError(t, sharing.PlanIndexes(planned, configuration))
+	return planned
+}
+
+func (n splitNode) applyGenerations(r *replica, generations ...*pb.Generation) {
+	revision := r.state.Load().configuration.Revision + 1
+	n.applyRecord(r, &pb.Record{Configuration: &pb.Configuration{Revision: revision, LastGenerationId: 3, Generations: generations}})
+}
 
 func TestIndexHoldsExactlyTheOrgsThatAGenerationUsesItFor(t *testing.T) {
 	const documentCount = 300
 	n := openSplitNode(t, t.TempDir())
 	r := n.loadParent(documentCount)
 	initial := r.state.Load().configuration
-	newGeneration := func(id uint64, org string) *pb.Generation {
-		scheme := strings.TrimSuffix(analysis.InitialSchemeJSON, "}") + `,"overrides":[{"orgs":["` + org + `"],"chunker":{"type":"paragraph"}}]}`
-		planned := &pb.Generation{Id: id, Uuid: []byte{1}, Scheme: []byte(scheme), Ready: true}
-		require.NoError(t, sharing.PlanIndexes(planned, initial))
-		return planned
-	}
-	configure := func(generations ...*pb.Generation) {
-		revision := r.state.Load().configuration.Revision + 1
-		n.applyRecord(r, &pb.Record{Configuration: &pb.Configuration{Revision: revision, LastGenerationId: 3, Generations: generations}})
-	}
+	newGeneration := func(id uint64, org string) *pb.Generation { return planOverride(t, id, org, initial) }
+	configure := func(generations ...*pb.Generation) { n.applyGenerations(r, generations...) }
 	waitForDocuments := func(index *generation.Index, expectedCount uint64) {
 		t.Helper()
 		require.Eventually(t, func() bool {
@@ -58,4 +64,31 @@ func TestIndexHoldsExactlyTheOrgsThatAGenerationUsesItFor(t *testing.T) {
 	// A recovery can bring back the dropped generation.
 	configure(first, overridden)
 	require.Equal(t, documentCount, n.countIndexedDocuments(r))
+}
+
+func TestPauseHoldsTheOrgsThatOnlyThePausedGenerationNeeds(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(10)
+	first := r.state.Load().configuration.Generations[0]
+	whole := &pb.Generation{Id: 2, Uuid: []byte{1}, Scheme: []byte(strings.Replace(analysis.InitialSchemeJSON, "document", "paragraph", 1)), Ready: true}
+	overridden := planOverride(t, 3, "other", &pb.Configuration{Generations: []*pb.Generation{first, whole}})
+	n.applyGenerations(r, first, whole, overridden)
+	shared := r.state.Load().generations[2].GetIndex(splitOrg)
+	require.Same(t, shared, r.state.Load().generations[3].GetIndex("other"))
+	require.Eventually(t, func() bool { return shared.GetStatus().Built }, time.Minute, time.Millisecond)
+
+	paused := whole.CloneVT()
+	paused.Ready, paused.Paused = false, true
+	n.applyGenerations(r, first, paused, overridden)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, "new", 1, "ticket", nil), storetest.NewPut("other", "new", 1, "ticket", nil)}})
+	current := r.state.Load()
+	require.Eventually(t, func() bool { return current.generations[3].GetBacklog().IsEmpty() }, time.Minute, time.Millisecond)
+	require.False(t, current.generations[2].GetBacklog().IsEmpty(), "the paused generation has indexed an edit")
+	require.Positive(t, current.generations[2].GetStatus().LagSeconds)
+	require.Zero(t, current.generations[3].GetStatus().LagSeconds)
+	require.Zero(t, current.getIndexingLag(current.catalog.GetOrg(splitOrg)))
+
+	n.applyGenerations(r, first, whole, overridden)
+	require.Eventually(t, func() bool { return current.generations[2].GetBacklog().IsEmpty() }, time.Minute, time.Millisecond)
+	require.EqualValues(t, 12, shared.GetStatus().SegmentDocumentCount)
 }

@@ -22,6 +22,8 @@ const (
 	maxDiskOnlySampledBytes = 32 << 20
 	minSampleCount          = 8
 	maxSampleCount          = 512
+	// defaultDiskSampleTimeout leaves time for the rest of a creation.
+	defaultDiskSampleTimeout = 3 * time.Second
 	// These are a node's CPU times beside its workers: to copy, verify and write the files, and to plan, attach and audit the documents.
 	nodeSecondsPerIndexByte = 4e-9
 	nodeSecondsPerDocument  = 2e-6
@@ -58,7 +60,11 @@ func (x *Indexer) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRe
 	}
 	totalCost, sampledBytes := getTotalCost(total), float64(maxDiskOnlySampledBytes)
 	var load coreLoad
-	if !request.IsDiskOnly {
+	if request.IsDiskOnly {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, x.diskSampleTimeout)
+		defer cancel()
+	} else {
 		load, sampledBytes = measureCoreLoad(ctx, loadMeasurementDuration), maxSampledBytes
 	}
 	workerCount := min(max(x.Pressure.GetWorkerLimit(), 1), getScanWorkerCount(totalCost/int64(replicaCount), builder.GetCoreShare()))
@@ -69,7 +75,10 @@ func (x *Indexer) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRe
 		queueErr := x.scheduler.runJob(ctx, job{class: overdueClass, run: func() {
 			samples, err = x.buildSamples(ctx, index, min(cost, sampledBytes*cost/float64(totalCost)), sampledBytes/minSampleCount)
 		}})
-		if err = cmp.Or(queueErr, err); err != nil {
+		if err = cmp.Or(queueErr, err); err != nil && request.IsDiskOnly {
+			x.Logger.Warn("a sample failed or timed out, so the size of the index is assumed", "error", err)
+			return &pb.NodeEstimate{TextBytes: uint64(total.TextBytes), DiskBytes: sharing.AssumeIndexBytes(uint64(total.TextBytes))}, nil
+		} else if err != nil {
 			return nil, err
 		}
 		for _, built := range samples {
@@ -119,7 +128,7 @@ func extrapolateSeconds(samples []sample, cost float64) (seconds float64) {
 	return seconds + cost*warm.cpuSeconds/max(warm.cost, 1)
 }
 
-// buildSamples chooses organizations in proportion to their cost, so each sample stands for an equal share of source.
+// buildSamples chooses organizations, and first documents, in proportion to their cost, so each sample stands for an equal share of source.
 func (x *Indexer) buildSamples(ctx context.Context, source sampledIndex, maxTotalCost, maxSampleCost float64) (samples []sample, _ error) {
 	orgs, totalCost := source.orgs, getTotalCost(source.size)
 	worker, err := builder.StartWorker(builder.LowPriority)
@@ -139,7 +148,7 @@ func (x *Indexer) buildSamples(ctx context.Context, source sampledIndex, maxTota
 		offset := int64(fraction * float64(totalCost))
 		index, _ := slices.BinarySearch(ends, offset+1)
 		chosen := orgs[index]
-		built, err := x.buildSample(ctx, worker, source.scheme, chosen, maxSampleCost, float64(ends[index]-offset)/float64(getTotalCost(chosen.view.Size)))
+		built, err := x.buildSample(ctx, worker, source.scheme, chosen, maxSampleCost, findOrdinalByCost(chosen.view, ends[index]-offset-1))
 		if err != nil {
 			return nil, err
 		}
@@ -150,13 +159,25 @@ func (x *Indexer) buildSamples(ctx context.Context, source sampledIndex, maxTota
 	return samples, nil
 }
 
-// buildSample indexes consecutive documents, from startFraction of the organization's ordinals on.
-func (x *Indexer) buildSample(ctx context.Context, worker *builder.Worker, scheme []byte, source sampledOrg, maxCost, startFraction float64,
+// findOrdinalByCost returns the first ordinal at which the summed cost of the documents of view exceeds offset.
+func findOrdinalByCost(view *catalog.View, offset int64) catalog.Ordinal {
+	for ordinal := range view.GetOrdinalCount() {
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 {
+			if offset -= getCost(entry); offset < 0 {
+				return ordinal
+			}
+		}
+	}
+	return 0
+}
+
+// buildSample indexes consecutive documents of source, from the ordinal start on.
+func (x *Indexer) buildSample(ctx context.Context, worker *builder.Worker, scheme []byte, source sampledOrg, maxCost float64, start catalog.Ordinal,
 ) (built sample, _ error) {
 	startSeconds, count := worker.GetCPUSeconds(), source.view.GetOrdinalCount()
 	entries, err := worker.BuildSegments(ctx, scheme, func(addText func(string, builder.Text) error) error {
 		for i := catalog.Ordinal(0); i < count && built.cost < maxCost; i++ {
-			entry := source.view.GetDocument((catalog.Ordinal(startFraction*float64(count)) + i) % count).Entry
+			entry := source.view.GetDocument((start + i) % count).Entry
 			if entry.TextTimestamp == 0 {
 				continue
 			}

@@ -55,3 +55,26 @@ func TestEachWorkerPaysForItsColdStartOnce(t *testing.T) {
 		require.InDelta(t, expected, extrapolateSeconds(samples, cost), 1e-9, "cost=%v", cost)
 	}
 }
+
+func TestSamplesStartInProportionToText(t *testing.T) {
+	f := newFixture(t)
+	for document := range 1000 {
+		f.applyOperation(storetest.NewPut("org", fmt.Sprint(document), 1, strings.Repeat("ticket ", 1+document/998*10_000), nil))
+	}
+	f.reopenGeneration(true)
+	indexes, _, err := listNewIndexes(&pb.Generation{Scheme: f.index.GetSettings().Scheme}, []*catalog.Catalog{f.catalog})
+	require.NoError(t, err)
+	// Each sample is one document, and the last two documents are two thirds of the cost.
+	samples, err := f.indexer.buildSamples(t.Context(), indexes[0], 20*70_000, 1)
+	require.NoError(t, err)
+	require.InDelta(t, 30, len(samples), 2, "expected 20 large documents, and half as many small ones")
+}
+
+func TestSlowSampleIsReplacedByHalfOfTheNewIndexesText(t *testing.T) {
+	f := newReplicaSet(t, 1, 40).replicas[0]
+	f.indexer.diskSampleTimeout = 0
+	planned := &pb.Generation{Id: 2, Scheme: f.index.GetSettings().Scheme, Indexes: []*pb.IndexUse{{Id: 1}, {Id: 2, Orgs: []string{"small4"}}}}
+	estimate, err := f.indexer.EstimateBuild(t.Context(), &pb.EstimateBuildRequest{Generation: planned, IsDiskOnly: true}, []*catalog.Catalog{f.catalog}, 1)
+	require.NoError(t, err)
+	require.EqualValues(t, f.catalog.GetView("small4").Size.TextBytes/2, estimate.DiskBytes)
+}

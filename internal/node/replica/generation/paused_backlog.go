@@ -49,7 +49,7 @@ func (ix *Index) recordPausedChange(timestamp keyspace.Timestamp) {
 }
 
 func (ix *Index) recordBacklogAtPause() {
-	if backlog := ix.getScheduledBacklog(); !backlog.IsEmpty() {
+	if backlog := ix.getScheduledBacklog(ix.GetSettings().Scope); !backlog.IsEmpty() {
 		// The clock of a log that is being replayed is the earlier one.
 		ix.recordPausedChange(keyspace.Timestamp(min(uint64(backlog.AppliedAt.UnixNano()), ix.clock.Load())))
 	}

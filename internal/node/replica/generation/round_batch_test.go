@@ -53,7 +53,7 @@ func TestBatchEndsAtTheLimitOfItsOrganizationOrOfTheNode(t *testing.T) {
 func TestEditsShareARoundThatAnyReaderStarts(t *testing.T) {
 	for name, endBatch := range map[string]func(*fixture){
 		"query": func(f *fixture) { f.pinFreshView() },
-		"gate":  func(f *fixture) { f.index.GetBacklog() },
+		"gate":  func(f *fixture) { f.index.GetBacklog(f.index.GetSettings().Scope) },
 		"maintenance": func(f *fixture) {
 			f.index.getOrgIndex(f.catalog.GetOrg(org)).batch.startTime = time.Now().Add(-maxBatchAge)
 			f.indexer.maintainIndexes()
@@ -64,7 +64,7 @@ func TestEditsShareARoundThatAnyReaderStarts(t *testing.T) {
 		f.buildSmallGeneration()
 		for i := range 5 {
 			f.applyEdit(i)
-			f.waitUntil("no round is scheduled", func() bool { return f.index.getScheduledBacklog().IsEmpty() })
+			f.waitUntil("no round is scheduled", func() bool { return f.index.getScheduledBacklog(f.index.GetSettings().Scope).IsEmpty() })
 		}
 		endBatch(f)
 		f.waitUntil("the edits are indexed after the "+name, func() bool { return len(f.index.getBusyOrgIndexes()) == 0 })

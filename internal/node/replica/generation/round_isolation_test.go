@@ -155,7 +155,7 @@ func TestFullHeapRefusesTextAndThenStopsSmallRounds(t *testing.T) {
 	f.indexer.heapBytes.Store(heapFactorForRounds*f.indexer.maxHeapBytes + 1)
 	f.replaceTexts(1, 3, "pending")
 	f.waitUntilIdle(roundClass)
-	require.False(t, f.index.GetBacklog().IsEmpty())
+	require.False(t, f.index.GetBacklog(f.index.GetSettings().Scope).IsEmpty())
 	f.indexer.maintainIndexes()
 	f.requireIndexEqualsStore()
 }

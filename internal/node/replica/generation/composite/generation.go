@@ -17,6 +17,8 @@ type Generation struct {
 	key      generation.Key
 	settings generation.Settings
 	layout   sharing.Layout
+	// scopes has the organizations for which the generation uses each index.
+	scopes []sharing.Scope
 	// isFirstUser says for each index whether no older generation has it.
 	isFirstUser []bool
 	documents   *catalog.Catalog
@@ -39,10 +41,10 @@ func (x Indexes) ComposeGenerations(configuration *pb.Configuration, documents *
 			settings: generation.Settings{Generation: description, IsActive: description.Id == configuration.Route.GetActiveGenerationId()},
 			key:      generation.GetKey(description), layout: layout, documents: documents, initialSize: documents.GetSize(),
 		}
-		for _, use := range layout.Uses {
+		for i, use := range layout.Uses {
 			key := getIndexKey(use)
 			g.Indexes, g.isFirstUser = append(g.Indexes, x[key]), append(g.isFirstUser, !isUsed[key])
-			isUsed[key] = true
+			g.scopes, isUsed[key] = append(g.scopes, layout.GetScope(i)), true
 		}
 		generations[generation.ID(description.Id)] = g
 	}
@@ -63,10 +65,10 @@ func (g *Generation) GetIndex(org string) *generation.Index {
 	return g.Indexes[g.layout.FindUse(org)]
 }
 
-// GetBacklog returns the oldest text change that one of the indexes lacks.
+// GetBacklog returns the oldest text change that one of the indexes lacks, among the organizations for which g uses it.
 func (g *Generation) GetBacklog() (backlog catalog.Backlog) {
-	for _, index := range g.Indexes {
-		backlog = backlog.Merge(index.GetBacklog())
+	for i, index := range g.Indexes {
+		backlog = backlog.Merge(index.GetBacklog(g.scopes[i]))
 	}
 	return backlog
 }
@@ -85,7 +87,7 @@ func (g *Generation) GetStatus() *pb.GenerationStatus {
 	sum.DocumentsDone, sum.BytesDone, sum.BytesShared = sum.DocumentsTotal, sum.BytesTotal, sum.BytesTotal
 	isSharing := false
 	for i, index := range g.Indexes {
-		status := index.GetStatus()
+		status := index.GetStatusForScope(g.scopes[i])
 		sum.Built, sum.IsReplaying = sum.Built && status.Built, sum.IsReplaying || status.IsReplaying
 		sum.LagSeconds, sum.SegmentDocumentCount = max(sum.LagSeconds, status.LagSeconds), max(sum.SegmentDocumentCount, status.SegmentDocumentCount)
 		sum.DocumentsDone -= min(sum.DocumentsDone, status.DocumentsTotal-status.DocumentsDone)
