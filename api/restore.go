@@ -51,6 +51,8 @@ type Restore struct {
 	BackupStartedAt time.Time      `json:"backup_started_at,omitzero"`
 	// Failure says why the cluster has abandoned the work of the last request.
 	Failure string `json:"failure,omitzero"`
+	// Warning is set only in the response to a change.
+	Warning string `json:"warning,omitzero"`
 }
 
 // RestoreSource is a repository from which the nodes read the backups of a restore.

@@ -150,6 +150,7 @@ func reportRestore(call clientCall, restore client.Restore, result any, err erro
 	} else if err != nil {
 		return err
 	}
+	printRestoreWarning(call, restore.Warning)
 	if restore.LineCount == 0 {
 		call.command.PrintErrln("Warning: the backups have nothing for this target. Organization names are case-sensitive.")
 	}
@@ -160,6 +161,12 @@ func reportRestore(call clientCall, restore client.Restore, result any, err erro
 		call.command.PrintErrf("The target is a standby. It serves nothing until `genswitch restore activate%s`.\n", orgFlag)
 	}
 	return call.printResult(result, formatRestores(restore))
+}
+
+func printRestoreWarning(call clientCall, warning string) {
+	if warning != "" {
+		call.command.PrintErrf("Warning: %s.\n", warning)
+	}
 }
 
 // formatPosition names the last complete backup, or returns "".
@@ -239,10 +246,8 @@ func configureRestoreEnd(command *cobra.Command, endRestore func(context.Context
 		} else if err != nil {
 			return err
 		}
-		if restore.State == api.RestoreActive && restore.Failure != "" {
-			command.PrintErrf("Warning: %s.\n", restore.Failure)
-		} else if restore.State == api.RestoreActive && restore.Source != nil && restore.Backup < restore.Source.Backup {
-			command.PrintErrf("Warning: the target has opened with backup %d, before it had loaded backup %d.\n", restore.Backup, restore.Source.Backup)
+		if restore.State == api.RestoreActive {
+			printRestoreWarning(call, cmp.Or(restore.Warning, restore.Failure))
 		}
 		return call.printResult(restore, formatRestores(*restore))
 	})

@@ -1785,6 +1785,8 @@ type Configuration struct {
 	Restores []*Restore `protobuf:"bytes,41,rep,name=restores,proto3" json:"restores,omitempty"`
 	// Each stays here until every partition has it. Mere absence from restores opens no scope, since a recovery can bring back an old map.
 	EndedRestoreIds []string `protobuf:"bytes,42,rep,name=ended_restore_ids,json=endedRestoreIds,proto3" json:"ended_restore_ids,omitempty"`
+	// For those of them that did their last work at cluster version 2 or later.
+	RestoreEnds []*RestoreEnd `protobuf:"bytes,43,rep,name=restore_ends,json=restoreEnds,proto3" json:"restore_ends,omitempty"`
 	// See package version. 0 means 1. It never falls, in the map or in a partition.
 	ClusterVersion uint32 `protobuf:"varint,46,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Unset until the first change by a version that records revocations.
@@ -1870,6 +1872,13 @@ func (x *Configuration) GetRestores() []*Restore {
 func (x *Configuration) GetEndedRestoreIds() []string {
 	if x != nil {
 		return x.EndedRestoreIds
+	}
+	return nil
+}
+
+func (x *Configuration) GetRestoreEnds() []*RestoreEnd {
+	if x != nil {
+		return x.RestoreEnds
 	}
 	return nil
 }
@@ -2630,7 +2639,7 @@ const file_record_proto_rawDesc = "" +
 	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x02 \x01(\tR\x0egenerationName\x12\x18\n" +
 	"\apercent\x18\x03 \x01(\x01R\apercent\x12\x12\n" +
-	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xf2\x03\n" +
+	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xaf\x04\n" +
 	"\rConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12:\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x18.genswitch.v1.GenerationR\vgenerations\x12)\n" +
@@ -2638,7 +2647,8 @@ const file_record_proto_rawDesc = "" +
 	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\x12'\n" +
 	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\x121\n" +
 	"\brestores\x18) \x03(\v2\x15.genswitch.v1.RestoreR\brestores\x12*\n" +
-	"\x11ended_restore_ids\x18* \x03(\tR\x0fendedRestoreIds\x12'\n" +
+	"\x11ended_restore_ids\x18* \x03(\tR\x0fendedRestoreIds\x12;\n" +
+	"\frestore_ends\x18+ \x03(\v2\x18.genswitch.v1.RestoreEndR\vrestoreEnds\x12'\n" +
 	"\x0fcluster_version\x18. \x01(\rR\x0eclusterVersion\x12N\n" +
 	"\x12recent_revocations\x18F \x01(\v2\x1f.genswitch.v1.RecentRevocationsR\x11recentRevocations\x12/\n" +
 	"\x06origin\x18G \x01(\v2\x17.genswitch.v1.MapOriginR\x06origin\"Z\n" +
@@ -2755,8 +2765,9 @@ var file_record_proto_goTypes = []any{
 	(*SplitLimits)(nil),       // 28: genswitch.v1.SplitLimits
 	(*KeyRange)(nil),          // 29: genswitch.v1.KeyRange
 	(*Restore)(nil),           // 30: genswitch.v1.Restore
-	(*CutRecord)(nil),         // 31: genswitch.v1.CutRecord
-	(*RestoreRecord)(nil),     // 32: genswitch.v1.RestoreRecord
+	(*RestoreEnd)(nil),        // 31: genswitch.v1.RestoreEnd
+	(*CutRecord)(nil),         // 32: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 33: genswitch.v1.RestoreRecord
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
@@ -2786,22 +2797,23 @@ var file_record_proto_depIdxs = []int32{
 	16, // 24: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
 	18, // 25: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
 	30, // 26: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
-	23, // 27: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	21, // 28: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	22, // 29: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	24, // 30: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	3,  // 31: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	20, // 32: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	29, // 33: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	26, // 34: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	31, // 35: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
-	32, // 36: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	29, // 37: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	31, // 27: genswitch.v1.Configuration.restore_ends:type_name -> genswitch.v1.RestoreEnd
+	23, // 28: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	21, // 29: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	22, // 30: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	24, // 31: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	3,  // 32: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	20, // 33: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	29, // 34: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	26, // 35: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	32, // 36: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	33, // 37: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	29, // 38: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

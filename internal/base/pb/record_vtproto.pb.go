@@ -554,6 +554,13 @@ func (m *Configuration) CloneVT() *Configuration {
 		copy(tmpContainer, rhs)
 		r.EndedRestoreIds = tmpContainer
 	}
+	if rhs := m.RestoreEnds; rhs != nil {
+		tmpContainer := make([]*RestoreEnd, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RestoreEnds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1560,6 +1567,23 @@ func (this *Configuration) EqualVT(that *Configuration) bool {
 		vy := that.EndedRestoreIds[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.RestoreEnds) != len(that.RestoreEnds) {
+		return false
+	}
+	for i, vx := range this.RestoreEnds {
+		vy := that.RestoreEnds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RestoreEnd{}
+			}
+			if q == nil {
+				q = &RestoreEnd{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if this.ClusterVersion != that.ClusterVersion {
@@ -3415,6 +3439,20 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.RestoreEnds) > 0 {
+		for iNdEx := len(m.RestoreEnds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RestoreEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xda
+		}
+	}
 	if len(m.EndedRestoreIds) > 0 {
 		for iNdEx := len(m.EndedRestoreIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.EndedRestoreIds[iNdEx])
@@ -4607,6 +4645,12 @@ func (m *Configuration) SizeVT() (n int) {
 	if len(m.EndedRestoreIds) > 0 {
 		for _, s := range m.EndedRestoreIds {
 			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RestoreEnds) > 0 {
+		for _, e := range m.RestoreEnds {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -8823,6 +8867,40 @@ func (m *Configuration) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EndedRestoreIds = append(m.EndedRestoreIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreEnds = append(m.RestoreEnds, &RestoreEnd{})
+			if err := m.RestoreEnds[len(m.RestoreEnds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 46:
 			if wireType != 0 {
@@ -14282,6 +14360,40 @@ func (m *Configuration) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.EndedRestoreIds = append(m.EndedRestoreIds, stringValue)
+			iNdEx = postIndex
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreEnds = append(m.RestoreEnds, &RestoreEnd{})
+			if err := m.RestoreEnds[len(m.RestoreEnds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 46:
 			if wireType != 0 {

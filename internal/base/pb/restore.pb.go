@@ -122,7 +122,13 @@ type Restore struct {
 	// The first configuration revision without the restore, once it has ended.
 	EndRevision uint64 `protobuf:"varint,14,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
 	// Unset if a client uploads the backups.
-	Source        *RestoreSource `protobuf:"bytes,15,opt,name=source,proto3" json:"source,omitempty"`
+	Source *RestoreSource `protobuf:"bytes,15,opt,name=source,proto3" json:"source,omitempty"`
+	// Only in the reply to a request.
+	Warning string `protobuf:"bytes,16,opt,name=warning,proto3" json:"warning,omitempty"`
+	// CANCELING has interrupted APPLYING, so the staged erasures belong to a complete backup.
+	KeepsStagedErasures bool `protobuf:"varint,17,opt,name=keeps_staged_erasures,json=keepsStagedErasures,proto3" json:"keeps_staged_erasures,omitempty"`
+	// It has no backups, and stands for a scope that a recovery has left closed in some partitions.
+	IsRecovered   bool `protobuf:"varint,18,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +268,80 @@ func (x *Restore) GetSource() *RestoreSource {
 	return nil
 }
 
+func (x *Restore) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
+}
+
+func (x *Restore) GetKeepsStagedErasures() bool {
+	if x != nil {
+		return x.KeepsStagedErasures
+	}
+	return false
+}
+
+func (x *Restore) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
+	}
+	return false
+}
+
+// A partition opens the scope of an ended restore only if it has finished the work of this configuration revision.
+type RestoreEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RestoreId     string                 `protobuf:"bytes,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	WorkRevision  uint64                 `protobuf:"varint,2,opt,name=work_revision,json=workRevision,proto3" json:"work_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreEnd) Reset() {
+	*x = RestoreEnd{}
+	mi := &file_restore_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreEnd) ProtoMessage() {}
+
+func (x *RestoreEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreEnd.ProtoReflect.Descriptor instead.
+func (*RestoreEnd) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RestoreEnd) GetRestoreId() string {
+	if x != nil {
+		return x.RestoreId
+	}
+	return ""
+}
+
+func (x *RestoreEnd) GetWorkRevision() uint64 {
+	if x != nil {
+		return x.WorkRevision
+	}
+	return 0
+}
+
 // The repository from which the controller uploads the backups of a restore.
 type RestoreSource struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -282,7 +362,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_restore_proto_msgTypes[1]
+	mi := &file_restore_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +374,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[1]
+	mi := &file_restore_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +387,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{1}
+	return file_restore_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RestoreSource) GetUrl() string {
@@ -373,7 +453,7 @@ type RestoreUpload struct {
 
 func (x *RestoreUpload) Reset() {
 	*x = RestoreUpload{}
-	mi := &file_restore_proto_msgTypes[2]
+	mi := &file_restore_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +465,7 @@ func (x *RestoreUpload) String() string {
 func (*RestoreUpload) ProtoMessage() {}
 
 func (x *RestoreUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[2]
+	mi := &file_restore_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +478,7 @@ func (x *RestoreUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreUpload.ProtoReflect.Descriptor instead.
 func (*RestoreUpload) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{2}
+	return file_restore_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestoreUpload) GetFormatVersion() uint32 {
@@ -472,13 +552,15 @@ type RestoreProgress struct {
 	AppliedLineCount  uint64 `protobuf:"varint,7,opt,name=applied_line_count,json=appliedLineCount,proto3" json:"applied_line_count,omitempty"`
 	// The store key from which the deletion of the scope's registers continues.
 	DeletionCursor []byte `protobuf:"bytes,8,opt,name=deletion_cursor,json=deletionCursor,proto3" json:"deletion_cursor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 2 on: the last configuration revision whose work the partition has finished.
+	WorkRevision  uint64 `protobuf:"varint,9,opt,name=work_revision,json=workRevision,proto3" json:"work_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreProgress) Reset() {
 	*x = RestoreProgress{}
-	mi := &file_restore_proto_msgTypes[3]
+	mi := &file_restore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +572,7 @@ func (x *RestoreProgress) String() string {
 func (*RestoreProgress) ProtoMessage() {}
 
 func (x *RestoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[3]
+	mi := &file_restore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +585,7 @@ func (x *RestoreProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreProgress.ProtoReflect.Descriptor instead.
 func (*RestoreProgress) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{3}
+	return file_restore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestoreProgress) GetRestoreId() string {
@@ -562,6 +644,13 @@ func (x *RestoreProgress) GetDeletionCursor() []byte {
 	return nil
 }
 
+func (x *RestoreProgress) GetWorkRevision() uint64 {
+	if x != nil {
+		return x.WorkRevision
+	}
+	return 0
+}
+
 // A sequence of lines that arrive in order. All lines of a register belong to one stream.
 type RestoreStream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -575,7 +664,7 @@ type RestoreStream struct {
 
 func (x *RestoreStream) Reset() {
 	*x = RestoreStream{}
-	mi := &file_restore_proto_msgTypes[4]
+	mi := &file_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +676,7 @@ func (x *RestoreStream) String() string {
 func (*RestoreStream) ProtoMessage() {}
 
 func (x *RestoreStream) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[4]
+	mi := &file_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +689,7 @@ func (x *RestoreStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStream.ProtoReflect.Descriptor instead.
 func (*RestoreStream) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{4}
+	return file_restore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreStream) GetNextIndex() uint64 {
@@ -634,7 +723,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_restore_proto_msgTypes[5]
+	mi := &file_restore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +735,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[5]
+	mi := &file_restore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +748,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{5}
+	return file_restore_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreRecord) GetRestoreId() string {
@@ -701,7 +790,7 @@ var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
 	"\n" +
-	"\rrestore.proto\x12\fgenswitch.v1\"\xc8\x04\n" +
+	"\rrestore.proto\x12\fgenswitch.v1\"\xb9\x05\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x120\n" +
@@ -721,7 +810,15 @@ const file_restore_proto_rawDesc = "" +
 	"\x10erased_org_count\x18\f \x01(\x04R\x0eerasedOrgCount\x12\x18\n" +
 	"\afailure\x18\r \x01(\tR\afailure\x12!\n" +
 	"\fend_revision\x18\x0e \x01(\x04R\vendRevision\x123\n" +
-	"\x06source\x18\x0f \x01(\v2\x1b.genswitch.v1.RestoreSourceR\x06source\"\xa1\x01\n" +
+	"\x06source\x18\x0f \x01(\v2\x1b.genswitch.v1.RestoreSourceR\x06source\x12\x18\n" +
+	"\awarning\x18\x10 \x01(\tR\awarning\x122\n" +
+	"\x15keeps_staged_erasures\x18\x11 \x01(\bR\x13keepsStagedErasures\x12!\n" +
+	"\fis_recovered\x18\x12 \x01(\bR\visRecovered\"P\n" +
+	"\n" +
+	"RestoreEnd\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\tR\trestoreId\x12#\n" +
+	"\rwork_revision\x18\x02 \x01(\x04R\fworkRevision\"\xa1\x01\n" +
 	"\rRestoreSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x1a\n" +
@@ -738,7 +835,7 @@ const file_restore_proto_rawDesc = "" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\a \x01(\x03R\tstartTime\x12$\n" +
-	"\x0emax_line_count\x18\b \x01(\x04R\fmaxLineCount\"\xce\x02\n" +
+	"\x0emax_line_count\x18\b \x01(\x04R\fmaxLineCount\"\xf3\x02\n" +
 	"\x0fRestoreProgress\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\tR\trestoreId\x12\x10\n" +
@@ -748,7 +845,8 @@ const file_restore_proto_rawDesc = "" +
 	"\x0fstaged_erasures\x18\x05 \x03(\tR\x0estagedErasures\x12.\n" +
 	"\x13received_line_count\x18\x06 \x01(\x04R\x11receivedLineCount\x12,\n" +
 	"\x12applied_line_count\x18\a \x01(\x04R\x10appliedLineCount\x12'\n" +
-	"\x0fdeletion_cursor\x18\b \x01(\fR\x0edeletionCursor\"U\n" +
+	"\x0fdeletion_cursor\x18\b \x01(\fR\x0edeletionCursor\x12#\n" +
+	"\rwork_revision\x18\t \x01(\x04R\fworkRevision\"U\n" +
 	"\rRestoreStream\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12%\n" +
@@ -784,22 +882,23 @@ func file_restore_proto_rawDescGZIP() []byte {
 }
 
 var file_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_restore_proto_goTypes = []any{
 	(RestorePhase)(0),       // 0: genswitch.v1.RestorePhase
 	(*Restore)(nil),         // 1: genswitch.v1.Restore
-	(*RestoreSource)(nil),   // 2: genswitch.v1.RestoreSource
-	(*RestoreUpload)(nil),   // 3: genswitch.v1.RestoreUpload
-	(*RestoreProgress)(nil), // 4: genswitch.v1.RestoreProgress
-	(*RestoreStream)(nil),   // 5: genswitch.v1.RestoreStream
-	(*RestoreRecord)(nil),   // 6: genswitch.v1.RestoreRecord
+	(*RestoreEnd)(nil),      // 2: genswitch.v1.RestoreEnd
+	(*RestoreSource)(nil),   // 3: genswitch.v1.RestoreSource
+	(*RestoreUpload)(nil),   // 4: genswitch.v1.RestoreUpload
+	(*RestoreProgress)(nil), // 5: genswitch.v1.RestoreProgress
+	(*RestoreStream)(nil),   // 6: genswitch.v1.RestoreStream
+	(*RestoreRecord)(nil),   // 7: genswitch.v1.RestoreRecord
 }
 var file_restore_proto_depIdxs = []int32{
 	0, // 0: genswitch.v1.Restore.phase:type_name -> genswitch.v1.RestorePhase
-	3, // 1: genswitch.v1.Restore.upload:type_name -> genswitch.v1.RestoreUpload
-	3, // 2: genswitch.v1.Restore.last_backup:type_name -> genswitch.v1.RestoreUpload
-	2, // 3: genswitch.v1.Restore.source:type_name -> genswitch.v1.RestoreSource
-	5, // 4: genswitch.v1.RestoreProgress.streams:type_name -> genswitch.v1.RestoreStream
+	4, // 1: genswitch.v1.Restore.upload:type_name -> genswitch.v1.RestoreUpload
+	4, // 2: genswitch.v1.Restore.last_backup:type_name -> genswitch.v1.RestoreUpload
+	3, // 3: genswitch.v1.Restore.source:type_name -> genswitch.v1.RestoreSource
+	6, // 4: genswitch.v1.RestoreProgress.streams:type_name -> genswitch.v1.RestoreStream
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -818,7 +917,7 @@ func file_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

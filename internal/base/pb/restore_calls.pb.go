@@ -762,8 +762,10 @@ type InspectRestoreResponse struct {
 	// That of the restore with this scope, if there is one.
 	Progress *RestoreProgress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	// These are set without progress.
-	HasRegisters  bool     `protobuf:"varint,3,opt,name=has_registers,json=hasRegisters,proto3" json:"has_registers,omitempty"`
-	ErasedOrgs    []string `protobuf:"bytes,4,rep,name=erased_orgs,json=erasedOrgs,proto3" json:"erased_orgs,omitempty"`
+	HasRegisters bool     `protobuf:"varint,3,opt,name=has_registers,json=hasRegisters,proto3" json:"has_registers,omitempty"`
+	ErasedOrgs   []string `protobuf:"bytes,4,rep,name=erased_orgs,json=erasedOrgs,proto3" json:"erased_orgs,omitempty"`
+	// The partition's closed scopes whose restores its configuration lacks.
+	Orphans       []*RestoreProgress `protobuf:"bytes,5,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +828,13 @@ func (x *InspectRestoreResponse) GetErasedOrgs() []string {
 	return nil
 }
 
+func (x *InspectRestoreResponse) GetOrphans() []*RestoreProgress {
+	if x != nil {
+		return x.Orphans
+	}
+	return nil
+}
+
 var File_restore_calls_proto protoreflect.FileDescriptor
 
 const file_restore_calls_proto_rawDesc = "" +
@@ -880,13 +889,14 @@ const file_restore_calls_proto_rawDesc = "" +
 	"\rhas_more_work\x18\x03 \x01(\bR\vhasMoreWork\"L\n" +
 	"\x15InspectRestoreRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
-	"\x03org\x18\x02 \x01(\tR\x03org\"\xc7\x01\n" +
+	"\x03org\x18\x02 \x01(\tR\x03org\"\x80\x02\n" +
 	"\x16InspectRestoreResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x129\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1d.genswitch.v1.RestoreProgressR\bprogress\x12#\n" +
 	"\rhas_registers\x18\x03 \x01(\bR\fhasRegisters\x12\x1f\n" +
 	"\verased_orgs\x18\x04 \x03(\tR\n" +
-	"erasedOrgsB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"erasedOrgs\x127\n" +
+	"\aorphans\x18\x05 \x03(\v2\x1d.genswitch.v1.RestoreProgressR\aorphansB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_restore_calls_proto_rawDescOnce sync.Once
@@ -939,11 +949,12 @@ var file_restore_calls_proto_depIdxs = []int32{
 	20, // 11: genswitch.v1.AdvanceRestoreResponse.progress:type_name -> genswitch.v1.RestoreProgress
 	19, // 12: genswitch.v1.InspectRestoreResponse.range:type_name -> genswitch.v1.KeyRange
 	20, // 13: genswitch.v1.InspectRestoreResponse.progress:type_name -> genswitch.v1.RestoreProgress
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 14: genswitch.v1.InspectRestoreResponse.orphans:type_name -> genswitch.v1.RestoreProgress
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_restore_calls_proto_init() }

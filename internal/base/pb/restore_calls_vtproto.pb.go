@@ -315,6 +315,13 @@ func (m *InspectRestoreResponse) CloneVT() *InspectRestoreResponse {
 		copy(tmpContainer, rhs)
 		r.ErasedOrgs = tmpContainer
 	}
+	if rhs := m.Orphans; rhs != nil {
+		tmpContainer := make([]*RestoreProgress, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Orphans = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -770,6 +777,23 @@ func (this *InspectRestoreResponse) EqualVT(that *InspectRestoreResponse) bool {
 		vy := that.ErasedOrgs[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.Orphans) != len(that.Orphans) {
+		return false
+	}
+	for i, vx := range this.Orphans {
+		vy := that.Orphans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RestoreProgress{}
+			}
+			if q == nil {
+				q = &RestoreProgress{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1528,6 +1552,18 @@ func (m *InspectRestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Orphans) > 0 {
+		for iNdEx := len(m.Orphans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Orphans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.ErasedOrgs) > 0 {
 		for iNdEx := len(m.ErasedOrgs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ErasedOrgs[iNdEx])
@@ -1871,6 +1907,12 @@ func (m *InspectRestoreResponse) SizeVT() (n int) {
 	if len(m.ErasedOrgs) > 0 {
 		for _, s := range m.ErasedOrgs {
 			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Orphans) > 0 {
+		for _, e := range m.Orphans {
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3671,6 +3713,40 @@ func (m *InspectRestoreResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 				return io.ErrUnexpectedEOF
 			}
 			m.ErasedOrgs = append(m.ErasedOrgs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Orphans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Orphans = append(m.Orphans, &RestoreProgress{})
+			if err := m.Orphans[len(m.Orphans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

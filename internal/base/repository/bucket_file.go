@@ -47,7 +47,7 @@ func (b fileBucket) checkMount(name string) error {
 }
 
 // runFileCall abandons call, which concerns name, when ctx ends or after the timeout: a system call on a network filesystem can block for ever.
-func runFileCall[Result any](ctx context.Context, b fileBucket, name string, call func() (Result, error)) (none Result, _ error) {
+func runFileCall[Result any](ctx context.Context, b fileBucket, name string, call func(context.Context) (Result, error)) (none Result, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	if err := fileCallSlots.Acquire(ctx, 1); err != nil {
@@ -59,7 +59,7 @@ func runFileCall[Result any](ctx context.Context, b fileBucket, name string, cal
 		defer fileCallSlots.Release(1)
 		err := b.checkMount(name)
 		if err == nil {
-			result, err = call()
+			result, err = call(ctx)
 			err = cmp.Or(b.checkMount(name), err)
 		}
 		done <- err
@@ -72,20 +72,22 @@ func runFileCall[Result any](ctx context.Context, b fileBucket, name string, cal
 	}
 }
 
-func (b fileBucket) runChange(ctx context.Context, name string, change func() error) error {
-	_, err := runFileCall(ctx, b, name, func() (any, error) { return nil, change() })
+func (b fileBucket) runChange(ctx context.Context, name string, change func(context.Context) error) error {
+	_, err := runFileCall(ctx, b, name, func(ctx context.Context) (any, error) { return nil, change(ctx) })
 	return err
 }
 
 func (b fileBucket) readObject(ctx context.Context, name string) ([]byte, error) {
-	return runFileCall(ctx, b, name, func() ([]byte, error) { return os.ReadFile(filepath.Join(b.root, name)) })
+	return runFileCall(ctx, b, name, func(context.Context) ([]byte, error) { return os.ReadFile(filepath.Join(b.root, name)) })
 }
 
 func (b fileBucket) writeObject(ctx context.Context, name string, content []byte, isExclusive bool) error {
-	return b.runChange(ctx, name, func() error { return b.writeFile(filepath.Join(b.root, name), content, isExclusive) })
+	return b.runChange(ctx, name, func(ctx context.Context) error {
+		return b.writeFile(ctx, filepath.Join(b.root, name), content, isExclusive)
+	})
 }
 
-func (b fileBucket) writeFile(path string, content []byte, isExclusive bool) error {
+func (b fileBucket) writeFile(ctx context.Context, path string, content []byte, isExclusive bool) error {
 	directory := filepath.Dir(path)
 	if err := statefile.CreateDirectory(b.filesystem, directory); err != nil {
 		return err
@@ -97,6 +99,10 @@ func (b fileBucket) writeFile(path string, content []byte, isExclusive bool) err
 	defer func() { _ = os.Remove(file.Name()) }() // A rename has removed it already.
 	_, err = file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := ctx.Err(); err != nil {
+		// The caller has given up, and will not check the object against later erasures.
 		return err
 	}
 	publishFile := os.Rename
@@ -113,10 +119,10 @@ func (b fileBucket) writeFile(path string, content []byte, isExclusive bool) err
 }
 
 func (b fileBucket) updateObject(ctx context.Context, name string, modify func([]byte) ([]byte, error)) error {
-	return b.runChange(ctx, name, func() error { return b.updateFile(filepath.Join(b.root, name), modify) })
+	return b.runChange(ctx, name, func(ctx context.Context) error { return b.updateFile(ctx, filepath.Join(b.root, name), modify) })
 }
 
-func (b fileBucket) updateFile(path string, modify func([]byte) ([]byte, error)) error {
+func (b fileBucket) updateFile(ctx context.Context, path string, modify func([]byte) ([]byte, error)) error {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -130,7 +136,7 @@ func (b fileBucket) updateFile(path string, modify func([]byte) ([]byte, error))
 	if err := errors.Join(lockedErr, currentErr); err != nil {
 		return err
 	} else if !os.SameFile(locked, current) {
-		return b.updateFile(path, modify)
+		return b.updateFile(ctx, path, modify)
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -139,7 +145,7 @@ func (b fileBucket) updateFile(path string, modify func([]byte) ([]byte, error))
 	if content, err = modify(content); err != nil || content == nil {
 		return err
 	}
-	return b.writeFile(path, content, false)
+	return b.writeFile(ctx, path, content, false)
 }
 
 func (b fileBucket) listObjects(ctx context.Context, directory string) iter.Seq2[string, error] {
@@ -148,7 +154,7 @@ func (b fileBucket) listObjects(ctx context.Context, directory string) iter.Seq2
 
 // walkDirectory returns false once yield has.
 func (b fileBucket) walkDirectory(ctx context.Context, directory string, yield func(string, error) bool) bool {
-	entries, err := runFileCall(ctx, b, directory, func() ([]fs.DirEntry, error) { return os.ReadDir(filepath.Join(b.root, directory)) })
+	entries, err := runFileCall(ctx, b, directory, func(context.Context) ([]fs.DirEntry, error) { return os.ReadDir(filepath.Join(b.root, directory)) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && directory != "lost+found" {
 		return yield("", err)
 	}
@@ -161,7 +167,7 @@ func (b fileBucket) walkDirectory(ctx context.Context, directory string, yield f
 }
 
 func (b fileBucket) deleteObjects(ctx context.Context, names []string) error {
-	return b.runChange(ctx, names[0], func() error {
+	return b.runChange(ctx, names[0], func(context.Context) error {
 		var directories []string
 		for _, name := range names {
 			if err := os.Remove(filepath.Join(b.root, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -8,12 +9,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-const chunksDirectory = "chunks"
+const (
+	chunksDirectory = "chunks"
+	// cancellationDelay lets a node whose caller has left finish a chunk, and check it against the erasures.
+	cancellationDelay = 5 * time.Second
+)
 
 func formatChunkDirectory(kind pb.ManifestKind, sequence uint64) string {
 	return fmt.Sprintf("%s/%s/%012d", chunksDirectory, directoryByKind[kind], sequence)
@@ -28,11 +34,29 @@ func (r *Repository) LocateChunk(manifest *pb.BackupManifest, chunk *pb.ChunkInf
 	return &pb.ChunkLocation{Url: r.URL, RepositoryId: r.Descriptor.RepositoryId, Kind: manifest.Kind, Sequence: manifest.Sequence, Chunk: chunk}
 }
 
-// WriteChunk stores lines, whose keys are in keys, under a new ID.
+// delayCancellation returns a context that ends cancellationDelay after parent.
+func delayCancellation(parent context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	stop := context.AfterFunc(parent, func() { time.AfterFunc(cancellationDelay, cancel) })
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// WriteChunk stores lines, whose keys are in keys, under a new ID. It leaves none of an organization whose erasure is recorded.
 func (r *Repository) WriteChunk(ctx context.Context, location *pb.ChunkLocation, keys *pb.KeyRange, lines []*pb.Operation) (*pb.ChunkInfo, error) {
-	id := rand.Uint64()
-	byteCount, err := r.writeMessage(ctx, formatChunkName(location.Kind, location.Sequence, id), &pb.BackupChunk{Lines: lines}, false)
-	return &pb.ChunkInfo{Id: id, Range: keys, LineCount: uint64(len(lines)), ByteCount: uint64(byteCount)}, err
+	written := &pb.ChunkLocation{Kind: location.Kind, Sequence: location.Sequence, Chunk: &pb.ChunkInfo{Id: rand.Uint64(), Range: keys, LineCount: uint64(len(lines))}}
+	ctx, cancel := delayCancellation(ctx)
+	defer cancel()
+	byteCount, writeErr := r.writeMessage(ctx, formatChunkName(written.Kind, written.Sequence, written.Chunk.Id), &pb.BackupChunk{Lines: lines}, false)
+	written.Chunk.ByteCount = uint64(byteCount)
+	// An erasure is recorded before it lists the chunks. So either it finds this one, or this call finds its record, however long the node was paused.
+	records, err := r.ListErasures(ctx, location.Sequence)
+	if orgs := records.ListOrgs(); slices.ContainsFunc(lines, func(line *pb.Operation) bool { return slices.Contains(orgs, line.Org) }) {
+		err = r.RedactChunk(ctx, written, orgs)
+	}
+	return written.Chunk, cmp.Or(writeErr, err)
 }
 
 // ReadChunk returns the verified lines of a chunk.

@@ -62,6 +62,9 @@ func watchRestore(ctx context.Context, apiClient *client.Client, onProgress func
 	for interval := 2 * time.Millisecond; err == nil; interval = min(2*interval, maxRestorePollInterval) {
 		err = retryTransientErrors(ctx, func(ctx context.Context) error {
 			latest, err := change(ctx)
+			if latest != nil && restore != nil {
+				latest.Warning = restore.Warning
+			}
 			restore = cmp.Or(latest, restore)
 			return err
 		})

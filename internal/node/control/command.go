@@ -121,6 +121,9 @@ func (attempt command) applyIfCurrent(before, next *pb.ClusterMap) (*pb.CommandR
 	if err := attempt.apply(next, record); err != nil {
 		return nil, err
 	}
+	if err := checkGenerationChange(before.Configuration, next.Configuration); err != nil {
+		return nil, err
+	}
 	if record.HasChangedEpoch = next.Configuration.Route.Epoch != before.Configuration.Route.Epoch; record.HasChangedEpoch {
 		for _, route := range []*pb.Route{before.Configuration.Route, next.Configuration.Route} {
 			record.RoutedGenerationIds = append(record.RoutedGenerationIds, route.ActiveGenerationId, route.PreviousGenerationId, route.Rollout.GetGenerationId())

@@ -123,6 +123,9 @@ func (s *Service) FinishRecovery(ctx context.Context, request *pb.FinishRecovery
 		if _, err := c.waitForDelivery(ctx, request.RecoveryNumber, recoveryDeliveryTimeout); err != nil {
 			return nil, err
 		}
+		if err := c.backups.Restores.AdoptClosedScopes(ctx); err != nil {
+			return nil, err
+		}
 		return c.updateMap(ctx, func(next *pb.ClusterMap) error {
 			next.FinishedRecoveryNumber, next.RecreatedPartitionIds = max(next.FinishedRecoveryNumber, request.RecoveryNumber), nil
 			return nil

@@ -39,7 +39,7 @@ func FormatRestore(restore *pb.Restore, progress *pb.UploadProgress) api.Restore
 	formatted := api.Restore{
 		ID: restore.Id, Org: restore.Org, State: stateByPhase[restore.Phase], Position: restore.Position, Failure: restore.Failure,
 		BackupCount: int64(restore.BackupCount), LineCount: int64(restore.LineCount), LastUploadNumber: int64(restore.UploadNumber),
-		ErasedOrgCount: int64(restore.ErasedOrgCount),
+		ErasedOrgCount: int64(restore.ErasedOrgCount), Warning: restore.Warning,
 	}
 	if restore.BackupCount > 0 {
 		formatted.CommittedAt = time.Unix(restore.CommitTime, 0).UTC()

@@ -120,3 +120,49 @@ func TestLateBackupRequestsUndoNothing(t *testing.T) {
 	requireRefusal(standby, creation)
 	require.True(t, standby.getOnlyRestore().Source.Follow)
 }
+
+func TestErasuresReachLoadedRestoresAndLaterBackups(t *testing.T) {
+	testcluster.RunInParallel(t)
+	url, former, promoted, loaded := "file://"+t.TempDir(), startSingleNodeWithBackups(t), startSingleNodeWithBackups(t), startSingleNodeWithBackups(t)
+	for _, org := range []string{"early", "late", "shop"} {
+		former.newOrganization(org).loadDocuments(2)
+	}
+	former.runBackupCommand(0, "create", url)
+	loaded.runClientCommand(0, "", "restore", url)
+	former.newOrganization("early").eraseOrg()
+	former.runBackupCommand(0, "create", url)
+	former.runBackupCommand(0, "create", url, "--full")
+	require.Contains(t, promoted.runClientCommand(3, "", "restore", url, "--org", "early", "--as", "copy"), client.CodeOrgErased)
+
+	promoted.runClientCommand(0, "", "restore", url, "--activate")
+	promoted.newOrganization("late").eraseOrg()
+	promoted.runBackupCommand(0, "erase", url, "--org", "late")
+	former.runBackupCommand(0, "create", url)
+	former.runBackupCommand(0, "create", url, "--full")
+	require.Zero(t, countStoredLines(t, url)["late"])
+	require.Contains(t, loaded.runClientCommand(0, "", "restore", "activate"), "backup 1 of")
+	loaded.newOrganization("early").requireErased()
+	loaded.newOrganization("late").requireErased()
+}
+
+func TestStandbyKeepsItsGenerationsAndItsSchedule(t *testing.T) {
+	testcluster.RunInParallel(t)
+	url, newURL, primary, standby := "file://"+t.TempDir(), "file://"+t.TempDir(), startSingleNodeWithBackups(t), startSingleNodeWithBackups(t)
+	primary.newOrganization("shop").loadDocuments(2)
+	primary.buildNewGeneration()
+	primary.cutOver()
+	primary.runBackupCommand(0, "create", url)
+	standby.runClientCommand(0, "", "restore", url)
+	require.Contains(t, standby.runClientCommand(3, "", "rollback", "--from", newGeneration), client.CodeRestoreConflict)
+
+	standby.runClientCommand(0, "", "backup", "schedule", newURL, "--every", "1h")
+	standby.runClientCommand(0, "", "restore", "cancel")
+	standby.runClientCommand(0, "", "restore", url, "--activate")
+	waitUntil(t, "the promoted cluster has a backup", func() error {
+		return discardResult(runJSONCommand[client.BackupTask](standby, 0, "backup", "verify", newURL))
+	})
+	require.Equal(t, 2, countStoredLines(t, newURL)["shop"])
+	list, err := standby.api.ListBackups(standby.ctx, newURL, 0, 10)
+	require.NoError(t, err)
+	require.Len(t, list.Backups, 1)
+}

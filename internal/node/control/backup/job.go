@@ -92,6 +92,8 @@ type job struct {
 	repository *repository.Repository
 	progress   *progress
 	nodes      *nodeCaller
+	// isFull makes the job take a base, and verify what earlier jobs have stored before it builds on that.
+	isFull bool
 }
 
 // openJob needs only read access. With createsRepository, the repository must be new or this cluster's.

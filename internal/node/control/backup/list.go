@@ -69,8 +69,8 @@ func (c *Coordinator) ListBackups(ctx context.Context, request *pb.ListBackupsRe
 	if err != nil {
 		return nil, err
 	}
-	pending, err := j.repository.ReadPendingErasures(ctx)
-	if err != nil && !repository.IsDamaged(err) {
+	pending, err := j.repository.ListPendingErasures(ctx)
+	if err != nil {
 		return nil, err
 	}
 	last, err := j.repository.FindLatestSequence(ctx, repository.KindBackup)
@@ -95,8 +95,9 @@ func (c *Coordinator) ListBackups(ctx context.Context, request *pb.ListBackupsRe
 	summaries = slices.DeleteFunc(summaries, func(summary *pb.BackupSummary) bool {
 		return summary.Problem == "" && summary.FirstSequence < minSequence
 	})
+	// A pending record counts even if its organizations are unknown.
 	return &pb.ListBackupsResponse{
-		ClusterId: j.repository.Descriptor.ClusterId, PendingErasureCount: uint64(len(pending.Orgs)),
+		ClusterId: j.repository.Descriptor.ClusterId, PendingErasureCount: uint64(max(len(pending.ListOrgs()), min(len(pending), 1))),
 		Backups: summaries[:min(len(summaries), int(request.Limit))], HasMore: len(summaries) > int(request.Limit),
 	}, nil
 }

@@ -55,11 +55,7 @@ func (j *job) planUpload(ctx context.Context, current *pb.Restore, target *pb.Ba
 		return nil, err
 	}
 	last, scope := manifests[len(manifests)-1], keyspace.GetScopeRange(current.Source.Org)
-	plan := &uploadPlan{
-		upload:   &pb.RestoreUpload{FormatVersion: backup.CutVersion, After: current.Position, Sequence: last.Sequence, StartTime: last.StartTime},
-		position: cut.FormatPosition(last.CutId, j.repository.Descriptor.ClusterId), firstSequence: manifests[0].Sequence,
-		hasFixedIndexes: version.GetVersion(j.Restores.Watcher.GetMap().Configuration) >= version.Version2,
-	}
+	plan := j.newPlan(current, last.Sequence, last.StartTime, cut.FormatPosition(last.CutId, j.repository.Descriptor.ClusterId), manifests[0].Sequence)
 	var chunks []*pb.ChunkLocation
 	for _, manifest := range manifests {
 		plan.erasedOrgs = mergeNames(plan.erasedOrgs, manifest.ErasedOrgs)
@@ -69,9 +65,21 @@ func (j *job) planUpload(ctx context.Context, current *pb.Restore, target *pb.Ba
 			}
 		}
 	}
-	plan.streams = divideIntoStreams(scope, chunks)
-	plan.upload.StreamCount, plan.upload.Fingerprint = uint32(len(plan.streams)+1), plan.computeFingerprint()
+	plan.setStreams(divideIntoStreams(scope, chunks))
 	return plan, nil
+}
+
+// newPlan returns an upload that takes current to the backup with sequence, startTime and position. setStreams completes it.
+func (j *job) newPlan(current *pb.Restore, sequence uint64, startTime int64, position string, firstSequence uint64) *uploadPlan {
+	return &uploadPlan{
+		upload:   &pb.RestoreUpload{FormatVersion: backup.CutVersion, After: current.Position, Sequence: sequence, StartTime: startTime},
+		position: position, firstSequence: firstSequence, hasFixedIndexes: version.GetVersion(j.Restores.Watcher.GetMap().Configuration) >= version.Version2,
+	}
+}
+
+func (p *uploadPlan) setStreams(streams []chunkStream) {
+	p.streams = streams
+	p.upload.StreamCount, p.upload.Fingerprint = uint32(len(streams)+1), p.computeFingerprint()
 }
 
 // readChain returns the manifests that lead from the last complete backup of current toward target.

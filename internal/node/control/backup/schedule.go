@@ -117,15 +117,42 @@ func (c *Coordinator) runSchedule(ctx context.Context, schedule *pb.BackupSchedu
 	}
 }
 
+// findLastClusterRestore returns the latest restore of the whole cluster that has ended, or nil.
+func findLastClusterRestore(current *pb.ClusterMap) *pb.Restore {
+	for _, ended := range slices.Backward(current.EndedRestores) {
+		if ended.Org == "" {
+			return ended
+		}
+	}
+	return nil
+}
+
+// computeScheduleDelay returns the time until the backup after the one that started at lastTime is due. lastRestore may be nil.
+func computeScheduleDelay(now, lastTime time.Time, interval time.Duration, lastRestore *pb.Restore) time.Duration {
+	if lastTime.After(now) {
+		// A backup from the future, by a wrong clock, postpones none.
+		return 0
+	}
+	// Neither does one that precedes the cluster's data. CommitTime is rounded down.
+	if restoreTime := time.Unix(lastRestore.GetCommitTime()+1, 0); lastRestore.GetPhase() == pb.RestorePhase_RESTORE_PHASE_ACTIVE && lastTime.Before(restoreTime) {
+		interval = min(interval, restoreTime.Sub(lastTime))
+	}
+	return interval - now.Sub(lastTime)
+}
+
 // takeDueBackup returns the new manifest or nil, and the time until the next call.
 func (c *Coordinator) takeDueBackup(ctx context.Context, url string, interval time.Duration) (manifest *pb.BackupManifest, delay time.Duration) {
 	state := c.getWriterState(url)
+	lastRestore := findLastClusterRestore(c.Restores.Watcher.GetMap().Encoded)
 	getDelay := func() time.Duration {
-		// A backup from the future, by a wrong clock, postpones none.
-		if age := time.Since(time.Unix(0, state.lastBackup.Load().GetStartTime())); age >= 0 {
-			return interval - age
+		return computeScheduleDelay(time.Now(), time.Unix(0, state.lastBackup.Load().GetStartTime()), interval, lastRestore)
+	}
+	if lastRestore.GetPhase() == pb.RestorePhase_RESTORE_PHASE_CANCELED {
+		// A standby that is being started again is empty, and its backup would pass for one of the promoted cluster.
+		if hasRegisters, err := c.Restores.HasRegisters(ctx); err != nil || !hasRegisters {
+			c.recordOutcome(ctx, url, stepBackup, err)
+			return nil, scheduleRetryDelay
 		}
-		return 0
 	}
 	j, err := c.openJob(ctx, url, true)
 	if err == nil && state.lastBackup.Load() == nil {
@@ -146,7 +173,7 @@ func (c *Coordinator) maintainRepository(ctx context.Context, schedule *pb.Backu
 		return err
 	}
 	// The steps are independent, so each runs even if another has failed.
-	if err = cmp.Or(j.removeErasedLines(ctx), j.takeBase(ctx, false)); schedule.KeepSeconds == 0 {
+	if err = cmp.Or(j.removeErasedLines(ctx), j.takeBase(ctx)); schedule.KeepSeconds == 0 {
 		return err
 	}
 	_, pruneErr := j.pruneBySchedule(ctx, schedule)

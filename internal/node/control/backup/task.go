@@ -59,13 +59,13 @@ func (s *taskSet) startTask(ctx context.Context, request *pb.BackupTaskRequest, 
 	s.byID[request.Id], s.runningCount = started, s.runningCount+1
 	j.progress.step.Store(stepWaiting)
 	s.running.Go(func() {
-		defer close(started.done)
 		if err := j.runTask(ctx, request, started.result); err != nil {
 			started.result.FailureCode, started.result.Failure = string(apierror.Convert(err).Code), describeFailure(err)
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		started.endTime, s.runningCount = time.Now(), s.runningCount-1
+		close(started.done)
 	})
 	return started, nil
 }
@@ -127,8 +127,8 @@ func (j *job) createBackup(ctx context.Context, isFull bool, result *pb.BackupTa
 		return err
 	}
 	// A schedule takes the bases that are due, and this backup need not wait for one.
-	if isFull || findSchedule(j.Restores.Watcher.GetMap().Encoded, j.repository.URL) < 0 {
-		if err := j.takeBase(ctx, isFull); err != nil {
+	if j.isFull = isFull; isFull || findSchedule(j.Restores.Watcher.GetMap().Encoded, j.repository.URL) < 0 {
+		if err := j.takeBase(ctx); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -40,7 +41,7 @@ func (l *loader) runUpload(ctx context.Context, current *pb.Restore, plan *uploa
 	if err := streams.Wait(); err != nil {
 		return err
 	}
-	erasureCount, err := l.sendErasures(ctx, current, plan, received.CompleteIndexes[len(plan.streams)])
+	erasedOrgs, err := l.sendErasures(ctx, current, plan, received.CompleteIndexes[len(plan.streams)])
 	if err == nil {
 		received, err = l.measureUpload(ctx, current)
 	}
@@ -48,15 +49,19 @@ func (l *loader) runUpload(ctx context.Context, current *pb.Restore, plan *uploa
 		return err
 	}
 	// The partitions have more if an earlier attempt has sent the erasures, or lines that have since been removed from their chunk.
-	if expectedCount := sentCount.Load() + erasureCount; received.LineCount < expectedCount {
+	if expectedCount := sentCount.Load() + uint64(len(erasedOrgs)); received.LineCount < expectedCount {
 		l.Restores.Logger.Error("repeating an upload of which the partitions have lost lines", "restore", l.restoreID, "line_count", received.LineCount, "expected_count", expectedCount)
 		_, err = l.startUpload(ctx, current, plan)
 		return err
 	}
 	commit := &pb.RestoreCommit{UploadNumber: current.UploadNumber, LineCount: received.LineCount, Position: plan.position}
-	return retryTransientErrors(ctx, func() error {
+	err = retryTransientErrors(ctx, func() error {
 		return l.changeRestore(ctx, &pb.ChangeRestoreRequest{Change: &pb.ChangeRestoreRequest_Commit{Commit: commit}})
 	})
+	if err == nil {
+		l.installedErasures = erasedOrgs
+	}
+	return err
 }
 
 func (l *loader) startUpload(ctx context.Context, current *pb.Restore, plan *uploadPlan) (*pb.Restore, error) {
@@ -114,22 +119,37 @@ func (l *loader) loadStream(ctx context.Context, current *pb.Restore, plan *uplo
 	return lineCount, nil
 }
 
+// readErasuresInScope returns those organizations of the records from minSequence on, and of knownOrgs, that current restores. Both lists are sorted.
+func (j *job) readErasuresInScope(ctx context.Context, current *pb.Restore, minSequence uint64, knownOrgs ...string) ([]string, error) {
+	orgs, err := j.repository.ReadErasedOrgs(ctx, minSequence)
+	return slices.DeleteFunc(mergeNames(orgs, knownOrgs), func(org string) bool { return current.Org != "" && org != current.Source.Org }), err
+}
+
+// loadLaterErasures commits an upload without chunks, unless current has all erasures that were recorded after its last backup.
+func (l *loader) loadLaterErasures(ctx context.Context, current *pb.Restore) (isCurrent bool, _ error) {
+	plan := l.newPlan(current, current.LastBackup.Sequence, current.LastBackup.StartTime, current.Position, current.LastBackup.Sequence+1)
+	orgs, err := l.readErasuresInScope(ctx, current, plan.firstSequence)
+	if err != nil || len(mergeNames(l.installedErasures, orgs)) == len(l.installedErasures) {
+		return err == nil, err
+	}
+	plan.setStreams(nil)
+	return false, l.runUpload(ctx, current, plan)
+}
+
 // sendErasures must follow the last chunk: it then includes every organization of which a line was missing.
 // The list can grow, so a longer one has higher indexes.
-func (l *loader) sendErasures(ctx context.Context, current *pb.Restore, plan *uploadPlan, previousIndex uint64) (lineCount uint64, _ error) {
-	recorded, err := l.repository.ReadErasures(ctx, plan.firstSequence)
+func (l *loader) sendErasures(ctx context.Context, current *pb.Restore, plan *uploadPlan, previousIndex uint64) (orgs []string, _ error) {
+	recorded, err := l.readErasuresInScope(ctx, current, plan.firstSequence, plan.erasedOrgs...)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	batch := upload.Batch{Record: &pb.RestoreRecord{RestoreId: l.restoreID, UploadNumber: current.UploadNumber, Stream: uint32(len(plan.streams)), CompleteIndex: previousIndex + 1<<lineCountBits}}
-	for _, org := range mergeNames(plan.erasedOrgs, recorded.Orgs) {
-		if current.Org == "" || org == current.Source.Org {
-			batch.Lines = append(batch.Lines, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: cmp.Or(current.Org, org)})
-		}
+	for _, org := range recorded {
+		batch.Lines = append(batch.Lines, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: cmp.Or(current.Org, org)})
 	}
 	if plan.hasFixedIndexes {
 		batch.Record.CompleteIndex = uint64(len(batch.Lines)) << lineCountBits
 	}
 	batch.FirstIndex = batch.Record.CompleteIndex
-	return uint64(len(batch.Lines)), retryTransientErrors(ctx, func() error { return batch.InstallWithRetries(ctx, l.Restores.Dispatcher, l.Restores.Watcher) })
+	return recorded, retryTransientErrors(ctx, func() error { return batch.InstallWithRetries(ctx, l.Restores.Dispatcher, l.Restores.Watcher) })
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -29,6 +30,14 @@ type verification struct {
 	problemCount int
 	// intact has, without their chunks, the manifests whose objects are all intact.
 	intact map[manifestName]*pb.BackupManifest
+	// erasedOrgs has BackupManifest.ErasedOrgs by the sequence of each backup.
+	erasedOrgs map[uint64][]string
+	// A restorable backup starts after damagedErasureSequence, and is not before lostErasureSequence.
+	damagedErasureSequence, lostErasureSequence uint64
+}
+
+func newVerification(j *job) *verification {
+	return &verification{job: j, intact: map[manifestName]*pb.BackupManifest{}, erasedOrgs: map[uint64][]string{}}
 }
 
 // verifyBackups checks what a restore of the backup with sequence would read, or of any backup if that is 0.
@@ -38,7 +47,7 @@ func (j *job) verifyBackups(ctx context.Context, sequence uint64, result *pb.Bac
 	if err != nil {
 		return err
 	}
-	v := &verification{job: j, intact: map[manifestName]*pb.BackupManifest{}}
+	v := newVerification(j)
 	if err := v.verifyObjects(ctx, first, last); err != nil {
 		return err
 	}
@@ -73,10 +82,10 @@ func (j *job) findBackups(ctx context.Context, sequence uint64) (first, last uin
 }
 
 func (v *verification) verifyObjects(ctx context.Context, first, last uint64) error {
-	if _, err := v.repository.ReadErasures(ctx, first); v.recordDamage(err) != nil {
+	if err := v.verifyManifests(ctx, repository.KindBackup, listSequences(first, last)); err != nil {
 		return err
 	}
-	if err := v.verifyManifests(ctx, repository.KindBackup, listSequences(first, last)); err != nil {
+	if err := v.verifyErasures(ctx, first); err != nil {
 		return err
 	}
 	var bases []uint64
@@ -86,6 +95,48 @@ func (v *verification) verifyObjects(ctx context.Context, first, last uint64) er
 		}
 	}
 	return v.verifyManifests(ctx, repository.KindBase, bases)
+}
+
+// verifyErasures follows the verification of the backups from first on, since a record is written before its manifest.
+func (v *verification) verifyErasures(ctx context.Context, first uint64) error {
+	records, err := v.repository.ListErasures(ctx, first)
+	pending, pendingErr := v.repository.ListPendingErasures(ctx)
+	if err := cmp.Or(err, pendingErr); err != nil {
+		return err
+	}
+	lastSequenceByOrg := map[string]uint64{}
+	for _, record := range records {
+		for _, org := range record.Orgs {
+			lastSequenceByOrg[org] = max(lastSequenceByOrg[org], record.Sequence)
+		}
+		if record.Damage != nil {
+			v.damagedErasureSequence = max(v.damagedErasureSequence, record.Sequence)
+		}
+	}
+	for _, record := range slices.Concat(records, pending) {
+		if record.Damage != nil {
+			v.addProblem(record.Damage)
+		}
+	}
+	for sequence, orgs := range v.erasedOrgs {
+		index := slices.IndexFunc(orgs, func(org string) bool { return lastSequenceByOrg[org] < sequence })
+		if index >= 0 && sequence > v.damagedErasureSequence {
+			v.lostErasureSequence = max(v.lostErasureSequence, sequence)
+			v.addProblem(apierror.New(apierror.BackupDamaged, "%s/erasures/ is missing the record of backup %d, so earlier backups would reopen organization %q: run `genswitch backup erase`",
+				v.repository.URL, sequence, orgs[index]))
+		}
+	}
+	return nil
+}
+
+// isReusable reads what a full backup would need if it were built on manifest, which is a base or a checkpoint. latest is the last backup.
+func (j *job) isReusable(ctx context.Context, manifest *pb.BackupManifest, latest uint64) (bool, error) {
+	v := newVerification(j)
+	err := v.verifyChunks(ctx, manifest)
+	if err == nil {
+		err = v.verifyManifests(ctx, repository.KindBackup, listSequences(manifest.Sequence, latest))
+	}
+	return err == nil && v.problemCount == 0, err
 }
 
 func listSequences(first, last uint64) (sequences []uint64) {
@@ -111,7 +162,15 @@ func (v *verification) verifyManifest(ctx context.Context, name manifestName) er
 	}
 	v.mutex.Lock()
 	v.intact[name] = &pb.BackupManifest{CutId: manifest.CutId, ParentCutId: manifest.ParentCutId, FirstSequence: manifest.FirstSequence}
+	if name.kind == repository.KindBackup && len(manifest.ErasedOrgs) > 0 {
+		v.erasedOrgs[name.sequence] = manifest.ErasedOrgs
+	}
 	v.mutex.Unlock()
+	return v.verifyChunks(ctx, manifest)
+}
+
+func (v *verification) verifyChunks(ctx context.Context, manifest *pb.BackupManifest) error {
+	name := manifestName{manifest.Kind, manifest.Sequence}
 	return visitChunks(manifest, func(chunk *pb.ChunkInfo) error { return v.recordDamage(v.scanChunk(ctx, manifest, chunk, nil), name) })
 }
 
@@ -120,6 +179,11 @@ func (v *verification) recordDamage(err error, affected ...manifestName) error {
 	if !repository.IsDamaged(err) {
 		return err
 	}
+	v.addProblem(err, affected...)
+	return nil
+}
+
+func (v *verification) addProblem(err error, affected ...manifestName) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.problemCount++; v.problemCount <= maxListedProblemCount {
@@ -128,7 +192,6 @@ func (v *verification) recordDamage(err error, affected ...manifestName) error {
 	for _, name := range affected {
 		delete(v.intact, name)
 	}
-	return nil
 }
 
 // listRestorable returns the backups from minSequence to last whose chains are intact.
@@ -142,7 +205,8 @@ func (v *verification) listRestorable(first, minSequence, last uint64) (sequence
 			chainStart = sequence
 		}
 		start := manifest.FirstSequence
-		if sequence >= minSequence && start >= chainStart && (v.intact[manifestName{repository.KindBackup, start}].ParentCutId == 0 || v.intact[manifestName{repository.KindBase, start}] != nil) {
+		if sequence >= max(minSequence, v.lostErasureSequence) && start >= max(chainStart, v.damagedErasureSequence+1) &&
+			(v.intact[manifestName{repository.KindBackup, start}].ParentCutId == 0 || v.intact[manifestName{repository.KindBase, start}] != nil) {
 			sequences = append(sequences, sequence)
 		}
 	}

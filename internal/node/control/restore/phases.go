@@ -28,7 +28,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 			}
 			isRunning[restore.Id] = true
 			workers.Go(func() {
-				if err := c.runPhase(ctx, restore, current.Configuration.Revision); err != nil && ctxtime.TrySleep(ctx, retryDelay) {
+				if err := c.runPhase(ctx, restore, current.Configuration); err != nil && ctxtime.TrySleep(ctx, retryDelay) {
 					c.Logger.Warn("a phase of a restore will be retried", "restore", restore.Id, "phase", restore.Phase, "error", err)
 				}
 				finishedIDs <- restore.Id
@@ -44,10 +44,10 @@ func (c *Coordinator) Run(ctx context.Context) {
 	}
 }
 
-// runPhase ends the phase that restore has in the configuration with revision, unless a request changes the restore meanwhile.
-func (c *Coordinator) runPhase(ctx context.Context, restore *pb.Restore, revision uint64) error {
+// runPhase ends the phase that restore has in configuration, unless a request changes the restore meanwhile.
+func (c *Coordinator) runPhase(ctx context.Context, restore *pb.Restore, configuration *pb.Configuration) error {
 	replies, err := callScope(ctx, c.Watcher, restore.Org, func(ctx context.Context, id keyspace.PartitionID) (*pb.AdvanceRestoreResponse, error) {
-		return c.runSteps(ctx, &pb.AdvanceRestoreRequest{PartitionId: uint32(id), RestoreId: restore.Id, MinRevision: revision})
+		return c.runSteps(ctx, &pb.AdvanceRestoreRequest{PartitionId: uint32(id), RestoreId: restore.Id, MinRevision: configuration.Revision})
 	})
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func (c *Coordinator) runPhase(ctx context.Context, restore *pb.Restore, revisio
 	updated, err := c.UpdateMap(ctx, func(next *pb.ClusterMap) error {
 		latest, err := findRestore(next, restore.Id)
 		if latest.EqualVT(restore) {
-			finishPhase(next, latest, replies)
+			finishPhase(next, latest, configuration, replies)
 		}
 		return err
 	})

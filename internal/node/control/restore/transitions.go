@@ -8,6 +8,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/backup"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // The functions of this file change a copy of the cluster map, without I/O. A repeated request changes nothing.
@@ -162,6 +163,8 @@ func startUpload(restore *pb.Restore, start *pb.RestoreUploadStart) error {
 	switch err := CheckTakesUploads(restore); {
 	case err != nil:
 		return err
+	case restore.IsRecovered:
+		return newConflict("restore %q takes no backup: %s", restore.Id, restore.Failure)
 	case restore.Source != nil && start.Upload.Sequence == 0:
 		return newConflict("restore %q reads %s, and takes no export file: cancel it first", restore.Id, describeSource(restore.Source))
 	case start.UploadNumber == restore.UploadNumber && start.Upload.EqualVT(restore.Upload):
@@ -216,10 +219,11 @@ func RequestActivation(restore *pb.Restore) error {
 	return nil
 }
 
-func requestCancellation(restore *pb.Restore) error {
+func requestCancellation(configuration *pb.Configuration, restore *pb.Restore) error {
 	if restore.Phase == phaseActive {
 		return newConflict("restore %q is active, so it cannot be canceled", restore.Id)
 	} else if !isCanceled(restore) {
+		restore.KeepsStagedErasures = restore.Phase == phaseApplying && version.GetVersion(configuration) >= version.Version2
 		restore.Phase, restore.Upload, restore.IsActivationRequested, restore.Failure = phaseCanceling, nil, false, ""
 	}
 	return nil
@@ -230,8 +234,8 @@ func HasWork(restore *pb.Restore) bool {
 	return restore.Phase != phaseReceiving && restore.Phase != phaseIdle
 }
 
-// finishPhase follows replies without further work from all partitions of the scope.
-func finishPhase(next *pb.ClusterMap, restore *pb.Restore, replies []*pb.AdvanceRestoreResponse) {
+// finishPhase follows replies without further work from all partitions of the scope, which had at least the configuration worked.
+func finishPhase(next *pb.ClusterMap, restore *pb.Restore, worked *pb.Configuration, replies []*pb.AdvanceRestoreResponse) {
 	var isScopeOpen bool
 	var appliedLineCount uint64
 	for _, reply := range replies {
@@ -246,15 +250,15 @@ func finishPhase(next *pb.ClusterMap, restore *pb.Restore, replies []*pb.Advance
 	}
 	switch {
 	case restore.Phase == phaseCanceling:
-		endRestore(next, restore, phaseCanceled)
+		endRestore(next, restore, worked, phaseCanceled)
 	case isScopeOpen && restore.BackupCount == 0:
 		// A write arrived between the check of the scope and its closing.
 		abandonPhase(phaseCanceling, describeOccupiedScope(next, restore.Org))
-	case isScopeOpen || appliedLineCount < restore.LineCount:
+	case isScopeOpen && !restore.IsRecovered || appliedLineCount < restore.LineCount:
 		abandonPhase(phaseIdle, fmt.Sprintf("the partitions have %d lines of the restore, expected %d; `recover` or old disks have lost the others: cancel the restore and repeat it",
 			appliedLineCount, restore.LineCount))
 	case restore.Phase == phaseActivating || restore.IsActivationRequested:
-		endRestore(next, restore, phaseActive)
+		endRestore(next, restore, worked, phaseActive)
 	case restore.Upload != nil:
 		restore.Phase = phaseReceiving
 	default:
@@ -263,10 +267,14 @@ func finishPhase(next *pb.ClusterMap, restore *pb.Restore, replies []*pb.Advance
 }
 
 // endRestore is the decision that opens the scope in every partition.
-func endRestore(next *pb.ClusterMap, restore *pb.Restore, phase pb.RestorePhase) {
+func endRestore(next *pb.ClusterMap, restore *pb.Restore, worked *pb.Configuration, phase pb.RestorePhase) {
 	restore.Phase, restore.IsActivationRequested, restore.EndRevision = phase, false, next.Configuration.Revision+1
 	next.Configuration.Restores = slices.DeleteFunc(next.Configuration.Restores, func(other *pb.Restore) bool { return other == restore })
 	isDelivered := func(id string) bool { return slices.Contains(next.DeliveredConfiguration.GetEndedRestoreIds(), id) }
 	next.Configuration.EndedRestoreIds = append(slices.DeleteFunc(next.Configuration.EndedRestoreIds, isDelivered), restore.Id)
+	next.Configuration.RestoreEnds = slices.DeleteFunc(next.Configuration.RestoreEnds, func(end *pb.RestoreEnd) bool { return isDelivered(end.RestoreId) })
+	if version.GetVersion(worked) >= version.Version2 {
+		next.Configuration.RestoreEnds = append(next.Configuration.RestoreEnds, &pb.RestoreEnd{RestoreId: restore.Id, WorkRevision: worked.Revision})
+	}
 	next.EndedRestores = append(next.EndedRestores[max(0, len(next.EndedRestores)+1-maxEndedCount):], restore)
 }

@@ -27,7 +27,7 @@ func newReceivingRestore(t *testing.T) (*pb.ClusterMap, *pb.Restore) {
 	require.NoError(t, addRestore(m, "r", &pb.RestoreCreation{Org: ""}, 0))
 	restore := m.Configuration.Restores[0]
 	require.NoError(t, startUpload(restore, newUpload(1, "", "")))
-	finishPhase(m, restore, newReplies(0, 0))
+	finishPhase(m, restore, m.Configuration, newReplies(0, 0))
 	require.Equal(t, phaseReceiving, restore.Phase)
 	return m, restore
 }
@@ -37,7 +37,7 @@ var fullCommit = &pb.RestoreCommit{UploadNumber: 1, LineCount: 10, Position: "fu
 func newStandby(t *testing.T) (*pb.ClusterMap, *pb.Restore) {
 	m, restore := newReceivingRestore(t)
 	require.NoError(t, commitUpload(restore, fullCommit, &pb.UploadProgress{LineCount: 10}, 1))
-	finishPhase(m, restore, newReplies(4, 6))
+	finishPhase(m, restore, m.Configuration, newReplies(4, 6))
 	require.Equal(t, phaseIdle, restore.Phase)
 	return m, restore
 }
@@ -69,13 +69,13 @@ func TestStandbyTakesOnlyTheNextIncrementOfItsChain(t *testing.T) {
 func TestActivationWaitsForTheCommittedIncrement(t *testing.T) {
 	m, restore := newStandby(t)
 	require.NoError(t, startUpload(restore, newUpload(2, "", "full.c")))
-	finishPhase(m, restore, newReplies(4, 6))
+	finishPhase(m, restore, m.Configuration, newReplies(4, 6))
 	require.NoError(t, commitUpload(restore, &pb.RestoreCommit{UploadNumber: 2, LineCount: 2, Position: "next.c"}, &pb.UploadProgress{LineCount: 2}, 1))
 	require.ErrorContains(t, startUpload(restore, newUpload(3, "", "next.c")), "still applying")
 	require.NoError(t, RequestActivation(restore))
 	require.Equal(t, phaseApplying, restore.Phase)
 
-	finishPhase(m, restore, newReplies(5, 7))
+	finishPhase(m, restore, m.Configuration, newReplies(5, 7))
 	require.Equal(t, []string{"r"}, m.Configuration.EndedRestoreIds)
 	require.Equal(t, phaseActivating, reportRestore(m, restore).Phase)
 	m.DeliveredConfiguration = &pb.Configuration{Revision: 1}
@@ -83,7 +83,7 @@ func TestActivationWaitsForTheCommittedIncrement(t *testing.T) {
 
 	require.NoError(t, addRestore(m, "r", &pb.RestoreCreation{Org: ""}, 0))
 	require.NoError(t, RequestActivation(restore))
-	require.ErrorContains(t, requestCancellation(restore), "is active")
+	require.ErrorContains(t, requestCancellation(m.Configuration, restore), "is active")
 	require.ErrorContains(t, startUpload(restore, newUpload(3, "", "next.c")), "has been activated")
 	require.Empty(t, m.Configuration.Restores)
 }
@@ -91,11 +91,11 @@ func TestActivationWaitsForTheCommittedIncrement(t *testing.T) {
 func TestActivationFailsIfPartitionsHaveLostLines(t *testing.T) {
 	m, restore := newStandby(t)
 	require.NoError(t, RequestActivation(restore))
-	finishPhase(m, restore, newReplies(4, 0))
+	finishPhase(m, restore, m.Configuration, newReplies(4, 0))
 	require.Contains(t, restore.Failure, "have 4 lines of the restore, expected 10")
 	require.Empty(t, m.Configuration.EndedRestoreIds)
-	require.NoError(t, requestCancellation(restore))
-	finishPhase(m, restore, newReplies(0, 0))
+	require.NoError(t, requestCancellation(m.Configuration, restore))
+	finishPhase(m, restore, m.Configuration, newReplies(0, 0))
 	require.Equal(t, phaseCanceled, restore.Phase)
 }
 
@@ -103,7 +103,7 @@ func TestRestoreCancelsItselfIfAWritePrecedesTheClosing(t *testing.T) {
 	m := &pb.ClusterMap{Configuration: &pb.Configuration{}}
 	require.NoError(t, addRestore(m, "r", &pb.RestoreCreation{Org: "acme"}, 0))
 	restore := m.Configuration.Restores[0]
-	finishPhase(m, restore, append(newReplies(0), &pb.AdvanceRestoreResponse{}))
+	finishPhase(m, restore, m.Configuration, append(newReplies(0), &pb.AdvanceRestoreResponse{}))
 	require.Equal(t, phaseCanceling, restore.Phase)
 	require.Contains(t, restore.Failure, `organization "acme" has data`)
 }
@@ -117,7 +117,7 @@ func TestRestoresAreDisjointAndBounded(t *testing.T) {
 	require.ErrorContains(t, addRestore(m, "new", &pb.RestoreCreation{Org: "org3"}, 0), "has not ended")
 	require.ErrorContains(t, addRestore(m, "new", &pb.RestoreCreation{Org: "other"}, 0), "the limit is")
 	for i := range 2 * maxEndedCount {
-		endRestore(m, m.Configuration.Restores[0], phaseCanceled)
+		endRestore(m, m.Configuration.Restores[0], m.Configuration, phaseCanceled)
 		require.Len(t, m.Configuration.EndedRestoreIds, 1+i%2)
 		if i%2 == 1 {
 			m.DeliveredConfiguration = m.Configuration.CloneVT()

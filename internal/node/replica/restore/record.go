@@ -24,6 +24,8 @@ type Partition struct {
 	// progress belongs to the pb.StoredPartition, and is changed in place.
 	progress *pb.RestoreProgress
 	scope    store.RestoreScope
+	// workRevision is what progress records once the phase has no work left.
+	workRevision uint64
 }
 
 // FindPartition returns nil unless stored has closed the scope of the restore with id.
@@ -32,7 +34,7 @@ func FindPartition(stored *pb.StoredPartition, configuration *pb.Configuration, 
 	if restore == nil || progress == nil {
 		return nil
 	}
-	return &Partition{restore, progress, GetScope(keyspace.DecodeRange(stored.Range), progress.Org)}
+	return &Partition{restore, progress, GetScope(keyspace.DecodeRange(stored.Range), progress.Org), getWorkRevision(configuration)}
 }
 
 // CheckLines returns the refusal of a record with lines, or nil. p may be nil.
@@ -96,8 +98,16 @@ type Step struct {
 
 // RunStep does a bounded part of the work of the restore's phase, if any is left. It may advance clock.
 func (p *Partition) RunStep(batch *store.Batch, clock *keyspace.Timestamp) (Step, error) {
+	step, err := p.runPhaseStep(batch, clock)
+	if !step.HasMoreWork {
+		p.progress.WorkRevision = p.workRevision
+	}
+	return step, err
+}
+
+func (p *Partition) runPhaseStep(batch *store.Batch, clock *keyspace.Timestamp) (Step, error) {
 	switch phase := p.restore.Phase; {
-	case phase == pb.RestorePhase_RESTORE_PHASE_APPLYING:
+	case phase == pb.RestorePhase_RESTORE_PHASE_APPLYING, p.restore.KeepsStagedErasures && len(p.progress.StagedErasures) > 0:
 		return p.takeStagedLines(batch)
 	case phase == pb.RestorePhase_RESTORE_PHASE_ACTIVATING:
 		return p.discardUpload(batch, clock, false)

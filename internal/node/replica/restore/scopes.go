@@ -8,6 +8,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -65,10 +66,14 @@ func GetScope(keys keyspace.Range, org string) store.RestoreScope {
 // Configure opens the scopes of the restores that configuration has ended, and closes those of the others. It leaves a scope
 // with registers open, so no restore can hide, replace or delete what clients have written.
 func Configure(reader store.Reader, partition *pb.StoredPartition, configuration *pb.Configuration) error {
-	partition.Restores = slices.DeleteFunc(partition.Restores, func(progress *pb.RestoreProgress) bool {
-		return slices.Contains(configuration.EndedRestoreIds, progress.RestoreId)
-	})
 	keys := keyspace.DecodeRange(partition.Range)
+	partition.Restores = slices.DeleteFunc(partition.Restores, func(progress *pb.RestoreProgress) bool {
+		// A recovery can continue from a replica that has missed the deletions of a cancellation, or the rest of an upload.
+		lacksWork := slices.ContainsFunc(configuration.RestoreEnds, func(end *pb.RestoreEnd) bool {
+			return end.RestoreId == progress.RestoreId && progress.WorkRevision < end.WorkRevision
+		})
+		return slices.Contains(configuration.EndedRestoreIds, progress.RestoreId) && (!lacksWork || !keyspace.GetScopeRange(progress.Org).Overlaps(keys))
+	})
 	for _, restore := range configuration.Restores {
 		if FindProgress(partition, restore.Id) != nil || !keyspace.GetScopeRange(restore.Org).Overlaps(keys) {
 			continue
@@ -80,10 +85,19 @@ func Configure(reader store.Reader, partition *pb.StoredPartition, configuration
 		} else if hasRegisters, err := GetScope(keys, restore.Org).HasRegisters(reader); err != nil {
 			return err
 		} else if !hasRegisters {
+			progress.WorkRevision = getWorkRevision(configuration)
 			partition.Restores = append(partition.Restores, progress)
 		}
 	}
 	return nil
+}
+
+// getWorkRevision returns the WorkRevision of a partition that has no work left in configuration.
+func getWorkRevision(configuration *pb.Configuration) uint64 {
+	if version.GetVersion(configuration) < version.Version2 {
+		return 0
+	}
+	return configuration.Revision
 }
 
 func findScope(partition *pb.StoredPartition, org string) (index int) {
@@ -119,6 +133,11 @@ func InspectScope(reader store.Reader, id keyspace.PartitionID, org string) (*pb
 		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is being replaced on this node", id)
 	}
 	response, keys := &pb.InspectRestoreResponse{Range: partition.Range}, keyspace.DecodeRange(partition.Range)
+	for _, progress := range partition.Restores {
+		if findRestore(configuration, progress.RestoreId) == nil && keyspace.GetScopeRange(progress.Org).Overlaps(keys) {
+			response.Orphans = append(response.Orphans, progress)
+		}
+	}
 	if index := findScope(partition, org); index >= 0 {
 		response.Progress = partition.Restores[index]
 	}

@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/control/restore"
+)
+
+// checkLaterErasures reports whether the repository has recorded erasures in the scope of loaded since its last complete backup. If that is unknown, it warns.
+func (c *Coordinator) checkLaterErasures(ctx context.Context, loaded *pb.Restore) (hasErasures bool, warning string) {
+	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	defer cancel()
+	var orgs []string
+	j, err := c.openJob(ctx, loaded.Source.Url, false)
+	if err == nil {
+		orgs, err = j.readErasuresInScope(ctx, loaded, loaded.LastBackup.Sequence+1)
+	}
+	if err != nil {
+		return false, describeUnknownErasures(loaded, describeFailure(err))
+	}
+	return len(orgs) > 0, ""
+}
+
+func describeUnknownErasures(loaded *pb.Restore, cause string) string {
+	return fmt.Sprintf("erasures after backup %d may be missing, so repeat them here: %s", loaded.LastBackup.Sequence, cause)
+}
+
+// activateLoadedBackup opens a restore that does not follow. The loader first installs later erasures, unless it has just failed at that.
+func (c *Coordinator) activateLoadedBackup(ctx context.Context, loaded *pb.Restore) (*pb.Restore, error) {
+	goal := &pb.RestoreSource{Url: loaded.Source.Url, Org: loaded.Source.Org, Sequence: loaded.LastBackup.Sequence, Activates: true}
+	hasErasures, warning := c.checkLaterErasures(ctx, loaded)
+	if failure := loaded.Source.Failure; hasErasures && hasSameGoal(loaded.Source, goal) && failure != "" {
+		hasErasures, warning = false, describeUnknownErasures(loaded, failure)
+	} else if loaded.Source.Sequence > goal.Sequence {
+		warning = strings.TrimSuffix(fmt.Sprintf("the target opens with backup %d, before it has loaded backup %d; %s", goal.Sequence, loaded.Source.Sequence, warning), "; ")
+	}
+	updated, err := c.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error {
+		running := findRestore(next, loaded.Id)
+		if running == nil || !hasSameGoal(running.Source, loaded.Source) || running.LastBackup.Sequence != goal.Sequence || restore.CheckTakesUploads(running) != nil {
+			return errSourceReplaced
+		} else if running.Source = goal; hasErasures {
+			return nil
+		}
+		return restore.RequestActivation(running)
+	})
+	if err != nil {
+		return nil, err
+	}
+	described, err := restore.DescribeRestore(updated, loaded.Id)
+	return addWarning(described, warning), err
+}

@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
+)
+
+// listStoredOrgs returns the organization of each line in the chunks of the backups up to lastSequence, listed or not.
+func (f *fixture) listStoredOrgs(lastSequence uint64) (orgs []string) {
+	source := f.newJob().repository
+	for _, sequence := range listSequences(1, lastSequence) {
+		chunks, err := source.ListChunks(f.t.Context(), repository.KindBackup, sequence)
+		require.NoError(f.t, err)
+		for _, chunk := range chunks {
+			lines, err := source.ReadChunk(f.t.Context(), &pb.ChunkLocation{Kind: repository.KindBackup, Sequence: sequence, Chunk: chunk})
+			require.NoError(f.t, err)
+			for _, line := range lines {
+				orgs = append(orgs, line.Org)
+			}
+		}
+	}
+	return orgs
+}
+
+func (f *fixture) countPendingErasures() uint64 {
+	list, err := f.ListBackups(f.t.Context(), &pb.ListBackupsRequest{Url: f.url, Limit: 1})
+	require.NoError(f.t, err)
+	return list.PendingErasureCount
+}
+
+func (f *fixture) recordErasure(sequence uint64, org string) {
+	require.NoError(f.t, f.newJob().repository.RecordErasures(f.t.Context(), sequence, []string{org}))
+}
+
+func TestErasureFinishesAnInterruptedPruning(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0, "erased")
+	f.addBackup(2, 2, 0, "shop")
+	chunksPath, savedPath := filepath.Join(f.directory, "chunks"), filepath.Join(t.TempDir(), "chunks")
+	require.NoError(t, os.Rename(chunksPath, savedPath))
+	require.NoError(t, f.newJob().repository.Prune(t.Context(), 2))
+	require.NoError(t, os.Rename(savedPath, chunksPath))
+	f.recordErasure(2, "erased")
+	require.NoError(t, f.newJob().removeErasedLines(t.Context()))
+	require.Equal(t, []string{"shop"}, f.listStoredOrgs(2))
+}
+
+func TestDamagedPendingErasureBlocksNoOther(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0, "first", "second", "unknown", "shop")
+	for index, org := range []string{"first", "second", "unknown"} {
+		f.recordErasure(uint64(index+2), org)
+	}
+	for _, pattern := range []string{"pending-erasures/*-2-*", "pending-erasures/*-4-*", "erasures/*-4-*"} {
+		f.damageObject("%s", pattern)
+	}
+	require.NotZero(t, f.countPendingErasures())
+	require.True(t, repository.IsDamaged(f.newJob().removeErasedLines(t.Context())))
+	require.Equal(t, []string{"", "", "unknown", "shop"}, f.listStoredOrgs(1))
+	require.EqualValues(t, 1, f.countPendingErasures())
+}
+
+// The node has resumed after the erasure was completed, and its call has ended.
+func TestLateChunkHasNoErasedLines(t *testing.T) {
+	f := newFixture(t)
+	manifest := f.addBackup(1, 1, 0)
+	f.recordErasure(2, "erased")
+	j := f.newJob()
+	require.NoError(t, j.removeErasedLines(t.Context()))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := j.repository.WriteChunk(ctx, j.repository.LocateChunk(manifest, nil), nil, []*pb.Operation{{Org: "erased"}, {Org: "shop"}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"", "shop"}, f.listStoredOrgs(1))
+}
+
+// Backups 1 and 2 form a chain, and so do 3 and 4. Backup 2 has recorded an erasure.
+func TestVerificationCountsOnlyBackupsWithTheirErasures(t *testing.T) {
+	for name, test := range map[string]struct {
+		change                      func(*fixture)
+		backupCount, expectedDamage int
+	}{
+		"intact":                 {func(*fixture) {}, 4, 0},
+		"damaged record":         {func(f *fixture) { f.damageObject("erasures/*") }, 2, 1},
+		"missing record":         {func(f *fixture) { require.NoError(f.t, os.Remove(f.findObjects("erasures/*")[0])) }, 3, 1},
+		"damaged pending record": {func(f *fixture) { f.damageObject("pending-erasures/*") }, 4, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, result := newFixture(t), &pb.BackupTask{}
+			f.addBackup(1, 1, 0)
+			f.recordErasure(2, "erased")
+			f.addManifest(&pb.BackupManifest{Kind: repository.KindBackup, Sequence: 2, FirstSequence: 1, CutId: 2, ParentCutId: 1, ErasedOrgs: []string{"erased"}})
+			f.addBackup(3, 3, 0)
+			f.addBackup(4, 3, 0)
+			test.change(f)
+			require.Equal(t, test.expectedDamage > 0, repository.IsDamaged(f.newJob().verifyBackups(t.Context(), 0, result)))
+			require.EqualValues(t, test.backupCount, result.BackupCount)
+			require.Len(t, result.Problems, test.expectedDamage)
+		})
+	}
+}

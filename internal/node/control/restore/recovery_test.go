@@ -1,0 +1,40 @@
+package restore
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
+)
+
+func TestScopeThatARecoveryLeavesClosedGetsARestore(t *testing.T) {
+	m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "canceled", Phase: phaseCanceled}, {Id: "active", Phase: phaseActive}}}
+	// Each has two closed partitions.
+	for _, id := range []string{"canceled", "canceled", "active", "active", "lost", "lost"} {
+		adoptClosedScope(m, &pb.RestoreProgress{RestoreId: id, Org: id})
+	}
+	require.Len(t, m.Configuration.Restores, 3)
+	canceled, active, lost := m.Configuration.Restores[0], m.Configuration.Restores[1], m.Configuration.Restores[2]
+	require.Equal(t, []pb.RestorePhase{phaseCanceling, phaseIdle, phaseIdle}, []pb.RestorePhase{canceled.Phase, active.Phase, lost.Phase})
+	require.ErrorContains(t, RequestActivation(lost), "no complete backup")
+	require.ErrorContains(t, startUpload(lost, newUpload(1, "", "")), "restore cancel")
+
+	// One partition of the scope was open all along.
+	require.NoError(t, RequestActivation(active))
+	finishPhase(m, active, m.Configuration, append(newReplies(0), &pb.AdvanceRestoreResponse{}))
+	require.Equal(t, phaseActive, active.Phase)
+}
+
+func TestEndOfARestoreUsesNewFieldsOnlyFromVersion2(t *testing.T) {
+	for _, clusterVersion := range []version.Version{1, version.Version2} {
+		m, restore := newReceivingRestore(t)
+		m.Configuration.ClusterVersion, m.Configuration.Revision = uint32(clusterVersion), 7
+		require.NoError(t, commitUpload(restore, fullCommit, &pb.UploadProgress{LineCount: 10}, 1))
+		require.NoError(t, requestCancellation(m.Configuration, restore))
+		finishPhase(m, restore, m.Configuration, newReplies(0))
+		require.Equal(t, clusterVersion > 1, restore.KeepsStagedErasures)
+		require.Len(t, m.Configuration.RestoreEnds, int(clusterVersion-1))
+	}
+}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
+	"github.com/genswitch/genswitch/internal/node/replica/restore"
+)
+
+// After a recovery, a partition gets the end of a restore whose last phase it has missed, or has only begun.
+func TestScopeOpensOnlyAfterTheLastWorkOfItsRestore(t *testing.T) {
+	for _, progress := range []string{"missed", "begun", "finished"} {
+		d := newRestoreDriver(t, 1, 0)
+		d.configuration.ClusterVersion = uint32(version.Version2)
+		d.createRestore("first", "org0")
+		d.uploadLines(restoredState{}, 5)
+		d.commitUpload(5)
+		switch progress {
+		case "missed":
+			d.configuration.Revision++
+		case "begun":
+			d.setPhase(pb.RestorePhase_RESTORE_PHASE_CANCELING)
+		default:
+			d.runPhase(pb.RestorePhase_RESTORE_PHASE_CANCELING)
+		}
+		d.configuration.RestoreEnds = []*pb.RestoreEnd{{RestoreId: "first", WorkRevision: d.configuration.Revision}}
+		d.endRestore()
+		reply, err := restore.InspectScope(d.store.Reader, d.partitions[0].id, "")
+		require.NoError(t, err)
+		isClosed := progress != "finished"
+		require.Equal(t, isClosed, d.partitions[0].state.Load().closedScopes.Contains("org0"), progress)
+		require.Equal(t, isClosed, len(reply.Orphans) == 1, progress)
+	}
+}
+
+func TestCancellationKeepsTheErasuresOfACommittedUpload(t *testing.T) {
+	for isCommitted, expected := range map[bool]restoredState{true: {{"erased"}: 0}, false: {}} {
+		d := newRestoreDriver(t, 1, 0)
+		d.createRestore("first", "")
+		d.uploadLines(restoredState{}, 0)
+		d.sendLines(0, []*pb.Operation{{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: "erased"}})
+		d.restore.Upload, d.restore.KeepsStagedErasures = nil, isCommitted
+		d.runPhase(pb.RestorePhase_RESTORE_PHASE_CANCELING)
+		d.requireState(expected)
+	}
+}
