@@ -43,6 +43,7 @@ type Operation struct {
 	Attributes  Attributes `json:"attributes,omitzero"`
 	ACL         *ACL       `json:"acl,omitempty"`
 	// These five are for OpSetACL, and mean the same as in ACL. OpAwaitText also takes AwaitedAttributesVersion, and then needs no Version.
+	// In the feed, any change of a document can have the awaited versions.
 	Allow                    []string `json:"allow,omitempty"`
 	Deny                     []string `json:"deny,omitempty"`
 	AwaitedVersion           int64    `json:"awaited_version,omitzero"`

@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/register"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -105,4 +108,33 @@ func TestFeedHasAttributeUpdateThatWasInstalledWithContent(t *testing.T) {
 		versions = append(versions, change.Version)
 	}
 	require.ElementsMatch(t, []int64{1, 2}, versions)
+}
+
+func TestFeedNamesTheAwaitedVersionsInEachChangeOfADocument(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, random *rand.Rand) {
+		writer, readerBounds := storetest.OpenWriter(t, vfs.NewMem()), map[string]register.Bounds{}
+		for range 100 {
+			first := writer.State.Clock + 1
+			for range 1 + random.IntN(4) {
+				writer.ApplyOperation(writer.DrawRepairOperation(random, "org", 3))
+			}
+			snapshot := writer.NewSnapshot(storetest.Partition)
+			feed, err := snapshot.ReadChanges(&pb.ReadChangesRequest{FirstTimestamp: first, LastTimestamp: math.MaxUint64, Limit: math.MaxInt32, MaxBytes: math.MaxInt32})
+			require.NoError(t, errors.Join(err, snapshot.Close()))
+			for _, change := range feed.Changes {
+				operation := change.Operation
+				bounds := register.Bounds{AwaitedVersion: operation.AwaitedVersion, AwaitedAttributesVersion: operation.AwaitedAttributesVersion}
+				if operation.Kind == pb.OperationKind_OPERATION_KIND_AWAIT_TEXT {
+					bounds.AwaitedVersion = operation.Version
+				}
+				readerBounds[operation.Id] = bounds
+			}
+			require.NoError(t, writer.ScanDocuments(keyspace.FullRange, func(document store.Document) error {
+				expected := register.DecodeBounds(document.Bounds).OmitReached(document.Version, document.GetVisibleVersion())
+				expected.ExactTextVersion = 0
+				require.Equal(t, expected, readerBounds[document.ID], document.ID)
+				return nil
+			}))
+		}
+	})
 }

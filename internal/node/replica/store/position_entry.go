@@ -175,12 +175,14 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 			return nil, err
 		}
 		change.Kind, change.Epoch = pb.OperationKind_OPERATION_KIND_SET_ACL, document.GetACLRepairState().GetEpoch()
-		change.AwaitedVersion, change.AwaitedAttributesVersion = awaited.AwaitedVersion, awaited.AwaitedAttributesVersion
 		change.Acl, err = r.ReadACL(document)
 	case awaited.AwaitedVersion != 0 || awaited.AwaitedAttributesVersion != 0:
 		change.Kind, change.Version, change.AwaitedAttributesVersion = pb.OperationKind_OPERATION_KIND_AWAIT_TEXT, awaited.AwaitedVersion, awaited.AwaitedAttributesVersion
+		return change, nil
 	default:
 		return nil, nil
 	}
+	// The bounds can share any change's position, and then have no change of their own.
+	change.AwaitedVersion, change.AwaitedAttributesVersion = awaited.AwaitedVersion, awaited.AwaitedAttributesVersion
 	return change, err
 }
