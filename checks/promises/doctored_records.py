@@ -124,6 +124,8 @@ EDITS: list[tuple[str, Callable[[Record], None]]] = [
     ("no leak", show_version_written_after_revocation),
     ("no lost write", lambda record: record["get"].update(status=404)),
     ("no lost write", edit_response("get", acl=None)),
+    # The refused put has no ACL, and no grant follows it in its request.
+    ("no lost write", lambda record: record["get"].update(status=404, request=record["get"]["request"] | {"user": "u"})),
     ("fresh answer is complete", edit_response("search", hits=[])),
     ("scores and top hits", edit_response("search", hits=[HIT | {"score": 1.0002}])),
     ("hit matches in the named generation", lambda record: record["search"]["request"].update(query="token")),

@@ -26,8 +26,10 @@ class RecordChecker:
         self.switches = [event for event in self.events if event["kind"] == "switch"]
         self.routes: list[Json] = []
         self.feed_ranks: dict[RegisterKey, Rank] = {}
-        self.failed_puts: defaultdict[tuple[str, str], list[Json]] = defaultdict(list)
-        for event in events:
+        self.failed_puts: list[Json] = []
+        # A failed put is awaited only if its own ACL may have been written, or a grant follows it in its request.
+        self.awaited_puts: defaultdict[tuple[str, str], list[Json]] = defaultdict(list)
+        for event in sorted(events, key=lambda event: (event["start"], event["end"])):
             if event["kind"] == "write":
                 self.add_write(event)
 
@@ -37,12 +39,19 @@ class RecordChecker:
             self.model.add_attempt(line, event["start"])
         elif "acl_result" in event["response"]:
             self.model.add_attempt(line | line["acl"] | {"op": "set_acl"}, event["start"])
+        # The lines of one request are consecutive events with equal times.
+        self.failed_puts = [put for put in self.failed_puts if (put["start"], put["end"]) == (event["start"], event["end"])]
+        for put in self.failed_puts:
+            if put["request"]["org"] == line["org"] and (line["op"].endswith("_member") or (line["op"], line.get("id")) == ("set_acl", put["request"]["id"])):
+                self.awaited_puts[line["org"], put["request"]["id"]].append(put)
         if line["op"] == "put" and event["status"] != 200:
-            self.failed_puts[line["org"], line["id"]].append(event)
+            self.failed_puts.append(event)
+            if "acl" in line and ("acl_result" in event["response"] or not 400 <= event["status"] < 500):
+                self.awaited_puts[line["org"], line["id"]].append(event)
 
     def may_await_text(self, org: str, document_id: str, event: Json) -> bool:
         version, _ = self.model.registers["content", org, document_id].get_lower_bound(event["start"])
-        return any(put["start"] < event["end"] and put["request"]["version"] > version for put in self.failed_puts[org, document_id])
+        return any(put["start"] < event["end"] and put["request"]["version"] > version for put in self.awaited_puts[org, document_id])
 
     def check_events(self) -> Verdict:
         for event in self.events:

@@ -10,7 +10,9 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/router/ingest"
 )
 
 const unrelatedInvalidLine = `{"org":"other"}` + "\n"
@@ -104,5 +106,25 @@ func TestEditDeadlineGrowsWithTheBulkBody(t *testing.T) {
 	startTime := time.Unix(0, 0)
 	for bodyBytes, expected := range map[int]time.Duration{0: 30 * time.Second, 64 << 20: 158 * time.Second} {
 		require.Equal(t, expected, getBulkTimeouts(startTime, bodyBytes).EditDeadline.Sub(startTime))
+	}
+}
+
+func TestBulkRequestRefusesItsLinesAfterItsTimeout(t *testing.T) {
+	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) { return acknowledgeWrite(request), nil }})
+	for _, test := range []struct {
+		elapsed   time.Duration
+		bodyBytes int
+		expected  string
+	}{
+		{minBulkTimeout + time.Second, 1 << 10, "1:429 2:200"},
+		{minBulkTimeout + permissionGracePeriod + time.Second, 1 << 10, "1:429 2:429"},
+		{minBulkTimeout + permissionGracePeriod + time.Second, maxBulkBodyBytes, "1:200 2:200"},
+	} {
+		items := []bulkItem{
+			{Line: ingest.Line{Number: 1, Operation: &pb.Operation{Kind: kindPut, Org: "o", Id: "d", Version: 1}}},
+			{Line: ingest.Line{Number: 2, Operation: &pb.Operation{Kind: kindDelete, Org: "o", Id: "e", Version: 1}}},
+		}
+		f.server.writer.StartBulk(getBulkTimeouts(time.Now().Add(-test.elapsed), test.bodyBytes)).WriteLines(t.Context(), []*ingest.Line{&items[0].Line, &items[1].Line})
+		require.Equal(t, test.expected, summarizeItems([]client.BulkItem{items[0].formatOutcome(), items[1].formatOutcome()}), "%+v", test)
 	}
 }

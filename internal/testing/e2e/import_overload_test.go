@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -144,4 +145,55 @@ func importThroughTransport(f *fixture, transport http.RoundTripper, org, input 
 	})
 	require.NoError(f.t, err, org)
 	return summary
+}
+
+// Only the ACLs that change access may use the disk's reserve.
+func TestImportOnALowDiskWritesOnlyItsRevocations(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
+	probe := newAdmissionProbe(f.newOrganization("acme"))
+	const format = `{"org":"acme","id":%q,"version":%d,"body":"ticket","allow":["user:%s"]}` + "\n"
+	exitCode, output := f.importLines(fmt.Sprintf(format, "revoked", 1, "ann"))
+	require.Zero(t, exitCode, output)
+	limitFreeSpace(f, f.Nodes, freeBytesWithoutEdits)
+	probe.waitUntilRefused("a put", probe.sendPut)
+	before, err := f.api.ReadChanges(f.ctx, client.ChangesRequest{Limit: 1})
+	require.NoError(t, err)
+
+	input := formatFillerLines(`{"org":"acme","id":"new-%d","version":1,"body":"ticket","allow":["everyone"]}`) + fmt.Sprintf(format, "revoked", 2, "eve")
+	ctx, cancel := context.WithCancel(f.ctx)
+	result, path := make(chan error), filepath.Join(t.TempDir(), "import")
+	go func() {
+		result <- discardResult(transfer.Import(ctx, f.api, []transfer.Input{{Reader: strings.NewReader(input)}}, transfer.ImportOptions{
+			Concurrency: 1, CheckpointPath: path + ".checkpoint", RefusedPath: path + ".refused",
+		}))
+	}()
+	waitUntil(t, "the import has revoked access", func() error {
+		if _, err := f.api.GetDocumentAsUser(f.ctx, "acme", "revoked", "ann"); !client.HasCode(err, client.CodeNotFound) {
+			return fmt.Errorf("the read has the error %v", err)
+		}
+		return nil
+	})
+	cancel()
+	require.Error(t, <-result)
+	page, err := f.api.ReadChanges(f.ctx, client.ChangesRequest{After: before.Latest, Limit: 1000})
+	require.NoError(t, err)
+	require.NotEmpty(t, page.Changes)
+	// After a change of leader, the router writes all ACLs of one record.
+	require.Less(t, len(page.Changes), 1000)
+	for _, change := range page.Changes {
+		require.Equal(t, client.OpSetACL, change.Op, "%+v", change)
+	}
+}
+
+func TestRefusedImportHidesNoDocumentWhoseListsAreUnchanged(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
+	importThroughTransport(f, http.DefaultTransport, "acme", `{"id":"t-1","version":1,"body":"ticket","allow":["user:ann"]}`)
+	transport := &editRefusingTransport{}
+	transport.afterRequest = func() {
+		if acl, err := f.api.GetACL(f.ctx, "acme", "t-1"); err == nil && acl.Version == 2 && !transport.acceptsEdit.Swap(true) {
+			_, err := callUntilAnswered(f.ctx, func() (*client.Document, error) { return f.api.GetDocumentAsUser(f.ctx, "acme", "t-1", "ann") })
+			assert.NoError(t, err, "ann reads t-1 between its ACL and its text")
+		}
+	}
+	require.EqualValues(t, 1, importThroughTransport(f, transport, "acme", `{"id":"t-1","version":2,"body":"printer","allow":["user:ann"]}`).AppliedCount)
 }
