@@ -25,7 +25,9 @@ const (
 	classSplitMembership requestClass = "split membership"
 	// classRefusedEdit is a refused put or bulk request, while the router reads and writes its permission changes.
 	classRefusedEdit requestClass = "refused edit"
-	classPermission  requestClass = "permission"
+	// classRefusedPermission takes over a bulk request of classRefusedEdit at its first line that is no edit. Imports of puts cannot fill it.
+	classRefusedPermission requestClass = "refused permission"
+	classPermission        requestClass = "permission"
 	// classPermissionBulk is a large ACL, or a large bulk request whose first line is not a put.
 	classPermissionBulk requestClass = "permission bulk"
 	// classExport is the change feed and /v1/analyze, whose responses are large.
@@ -69,6 +71,7 @@ func newLimiters() map[requestClass]*admission.Limiter {
 	add(classSplitMembership, 256, 32<<20, time.Second)
 	add(classPermissionBulk, 32, 192<<20, time.Second)
 	add(classRefusedEdit, 4096, 256<<20, 500*time.Millisecond)
+	add(classRefusedPermission, 1024, 128<<20, 500*time.Millisecond)
 	add(classQuery, 1024, 256<<20, 100*time.Millisecond)
 	add(classExport, 32, 512<<20, time.Second)
 	add(classRestore, 64, 256<<20, time.Second, edit, permission)

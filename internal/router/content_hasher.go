@@ -25,8 +25,10 @@ type contentHasher struct {
 	partialLine   []byte
 	// isTruncated means that memory has had no capacity for the current line.
 	isTruncated bool
-	lineCount   int
-	hashes      []lineHash
+	// hasPermissionChange is set at the end of the first line that is no edit.
+	hasPermissionChange bool
+	lineCount           int
+	hashes              []lineHash
 }
 
 func (h *contentHasher) extendLine(part []byte) {
@@ -48,7 +50,9 @@ func (h *contentHasher) extendLine(part []byte) {
 
 func (h *contentHasher) endLine() {
 	if h.lineCount++; !h.isTruncated && len(h.partialLine) >= minLineBytes {
-		h.hashes = append(h.hashes, lineHash{h.lineCount, document.HashEditJSON(bytes.TrimPrefix(h.partialLine, byteOrderMark))})
+		line := bytes.TrimPrefix(h.partialLine, byteOrderMark)
+		h.hashes = append(h.hashes, lineHash{h.lineCount, document.HashEditJSON(line)})
+		h.hasPermissionChange = h.hasPermissionChange || summarizeLine(line[:min(len(line), peekBytes)]).isPermissionChange()
 	}
 	if h.partialLine, h.isTruncated = h.partialLine[:0], false; h.reservedBytes > 0 {
 		h.releaseBuffer()

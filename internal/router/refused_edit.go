@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"strconv"
 
 	"github.com/genswitch/genswitch/api"
@@ -38,8 +39,25 @@ func (s *server) receiveFilteredBody(x *exchange) error {
 		return err
 	}
 	x.ticket, x.prepaidBytes, x.body = ticket, 2*filteredBodyBytes, append([]byte(nil), received...)
+	x.filter.stopsAtPermissionChange = x.filter.isLineDelimited
+	if err := x.receiveBody(x.endpoint.getMaxBodyBytes()); err != nil && !errors.Is(err, errPermissionChange) {
+		return err
+	} else if err == nil {
+		x.filter.hasher.endLine()
+	}
+	if x.filter.hasReachedPermissionChange() {
+		// Without capacity there, the request stays in its class.
+		if ticket, err := s.limiters[classRefusedPermission].Acquire(x.request.Context(), x.org, int64(cap(x.body))+2*filteredBodyBytes); err == nil {
+			x.ticket.Release()
+			x.ticket, x.prepaidBytes = ticket, 2*filteredBodyBytes
+		}
+	}
+	x.filter.stopsAtPermissionChange = false
 	return x.receiveBody(x.endpoint.getMaxBodyBytes())
 }
+
+// errPermissionChange interrupts the reading of a filtered body, which can then continue.
+var errPermissionChange = errors.New("the body has a permission change")
 
 // maxRefusedEditListBytes holds every document.RefusedEdits.
 const maxRefusedEditListBytes = 16 << 10

@@ -120,6 +120,22 @@ func TestGrantAwaitsTheRefusedEditBeforeIt(t *testing.T) {
 	}
 }
 
+func TestRevocationsBehindARefusedPutLeaveTheClassOfRefusedImports(t *testing.T) {
+	f := startFixtureWithoutClass(t, classBulk)
+	// Refused imports leave 1 MiB, which is less than the lines below need.
+	f.server.limiters[classRefusedEdit] = admission.NewLimiter(admission.Config{Refusal: "no capacity", Capacity: admission.Usage{RequestCount: 8, ByteCount: 16 << 20}})
+	_, err := f.server.limiters[classRefusedEdit].Acquire(t.Context(), "o", 11<<20)
+	require.NoError(t, err)
+	for _, body := range []string{
+		formatBulkLine("put", 1) + strings.Repeat(formatBulkLine("delete", 2), 30_000),
+		strings.Repeat(formatBulkLine("put", 1), 4000) + strings.TrimSpace(formatBulkLine("delete", 2)),
+	} {
+		reply, err := f.client.WriteBulkLines(t.Context(), []byte(body))
+		require.NoError(t, err)
+		require.Equal(t, []int{http.StatusTooManyRequests, http.StatusOK}, []int{reply.Items[0].Status, reply.Items[len(reply.Items)-1].Status})
+	}
+}
+
 func TestSmallChunkedRevocationNeedsNoBulkCapacity(t *testing.T) {
 	f := startFixtureWithoutClass(t, classPermissionBulk)
 	reply, text := f.sendRequest("POST /v1/bulk", io.MultiReader(strings.NewReader(formatBulkLine("delete", 1))))

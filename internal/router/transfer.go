@@ -59,6 +59,9 @@ func (x *exchange) receiveBody(maxBytes int64) error {
 // readBody relies on the ticket to cover a declared length, and grows it with any other body.
 func (x *exchange) readBody(maxBytes int64) error {
 	for nextReportBytes, deadlineBytes := int64(0), int64(0); ; {
+		if x.filter.hasReachedPermissionChange() {
+			return errPermissionChange
+		}
 		if x.receivedBytes >= deadlineBytes {
 			deadlineBytes = max(x.request.ContentLength+1, min(2*x.receivedBytes, maxBytes+1), initialBodyBytes)
 			x.setReadDeadline(deadlineBytes)
