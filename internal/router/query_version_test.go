@@ -1,12 +1,22 @@
 package router
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/router/cursor"
 )
+
+func (f *fixture) finalizeUpgrade() {
+	finalized := f.server.watcher.GetMap().Encoded.CloneVT()
+	finalized.Version, finalized.Configuration.ClusterVersion = finalized.Version+1, 2
+	require.NoError(f.t, f.server.watcher.OfferMap(finalized))
+}
 
 func TestCursorKeepsTheQueryVersionOfItsFirstPage(t *testing.T) {
 	m, versions := newSearchModel(), map[uint32]bool{}
@@ -15,9 +25,9 @@ func TestCursorKeepsTheQueryVersionOfItsFirstPage(t *testing.T) {
 		return m.answerSearch(request)
 	}
 	f := startFixture(t, &m.fakeNode)
-	requireVersion := func(cursor string, expected uint32) (nextCursor string) {
+	requireVersion := func(text string, expected uint32) (nextCursor string) {
 		query := splitQuery
-		query.Cursor = cursor
+		query.Cursor = text
 		page, err := f.client.Search(t.Context(), splitOrg, query)
 		require.NoError(t, err)
 		m.runLocked(func() {
@@ -27,9 +37,34 @@ func TestCursorKeepsTheQueryVersionOfItsFirstPage(t *testing.T) {
 		return page.NextCursor
 	}
 	earlierCursor := requireVersion("", 1)
-	finalized := f.server.watcher.GetMap().Encoded.CloneVT()
-	finalized.Version, finalized.Configuration.ClusterVersion = 2, 2
-	require.NoError(t, f.server.watcher.OfferMap(finalized))
+	f.finalizeUpgrade()
 	requireVersion(earlierCursor, 1)
 	requireVersion(requireVersion("", 2), 2)
+}
+
+// Nodes omit the recency boost for a scope without its attribute, from version 2 on.
+func TestEverySearchOfATokenHasItsScopeAndVersion2(t *testing.T) {
+	var scopes [][]string
+	node := &fakeNode{
+		partitionCount: 1,
+		onGetDocument: func(*pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
+			return &pb.GetDocumentResponse{Document: &pb.Operation{Content: document.EncodeContent(nil, nil, nil)}}, nil
+		},
+		onSearch: func(request *fakeSearch) (*pb.SearchResponse, error) {
+			scopes = append(scopes, request.AttributeScope)
+			return &pb.SearchResponse{Range: getRangeAmong(1, 1)}, nil
+		},
+	}
+	f := startFixture(t, node)
+	f.useClaims(&pb.TokenClaims{Role: pb.Role_ROLE_SEARCH, Orgs: []string{"o"}, User: "u", Attributes: []string{"status"}})
+	text, err := f.server.pager.Codec.EncodeCursor("o", "q", cursor.Position{GenerationID: 1, Statistics: &pb.Statistics{Expansion: &pb.Expansion{RecencyTime: 1}}})
+	require.NoError(t, err)
+	nextPage := fmt.Sprintf(`{"query":"q","cursor":%q}`, text)
+	for target, body := range map[string]string{"POST /v1/orgs/o/search": nextPage, "POST /v1/orgs/o/documents/d/similar": "{}"} {
+		reply, text := f.sendRequest(target, strings.NewReader(body))
+		require.Equal(t, 200, reply.StatusCode, text)
+	}
+	node.runLocked(func() { require.Equal(t, [][]string{{"status"}, {"status"}}, scopes) })
+	f.finalizeUpgrade()
+	f.expectProblem("POST /v1/orgs/o/search", strings.NewReader(nextPage), 410, "before an upgrade")
 }

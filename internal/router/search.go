@@ -108,6 +108,7 @@ func (s *server) parseSearch(x *exchange) (query *pb.SearchRequest, isGeneration
 		return nil, false, err
 	}
 	if query, err = buildSearch(x.org, &body); err == nil {
+		query.AttributeScope = x.claims.Attributes
 		isGenerationNamed, err = s.pager.ApplyCursor(x.request.Context(), query, body.Cursor)
 	}
 	if (body.Generation != nil || isGenerationNamed) && x.claims.User != "" {
@@ -117,7 +118,6 @@ func (s *server) parseSearch(x *exchange) (query *pb.SearchRequest, isGeneration
 	if err != nil {
 		return nil, false, err
 	}
-	query.AttributeScope = x.claims.Attributes
 	return query, isGenerationNamed, cmp.Or(x.authorizeAttributes(query), authorizeProfile(x))
 }
 

@@ -8,6 +8,6 @@
 
 **Fix** A request whose scope omits the attribute is ranked without that boost. Similar documents did not send the scope at all, and now do.
 
-**Test** `search.TestRecencyNeedsItsAttributeInTheScope`.
+**Test** `search.TestRecencyNeedsItsAttributeInTheScope`, `router.TestEverySearchOfATokenHasItsScopeAndVersion2`.
 
-**Cost** Such tokens lose the ranking by recency. It acts from cluster version 2. A cursor from before then keeps the boost.
+**Cost** Such tokens lose the ranking by recency. It acts from cluster version 2. Their cursors from before then are `generation_gone` in a generation with recency, since they would keep the boost.

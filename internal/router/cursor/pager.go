@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
@@ -61,6 +62,11 @@ func (p *Pager) ApplyCursor(ctx context.Context, query *pb.SearchRequest, text s
 	}
 	if actual := p.getSnapshotTimestamp(position.GenerationID); actual != position.SnapshotTimestamp && min(actual, position.SnapshotTimestamp) != 0 {
 		return false, apierror.New(apierror.GenerationGone, "cursor is from a generation that the restored disks lack: start again at the first page")
+	}
+	// The scores of version 1 reveal the recency attribute, even if the scope omits it.
+	if len(query.AttributeScope) > 0 && position.Statistics.GetExpansion().GetRecencyTime() != 0 &&
+		version.Version(position.QueryVersion) < version.Version2 && version.GetVersion(current.Configuration) >= version.Version2 {
+		return false, apierror.New(apierror.GenerationGone, "cursor is from before an upgrade that changed this token's scores: start again at the first page")
 	}
 	query.GenerationId, query.Statistics, query.After = position.GenerationID, position.Statistics, position.After
 	if query.QueryVersion = max(position.QueryVersion, 1); query.FilterTime != 0 {
