@@ -10,4 +10,4 @@
 
 **Test** `search.TestSnippetShowsTheMostQueryWords`.
 
-**Cost** A query with a prefix and anything else visits the completions once more in the segments of its hits. During an upgrade, the two releases can show different snippets for it.
+**Cost** A query with a prefix and anything else visits the completions once more in the segments of its hits. For a word and a prefix of 1 to 6 letters on 20,000 synthetic documents, the engine answered 2,528 to 2,659 queries for each CPU second, against 3,193 to 3,632 before (three alternating runs, with a temporary kind of query in `BenchmarkSearch`). During an upgrade, the two releases can show different snippets for it.
