@@ -16,6 +16,8 @@ which had copied the same rules. Properties that compare two queries with each o
 
 Each of those tests fails with `query_version` 1. They also passed with 40 seeds in place of 2, and the comparison with the reference with 300 in place of 16, before the test corpus got its long documents.
 `TestExactMatchesOfOneWordRankFirst` at first passed at version 1 too, since all documents were short.
+Under 120 random schemes, one run found no hit that typos lose. Exact matches did not rank first in 41 of them, all with a `title_boost` of 0, 0.1 or 1,000.
+Under the `whitespace` tokenizer, the test's own `(202) 555-0143` is a group and not the entry, and the reference differed twice: it keeps the punctuation that a parenthesized suggestion drops.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
