@@ -36,3 +36,7 @@ Two of four injected bugs passed the model test, whose histories spread over thr
 A deleted document allowed u. Two puts got 429: the first denied u, and the second allowed u again. The leader omitted the first ACL, since the document had no text. The second repeated the stored lists, and so
 awaited nothing. The retry of the first put then showed u its text. An ACL is now omitted for a document without text only if the stored one allows nobody.
 The new test catches one of the two bugs. The other defers deletes too, for which it finds no leak.
+
+## Later change
+
+The deferral let another sender's older put or ACL reach a new member, and [is deleted](withheld-lines.md).

@@ -49,3 +49,7 @@ It sent each typing error in a bulk request, in one batch of an import, and acro
 | Let a duplicate reopen the register | Leaks after a real reuse, when the old write is retried. |
 | Remember the hash of the content | Two lines that differ only in a misspelled field have equal content. |
 | **Remember the hash of the line,** if it arrives before its version is stored | Chosen. It costs 8 bytes for each such line, up to 64 a document. A forgotten line, as after a restore, hides and never leaks. |
+
+## Later change
+
+A failed line no longer changes its register. [Its dependents are withheld](withheld-lines.md) instead.

@@ -38,8 +38,21 @@ Format 4 is not copied into `store/legacy`, which would have repeated about 500 
 - The importer let later lines pass a refused edit without a valid version, or with its ACL under another name. Such a line now keeps its position.
 - Once a `set_acl` awaited whatever its lists, an import would have hidden every edited document after a plain 429, since it then sends each put's ACL alone. Its lines name their edits in each later grant, so they keep the earlier rule unless the register is closed (`ignores_equal_lists`).
 
+## Checks
+
+A script sent 300 random histories with invalid and conflicting lines to each mixture of real processes, as one request and through both importers. It counted those in which a user read what the source never allowed.
+
+| Node | Router | Cluster version | One request | Earlier importer | New importer |
+| --- | --- | --- | ---: | ---: | ---: |
+| 5489277e or new | 5489277e | 1 | 7 | 6 | 2 |
+| 5489277e or new | New | 1 | 0 | 4 | 0 |
+| New | New | 2 | 0 | 4 | 0 |
+
+Each leaking history also leaks with 5489277e alone. Every mixture converged after the corrections. The new importer stopped in 172 histories at the earlier router, and the earlier one in about 120 at the new router.
+
 ## Cost
 
+- The code did not shrink: the rule added 1,133 lines of Go and deleted 993, without tests. About 220 of the new ones only serve cluster version 1 and earlier senders.
 - A sender that only logs 424 loses valid lines, redactions included, and leaves their registers closed. `GenswitchLinesWithheld` reports any.
 - One invalid document withholds its organization's changed memberships. A line without a readable `org` withholds the rest of its request or import.
 - A withheld revocation is not acknowledged: a late, older grant can win.

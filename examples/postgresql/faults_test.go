@@ -165,6 +165,15 @@ func TestInvalidEntriesBlockNoOther(t *testing.T) {
 	require.True(t, f.canRead("eve"))
 }
 
+func TestWithheldChangeIsRepeatedAtOnceWithoutTheFailedOne(t *testing.T) {
+	f := startFedFixture(t)
+	f.executeSQL("INSERT INTO team_members VALUES ('acme', 'support', ''), ('acme', 'support', 'eve')")
+	sender, invalid := f.readFirstChange("key[4] = ''")
+	_, addition := f.readFirstChange("key[4] = 'eve'")
+	require.NoError(t, sender.sendChanges(t.Context(), []change{invalid, addition}, false))
+	require.True(t, f.canRead("eve"))
+}
+
 func TestTextIsConvertedFromTheDatabaseEncoding(t *testing.T) {
 	f := startFedFixture(t, "TEMPLATE template0 ENCODING 'WIN1251' LOCALE 'C'")
 	// WIN1251 does not assign the byte 0x98.

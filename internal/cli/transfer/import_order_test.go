@@ -273,6 +273,7 @@ func TestPlaceholderOfAFailedRecordPrecedesItsDependents(t *testing.T) {
 		`{"id":"t","body":"C:\Users"}`:                 document,
 		`{"_id":"t","_source":{"subject":{"a":1}}}`:    document,
 		`{"attributes":{"a":NaN},"id":"t"}`:            documents,
+		`{"op":"delete","id":"t","\u0072efused":true}`: document,
 		`{"version":2,"gro`:                            org,
 		`{"title":"refused"}`:                          documents,
 		`{"id":"a"}{"id":"t"}`:                         documents,
