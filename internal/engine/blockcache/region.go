@@ -35,6 +35,8 @@ func reserveRegion(size, blockSize int) (region, error) {
 	if err != nil {
 		return region{}, err
 	}
+	// With transparent_hugepage=always, each loaded block would take a huge page. Adjacent small mappings merge, so they need this too.
+	adviseHugePages(mapping, false)
 	padding := int(-uintptr(unsafe.Pointer(&mapping[0])) % uintptr(alignment))
 	r := region{mapping: mapping, data: mapping[padding:][:size:size], hasSubpageBlocks: blockSize < os.Getpagesize()}
 	if r.hasSubpageBlocks {
