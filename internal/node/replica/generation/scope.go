@@ -2,7 +2,15 @@ package generation
 
 import "github.com/genswitch/genswitch/internal/node/replica/catalog"
 
-// An organization outside Settings.Scope has an orgIndex without documents, which ignores changes.
+// An organization that has left Settings.Scope keeps an orgIndex without documents, which ignores changes. The others outside it have
+// none, because each override can have an index of its own.
+
+// newOrgIndexOutsideScope returns an orgIndex that neither ix nor org retains.
+func newOrgIndexOutsideScope(ix *Index, org *catalog.Org) *orgIndex {
+	o := newOrgIndex(ix, org, scanTimestamp+1)
+	o.discardLocked()
+	return o
+}
 
 func (o *orgIndex) isInScope() bool {
 	return o.owner.settings.Load().Scope.ContainsOrg(o.org.Name)

@@ -56,6 +56,10 @@ func (ix *Index) IsNewText(org *catalog.Org, key store.TextKey) bool {
 
 // CancelsIndexing reports whether a text of textBytes would end the running task of the document that it replaces.
 func (ix *Index) CancelsIndexing(org *catalog.Org, documentHash uint64, textBytes uint32) bool {
-	entry, isRunning := ix.getOrgIndex(org).largeDocuments.Load(documentHash)
+	o := ix.findOrgIndex(org)
+	if o == nil {
+		return false
+	}
+	entry, isRunning := o.largeDocuments.Load(documentHash)
 	return isRunning && IsShrunk(entry.(*catalog.Entry).TextBytes, textBytes)
 }
