@@ -55,6 +55,7 @@ type Analyzer struct {
 	scratch   scratchBuffers
 	visible   VisibleText
 	respeller fieldRespeller
+	section   sectionState
 }
 
 // expansionEntry is an element of an expansion, the cached analysis of a piece. Offsets are relative to the piece.
@@ -193,7 +194,7 @@ func (a *Analyzer) IterateTokens(field *Field) iter.Seq[Token] {
 }
 
 func (a *Analyzer) analyzePlainText(text []byte, field *Field) {
-	if a.analyzeTokens(text, field); a.respeller.rules != (respellingRules{}) {
+	if a.analyzeTokens(text, field); a.respeller.rules != (respellingRules{}) && !a.section.isStopped {
 		a.addRespellings(text, field)
 	}
 	field.computePositions()
@@ -202,14 +203,18 @@ func (a *Analyzer) analyzePlainText(text []byte, field *Field) {
 
 // analyzeTokens sets the tokens and the variants of field, without respellings.
 func (a *Analyzer) analyzeTokens(text []byte, field *Field) {
+	if a.analyzeWindows(text, field); a.scheme.mayHaveEmoji(text) {
+		field.attachEmoji(text)
+	}
+}
+
+// analyzeWindows is analyzeTokens with each emoji as a token.
+func (a *Analyzer) analyzeWindows(text []byte, field *Field) {
 	field.removeTokens()
 	w := &a.scratch.window
-	for start := 0; start < len(text); {
+	for start := 0; start < len(text) && a.checkSection(field); {
 		start = a.cutter.loadWindow(w, text, start)
 		a.analyzeWindow(w, field)
-	}
-	if a.scheme.mayHaveEmoji(text) {
-		field.attachEmoji(text)
 	}
 	if cap(w.text) > maxRetainedWindowBytes {
 		a.scratch = scratchBuffers{}
@@ -219,8 +224,7 @@ func (a *Analyzer) analyzeTokens(text []byte, field *Field) {
 func (a *Analyzer) analyzeWindow(w *window, field *Field) {
 	if a.pieces.isFull() || len(a.expansions) >= maxExpansionCount {
 		// Eviction must precede the probe, whose results are indexes in a.expansions.
-		a.pieces.removeAllKeys()
-		a.expansions = a.expansions[:1]
+		a.removePieces()
 	}
 	w.probeTable(&a.pieces)
 	a.scratch.flaggedIndexes = appendFlaggedIndexes(a.scratch.flaggedIndexes[:0], w.values)
@@ -242,6 +246,11 @@ func (a *Analyzer) analyzeWindow(w *window, field *Field) {
 		first = int(index) + 1
 	}
 	a.appendWholePieces(w, first, len(w.values), field)
+}
+
+func (a *Analyzer) removePieces() {
+	a.pieces.removeAllKeys()
+	a.expansions = a.expansions[:1]
 }
 
 func (a *Analyzer) mayHaveRuns(piece []byte) bool {

@@ -89,7 +89,7 @@ func findRun(piece []byte) (start, end int) {
 
 // appendPieceWithRuns is appendPiece for a scheme with a runMode.
 func (a *Analyzer) appendPieceWithRuns(piece []byte, offset uint32, field *Field) {
-	for len(piece) > 0 {
+	for len(piece) > 0 && a.checkSectionInPiece(field) {
 		start, end := findRun(piece)
 		if plainSeparators.skipMembers(piece, 0) < start {
 			a.flushRuns(field)
@@ -110,7 +110,7 @@ func (a *Analyzer) queueRun(start, end uint32, field *Field) {
 	if a.runMode == runsAsBigrams {
 		tokenBytes = min(bigramBytes, end-start)
 	}
-	for ; start < end; start += maxQueuedCount * plainCharacterBytes {
+	for ; start < end && a.checkSectionInPiece(field); start += maxQueuedCount * plainCharacterBytes {
 		limit := start + maxQueuedCount*plainCharacterBytes
 		a.scratch.runTokens.addSubstrings(start, limit, end, tokenBytes)
 		if a.runMode == runsAsCharacters {

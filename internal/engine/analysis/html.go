@@ -286,12 +286,17 @@ func (s *Scheme) analyzeHTML(source []byte) []Token {
 
 // AnalyzeContent is AnalyzeField for a text of contentType.
 func (a *Analyzer) AnalyzeContent(source []byte, contentType document.ContentType, field *Field) {
+	a.analyzeVisibleText(source, contentType, field, a.analyzePlainText)
+}
+
+// analyzeVisibleText passes the visible text of source to analyze, and converts the offsets of field to those of source.
+func (a *Analyzer) analyzeVisibleText(source []byte, contentType document.ContentType, field *Field, analyze func([]byte, *Field)) {
 	if !a.scheme.HasMarkup(contentType) {
-		a.analyzePlainText(source, field)
+		analyze(source, field)
 		return
 	}
 	a.visible.Extract(source, contentType)
-	a.analyzePlainText(a.visible.Text, field)
+	analyze(a.visible.Text, field)
 	mapper, variants := sourceMapper{a.visible.runs}, field.Variants
 	for i, start := range field.Starts {
 		field.Starts[i], field.Ends[i] = mapper.mapRange(start, field.Ends[i])

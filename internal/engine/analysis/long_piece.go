@@ -27,7 +27,9 @@ func (a *Analyzer) appendUncachedPiece(piece []byte, offset uint32, field *Field
 		cut := p.tokens[index].start
 		p.tokens = p.tokens[:index]
 		a.appendPipelineTokens(offset, field, false)
-		piece, offset, byteCount = piece[cut:], offset+cut, sectionBytes
+		if piece, offset, byteCount = piece[cut:], offset+cut, sectionBytes; !a.checkSectionInPiece(field) {
+			return
+		}
 	}
 	a.runPipeline(p, piece)
 	a.appendPipelineTokens(offset, field, false)

@@ -89,7 +89,11 @@ func (c *pieceCutter) loadWindow(w *window, text []byte, start int) int {
 		w.text = append(append(w.text, text[start:end]...), windowPadding...)
 		c.findPieces(w)
 		last := len(w.starts) - 1
-		if end == len(text) || last < 0 {
+		if byteCount > windowBytes {
+			// A long piece is alone in its window.
+			last = min(last, 1)
+		}
+		if last < 0 || end == len(text) && (last == 0 || byteCount == windowBytes) {
 			return end
 		}
 		// The last piece may continue after the window.

@@ -17,6 +17,12 @@ const (
 	fixedMemoryBytes         = 88 << 20
 	memoryBytesPerOccurrence = 15
 	minFullOccurrenceCount   = 1 << 20
+	memoryBytesPerTerm       = 150
+	fieldBytesPerOccurrence  = 16
+	// runBytesPerOccurrence is the size of runs that takes as much memory as one occurrence, with the segment that is made of them.
+	runBytesPerOccurrence = 4
+	// maxRetainedSegmentBytes is the largest segment from runs whose buffers are kept for the next one.
+	maxRetainedSegmentBytes = 8 << 20
 )
 
 // Document is the input of a Builder.
@@ -33,32 +39,84 @@ type Document struct {
 //
 // The caller limits a batch to tens of MiB of text. A segment that would exceed 512 MiB causes a panic.
 type Builder struct {
+	scheme      *analysis.Scheme
 	analyzer    *analysis.Analyzer
 	title, body analysis.Field
 	inverter    inverter
 	sorter      termSorter
+	runs        termRunWriter
 	writer      writer
 }
 
 // NewBuilder returns a Builder that analyzes text with scheme.
 func NewBuilder(scheme *analysis.Scheme) *Builder {
-	b := &Builder{analyzer: analysis.NewAnalyzer(scheme)}
+	b := &Builder{scheme: scheme, analyzer: analysis.NewAnalyzer(scheme)}
 	b.writer.documents.table.schemeParameters = newSchemeParameters(scheme)
 	return b
 }
 
 // IsFull reports whether the batch should end to keep the process within about maxMemoryBytes, or to bound the memory of
-// its terms, which is about 150 bytes for each. Finish then discards them.
+// its terms. Finish then discards them.
 func (b *Builder) IsFull(maxMemoryBytes int64) bool {
 	maxOccurrenceCount := max((maxMemoryBytes-fixedMemoryBytes)/memoryBytesPerOccurrence, minFullOccurrenceCount)
-	return b.analyzer.GetTermCount() >= fullTermCount || int64(b.inverter.getOccurrenceCount()) >= maxOccurrenceCount
+	occurrenceCount := b.inverter.getOccurrenceCount() + b.runs.byteCount/runBytesPerOccurrence
+	return b.analyzer.GetTermCount() >= fullTermCount || int64(occurrenceCount) >= maxOccurrenceCount
 }
 
-// Add appends document to the batch. It retains none of document's memory.
+// EstimateMemory returns about the bytes that b takes to finish the batch, and then retains.
+func (b *Builder) EstimateMemory() int64 {
+	occurrenceCount := max(b.inverter.getOccurrenceCount(), len(b.inverter.positions))
+	return int64(b.analyzer.GetTermCount())*memoryBytesPerTerm + int64(occurrenceCount)*memoryBytesPerOccurrence +
+		fieldBytesPerOccurrence*int64(cap(b.title.Terms)+cap(b.title.Variants)+cap(b.body.Terms)+cap(b.body.Variants))
+}
+
+// Add appends document to the batch. It retains none of document's memory. Beyond the bounds of the analyzer's cache and of one
+// section, its terms take about as much memory as in a segment.
 func (b *Builder) Add(document Document) {
-	b.analyzer.AnalyzeContent(document.Title, analysis.GetTitleType(document.ContentType), &b.title)
-	b.analyzer.AnalyzeContent(document.Body, document.ContentType, &b.body)
-	titleStart, bodyStart := b.writer.documents.addDocument(&document, &b.title, &b.body)
+	if b.analyzer.GetTermCount() >= fullTermCount {
+		b.writeRun(&b.inverter, b.analyzer, 0)
+		b.analyzer.TrimCache()
+	}
+	if b.TryAdd(document) {
+		return
+	}
+	start := uint32(b.writer.documents.positionCount)
+	b.addSections(document.Title, analysis.GetTitleType(document.ContentType), &b.title, start)
+	b.addSections(document.Body, document.ContentType, &b.body, start+getPositionCount(&b.title))
+	b.writer.documents.addDocument(&document, &b.title, &b.body)
+	b.title, b.body = analysis.Field{}, analysis.Field{}
+}
+
+// addSections writes a run for each section of text, whose first position is start.
+func (b *Builder) addSections(text []byte, contentType document.ContentType, field *analysis.Field, start uint32) {
+	var section inverter
+	_ = b.scheme.AnalyzeSections(text, contentType, field, func(analyzer *analysis.Analyzer, occurrences []analysis.FieldVariant) error {
+		firstPosition := field.Positions[occurrences[0].TokenIndex]
+		section.addSection(field, occurrences, firstPosition)
+		b.writeRun(&section, analyzer, start+firstPosition)
+		return nil // So AnalyzeSections cannot fail.
+	})
+}
+
+// writeRun moves the occurrences of source, with base added to their positions, to a new run.
+func (b *Builder) writeRun(source *inverter, analyzer *analysis.Analyzer, base uint32) {
+	b.visitTerms(source, analyzer, func(text []byte, positions []uint32) { b.runs.addTerm(text, base, positions) })
+	b.runs.finishRun()
+}
+
+// TryAdd is Add for a title and a body of one section each. Otherwise it returns false, and the batch is unchanged.
+func (b *Builder) TryAdd(document Document) bool {
+	if !b.analyzer.TryAnalyzeContent(document.Title, analysis.GetTitleType(document.ContentType), &b.title) ||
+		!b.analyzer.TryAnalyzeContent(document.Body, document.ContentType, &b.body) {
+		return false
+	}
+	b.addFields(&document)
+	return true
+}
+
+// addFields appends document, whose analysis is in b.title and b.body.
+func (b *Builder) addFields(document *Document) {
+	titleStart, bodyStart := b.writer.documents.addDocument(document, &b.title, &b.body)
 	b.inverter.addField(&b.title, titleStart)
 	b.inverter.addField(&b.body, bodyStart)
 	if len(document.Title)+len(document.Body) > maxRetainedTextBytes {
@@ -72,29 +130,42 @@ func (b *Builder) Finish() *Segment {
 	if termCount := b.analyzer.GetTermCount(); termCount >= maxTermCount {
 		panic(fmt.Sprintf("segment: batch is too large: termCount=%d", termCount))
 	}
+	hasLargeRuns := b.runs.byteCount > maxRetainedSegmentBytes
 	s, err := b.writer.finish(b.writeTerms)
 	if err != nil {
 		panic(fmt.Sprintf("segment: batch is too large: %v", err))
 	}
-	b.analyzer.TrimCache()
+	if b.analyzer.TrimCache(); hasLargeRuns {
+		*b = *NewBuilder(b.scheme)
+	}
 	return s
 }
 
 func (b *Builder) writeTerms() {
-	terms := b.inverter.countTerms(b.analyzer.GetTermCount())
-	b.sorter.sortTerms(terms, b.analyzer)
-	positions := b.inverter.groupPositions(terms)
+	if len(b.runs.runs) == 0 {
+		b.visitTerms(&b.inverter, b.analyzer, b.writer.addTerm)
+		return
+	}
+	b.writeRun(&b.inverter, b.analyzer, 0)
+	b.runs.mergeRuns(b.writer.addTerm)
+}
+
+// visitTerms passes the terms of source in order, with their positions, to visit, and empties source.
+func (b *Builder) visitTerms(source *inverter, analyzer *analysis.Analyzer, visit func(text []byte, positions []uint32)) {
+	terms := source.countTerms(analyzer.GetTermCount())
+	b.sorter.sortTerms(terms, analyzer)
+	positions := source.groupPositions(terms)
 	var texts [64][]byte
 	var ends [len(texts)]uint32
 	start := uint32(0)
 	for part := range slices.Chunk(terms, len(texts)) {
 		// In this short loop the cache misses overlap, which they do not between the encodings of two terms.
 		for i, term := range part {
-			texts[i], ends[i] = b.analyzer.GetTerm(term), b.inverter.takeEnd(term)
+			texts[i], ends[i] = analyzer.GetTerm(term), source.takeEnd(term)
 		}
 		b.sorter.loadTexts(texts[:len(part)])
 		for i, end := range ends[:len(part)] {
-			b.writer.addTerm(texts[i], positions[start:end])
+			visit(texts[i], positions[start:end])
 			start = end
 		}
 	}

@@ -98,24 +98,49 @@ func (f *File) DropPageCache() { f.blocks.DropPageCache(f.blocks.GetContent()) }
 
 // WriteFile writes a segment file with a verbatim copy of each entry. The caller makes it durable.
 func WriteFile(w io.Writer, entries []Entry) error {
-	// A bufio.Writer keeps its first error and returns it from every later call.
+	file := NewFileWriter(w)
+	for _, entry := range entries {
+		if err := file.WriteEntry(entry); err != nil {
+			return err
+		}
+	}
+	return file.Finish()
+}
+
+// FileWriter is WriteFile for one entry at a time.
+type FileWriter struct {
+	// buffered keeps its first error and returns it from every later call.
+	buffered  *bufio.Writer
+	output    *blockcache.Writer
+	directory []byte
+	offset    int
+}
+
+// NewFileWriter starts a segment file in w.
+func NewFileWriter(w io.Writer) *FileWriter {
 	buffered := bufio.NewWriterSize(w, writeBufferSize)
 	output := blockcache.NewWriter(buffered)
 	_, _ = output.Write(binary.LittleEndian.AppendUint32([]byte(fileMagic), fileVersion))
-	var directory []byte
-	offset := fileHeaderSize
-	for _, entry := range entries {
-		s := entry.Segment
-		if err := recordCorruption(s.blocks.WritePart(output, s.data), s); err != nil {
-			return fmt.Errorf("writing segment: org=%q: %w", entry.Org, err)
-		}
-		directory = append(binary.AppendUvarint(directory, uint64(len(entry.Org))), entry.Org...)
-		directory = binary.AppendUvarint(directory, uint64(entry.Segment.GetSize()))
-		offset += entry.Segment.GetSize()
+	return &FileWriter{buffered: buffered, output: output, offset: fileHeaderSize}
+}
+
+// WriteEntry does not retain entry.
+func (w *FileWriter) WriteEntry(entry Entry) error {
+	s := entry.Segment
+	if err := recordCorruption(s.blocks.WritePart(w.output, s.data), s); err != nil {
+		return fmt.Errorf("writing segment: org=%q: %w", entry.Org, err)
 	}
-	_, _ = output.Write(binary.LittleEndian.AppendUint64(directory, uint64(offset)))
-	_ = output.Finish()
-	return buffered.Flush()
+	w.directory = append(binary.AppendUvarint(w.directory, uint64(len(entry.Org))), entry.Org...)
+	w.directory = binary.AppendUvarint(w.directory, uint64(s.GetSize()))
+	w.offset += s.GetSize()
+	return nil
+}
+
+// Finish ends the file.
+func (w *FileWriter) Finish() error {
+	_, _ = w.output.Write(binary.LittleEndian.AppendUint64(w.directory, uint64(w.offset)))
+	_ = w.output.Finish()
+	return w.buffered.Flush()
 }
 
 // OpenFile opens the file at path and returns its entries in written order. It reads the checksums, the directory

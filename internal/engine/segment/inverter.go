@@ -63,6 +63,17 @@ func (v *inverter) addField(field *analysis.Field, start uint32) {
 	v.nextPosition = start + uint32(tokenCount)
 }
 
+// addSection appends occurrences of field, at their positions less firstPosition.
+func (v *inverter) addSection(field *analysis.Field, occurrences []analysis.FieldVariant, firstPosition uint32) {
+	for _, next := range occurrences {
+		position, skip := field.Positions[next.TokenIndex]-firstPosition, variantSkip
+		if position >= v.nextPosition {
+			skip = v.skipTo(position)
+		}
+		v.occurrences, v.nextPosition = append(v.occurrences, next.Term|skip), position+1
+	}
+}
+
 func (v *inverter) startBlock() {
 	v.fullBlockOccurrenceCount += len(v.occurrences)
 	v.fullBlocks = resize(v.fullBlocks, len(v.fullBlocks)+1)

@@ -50,6 +50,9 @@ type MemoryState struct {
 // GetWorkerBytes returns the memory that one worker process may take.
 func GetWorkerBytes() int64 { return computeWorkerBytes(GetMemoryLimit(), GetBudgetCoreCount()) }
 
+// GetWorkerShare returns the memory that is left to all worker processes.
+func GetWorkerShare() int64 { return computeWorkerShare(GetMemoryLimit(), GetBudgetCoreCount()) }
+
 func computeWorkerBytes(limitBytes int64, coreCount int) int64 {
 	return max(computeWorkerShare(limitBytes, coreCount)/int64(coreCount), minWorkerBytes)
 }

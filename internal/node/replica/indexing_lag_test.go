@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"context"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +17,20 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
+
+func TestAcknowledgmentOfALargeTextWaitsAsLongAsItsCallerCan(t *testing.T) {
+	newPuts := func(count, textBytes int) []*pb.Operation {
+		return slices.Repeat([]*pb.Operation{storetest.NewPut(splitOrg, "mail", 1, strings.Repeat(" ", textBytes), nil)}, count)
+	}
+	large, small := newPuts(1, 3<<20), newPuts(3, 1<<20)
+	synctest.Test(t, func(t *testing.T) {
+		require.Equal(t, time.Second, getLargeRecordTimeout(t.Context(), small, 3<<20))
+		require.Equal(t, maxLargeTextWait, getLargeRecordTimeout(t.Context(), large, 3<<20))
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		require.Equal(t, 5*time.Second-replyMargin, getLargeRecordTimeout(ctx, large, 3<<20))
+	})
+}
 
 func TestLargeTextIsSearchableForASecondBeforeAnotherReplacesIt(t *testing.T) {
 	const largeBytes = 3 << 20

@@ -103,7 +103,7 @@ func TestInputOfFailedWorkerNeverRunsInTheNode(t *testing.T) {
 		worker, err := builder.StartWorker(builder.LowPriority)
 		require.NoError(t, err)
 		worker.Stop()
-		f.indexer.workers.putItem(string(builder.LowPriority)+f.index.schemeKey, worker)
+		f.indexer.workers.putItem(string(builder.LowPriority)+f.index.schemeKey, worker, 0)
 	}
 	o.startRound()
 	f.requireIndexEqualsStore()

@@ -124,7 +124,7 @@ func TestBulkRoundSurvivesTheDeathOfItsWorker(t *testing.T) {
 	if _, err := worker.BuildSegments(t.Context(), []byte("{"), func(func(string, builder.Text) error) error { return nil }); err == nil {
 		t.Fatal("the worker accepted an invalid scheme")
 	}
-	leader.indexer.workers.putItem(string(builder.LowPriority)+leader.index.schemeKey, worker)
+	leader.indexer.workers.putItem(string(builder.LowPriority)+leader.index.schemeKey, worker, 0)
 	leader.applyRecord(drawRecord(random, 2))
 	leader.requireIndexEqualsStore()
 }

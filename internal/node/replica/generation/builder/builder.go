@@ -30,11 +30,24 @@ func New(scheme *analysis.Scheme) *Builder { return &Builder{Builder: segment.Ne
 
 // AddText adds text to the current segment. It retains none of its memory.
 func (b *Builder) AddText(text Text) error {
+	decoded, err := b.decodeText(text)
+	if err == nil {
+		b.Add(decoded)
+	}
+	return err
+}
+
+// TryAddText is AddText with segment.Builder.TryAdd.
+func (b *Builder) TryAddText(text Text) (isAdded bool, err error) {
+	decoded, err := b.decodeText(text)
+	return err == nil && b.TryAdd(decoded), err
+}
+
+func (b *Builder) decodeText(text Text) (segment.Document, error) {
 	title, body, err := document.DecodeText(text.Encoded, b.body[:0])
 	if err != nil {
-		return err
+		return segment.Document{}, err
 	}
 	b.body = body
-	b.Add(segment.Document{ID: text.ID, KeyHash: text.KeyHash, TextTimestamp: text.Timestamp, Title: title, Body: body, ContentType: document.GetContentType(text.Encoded)})
-	return nil
+	return segment.Document{ID: text.ID, KeyHash: text.KeyHash, TextTimestamp: text.Timestamp, Title: title, Body: body, ContentType: document.GetContentType(text.Encoded)}, nil
 }

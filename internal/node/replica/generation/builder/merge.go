@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/frame"
@@ -85,5 +86,7 @@ func (s *server) mergeSegments(end *pb.BuilderCommand) (merged []*pb.DocumentNum
 	for _, inputNumbers := range numbers {
 		merged = append(merged, &pb.DocumentNumbers{Numbers: inputNumbers})
 	}
-	return merged, writeFile(end.OutputPath, []segment.Entry{{Org: entries[0].Org, Segment: output}})
+	return merged, writeFile(end.OutputPath, func(file io.Writer) error {
+		return segment.WriteFile(file, []segment.Entry{{Org: entries[0].Org, Segment: output}})
+	})
 }

@@ -3,6 +3,7 @@ package builder
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -27,9 +28,10 @@ type server struct {
 	scheme  string
 	builder *Builder
 	// org is the organization of the documents in builder, or "" if there are none.
-	org          string
-	entries      []segment.Entry
-	returnedFile bytes.Buffer
+	org string
+	// output is the file that gets each finished segment.
+	output       *segment.FileWriter
+	returnedFile *bytes.Buffer
 	mergeInput   []byte
 }
 
@@ -44,11 +46,8 @@ func Serve(input io.Reader, output io.Writer) error {
 		} else if err != nil {
 			return err
 		}
-		if command.OutputPath == "" && !command.ReturnsFile {
-			if err := s.applyCommand(&command); err != nil {
-				return err
-			}
-			continue
+		if err := s.applyCommand(&command); err != nil {
+			return err
 		}
 		var reply pb.BuilderReply
 		var err error
@@ -56,11 +55,11 @@ func Serve(input io.Reader, output io.Writer) error {
 		case len(command.MergeOptions) > 0:
 			reply.Merged, err = s.mergeSegments(&command)
 		case command.ReturnsFile:
-			s.returnedFile.Reset()
-			err = segment.WriteFile(&s.returnedFile, s.takeEntries())
-			reply.File = s.returnedFile.Bytes()
+			reply.File, err = s.takeReturnedFile()
+		case command.OutputPath != "":
+			err = writeFile(command.OutputPath, func(file io.Writer) error { return s.buildUnit(&command, file) })
 		default:
-			err = writeFile(command.OutputPath, s.takeEntries())
+			continue
 		}
 		if err != nil {
 			reply.Error = err.Error()
@@ -72,6 +71,10 @@ func Serve(input io.Reader, output io.Writer) error {
 }
 
 func (s *server) applyCommand(command *pb.BuilderCommand) error {
+	if len(command.Scheme) > 0 {
+		s.returnedFile = new(bytes.Buffer)
+		s.output = segment.NewFileWriter(s.returnedFile)
+	}
 	if len(command.Scheme) > 0 && string(command.Scheme) != s.scheme {
 		scheme, err := analysis.ParseScheme(command.Scheme)
 		if err != nil {
@@ -86,52 +89,63 @@ func (s *server) applyCommand(command *pb.BuilderCommand) error {
 	if len(command.MergeInput) > 0 {
 		s.mergeInput = append(slices.Grow(s.mergeInput, max(0, int(command.MergeInputBytes)-len(s.mergeInput))), command.MergeInput...)
 	}
-	if command.Texts != nil {
-		orgs := command.Orgs
-		return store.ReadListedTexts(command.Texts, func(index int, key store.TextKey, id, text []byte) error {
-			for index >= int(orgs[0].EndIndex) {
-				orgs = orgs[1:]
-			}
-			// Only a unit may have several segments of one organization. A round's task is one segment.
-			if s.builder.IsFull(command.MaxMemoryBytes) {
-				s.finishSegment()
-			}
-			borrowedID := unsafe.String(unsafe.SliceData(id), len(id)) // AddText does not retain it.
-			return s.addText(orgs[0].Org, Text{borrowedID, key.Key.DocumentHash, uint64(key.Timestamp), text})
-		})
-	}
 	if command.TextTimestamp == 0 {
 		return nil
 	}
 	return s.addText(command.Org, Text{command.Id, command.KeyHash, command.TextTimestamp, command.Text})
 }
 
+// buildUnit writes each segment as soon as it is finished, because those of a unit can be ten times as large as its text.
+func (s *server) buildUnit(command *pb.BuilderCommand, file io.Writer) error {
+	s.output = segment.NewFileWriter(file)
+	orgs := command.Orgs
+	err := store.ReadListedTexts(cmp.Or(command.Texts, &pb.TextList{}), func(index int, key store.TextKey, id, text []byte) error {
+		for index >= int(orgs[0].EndIndex) {
+			orgs = orgs[1:]
+		}
+		// Only a unit may have several segments of one organization. A round's task is one segment.
+		if s.builder.IsFull(command.MaxMemoryBytes) {
+			if err := s.finishSegment(); err != nil {
+				return err
+			}
+		}
+		borrowedID := unsafe.String(unsafe.SliceData(id), len(id)) // AddText does not retain it.
+		return s.addText(orgs[0].Org, Text{borrowedID, key.Key.DocumentHash, uint64(key.Timestamp), text})
+	})
+	return cmp.Or(err, s.finishSegment(), s.output.Finish())
+}
+
 func (s *server) addText(org string, text Text) error {
 	if org != s.org {
-		s.finishSegment()
+		if err := s.finishSegment(); err != nil {
+			return err
+		}
 		s.org = org
 	}
 	return s.builder.AddText(text)
 }
 
-func (s *server) finishSegment() {
-	if s.org != "" {
-		s.entries, s.org = append(s.entries, segment.Entry{Org: s.org, Segment: s.builder.Finish()}), ""
+func (s *server) finishSegment() error {
+	if s.org == "" {
+		return nil
 	}
+	entry := segment.Entry{Org: s.org, Segment: s.builder.Finish()}
+	s.org = ""
+	return s.output.WriteEntry(entry)
 }
 
-func (s *server) takeEntries() (entries []segment.Entry) {
-	s.finishSegment()
-	entries, s.entries = s.entries, nil
-	return entries
+func (s *server) takeReturnedFile() ([]byte, error) {
+	err, file := cmp.Or(s.finishSegment(), s.output.Finish()), s.returnedFile
+	s.output, s.returnedFile = nil, nil
+	return file.Bytes(), err
 }
 
 // writeFile does not sync: the node does, while the worker starts its next file. It never opens an existing
 // file, because a restarted node may have given path to another writer before this worker is gone.
-func writeFile(path string, entries []segment.Entry) error {
+func writeFile(path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(segment.WriteFile(file, entries), file.Close())
+	return errors.Join(write(file), file.Close())
 }

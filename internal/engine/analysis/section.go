@@ -1,0 +1,220 @@
+package analysis
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/document"
+)
+
+// A Field and the vocabulary take over 100 bytes for each byte of some texts, such as Base64 under identifier_parts. Such a text is
+// analyzed in sections, each with a vocabulary of its own. A section ends at about these counts, which take 30 MiB.
+const (
+	maxSectionOccurrenceCount = 1 << 19
+	maxSectionTermCount       = 1 << 17
+	// maxSectionRespellingCount bounds the respellings that are analyzed at once. Each can have about 100 variants.
+	maxSectionRespellingCount = 512
+)
+
+// sectionState ends the sections of the text that an Analyzer is analyzing. The zero value has no sections.
+type sectionState struct {
+	// endSection may empty the field and the vocabulary. If it returns false, the rest of the text is skipped.
+	endSection         func(*Field) bool
+	maxOccurrenceCount int
+	maxTermCount       int
+	isStopped          bool
+}
+
+// checkSection ends the section if it is full, and reports whether the analysis continues.
+func (a *Analyzer) checkSection(field *Field) bool {
+	s := &a.section
+	if s.endSection != nil && !s.isStopped && (len(field.Terms)+len(field.Variants) >= s.maxOccurrenceCount || a.GetTermCount() >= s.maxTermCount) {
+		s.isStopped = !s.endSection(field)
+	}
+	return !s.isStopped
+}
+
+// checkSectionInPiece is checkSection within a long piece. Other pieces of the window would hold IDs of the discarded vocabulary.
+func (a *Analyzer) checkSectionInPiece(field *Field) bool {
+	return len(a.scratch.window.starts) > 1 || a.checkSection(field)
+}
+
+// TryAnalyzeContent is AnalyzeContent for a text of one section. Otherwise it returns false, and leaves field empty.
+func (a *Analyzer) TryAnalyzeContent(source []byte, contentType document.ContentType, field *Field) bool {
+	a.section = sectionState{func(*Field) bool { return false }, maxSectionOccurrenceCount, a.GetTermCount() + maxSectionTermCount, false}
+	a.AnalyzeContent(source, contentType, field)
+	isComplete := !a.section.isStopped
+	if a.section = (sectionState{}); !isComplete {
+		*field = Field{}
+	}
+	return isComplete
+}
+
+// SectionVisitor receives the tokens and variants of a section, in the order of their tokens. analyzer has their terms, until the call
+// returns. A later occurrence may repeat a term at the same token, and is then to be ignored. A later section may start at an earlier token.
+type SectionVisitor func(analyzer *Analyzer, occurrences []FieldVariant) error
+
+// AnalyzeSections is Analyzer.AnalyzeContent in about 16 bytes for each token, whatever its terms and variants. It passes those to
+// visit, with offsets in the visible text, once field has their positions. field gets no variants, and all its Terms are 0.
+func (s *Scheme) AnalyzeSections(source []byte, contentType document.ContentType, field *Field, visit SectionVisitor) (err error) {
+	a := NewAnalyzer(s)
+	a.analyzeVisibleText(source, contentType, field, func(text []byte, field *Field) {
+		err = newSectionReader(a, text, field, visit, maxSectionOccurrenceCount).readSections()
+	})
+	return err
+}
+
+// sectionReader is the state of AnalyzeSections for a plain text.
+type sectionReader struct {
+	analyzer           *Analyzer
+	text               []byte
+	hasEmoji           bool
+	field              *Field
+	gapCount           uint32
+	occurrences        []FieldVariant
+	maxOccurrenceCount int
+	visit              SectionVisitor
+	err                error
+}
+
+func newSectionReader(a *Analyzer, text []byte, field *Field, visit SectionVisitor, maxOccurrenceCount int) *sectionReader {
+	*field = Field{}
+	return &sectionReader{analyzer: a, text: text, hasEmoji: a.scheme.mayHaveEmoji(text), field: field, maxOccurrenceCount: maxOccurrenceCount, visit: visit}
+}
+
+func (r *sectionReader) readSections() error {
+	a, f := r.analyzer, r.field
+	var section Field
+	a.section = sectionState{r.takeTokens, r.maxOccurrenceCount, maxSectionTermCount, false}
+	a.analyzeWindows(r.text, &section)
+	a.section = sectionState{}
+	if r.err == nil && r.takeTokens(&section) && a.respeller.rules != (respellingRules{}) {
+		r.readRespellings()
+	}
+	if r.err != nil {
+		*f = Field{}
+		return r.err
+	}
+	f.Terms, f.Chunks = make([]TermID, len(f.Starts)), a.scheme.Chunker.appendChunks(nil, r.text, f.Starts)
+	return nil
+}
+
+// takeTokens moves the tokens of section to r.field, and visits them. It does the work of Field.attachEmoji and Field.computePositions.
+func (r *sectionReader) takeTokens(section *Field) bool {
+	f, variants, gaps := r.field, section.Variants, section.gaps
+	r.occurrences = reserveSlice(r.occurrences, len(section.Terms)+len(variants))
+	for i, term := range section.Terms {
+		for ; len(gaps) > 0 && int(gaps[0]) == i; gaps = gaps[1:] {
+			r.gapCount++
+		}
+		start, end := section.Starts[i], section.Ends[i]
+		if !r.hasEmoji || len(f.Starts) == 0 || !isEmoji(r.text[start:end]) {
+			f.Positions = append(f.Positions, uint32(len(f.Starts))+r.gapCount)
+			f.Starts, f.Ends = append(f.Starts, start), append(f.Ends, end)
+		}
+		token := uint32(len(f.Starts) - 1)
+		r.occurrences = append(r.occurrences, FieldVariant{term, token, start, end})
+		for ; len(variants) > 0 && int(variants[0].TokenIndex) == i; variants = variants[1:] {
+			r.occurrences = append(r.occurrences, FieldVariant{variants[0].Term, token, variants[0].Start, variants[0].End})
+		}
+	}
+	r.gapCount += uint32(len(gaps))
+	section.removeTokens()
+	return r.visitOccurrences()
+}
+
+func (r *sectionReader) visitOccurrences() bool {
+	if r.err == nil && len(r.occurrences) > 0 {
+		r.err = r.visit(r.analyzer, r.occurrences)
+	}
+	r.occurrences = r.occurrences[:0]
+	r.analyzer.removeTerms()
+	return r.err == nil
+}
+
+// readRespellings is a second pass, because a respelling can depend on any number of later tokens.
+func (r *sectionReader) readRespellings() {
+	a := r.analyzer
+	addOccurrences := func() bool {
+		a.visitRespelledTerms(func(found respelling, term TermID) {
+			r.occurrences = append(r.occurrences, FieldVariant{term, uint32(found.tokenIndex), found.source.start, found.source.end})
+		})
+		return len(r.occurrences) < r.maxOccurrenceCount && a.GetTermCount() < maxSectionTermCount || r.visitOccurrences()
+	}
+	a.respeller.takeBatch = addOccurrences
+	a.respeller.findRespellings(r.text, r.field.Starts, r.field.Ends)
+	if addOccurrences() {
+		r.visitOccurrences()
+	}
+}
+
+// removeTerms invalidates every TermID and term, and keeps the memory.
+func (a *Analyzer) removeTerms() {
+	v := &a.vocabulary
+	a.removePieces()
+	v.termIDs.removeAllKeys()
+	clear(v.stems[:cap(v.stems)])
+	v.termBytes, v.termOffsets, v.stems = v.termBytes[:0], v.termOffsets[:1], v.stems[:0]
+}
+
+// TermSelector limits an analysis to some terms.
+type TermSelector struct {
+	IsSelected func(term []byte) bool
+	// CheckSection is called for each section of a long text, before the result grows to the given counts. Its error ends the analysis.
+	CheckSection func(tokenCount, occurrenceCount, termCount int) error
+}
+
+// AnalyzeSelected is AnalyzeContent, except that a text of several sections keeps only the selected terms. Those all become variants,
+// and each token gets a term that no query has. After an error, field is empty.
+func (a *Analyzer) AnalyzeSelected(source []byte, contentType document.ContentType, field *Field, selector TermSelector) (err error) {
+	if !a.TryAnalyzeContent(source, contentType, field) {
+		a.analyzeVisibleText(source, contentType, field, func(text []byte, field *Field) {
+			err = a.selectOccurrences(text, field, selector, maxSectionOccurrenceCount)
+		})
+	}
+	return err
+}
+
+func (a *Analyzer) selectOccurrences(text []byte, field *Field, selector TermSelector, maxOccurrenceCount int) error {
+	var selected []FieldVariant
+	var isSelected []bool
+	err := newSectionReader(NewAnalyzer(a.scheme), text, field, func(section *Analyzer, occurrences []FieldVariant) error {
+		isSelected = isSelected[:0]
+		termCount := a.GetTermCount()
+		for id := range TermID(section.GetTermCount()) {
+			if isSelected = append(isSelected, selector.IsSelected(section.GetTerm(id))); isSelected[id] {
+				termCount++
+			}
+		}
+		occurrences = slices.DeleteFunc(occurrences, func(o FieldVariant) bool { return !isSelected[o.Term] })
+		if err := selector.CheckSection(len(field.Starts), len(selected)+len(occurrences), termCount); err != nil {
+			return err
+		}
+		for _, o := range occurrences {
+			o.Term = a.vocabulary.internTerm(section.GetTerm(o.Term))
+			selected = append(selected, o)
+		}
+		return nil
+	}, maxOccurrenceCount).readSections()
+	if err != nil {
+		return err
+	}
+	placeholder := a.vocabulary.internTerm([]byte{byte(ordinalMarker)})
+	for i := range field.Terms {
+		field.Terms[i] = placeholder
+	}
+	field.Variants = removeRepetitions(selected, a.GetTermCount())
+	return nil
+}
+
+// removeRepetitions orders occurrences by token, and keeps the first of each term at a token.
+func removeRepetitions(occurrences []FieldVariant, termCount int) []FieldVariant {
+	slices.SortStableFunc(occurrences, func(left, right FieldVariant) int { return cmp.Compare(left.TokenIndex, right.TokenIndex) })
+	tokenEnds, kept := make([]uint32, termCount), occurrences[:0]
+	for _, o := range occurrences {
+		if tokenEnds[o.Term] <= o.TokenIndex {
+			kept, tokenEnds[o.Term] = append(kept, o), o.TokenIndex+1
+		}
+	}
+	return kept
+}
