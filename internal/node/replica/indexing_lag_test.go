@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestAcknowledgmentOfALargeTextWaitsAsLongAsItsCallerCan(t *testing.T) {
@@ -23,7 +23,7 @@ func TestAcknowledgmentOfALargeTextWaitsAsLongAsItsCallerCan(t *testing.T) {
 		return slices.Repeat([]*pb.Operation{storetest.NewPut(splitOrg, "mail", 1, strings.Repeat(" ", textBytes), nil)}, count)
 	}
 	large, small := newPuts(1, 3<<20), newPuts(3, 1<<20)
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		require.Equal(t, time.Second, getLargeRecordTimeout(t.Context(), small, 3<<20))
 		require.Equal(t, maxLargeTextWait, getLargeRecordTimeout(t.Context(), large, 3<<20))
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
