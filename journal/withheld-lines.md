@@ -23,7 +23,7 @@ The router, the partitions and the importer share one implementation, `base/with
 
 | Mixture | Decision |
 | --- | --- |
-| New router, cluster version 1 | The design proposed to refuse every request with a dependent line until the finalization. That would lose revocations for as long as an upgrade lasts. Instead the router sends a withheld line as the `is_invalid` operation of record format 4, which closes its register. A new leader omits those that revoke nothing, and an earlier one closes too much. Within one record, a conflict keeps the earlier protection. |
+| New router, cluster version 1 | The design proposed to refuse every request with a dependent line until the finalization. That would lose revocations for as long as an upgrade lasts. Instead the router sends a withheld line as the `is_invalid` operation of record format 4, which closes its register. It first reads the register, and omits a line that revokes nothing. Leaving that to the leader [failed during a downgrade](bugs/downgrade_closes_repeated_membership.md). Within one record, a conflict keeps the earlier protection. |
 | Around the finalization | The router's map and a partition can have different versions, and format 5 would write an `is_invalid` operation. So a write's record has the format of the router's version. |
 | New importer or client, earlier router | A placeholder would protect nothing there. Requests with one have a query parameter that the earlier router refuses. |
 | Earlier importer, new router | It does not know 424, and would send a grant after a withheld redaction. It names no version, so the router recognizes the earlier Go client by its default headers, and answers 400, which that importer tracks. Its `"refused": true` expects a lasting closure, so that fails the request. Hiding the document of every withheld edit would need no such recognition, but one typing error could hide a whole import. |
@@ -52,7 +52,7 @@ Each leaking history also leaks with 5489277e alone. Every mixture converged aft
 
 ## Cost
 
-- The code did not shrink: the rule added 1,133 lines of Go and deleted 993, without tests. About 220 of the new ones only serve cluster version 1 and earlier senders.
+- The code did not shrink: the rule added 1,133 lines of Go and deleted 993, without tests. About 220 of the new ones, and 50 of a later fix, only serve cluster version 1 and earlier senders.
 - A sender that only logs 424 loses valid lines, redactions included, and leaves their registers closed. `GenswitchLinesWithheld` reports any.
 - One invalid document withholds its organization's changed memberships. A line without a readable `org` withholds the rest of its request or import.
 - A withheld revocation is not acknowledged: a late, older grant can win.

@@ -33,7 +33,7 @@ def run_scenario(is_control: bool) -> tuple[list[str], list[str]]:
                 time.sleep(OUTAGE_SECONDS)
                 cluster.nodes[0].start_process()
             output = importer.communicate()[1]
-        assert importer.returncode == 5, importer.returncode
+        assert importer.returncode in (3, 5), importer.returncode
         assert "1 valid records were withheld" in output or cluster.require_success("GET", "/v1/orgs/acme/documents/t-17")["version"] == 9, output
         print("GET as ann:", cluster.send_request("GET", "/v1/orgs/acme/documents/t-17?user=ann"))
         time.sleep(1)

@@ -1,6 +1,8 @@
 package document
 
 import (
+	"slices"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/withholding"
 )
@@ -44,4 +46,15 @@ func RestrictOperation(operation *pb.Operation, number int, failures *withholdin
 	default:
 		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: operation.Org, Id: operation.Id, Acl: operation.Acl, IsWithheld: true}
 	}
+}
+
+// NarrowsLists reports whether stored, which may be nil, has readers, and incoming drops one of its allow list or adds to its deny list.
+func NarrowsLists(stored, incoming *pb.ACL) bool {
+	hasOther := func(list, sorted []string) bool {
+		return slices.ContainsFunc(list, func(principal string) bool {
+			_, isFound := slices.BinarySearch(sorted, principal)
+			return !isFound
+		})
+	}
+	return len(stored.GetAllow()) > 0 && (hasOther(stored.Allow, incoming.GetAllow()) || hasOther(incoming.GetDeny(), stored.Deny))
 }

@@ -13,7 +13,7 @@ import (
 // findOmittedACLs returns those of request.OptionalIndexes that need not be written. These are the ACLs of refused puts, most of
 // which are for new documents or repeat their lists. Writing them all would move an overload into the class of permission changes.
 func (s *Service) findOmittedACLs(ctx context.Context, request *pb.WriteRequest) ([]uint32, error) {
-	if len(request.OptionalIndexes) == 0 && !slices.ContainsFunc(request.Operations, func(operation *pb.Operation) bool { return isVersion1Closure(request, operation) }) {
+	if len(request.OptionalIndexes) == 0 {
 		return nil, nil
 	}
 	if group := s.config.GetGroup(changelog.GroupID(request.PartitionId)); group == nil || !group.GetStatus().IsLeader {
@@ -34,39 +34,31 @@ func (s *Service) findOmittedACLs(ctx context.Context, request *pb.WriteRequest)
 	return *omitted, nil
 }
 
-// isVersion1Closure reports whether operation stands for a withheld line. Record version 4 closes its register even if the line
-// revokes nothing, so the leader omits it then.
-func isVersion1Closure(request *pb.WriteRequest, operation *pb.Operation) bool {
-	return request.ClusterVersion == 1 && operation.IsInvalid
-}
-
 func (s *Service) selectOmittedACLs(current *state, request *pb.WriteRequest) (omitted []uint32, err error) {
 	// The store does not show the earlier operations of the record yet.
-	isWritten := map[[3]string]bool{}
+	writtenKeys := map[keyspace.Key]bool{}
 	for index, operation := range request.Operations {
-		if err := current.checkKey(keyspace.GetOperationKey(operation)); err != nil {
+		key := keyspace.GetOperationKey(operation)
+		if err := current.checkKey(key); err != nil {
 			return nil, err
 		}
-		row := [3]string{operation.Org, operation.Id, operation.Principal}
-		if _, isOptional := slices.BinarySearch(request.OptionalIndexes, uint32(index)); !isOptional && !isVersion1Closure(request, operation) || isWritten[row] {
-			isWritten[row] = true
-		} else if isWritten[row], err = s.mayChangeAccess(operation); err != nil {
+		if _, isOptional := slices.BinarySearch(request.OptionalIndexes, uint32(index)); !isOptional || writtenKeys[key] {
+			writtenKeys[key] = true
+		} else if writtenKeys[key], err = s.mayChangeAccess(operation); err != nil {
 			return nil, err
-		} else if !isWritten[row] {
+		} else if !writtenKeys[key] {
 			omitted = append(omitted, uint32(index))
 		}
 	}
 	return omitted, nil
 }
 
-// mayChangeAccess is false only if the same users can read the document before and after operation.
+// mayChangeAccess is false only if the same users can read the document before and after the SET_ACL operation.
 func (s *Service) mayChangeAccess(operation *pb.Operation) (bool, error) {
-	if operation.IsInvalid || operation.IsWithheld {
-		state, err := s.store.GetRegisters(operation)
-		return state.MayRevoke(operation), err
-	}
 	document, err := s.store.GetDocument(operation.Org, operation.Id)
 	switch {
+	case err == nil && operation.IsWithheld:
+		return document.MayLoseAccess(operation), nil
 	// Without a text, stored lists still matter: a later ACL that repeats them would not await this put.
 	case err != nil || !document.IsLive() && !register.HasReaders(document.Acl):
 		return false, err

@@ -18,6 +18,8 @@ func TestOptionalACLIsOmittedOnlyIfItChangesNobodysAccess(t *testing.T) {
 	}})
 	same, denial, exact := newACLWrite("0", 7, "user:a", "user:b"), newACLWrite("0", 6, "user:a", "user:b"), newACLWrite("0", 6, "user:a", "user:b")
 	denial.Acl.Deny = []string{"user:a"}
+	wider, narrower := newACLWrite("0", 6, "user:a", "user:b", "user:c"), newACLWrite("0", 6, "user:a")
+	wider.IsWithheld, narrower.IsWithheld = true, true
 	exact.ExactText, exact.AwaitedVersion = true, 8
 	for name, row := range map[string]struct {
 		// Only the last operation is optional.
@@ -33,29 +35,12 @@ func TestOptionalACLIsOmittedOnlyIfItChangesNobodysAccess(t *testing.T) {
 		"dropped wide lists":    {[]*pb.Operation{newACLWrite("1", 6)}, false},
 		"added deny":            {[]*pb.Operation{denial}, false},
 		"text above exact_text": {[]*pb.Operation{exact}, false},
+		"withheld grant":        {[]*pb.Operation{wider}, true},
+		"withheld revocation":   {[]*pb.Operation{narrower}, false},
 		"earlier grant":         {[]*pb.Operation{newACLWrite("0", 6, "everyone"), same}, false},
 	} {
 		omitted, err := n.selectOmittedACLs(r.state.Load(), &pb.WriteRequest{Operations: row.operations, OptionalIndexes: []uint32{uint32(len(row.operations) - 1)}})
 		require.NoError(t, err)
 		require.Equal(t, row.isOmitted, len(omitted) > 0, name)
-	}
-}
-
-func TestWithheldLineOfClusterVersion1IsOmittedUnlessItRevokes(t *testing.T) {
-	n := openSplitNode(t, t.TempDir())
-	r := n.loadParent(1)
-	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{newACLWrite("0", 5, "user:a"), storetest.NewMembership(splitOrg, "g", "user:a", 5, true)}})
-	operations := []*pb.Operation{
-		storetest.NewMembership(splitOrg, "g", "user:a", 6, true), storetest.NewMembership(splitOrg, "g", "user:a", 7, false),
-		storetest.NewMembership(splitOrg, "g", "user:a", 8, true), storetest.NewMembership(splitOrg, "g", "user:b", 6, false),
-		newACLWrite("0", 6, "user:a", "user:b"), newACLWrite("0", 7, "user:b"),
-	}
-	for _, operation := range operations {
-		operation.IsInvalid = true
-	}
-	for clusterVersion, expected := range [][]uint32{nil, {0, 3, 4}} {
-		omitted, err := n.selectOmittedACLs(r.state.Load(), &pb.WriteRequest{Operations: operations, ClusterVersion: uint32(clusterVersion)})
-		require.NoError(t, err)
-		require.Equal(t, expected, omitted)
 	}
 }

@@ -250,13 +250,18 @@ func TestWithheldLinesOnlyRevoke(t *testing.T) {
 		"addition after a membership": {invalidRemoval, newAddition(org, 3), "withheld", true},
 		"other organization":          {invalidRemoval, newAddition(splitOrg, 3), "applied", true},
 	} {
-		cluster := newSimulatedCluster(t)
-		cluster.registers.applyOperation(t, newPut(org, "d", 1, &pb.ACL{Version: 1, Allow: []string{group}}))
-		cluster.registers.applyOperation(t, newAddition(org, 1))
-		lines := newLines(test.invalid, test.later)
-		require.Equal(t, []string{"invalid_request", test.code}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines), name)
-		require.Equal(t, test.isReadable, cluster.registers.canRead(rowID{org: org, id: "d"}), name)
-		require.Equal(t, !test.isReadable && test.code == "withheld", lines[1].Result.Closed, name)
+		for _, clusterVersion := range []uint32{2, 1} {
+			cluster := newSimulatedCluster(t)
+			if cluster.configuration.ClusterVersion = clusterVersion; clusterVersion == 1 && name == "repeated membership" {
+				test.code = "withheld"
+			}
+			cluster.registers.applyOperation(t, newPut(org, "d", 1, &pb.ACL{Version: 1, Allow: []string{group}}))
+			cluster.registers.applyOperation(t, newAddition(org, 1))
+			lines, description := newLines(test.invalid, test.later), fmt.Sprint(name, " at cluster version ", clusterVersion)
+			require.Equal(t, []string{"invalid_request", test.code}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines), description)
+			require.Equal(t, test.isReadable, cluster.registers.canRead(rowID{org: org, id: "d"}), description)
+			require.Equal(t, !test.isReadable && test.code == "withheld", lines[1].Result.Closed, description)
+		}
 	}
 }
 

@@ -136,13 +136,19 @@ func (c *simulatedCluster) splitAt(boundary uint64) {
 }
 
 func (c *simulatedCluster) newWriter() *Writer {
-	return &Writer{sendRecord: c.handleRecord, config: Config{
+	return &Writer{sendRecord: c.handleRecord, checkRevocation: c.checkRevocation, config: Config{
 		WaitForMap: func(context.Context) (*clustermap.Map, error) { return c.known, nil },
 		LearnSplits: func(context.Context, []*clustermap.Partition) (hasLearned bool) {
 			hasLearned, c.known = c.known != c.actual, c.actual
 			return hasLearned
 		},
 	}}
+}
+
+func (c *simulatedCluster) checkRevocation(_ context.Context, _ keyspace.PartitionID, operation *pb.Operation) (mayRevoke bool, _ error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return new(c.registers[getRowID(operation)]).MayRevoke(operation), nil
 }
 
 func (c *simulatedCluster) isMisrouted(request *pb.WriteRequest) bool {

@@ -1,13 +1,79 @@
 package ingest
 
 import (
+	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 )
 
 // This file adapts records to cluster version 1, whose partitions withhold nothing themselves.
+
+const maxConcurrentRegisterReads = 32
+
+// omitHarmlessClosures returns record without the withheld steps that revoke nothing, whose registers record format 4 would
+// close nevertheless. A step whose register cannot be read stays.
+func (r *Request) omitHarmlessClosures(ctx context.Context, partition keyspace.PartitionID, record []step) (kept []step) {
+	if r.bulk == nil {
+		return record
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.bulk.Record/2)
+	defer cancel()
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentRegisterReads)
+	isHarmless := make([]bool, len(record))
+	for i, s := range record {
+		if s.operation.IsWithheld || s.operation.RequiresStoredValue {
+			reads.Go(func() error {
+				mayRevoke, err := r.writer.checkRevocation(ctx, partition, s.operation)
+				isHarmless[i] = err == nil && !mayRevoke
+				return nil
+			})
+		}
+	}
+	_ = reads.Wait() // No read returns its error.
+	isWritten := map[[3]string]bool{}
+	for i, s := range record {
+		if row := [3]string{s.operation.Org, s.operation.Id, s.operation.Principal}; isHarmless[i] && !isWritten[row] {
+			s.line.isWithheld = true
+		} else {
+			kept, isWritten[row] = append(kept, s), true
+		}
+	}
+	return kept
+}
+
+// readRevocation reports whether operation may revoke access, as register.State.MayRevoke does. It uses only calls of cluster version 1.
+func (w *Writer) readRevocation(ctx context.Context, partition keyspace.PartitionID, operation *pb.Operation) (mayRevoke bool, _ error) {
+	return dispatch.CallAnyReplica(ctx, w.config.Dispatcher, partition, func(ctx context.Context, client pb.DataClient) (mayRevoke bool, _ error) {
+		name := &pb.RegisterName{Kind: api.RegisterACL, Id: operation.Id, Principal: operation.Principal}
+		if isMembership(operation) {
+			// Members are ordered by length and then bytewise, so the page starts at the principal.
+			preceding := []byte(operation.Principal)
+			preceding[len(preceding)-1]--
+			page, err := client.ListMembers(ctx, &pb.ListMembersRequest{PartitionId: uint32(partition), Org: operation.Org, Group: operation.Id, After: string(preceding), Limit: 1})
+			if err != nil {
+				return true, err
+			}
+			isMember := len(page.Members) > 0 && page.Members[0].Principal == operation.Principal
+			name.Kind, mayRevoke = api.RegisterMembership, isMember != (operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER) || string(preceding) > operation.Principal
+		} else {
+			stored, err := client.GetACL(ctx, &pb.GetACLRequest{PartitionId: uint32(partition), Org: operation.Org, Id: operation.Id})
+			if err != nil {
+				return true, err
+			}
+			mayRevoke = operation.Acl.Version > stored.Acl.GetVersion() && document.NarrowsLists(stored.Acl, operation.Acl)
+		}
+		status, err := client.GetRegister(ctx, &pb.GetRegisterRequest{PartitionId: uint32(partition), Org: operation.Org, Name: name})
+		return mayRevoke || status.GetIsClosed(), err
+	})
+}
 
 // convertToVersion1 replaces operations of request. A withheld one closes its register as an invalid one. An operation on which a
 // later one of the record relies protects its own register after a conflict, since that later one is then still written.

@@ -132,7 +132,12 @@ func newSourceHistory(sender string, seed uint64) *sourceHistory {
 	drawACL := func() client.ACL { return historyACLs[random.IntN(len(historyACLs))] }
 	h.initial = []client.Operation{h.applyChange(6+random.IntN(2), "a", client.ACL{}, 1), h.applyChange(0, "a", drawACL(), 1), h.applyChange(0, "b", drawACL(), 1)}
 	for index := range 2 + random.IntN(historyLineCount-1) {
-		line := &historyLine{Operation: h.applyChange(random.IntN(8), historyIDs[random.IntN(2)], drawACL(), int64(index+2))}
+		kind := random.IntN(8)
+		if seed%4 == 0 && index < 2 {
+			// A put with an ACL after a failed change of the membership is too rare otherwise.
+			kind = []int{map[bool]int{false: 6, true: 7}[h.isMember], 0}[index]
+		}
+		line := &historyLine{Operation: h.applyChange(kind, historyIDs[random.IntN(2)], drawACL(), int64(index+2))}
 		if index == 0 || random.IntN(5) == 0 {
 			line.drawMistake(random, sender, !isChanged[line.ID])
 		}

@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
@@ -74,6 +77,29 @@ func TestNoGrantPassesAnInvalidOrConflictingLine(t *testing.T) {
 		require.Equal(t, []int{http.StatusOK, http.StatusOK}, org.writeOrgLines(test.correction, test.grant))
 		org.requireReaders("t-1", "eve")
 	}
+}
+
+func TestWithheldLinesOfClusterVersion1CloseOnlyWhatTheyRevoke(t *testing.T) {
+	testcluster.RunInParallel(t)
+	directory := extractArchive(t, filepath.Join(archiveDirectory, "v0.1.0.zip"))
+	runCommand(t, 0, "credentials", "create", filepath.Join(directory, localcluster.CredentialsDirectoryName))
+	f := startSingleNode(t, testcluster.GetBinary(t), directory)
+	status, err := callUntilAnswered(f.ctx, func() (*client.UpgradeStatus, error) { return f.api.GetUpgradeStatus(f.ctx) })
+	require.NoError(t, err)
+	require.EqualValues(t, 1, status.Version)
+	org := f.newOrganization("withheld")
+	formatMembership := func(op, user string, version int) string {
+		return fmt.Sprintf(`"op":"%s_member","group":"agents","principal":"user:%s","version":%d`, op, user, version)
+	}
+	formatACL := func(id, allow string) string {
+		return fmt.Sprintf(`"op":"set_acl","id":%q,"version":2,"allow":[%s]`, id, allow)
+	}
+	org.writeOrgLines(secretFields, strings.Replace(secretFields, "t-1", "t-2", 1), formatMembership("add", "ann", 1), formatMembership("add", "anm", 1), addEveFields)
+	statuses := org.writeOrgLines(`"op":"unknown"`, formatMembership("add", "ann", 2), formatMembership("remove", "bob", 2), formatMembership("remove", "eve", 2),
+		formatACL("t-1", `"group:agents","user:bob"`), formatACL("t-2", `"user:bob"`))
+	require.Equal(t, slices.Repeat([]int{http.StatusFailedDependency}, 5), statuses[1:])
+	org.requireReaders("t-1", "ann")
+	org.requireListedRegisters("acl t-2", "membership agents")
 }
 
 func TestNoRepeatedMistakeUndoesARepair(t *testing.T) {

@@ -1,8 +1,6 @@
 package register
 
 import (
-	"slices"
-
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -19,15 +17,7 @@ func (s *State) MayRevoke(operation *pb.Operation) bool {
 // removesAccess is true for different lists of which one is a digest.
 func removesAccess(stored, incoming *pb.ACL) bool {
 	return HasReaders(stored) && !HaveEqualLists(stored, incoming) &&
-		(len(stored.GetListsDigest())+len(incoming.GetListsDigest()) > 0 || !isSubset(stored.GetAllow(), incoming.GetAllow()) || !isSubset(incoming.GetDeny(), stored.GetDeny()))
-}
-
-// isSubset requires sorted lists.
-func isSubset(part, whole []string) bool {
-	return !slices.ContainsFunc(part, func(principal string) bool {
-		_, isFound := slices.BinarySearch(whole, principal)
-		return !isFound
-	})
+		(len(stored.GetListsDigest())+len(incoming.GetListsDigest()) > 0 || document.NarrowsLists(stored, incoming))
 }
 
 // withholdOperation writes no value, since even a removal or a narrower ACL can be a grant. It closes the register instead.

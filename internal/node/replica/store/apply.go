@@ -60,14 +60,9 @@ func (b *Batch) applyToRow(operation *pb.Operation, timestamp keyspace.Timestamp
 	return b.applyToDocument(operation, timestamp, merge)
 }
 
-// GetRegisters returns the committed state of the row that operation names.
-func (s *Store) GetRegisters(operation *pb.Operation) (register.State, error) {
-	if operation.Principal != "" {
-		membership, err := s.GetMembership(operation.Org, operation.Id, operation.Principal)
-		return membership.getRegisters(), err
-	}
-	stored, err := s.GetDocument(operation.Org, operation.Id)
-	return stored.getRegisters(), err
+// MayLoseAccess reports whether the ACL of operation may take access to d away.
+func (d Document) MayLoseAccess(operation *pb.Operation) bool {
+	return new(d.getRegisters()).MayRevoke(operation)
 }
 
 func (m Membership) getRegisters() register.State {
