@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -114,24 +115,70 @@ func TestDamagedFileIsHarmlessOrReportedAsCorruption(t *testing.T) {
 	}
 }
 
-func damageNewestTable(t *testing.T, directory string) {
+// damageNewestTable returns the path of the table's parity.
+func damageNewestTable(t *testing.T, directory string) (parityPath string) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
 	require.NoError(t, err)
 	file, err := os.OpenFile(slices.Max(paths), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), 10)
 	require.NoError(t, errors.Join(err, file.Close()))
+	return slices.Max(paths) + ".parity"
+}
+
+// openCompactedStore returns an idle store with one table, and its directory.
+func openCompactedStore(t *testing.T, onCorruption func(error)) (*store.Store, string) {
+	directory := createFlushedStore(t)
+	opened, err := openOnDisk(directory, onCorruption)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	opened.StopBackgroundWork()
+	require.NoError(t, opened.CompactTables(t.Context()))
+	return opened, directory
+}
+
+func TestBackgroundReadersRepairTable(t *testing.T) {
+	for name, read := range map[string]func(context.Context, *store.Store) error{
+		"compaction": func(ctx context.Context, opened *store.Store) error {
+			_ = opened.CompactTables(ctx) // The attempt that meets the damage fails.
+			return opened.CompactTables(ctx)
+		},
+		"verifier": func(ctx context.Context, opened *store.Store) error { return opened.VerifyTables(ctx) },
+		"snapshot": func(_ context.Context, opened *store.Store) error {
+			snapshot := opened.NewSnapshot(1)
+			_, err := snapshot.WriteTo(io.Discard)
+			return errors.Join(err, snapshot.Close())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			opened, directory := openCompactedStore(t, func(err error) { t.Error(err) })
+			scanDocuments := func() error {
+				return opened.ScanDocuments(keyspace.FullRange, func(store.Document) error { return nil })
+			}
+			if name == "snapshot" {
+				require.NoError(t, scanDocuments()) // The snapshot's header then comes from the block cache.
+			}
+			damageNewestTable(t, directory)
+			require.NoError(t, read(t.Context(), opened))
+			require.NoError(t, scanDocuments())
+		})
+	}
+}
+
+func TestVerifierReplacesEmptyParity(t *testing.T) {
+	opened, directory := openCompactedStore(t, func(err error) { t.Error(err) })
+	paths, err := filepath.Glob(filepath.Join(directory, "*.parity"))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(slices.Max(paths), 0))
+	require.NoError(t, opened.VerifyTables(t.Context()))
+	damageNewestTable(t, directory)
+	require.NoError(t, opened.VerifyTables(t.Context()))
 }
 
 // A fatal error would stop a member that a majority may need.
 func TestDamageThatACompactionMeetsIsLeftToTheVerifier(t *testing.T) {
-	directory := createFlushedStore(t)
-	opened, err := openOnDisk(directory, func(err error) { t.Error(err) })
-	require.NoError(t, err)
-	defer func() { require.NoError(t, opened.Close()) }()
-	opened.StopBackgroundWork()
-	require.NoError(t, opened.CompactTables(t.Context()))
-	damageNewestTable(t, directory)
+	opened, directory := openCompactedStore(t, func(err error) { t.Error(err) })
+	require.NoError(t, os.Remove(damageNewestTable(t, directory)))
 	for _, err := range []error{opened.CompactTables(t.Context()), opened.VerifyTables(t.Context())} {
 		require.True(t, store.IsCorruption(err), err)
 	}
@@ -139,30 +186,20 @@ func TestDamageThatACompactionMeetsIsLeftToTheVerifier(t *testing.T) {
 }
 
 func TestDamageThatAReadMeetsIsFatal(t *testing.T) {
-	directory := createFlushedStore(t)
 	var isReported atomic.Bool
-	opened, err := openOnDisk(directory, func(err error) { isReported.Store(store.IsCorruption(err)) })
-	require.NoError(t, err)
-	defer func() { require.NoError(t, opened.Close()) }()
-	opened.StopBackgroundWork()
-	require.NoError(t, opened.CompactTables(t.Context()))
+	opened, directory := openCompactedStore(t, func(err error) { isReported.Store(store.IsCorruption(err)) })
 	damageNewestTable(t, directory)
 	require.Error(t, opened.ScanDocuments(keyspace.FullRange, func(store.Document) error { return nil }))
 	require.True(t, isReported.Load())
 }
 
 func TestVerifierFindsDamagedTableBlockBehindTheCache(t *testing.T) {
-	directory := createFlushedStore(t)
-	opened, err := openOnDisk(directory, func(err error) { t.Error(err) })
-	require.NoError(t, err)
-	defer func() { require.NoError(t, opened.Close()) }()
-	opened.StopBackgroundWork()
-	require.NoError(t, opened.CompactTables(t.Context()))
+	opened, directory := openCompactedStore(t, func(err error) { t.Error(err) })
 	require.NoError(t, opened.ScanDocuments(keyspace.FullRange, func(store.Document) error { return nil }))
 	require.NoError(t, opened.VerifyTables(t.Context()))
 
-	damageNewestTable(t, directory)
-	err = opened.VerifyTables(t.Context())
+	require.NoError(t, os.Remove(damageNewestTable(t, directory)))
+	err := opened.VerifyTables(t.Context())
 	require.True(t, store.IsCorruption(err), err)
 
 	// A snapshot finds the damage too, without a fatal error.

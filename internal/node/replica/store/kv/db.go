@@ -12,7 +12,6 @@ import (
 	"os"
 	"runtime"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -62,16 +61,14 @@ type DB struct {
 	syncs            syncCounter
 	deferred         deferredWrites
 	flushWaiterCount atomic.Int32
-	// tableDamage is set once FindTableDamage or a compaction has met damage.
+	// tableDamage is set once FindTableDamage or a compaction has met damage that the parity cannot repair.
 	tableDamage atomic.Pointer[error]
-	// repairMutex makes the first report of damage the one that has repaired it.
-	repairMutex sync.Mutex
 }
 
 // Open opens or creates the database in config.Directory. Call CheckSyncCount before the first Sync.
 func Open(config Config) (*DB, error) {
-	d := &DB{config: config, failure: newFailure(config.OnFatalError), filesystem: filesystem{config.FS, config.SyncTexts, logger{config.Logger}, &removal.Retrier{}, nil}}
-	d.filesystem.pauseAfterWork = d.pauseAfterWork
+	d := &DB{config: config, failure: newFailure(config.OnFatalError)}
+	d.filesystem = filesystem{config.FS, config.SyncTexts, logger{config.Logger}, &removal.Retrier{}, newTableParities(config.FS, config.Logger), d.pauseAfterWork}
 	d.deferred.keyHashes = map[uint64]struct{}{}
 	err := removeOptionsFiles(config.FS, config.Directory)
 	if err == nil {

@@ -48,3 +48,17 @@ func TestFailedSyncOfMarkerExitsWithOne(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestSyncOfDirectoryWaitsForSpace(t *testing.T) {
+	var syncCount atomic.Int64
+	filesystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync && operation.Path == "store" && syncCount.Add(1)%2 == 1 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	require.NoError(t, filesystem.MkdirAll("store", 0o700))
+	opened, err := Open(Config{FS: filesystem, SyncTexts: func() error { return nil }, Directory: "store", Logger: slog.Default(), OnFatalError: func(err error) { t.Error(err) }})
+	require.NoError(t, err)
+	require.NoError(t, opened.Close())
+}

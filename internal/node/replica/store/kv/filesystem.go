@@ -33,6 +33,7 @@ type filesystem struct {
 	syncTexts      func() error
 	logger         logger
 	removals       *removal.Retrier
+	parities       *tableParities
 	pauseAfterWork func(time.Duration)
 }
 
@@ -40,7 +41,7 @@ func (f filesystem) Unwrap() vfs.FS { return f.FS }
 
 // Remove retries a failure, after which Pebble would keep the file until its next Open. Pebble reuses no name.
 func (f filesystem) Remove(name string) error {
-	return f.removals.RemoveFile(parityRemover{f.FS}, name)
+	return f.removals.RemoveFile(f.parities, name)
 }
 
 // Create lets only a table fail for a full disk. Pebble survives no other failure: it panics for the
@@ -57,7 +58,7 @@ func (f filesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 			return &tableFile{File: file, filesystem: f.FS, logger: f.logger, path: name, pauseAfterWork: f.pauseAfterWork, sliceStart: time.Now()}, nil
 		case strings.HasPrefix(f.PathBase(name), manifestPrefix):
 			// Pebble does not sync the directory before it creates the marker that names this file.
-			if err := statefile.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
+			if err := statefile.SyncDirectory(f, f.PathDir(name)); err != nil {
 				return nil, errors.Join(err, file.Close())
 			}
 			return manifestFile{metadataFile{file}, f.syncTexts}, nil
@@ -134,18 +135,26 @@ func (f filesystem) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	if err != nil {
 		return nil, err
 	}
-	return readOnlyFile{file}, nil
+	return readOnlyFile{file, name, f.parities}, nil
 }
 
-type readOnlyFile struct{ vfs.File }
+type readOnlyFile struct {
+	vfs.File
+	path     string
+	parities *tableParities
+}
 
 func (f readOnlyFile) Read(data []byte) (int, error) {
 	count, err := f.File.Read(data)
 	return count, textfile.ClassifyReadError(err)
 }
 
+// ReadAt repairs an unreadable page of a table, which Pebble does not report as damage.
 func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)
+	if errors.Is(err, syscall.EIO) && strings.HasSuffix(f.path, tableSuffix) && f.parities.tryRepair(f.path) {
+		count, err = f.File.ReadAt(data, offset)
+	}
 	return count, textfile.ClassifyReadError(err)
 }
 
@@ -162,13 +171,16 @@ type directoryFile struct {
 	logger logger
 }
 
-// Sync ends the process if it fails for another reason than a full disk. Pebble would panic if it has just moved a marker.
+// Sync waits while the disk is full, and ends the process at any other error. Pebble would panic if it has just moved a marker.
 func (f directoryFile) Sync() error {
 	err := f.File.Sync()
-	if err != nil && !diskspace.IsFull(err) {
+	for diskspace.IsFull(delayError(err)) {
+		err = f.File.Sync()
+	}
+	if err != nil {
 		f.logger.Fatalf("cannot sync the store's directory: %v", err)
 	}
-	return err
+	return nil
 }
 
 type metadataFile struct{ vfs.File }

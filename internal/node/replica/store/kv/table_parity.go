@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
+	"log/slog"
 	"strings"
+	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +32,8 @@ const (
 // ErrTableRepaired marks the report of damage that a later Open no longer meets.
 var ErrTableRepaired = errors.New("the table has been repaired from its parity")
 
+var errTableIntact = errors.New("every page matches its checksum")
+
 // extendParity adds the next bytes of a table.
 func extendParity(table *pb.TableParity, data []byte) {
 	for len(data) > 0 {
@@ -46,7 +52,6 @@ func extendParity(table *pb.TableParity, data []byte) {
 	}
 }
 
-// writeParity does not sync, since no data depends on the file.
 func writeParity(filesystem vfs.FS, tablePath string, table *pb.TableParity) error {
 	content, err := statefile.Encode(parityMagic, table)
 	if err != nil {
@@ -57,19 +62,80 @@ func writeParity(filesystem vfs.FS, tablePath string, table *pb.TableParity) err
 		return err
 	}
 	_, err = file.Write(content)
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.SyncData(), file.Close())
 }
 
-// parityRemover removes a table only after its parity, which reveals the table's bytes.
-type parityRemover struct{ vfs.FS }
+// tableParities repairs the tables of one store, and replaces their missing parity files.
+type tableParities struct {
+	vfs.FS
+	logger *slog.Logger
+	// mutex also keeps a table from being removed while its parity is written.
+	mutex sync.Mutex
+	// isRepaired has the path of each table that has been repaired, and still exists.
+	isRepaired map[string]bool
+}
 
-func (r parityRemover) Remove(path string) error {
+func newTableParities(filesystem vfs.FS, logger *slog.Logger) *tableParities {
+	return &tableParities{FS: filesystem, logger: logger, isRepaired: map[string]bool{}}
+}
+
+// tryRepair reports whether the table is intact again. An earlier call may have repaired the damage that the caller has met.
+func (p *tableParities) tryRepair(path string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch err := repairTable(p.FS, path); {
+	case err == nil:
+		p.logger.Warn("repaired a table from its parity", "path", path)
+		p.isRepaired[path] = true
+		return true
+	case errors.Is(err, errTableIntact) && p.isRepaired[path]:
+		return true
+	default:
+		p.logger.Warn("cannot repair a table", "path", path, "error", err)
+		return false
+	}
+}
+
+// restoreParity writes the parity of a verified table, unless it has a valid one. Earlier releases wrote none, or did not sync it.
+func (p *tableParities) restoreParity(path string) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	table := &pb.TableParity{}
+	if statefile.Read(p.FS, path+paritySuffix, parityMagic, table) == nil {
+		return nil
+	}
+	table.Reset()
+	file, err := p.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // A compaction has replaced the table.
+	} else if err != nil {
+		return err
+	}
+	_, err = io.Copy(parityWriter{table}, file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return writeParity(p.FS, path, table)
+}
+
+type parityWriter struct{ table *pb.TableParity }
+
+func (w parityWriter) Write(data []byte) (int, error) {
+	extendParity(w.table, data)
+	return len(data), nil
+}
+
+// Remove removes a table only after its parity, which reveals the table's bytes.
+func (p *tableParities) Remove(path string) error {
 	if strings.HasSuffix(path, tableSuffix) {
-		if err := r.FS.Remove(path + paritySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.isRepaired, path)
+		if err := p.FS.Remove(path + paritySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return r.FS.Remove(path)
+	return p.FS.Remove(path)
 }
 
 // repairTable rewrites the damaged pages of a table. It fails if there is none, and writes nothing unless it can repair all.
@@ -107,12 +173,13 @@ func reconstructDamagedPages(file vfs.File, table *pb.TableParity) (map[int64][]
 		offset := int64(index) * parityPageBytes
 		page := buffer[:min(parityPageBytes, int64(table.TableBytes)-offset)]
 		remainder := table.Parity[offset%parityBytes:][:len(page)]
-		if _, err := file.ReadAt(page, offset); err != nil {
+		// A bad sector, and any damage on a filesystem with checksums, reads as EIO.
+		if _, err := file.ReadAt(page, offset); err != nil && !errors.Is(err, syscall.EIO) {
 			return nil, err
-		} else if crc32.ChecksumIEEE(page) == checksum {
+		} else if err == nil && crc32.ChecksumIEEE(page) == checksum {
 			subtle.XORBytes(remainder, remainder, page)
-		} else {
-			pagesByOffset[offset] = remainder
+		} else if pagesByOffset[offset] = remainder; len(pagesByOffset) > parityBytes/parityPageBytes {
+			break // Each further read error can take seconds.
 		}
 	}
 	for offset, page := range pagesByOffset {
@@ -121,7 +188,7 @@ func reconstructDamagedPages(file vfs.File, table *pb.TableParity) (map[int64][]
 		}
 	}
 	if len(pagesByOffset) == 0 {
-		return nil, errors.New("every page matches its checksum")
+		return nil, errTableIntact
 	}
 	return pagesByOffset, nil
 }

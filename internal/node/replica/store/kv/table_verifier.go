@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -22,41 +23,48 @@ import (
 // tableReadBytes is the size of the reads of a pass over a table. One for each block of 4 KiB would cost more than its check.
 const tableReadBytes = 1 << 20
 
+// damagedCompactionDelay separates the attempts of a compaction that meets damage, which Pebble repeats without a pause.
+const damagedCompactionDelay = time.Second
+
 var tableBuffers = sync.Pool{New: func() any { return new([tableReadBytes]byte) }}
 
 // VerifyTables checks the checksum of every block, without the block cache. It calls waitForBudget for each read.
+// It repairs what it can, and gives each table a parity file.
 func (d *DB) VerifyTables(ctx context.Context, waitForBudget func(byteCount int) error) error {
-	return d.readTables(ctx, waitForBudget, func(reader *sstable.Reader) error {
+	return d.readTables(ctx, waitForBudget, func(path string, reader *sstable.Reader) error {
 		if damage := d.tableDamage.Load(); damage != nil {
 			return *damage
 		}
-		return reader.ValidateBlockChecksums()
+		if err := reader.ValidateBlockChecksums(); err != nil {
+			return err
+		}
+		if err := d.filesystem.parities.restoreParity(path); err != nil {
+			d.config.Logger.Warn("cannot write the parity of a table", "path", path, "error", err)
+		}
+		return nil
 	})
 }
 
-// reportDamage leaves to VerifyTables what a compaction has met: no answer depends on it, and a majority may need this node.
-// Pebble's event does not name the reader, but it runs on the reader's goroutine.
+// reportDamage stops the member only for a request's read. Pebble repeats a compaction, and VerifyTables reports what stays damaged:
+// no answer depends on it, and a majority may need this node. Pebble's event does not name the reader, but it runs on its goroutine.
 func (d *DB) reportDamage(info pebble.DataCorruptionInfo) {
-	err := fmt.Errorf("%w: %s: %w", textfile.ErrCorrupt, info.Path, info.Details)
-	if bytes.Contains(debug.Stack(), []byte("\ncreated by github.com/cockroachdb/pebble/")) {
+	err, isRepaired := fmt.Errorf("%w: %s: %w", textfile.ErrCorrupt, info.Path, info.Details), d.filesystem.parities.tryRepair(info.Path)
+	switch isBackground := bytes.Contains(debug.Stack(), []byte("\ncreated by github.com/cockroachdb/pebble/")); {
+	case !isBackground && isRepaired:
+		d.config.OnFatalError(errors.Join(err, ErrTableRepaired))
+	case !isBackground:
+		d.config.OnFatalError(err)
+	case !isRepaired:
 		d.tableDamage.Store(&err)
-		return
+		time.Sleep(damagedCompactionDelay)
 	}
-	d.repairMutex.Lock()
-	defer d.repairMutex.Unlock()
-	if repairErr := repairTable(d.config.FS, info.Path); repairErr == nil {
-		err = errors.Join(err, ErrTableRepaired)
-	} else {
-		d.config.Logger.Warn("cannot repair a table", "path", info.Path, "error", repairErr)
-	}
-	d.config.OnFatalError(err)
 }
 
 // FindTableDamage reads the blocks in spans. Unlike a read through Pebble, it does not call Config.OnFatalError, since the
 // recipient of a snapshot may be missing from a majority. VerifyTables reports the damage instead.
 func (d *DB) FindTableDamage(ctx context.Context, spans []pebble.KeyRange) error {
 	for _, span := range spans {
-		err := d.readTables(ctx, func(int) error { return nil }, func(reader *sstable.Reader) error {
+		err := d.readTables(ctx, func(int) error { return nil }, func(_ string, reader *sstable.Reader) error {
 			iterator, err := reader.NewPointIter(ctx, sstable.IterOptions{
 				Upper: span.End, ReaderProvider: sstable.MakeTrivialReaderProvider(reader), BlobContext: sstable.DebugHandlesBlobContext,
 			})
@@ -76,7 +84,7 @@ func (d *DB) FindTableDamage(ctx context.Context, spans []pebble.KeyRange) error
 	return nil
 }
 
-func (d *DB) readTables(ctx context.Context, waitForBudget func(byteCount int) error, read func(*sstable.Reader) error, filters ...pebble.SSTablesOption) error {
+func (d *DB) readTables(ctx context.Context, waitForBudget func(byteCount int) error, read func(path string, reader *sstable.Reader) error, filters ...pebble.SSTablesOption) error {
 	levels, err := d.SSTables(filters...)
 	if err != nil {
 		return err
@@ -87,12 +95,18 @@ func (d *DB) readTables(ctx context.Context, waitForBudget func(byteCount int) e
 	defer tableBuffers.Put(buffer)
 	for _, table := range slices.Concat(levels...) {
 		path := options.FS.PathJoin(d.config.Directory, fmt.Sprintf("%s.sst", table.BackingSSTNum))
-		file, err := options.FS.Open(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue // A compaction has replaced the table.
+		readOnce := func() error {
+			file, err := options.FS.Open(path)
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil // A compaction has replaced the table.
+			} else if err != nil {
+				return err
+			}
+			buffered := &bufferedFile{File: file, waitForBudget: waitForBudget, buffer: buffer[:0]}
+			return readTable(ctx, buffered, options.MakeReaderOptions(), func(reader *sstable.Reader) error { return read(path, reader) })
 		}
-		if err == nil {
-			err = readTable(ctx, &bufferedFile{File: file, waitForBudget: waitForBudget, buffer: buffer[:0]}, options.MakeReaderOptions(), read)
+		if err = readOnce(); pebble.IsCorruptionError(err) && d.filesystem.parities.tryRepair(path) {
+			err = readOnce()
 		}
 		if err != nil {
 			return fmt.Errorf("verify table %s: %w", path, err)
