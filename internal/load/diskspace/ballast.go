@@ -2,6 +2,7 @@ package diskspace
 
 import (
 	"errors"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -9,6 +10,8 @@ import (
 const (
 	erasureBallastName = "ballast"
 	startBallastName   = "ballast.start"
+	// inodeBallastName is a directory of ballastInodeCount empty files, which belong to the erasure ballast.
+	inodeBallastName, ballastInodeCount = "ballast.inodes", 64
 	// reservationName tells a later process that the erasure ballast is freed.
 	reservationName = "ballast.reserved"
 	// minBallastBytes covers the permission changes that were admitted before an erasure, in the log and twice in tables.
@@ -21,7 +24,7 @@ const (
 	minStartBytes = 4 << 20
 )
 
-// Ballast is two empty files with preallocated blocks. Unlike the reserve, they are safe from other programs, so a node on a disk
+// Ballast is two empty files with preallocated blocks, and some inodes. Unlike the reserve, they are safe from other programs, so a node on a disk
 // without a free byte can still start, and record an erasure. Permission changes may use the space of the start ballast,
 // but never that of the erasure ballast. It is not safe for concurrent use.
 type Ballast struct {
@@ -31,6 +34,7 @@ type Ballast struct {
 	// erasureBytes and startBytes are the sizes that this process has allocated.
 	erasureBytes, startBytes uint64
 	freedBytes               uint64
+	hasInodes                bool
 	// isUnsupported means that the filesystem cannot preallocate.
 	isUnsupported bool
 }
@@ -49,6 +53,9 @@ func (b *Ballast) AdjustAllocation(workBytes uint64, isNeeded bool) error {
 		b.freedBytes = minBallastBytes
 	}
 	if err := b.growFile(erasureBallastName, &b.erasureBytes, targetBytes); err != nil || b.erasureBytes == 0 {
+		return err
+	}
+	if err := b.allocateInodes(); err != nil {
 		return err
 	}
 	if b.freedBytes > 0 {
@@ -93,12 +100,25 @@ func (b *Ballast) growFile(name string, allocatedBytes *uint64, targetBytes uint
 	return errors.Join(err, file.Close())
 }
 
+func (b *Ballast) allocateInodes() error {
+	if b.hasInodes {
+		return nil
+	}
+	err := b.FS.MkdirAll(b.FS.PathJoin(b.Directory, inodeBallastName), 0o700)
+	for i := 0; i < ballastInodeCount && err == nil; i++ {
+		err = b.createEmptyFile(b.FS.PathJoin(inodeBallastName, strconv.Itoa(i)))
+	}
+	b.hasInodes = err == nil
+	return err
+}
+
 func (b *Ballast) freeErasureBallast() error {
 	if !b.hasFile(erasureBallastName) {
 		return nil
 	}
 	b.erasureBytes, b.freedBytes = 0, max(b.freedBytes, b.erasureBytes, minBallastBytes)
-	return errors.Join(b.createEmptyFile(erasureBallastName), b.createEmptyFile(reservationName))
+	b.hasInodes = false
+	return errors.Join(b.FS.RemoveAll(b.FS.PathJoin(b.Directory, inodeBallastName)), b.createEmptyFile(erasureBallastName), b.createEmptyFile(reservationName))
 }
 
 func (b *Ballast) lacksSpace(byteCount uint64) bool {

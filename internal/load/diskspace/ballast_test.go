@@ -81,7 +81,17 @@ func TestBallastIsFreedOnlyForAnErasureOnAFullDisk(t *testing.T) {
 		require.NoError(t, ballast.AdjustAllocation(workBytes, step.isNeeded))
 		require.Equal(t, step.expectedBytes, filesystem.availableBytes, "step=%d", index)
 		require.EqualValues(t, step.expectedFreedBytes, ballast.GetFreedBytes(), "step=%d", index)
+		inodeNames, _ := filesystem.List(inodeBallastName) // A freed ballast has no directory.
+		require.Equal(t, step.expectedFreedBytes == 0, len(inodeNames) == ballastInodeCount, "step=%d", index)
 	}
+}
+
+func TestFewFreeInodesCountAsLittleSpace(t *testing.T) {
+	usage := Usage{AvailableBytes: 100 << 30, TotalBytes: 200 << 30}
+	for freeCount, expected := range map[uint64]Level{0: LevelExhausted, ballastInodeCount: LevelExhausted, lowInodeCount: LevelAll} {
+		require.Equal(t, expected, usage.limitToInodes(freeCount, 1e6).GetLevel(0), "freeCount=%d", freeCount)
+	}
+	require.Equal(t, usage, usage.limitToInodes(0, 0))
 }
 
 func TestRestartedBallastCountsFreedBytesOnlyIfItWasEverAllocated(t *testing.T) {

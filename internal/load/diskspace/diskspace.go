@@ -15,6 +15,8 @@ const (
 	maxReserveBytes = 8 << 30
 	// unlimitedBytes is the size of a filesystem that reports none, such as ramfs. Sums of it do not overflow.
 	unlimitedBytes = 1 << 50
+	// With fewer than lowInodeCount free inodes, each counts as bytesPerInode of free space. Every flush and scrub creates files.
+	lowInodeCount, bytesPerInode = 512, 1 << 20
 )
 
 // IsFull reports whether err means that a filesystem or a quota has no space left.
@@ -35,7 +37,22 @@ func Measure(filesystem vfs.FS, directory string) (Usage, error) {
 	if usage.TotalBytes == 0 {
 		return Usage{AvailableBytes: unlimitedBytes, TotalBytes: unlimitedBytes}, nil
 	}
-	return Usage{AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}, nil
+	measured, status := Usage{AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}, syscall.Statfs_t{}
+	if syscall.Statfs(directory, &status) == nil {
+		// The path of a filesystem in memory can exist on a disk too.
+		if limited := measured.limitToInodes(status.Ffree, status.Files); limited != measured && vfs.Root(filesystem) == vfs.Default {
+			return limited, nil
+		}
+	}
+	return measured, nil
+}
+
+// limitToInodes ignores a filesystem without a fixed number of inodes, such as Btrfs, which reports a totalCount of 0.
+func (u Usage) limitToInodes(freeCount, totalCount uint64) Usage {
+	if totalCount > 0 && freeCount < lowInodeCount {
+		u.AvailableBytes = min(u.AvailableBytes, freeCount*bytesPerInode)
+	}
+	return u
 }
 
 func (u Usage) getReserveBytes() uint64 {
