@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type testMachine struct {
 	redactedIndex atomic.Uint64
 	// isDamaged makes CreateSnapshot fail.
 	isDamaged atomic.Bool
+	// isInterrupting makes each new snapshot end its transfer.
+	isInterrupting atomic.Bool
 
 	mutex        sync.Mutex
 	appliedIndex uint64
@@ -137,7 +140,16 @@ func (m *testMachine) CreateSnapshot() (Snapshot, error) {
 	if m.isDamaged.Load() {
 		return nil, ErrCorrupt
 	}
+	if m.isInterrupting.Load() {
+		return interruptedSnapshot{m.getValues()}, nil
+	}
 	return testSnapshot(m.getValues()), nil
+}
+
+type interruptedSnapshot struct{ testSnapshot }
+
+func (interruptedSnapshot) WatchInterruption(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, 0)
 }
 
 func (m *testMachine) replaceState(index uint64, values []uint64) error {

@@ -125,7 +125,11 @@ func (s *snapshotTransfers) sendSnapshot(recipient memberID, progress *snapshotP
 		return err
 	}
 
-	ctx, cancel := context.WithCancel(g.context)
+	watchInterruption := context.WithCancel
+	if interruptible, isInterruptible := snapshot.(InterruptibleSnapshot); isInterruptible {
+		watchInterruption = interruptible.WatchInterruption
+	}
+	ctx, cancel := watchInterruption(g.context)
 	defer cancel()
 	stallTimeout := g.timing.ConvertToDuration(g.timing.SnapshotStallTicks)
 	stallTimer := time.AfterFunc(stallTimeout, cancel)
@@ -149,6 +153,11 @@ func (s *snapshotTransfers) sendSnapshot(recipient memberID, progress *snapshotP
 
 // UrgentSnapshot is a Snapshot that is exempt from Config.SnapshotBytesPerSecond while IsUrgent returns true.
 type UrgentSnapshot interface{ IsUrgent() bool }
+
+// InterruptibleSnapshot is a Snapshot that can end its transfer, also while that waits for a paused recipient.
+type InterruptibleSnapshot interface {
+	WatchInterruption(context.Context) (context.Context, context.CancelFunc)
+}
 
 // chunkWriter sends what is written to it as snapshot chunks.
 type chunkWriter struct {

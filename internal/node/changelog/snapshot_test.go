@@ -67,6 +67,19 @@ func TestRecipientEndsStalledSnapshot(t *testing.T) {
 	}
 }
 
+func TestInterruptedSnapshotEndsItsStream(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.requireValues(1, c.appendValues(1, 1, 0), nodeA, nodeB, nodeC)
+		leader, machine := c.findReplica(nodeA, 1)
+		for _, isInterrupted := range []bool{false, true} {
+			machine.isInterrupting.Store(isInterrupted)
+			if err := leader.snapshots.sendSnapshot(c.getHost(nodeB).GetGroup(1).memberID, &snapshotProgress{}); (err != nil) != isInterrupted {
+				t.Errorf("isInterrupted=%t: sendSnapshot returned %v", isInterrupted, err)
+			}
+		}
+	})
+}
+
 // A snapshot that has waited for others is taken after the log has passed the index that Raft asked for.
 func TestLeaderRetainsEntriesAfterDelayedSnapshot(t *testing.T) {
 	t.Parallel()

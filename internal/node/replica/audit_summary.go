@@ -154,6 +154,8 @@ func (r *replica) updateSummary(ctx context.Context) error {
 	if current == nil {
 		return nil
 	}
+	ctx, cancel := snapshot.WatchInterruption(ctx)
+	defer cancel()
 	next, _, err := summarizer{snapshot: snapshot, state: current, yielder: &pressure.Yielder{}}.summarizeStore(ctx, previous)
 	if err == nil {
 		r.summary.CompareAndSwap(previous, next)

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -26,84 +24,68 @@ type checkpoint struct {
 	views    map[string]*catalog.View
 	// previousSummary is from before the record, or nil.
 	previousSummary *storeSummary
-	// referenceCount is guarded by the mutex of the checkpointSet.
-	referenceCount int
+	expiryTime      time.Time
 }
 
 func (r *replica) captureCheckpoint(id uint64, current *state) *checkpoint {
 	captured := &checkpoint{id: id, state: current, snapshot: r.registry.store.NewSnapshot(r.id), views: map[string]*catalog.View{}}
-	captured.previousSummary = r.summary.Load()
+	captured.previousSummary, captured.expiryTime = r.summary.Load(), time.Now().Add(checkpointLifetime)
 	for _, org := range current.catalog.GetOrgs() {
 		captured.views[org.Name] = org.GetView()
 	}
 	return captured
 }
 
-// checkpointSet holds the recent checkpoints of a replica, each with its expiry timer.
+// checkpointSet holds the checkpoints of a replica that no audit has taken yet.
 type checkpointSet struct {
-	mutex       sync.Mutex
-	checkpoints map[*checkpoint]*time.Timer
+	mutex sync.Mutex
+	// checkpoints is in log order.
+	checkpoints []*checkpoint
 }
 
 func (s *checkpointSet) addCheckpoint(added *checkpoint) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.checkpoints == nil {
-		s.checkpoints = map[*checkpoint]*time.Timer{}
+	if s.checkpoints = append(s.checkpoints, added); len(s.checkpoints) > maxCheckpointCount {
+		s.checkpoints[0].closeSnapshot()
+		s.checkpoints = slices.Delete(s.checkpoints, 0, 1)
 	}
-	if len(s.checkpoints) == maxCheckpointCount {
-		s.discardLocked(slices.MinFunc(slices.Collect(maps.Keys(s.checkpoints)), func(a, b *checkpoint) int {
-			return cmp.Compare(a.state.clock, b.state.clock)
-		}))
-	}
-	added.referenceCount = 1
-	s.checkpoints[added] = time.AfterFunc(checkpointLifetime, func() { s.discardCheckpoint(added) })
 }
 
-func (s *checkpointSet) discardCheckpoint(discarded *checkpoint) {
+// takeCheckpoint returns nil if there is no such checkpoint. Otherwise the caller must call closeSnapshot. A retried append can
+// leave two records with one ID, so the timestamp is needed as well.
+func (s *checkpointSet) takeCheckpoint(id uint64, timestamp keyspace.Timestamp) *checkpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.discardLocked(discarded)
-}
-
-// acquireCheckpoint returns nil if there is no such checkpoint. A retried append can leave two
-// records with one ID, so the timestamp is needed as well.
-func (s *checkpointSet) acquireCheckpoint(id uint64, timestamp keyspace.Timestamp) *checkpoint {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for candidate := range s.checkpoints {
-		if candidate.id == id && candidate.state.clock == timestamp {
-			candidate.referenceCount++
-			return candidate
-		}
+	index := slices.IndexFunc(s.checkpoints, func(candidate *checkpoint) bool { return candidate.id == id && candidate.state.clock == timestamp })
+	if index < 0 {
+		return nil
 	}
-	return nil
+	taken := s.checkpoints[index]
+	s.checkpoints = slices.Delete(s.checkpoints, index, index+1)
+	return taken
 }
 
-func (s *checkpointSet) releaseCheckpoint(released *checkpoint) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	released.dropReference()
+func (s *checkpointSet) discardExpired(now time.Time) {
+	s.discardCheckpoints(func(kept *checkpoint) bool { return now.After(kept.expiryTime) || kept.snapshot.IsInterrupted() })
 }
 
 func (s *checkpointSet) discardAll() {
+	s.discardCheckpoints(func(*checkpoint) bool { return true })
+}
+
+func (s *checkpointSet) discardCheckpoints(isDiscarded func(*checkpoint) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for discarded := range s.checkpoints {
-		s.discardLocked(discarded)
-	}
+	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(kept *checkpoint) bool {
+		if !isDiscarded(kept) {
+			return false
+		}
+		kept.closeSnapshot()
+		return true
+	})
 }
 
-func (s *checkpointSet) discardLocked(discarded *checkpoint) {
-	if timer, found := s.checkpoints[discarded]; found {
-		timer.Stop()
-		delete(s.checkpoints, discarded)
-		discarded.dropReference()
-	}
-}
-
-func (c *checkpoint) dropReference() {
-	if c.referenceCount--; c.referenceCount == 0 {
-		_ = c.snapshot.Close() // Closing a Pebble snapshot cannot fail.
-	}
+func (c *checkpoint) closeSnapshot() {
+	_ = c.snapshot.Close() // Closing a Pebble snapshot cannot fail.
 }

@@ -200,6 +200,7 @@ func (s *Service) runFeedSnapshotExpiry() {
 			for _, r := range s.getReplicas() {
 				r.feedSnapshots.discardExpired(now, isDiskLow)
 				r.recentMemberships.discardExpired(now)
+				r.checkpoints.discardExpired(now)
 			}
 		}
 	}

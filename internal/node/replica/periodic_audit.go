@@ -69,12 +69,12 @@ func (s *Service) AuditReplica(ctx context.Context, request *pb.AuditReplicaRequ
 	return serveRequest(s, request.PartitionId, func(r *replica, _ *changelog.Group) (*pb.AuditReplicaResponse, error) {
 		timestamp := keyspace.Timestamp(request.Timestamp)
 		generations := r.waitForReadyGenerations(ctx, timestamp)
-		captured := r.checkpoints.acquireCheckpoint(request.VerificationId, timestamp)
+		captured := r.checkpoints.takeCheckpoint(request.VerificationId, timestamp)
 		if captured == nil {
 			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d has no state of audit %d on this node", r.id, request.VerificationId)
 		}
-		// A scrub would wait for its expiry.
-		r.checkpoints.discardCheckpoint(captured)
+		ctx, cancel := captured.snapshot.WatchInterruption(ctx)
+		defer cancel()
 		audit := &audit{checkpoint: captured, generations: generations, registers: &registerDigest{}}
 		audit.yielder.SleepFactor = auditSleepFactor
 		if err := s.finishAudit(r, audit, audit.compareAll(ctx)); err != nil {

@@ -22,8 +22,19 @@ func TestReplicaThatIsRemovedDuringItsAuditCountsAsUnreachable(t *testing.T) {
 	r := n.loadParent(10)
 	current, request := r.state.Load(), &pb.VerifyRequest{VerificationId: 1, CandidateGenerationId: 1, ActiveGenerationId: 1}
 	r.checkpoints.addCheckpoint(r.captureCheckpoint(1, current))
-	started := &audit{checkpoint: r.checkpoints.acquireCheckpoint(1, current.clock), generations: current.getVerifiedGenerations(request)}
+	started := &audit{checkpoint: r.checkpoints.takeCheckpoint(1, current.clock), generations: current.getVerifiedGenerations(request)}
 	require.NoError(t, r.Destroy())
 	_, err := n.runAudit(t.Context(), r, started, &pb.VerifyResponse{})
 	require.True(t, apierror.HasCode(err, apierror.ReplicaNotReady), "the error is %v", err)
+}
+
+func TestScrubWaitsForNoCheckpointOfFinishedVerification(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(10)
+	current := n.applyRecord(r, &pb.Record{VerificationId: 1}).state
+	audited := &audit{checkpoint: r.checkpoints.takeCheckpoint(1, current.clock)}
+	_, err := n.runAudit(t.Context(), r, audited, &pb.VerifyResponse{})
+	require.NoError(t, err)
+	require.NoError(t, n.store.ScrubFiles(t.Context()))
+	require.False(t, audited.snapshot.IsBlockingScrub())
 }

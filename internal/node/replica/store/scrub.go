@@ -143,15 +143,18 @@ func (s *Store) IsScrubPending() bool {
 }
 
 func (s *Store) runScrubber(ctx context.Context) {
+	// The repetition of a failed scrub gives snapshots their whole timeout again. None could otherwise be sent while the failure lasts.
+	earliestDueTime := time.Now()
 	repeatUntilCanceled(ctx, collectorInterval, func(time.Time) {
 		requestedAt, err := s.readScrubRequest()
 		delay := min(time.Duration(s.getTextFileBytes()/scrubBytesPerSecond)*time.Second, maxScrubDelay)
 		// Setting the clock back must not postpone the scrub.
 		if err == nil && !requestedAt.IsZero() && time.Since(requestedAt).Abs() >= delay {
-			err = s.ScrubFiles(ctx)
+			err = s.scrubFiles(ctx, time.Now().Add(scrubWaitTimeout-min(time.Since(requestedAt).Abs()-delay, time.Since(earliestDueTime))))
 		}
 		if s.logBackgroundError(ctx, err); err != nil {
 			ctxtime.TrySleep(ctx, collectionRetryDelay)
+			earliestDueTime = time.Now()
 		}
 	})
 }
@@ -159,13 +162,21 @@ func (s *Store) runScrubber(ctx context.Context) {
 // ScrubFiles removes all that was deleted before the call from the text files, Pebble's tables and the change log. It waits
 // for the sweep of the texts that are superseded, and for open snapshots. The store calls it in the background.
 func (s *Store) ScrubFiles(ctx context.Context) error {
+	return s.scrubFiles(ctx, time.Now().Add(scrubWaitTimeout))
+}
+
+// scrubFiles interrupts snapshots at deadline, which the rewriting of the texts extends.
+func (s *Store) scrubFiles(ctx context.Context, deadline time.Time) error {
+	if err := s.waitForTransfers(ctx, time.Until(deadline)-minSnapshotTimeout); err != nil {
+		return err
+	}
 	s.garbage.sweepMutex.Lock()
 	start, requestCount := time.Now(), s.scrubRequestCount
 	s.garbage.sweepMutex.Unlock()
 	if err := pollUntil(ctx, func() bool { return s.garbage.isSweptUntil(start) }); err != nil {
 		return err
 	}
-	lastFile := s.texts.SealFiles()
+	snapshotTimeout, lastFile := max(time.Until(deadline), minSnapshotTimeout), s.texts.SealFiles()
 	var gaps textGaps
 	for hasMore := true; hasMore; {
 		var err error

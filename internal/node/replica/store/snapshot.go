@@ -50,6 +50,8 @@ func (s *Snapshot) Close() error {
 // values, and an empty frame. A text is sent as its record, wherever it is stored. The
 // change log checksums the stream.
 func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
+	s.store.transfers.runningCount.Add(1)
+	defer func() { s.finishTransfer(err) }()
 	state, configuration, err := s.GetPartition(s.partition)
 	if err != nil {
 		return 0, err
@@ -73,8 +75,8 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 	buffer := textfile.NewBuffer()
 	defer buffer.Release()
 	writePair := func(key, value []byte) (err error) {
-		if err := s.checkInterruption(); err != nil {
-			return err
+		if s.IsInterrupted() {
+			return errSnapshotInterrupted
 		}
 		if key[0] == tableTexts {
 			if value, err = resolveRecord(key, value, buffer, s.store.readOrRepairRecord); err != nil {
@@ -97,9 +99,7 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 			return written, err
 		}
 	}
-	if err = errors.Join(writeFrame(nil), buffered.Flush()); err == nil {
-		s.store.transfers.interruptedPartitions.Delete(s.partition)
-	}
+	err = errors.Join(writeFrame(nil), buffered.Flush())
 	return written, err
 }
 
