@@ -10,4 +10,4 @@
 
 **Test** `TestReplicaOfRemovedPartitionStaysWhileItIsLastCopyOfOtherKeys`.
 
-**Cost** That replica's erased text stays until it is deleted.
+**Cost** That replica must [erase ahead of its log](last_copy_keeps_erased_data.md).

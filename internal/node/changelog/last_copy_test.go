@@ -30,7 +30,7 @@ func TestRemovalWaitsWhileReplicaMayHoldLastCopyOfSplit(t *testing.T) {
 			c.startNode(nodeC)
 			host := c.getHost(nodeC)
 			c.waitUntil("C has repeated its attempts", func() bool { return checkCount.Load() > testTiming.InactiveTicks/electionTicks })
-			require.NotNil(t, host.GetGroup(parentID))
+			require.True(t, host.GetGroup(parentID).LacksCommittedEntry(), "a last copy may erase ahead of its log")
 			if isRecovered {
 				c.requireNoError(host.RecoverGroups(t.Context(), &pb.RecoverNodeRequest{RecoveryNumber: 1, DetachedGroupIds: []uint32{uint32(parentID)}}))
 				require.True(t, host.GetGroup(parentID).IsDetached())

@@ -1,12 +1,15 @@
 package changelog
 
 import (
+	"math"
+
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-// A replica whose disk is too full for the entries that delete data must still delete it. It redacts its state: it
+// A replica that does not get the entries that delete data, as on a full disk, must still delete it. It redacts its state: it
 // changes it outside the log. Later entries would then have other results than on its peers, so it continues only from a
 // snapshot. It keeps its vote and the rest of its data meanwhile. journal/missed-erasures.md has the alternatives.
 
@@ -26,7 +29,7 @@ type redaction struct {
 	machine RedactableStateMachine
 	// pendingIndex is the last index of the log during RedactState, and otherwise 0.
 	pendingIndex uint64
-	// leaderCommitIndex is from the leader's last message.
+	// leaderCommitIndex is from the leader's last message, or from the replica's removal. The replica's term is not before that entry's.
 	leaderCommitIndex uint64
 }
 
@@ -71,6 +74,22 @@ func (r *redaction) redactEntry(entry *raftpb.Entry) *raftpb.Entry {
 		return entry
 	}
 	return &raftpb.Entry{Type: entry.Type, Term: entry.Term, Index: entry.Index, Data: r.machine.RedactEntry(entry.GetData())}
+}
+
+// recordRemoval takes the committed membership that has removed this replica, to which no leader sends anything.
+func (g *Group) recordRemoval(membership *pb.RaftMembership) {
+	if g.redaction.leaderCommitIndex = membership.GetIndex(); membership.GetTerm() > g.state.Term {
+		g.stepRaft(convertToRaftMessage(0, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeat), Term: membership.Term, Context: []byte("local")}))
+	}
+}
+
+// MarkGroupEnded is for a replica that stays as a last copy, although its group no longer exists. It allows RedactState.
+func (g *Group) MarkGroupEnded() { g.update(func() { g.redaction.leaderCommitIndex = math.MaxUint64 }) }
+
+// LacksCommittedEntry reports whether this replica knows of a committed entry after its log.
+func (g *Group) LacksCommittedEntry() (lacksEntry bool) {
+	g.update(func() { lacksEntry = g.state.LastIndex < g.redaction.leaderCommitIndex })
+	return lacksEntry
 }
 
 // RedactState calls redact, serialized with Apply and Restore, if the log lacks a committed entry: the replica then cannot

@@ -96,6 +96,7 @@ func (s *splitter) removeAfterPendingSplits(membership *pb.RaftMembership) {
 		remove()
 		return
 	}
+	g.recordRemoval(membership)
 	g.host.startGoroutine(func() {
 		var err error = errLastCopy
 		for errors.Is(err, errLastCopy) {

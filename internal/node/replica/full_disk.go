@@ -19,19 +19,25 @@ import (
 )
 
 // A replica under half of its disk reserve, or without space for the snapshot that it needs, receives no records, so
-// neither those that would free its disk.
+// neither those that would free its disk. Neither does one that is kept as a last copy, or that waits for a long transfer.
 const (
 	fullDiskInterval = 2 * time.Second
-	// A disk that is full for a shorter time than minFullDiskDuration costs no snapshot.
+	// A disk that is full, or a replica that is stalled, for a shorter time than minFullDiskDuration costs no snapshot.
 	minFullDiskDuration = 20 * time.Second
 )
 
+// stalledReplica has the index at which replica has stopped, or 0 if the cause is a full disk.
+type stalledReplica struct {
+	replica      *replica
+	appliedIndex uint64
+}
+
 var errCallEveryPeer = errors.New("the calls of the other peers must continue")
 
-// FollowRemovalsWhileFull frees the files of dropped generations and erased organizations while the disk is too full for
-// replication, until ctx ends. It passes the size of the freed ballast to reserveSpace, and must return before Close is called.
+// FollowRemovalsWhileFull frees the files of dropped generations and erased organizations while a replica receives no
+// records, until ctx ends. It passes the size of the freed ballast to reserveSpace, and must return before Close is called.
 func (s *Service) FollowRemovalsWhileFull(ctx context.Context, reserveSpace func(byteCount uint64)) {
-	var fullSinceTimes map[*replica]time.Time
+	var fullSinceTimes map[stalledReplica]time.Time
 	ballast := s.config.newBallast()
 	updateBallast := func(hasErasedData bool) {
 		s.config.logBallastError(ballast.AdjustAllocation(s.store.GetTableBytes(), hasErasedData))
@@ -40,20 +46,28 @@ func (s *Service) FollowRemovalsWhileFull(ctx context.Context, reserveSpace func
 	updateBallast(s.store.IsScrubPending())
 	for ctxtime.TrySleep(ctx, fullDiskInterval) {
 		current, previousTimes := s.config.GetMap(), fullSinceTimes
-		fullSinceTimes = map[*replica]time.Time{}
+		fullSinceTimes = map[stalledReplica]time.Time{}
 		s.announceFailedErasures(ctx, current)
 		hasErasedData := s.isErasureWaiting.Swap(false) || s.store.IsScrubPending()
 		for _, r := range s.getReplicas() {
 			group := s.config.GetGroup(changelog.GroupID(r.id))
-			if group == nil || current == nil || !group.LacksSpace() {
+			if group == nil || current == nil {
 				continue
 			}
-			fullSinceTimes[r] = cmp.Or(previousTimes[r], time.Now())
-			if !group.IsSuspended() {
+			key, lacksSpace := stalledReplica{replica: r}, group.LacksSpace()
+			if !lacksSpace {
+				if !group.LacksCommittedEntry() {
+					continue
+				}
+				key.appliedIndex = group.GetStatus().AppliedIndex
+			}
+			fullSinceTimes[key] = cmp.Or(previousTimes[key], time.Now())
+			if lacksSpace && group.IsSuspended() {
+				r.dropGenerationsEarly(current.Encoded.Configuration)
+			} else if key.appliedIndex == 0 {
 				continue
 			}
-			r.dropGenerationsEarly(current.Encoded.Configuration)
-			if time.Since(fullSinceTimes[r]) < minFullDiskDuration {
+			if time.Since(fullSinceTimes[key]) < minFullDiskDuration {
 				continue
 			}
 			if orgs := r.findMissedErasures(ctx, current); orgs != nil {
@@ -141,6 +155,7 @@ func (r *replica) MeasureStoredBytes(ctx context.Context) (int64, error) {
 }
 
 var (
-	_ changelog.SizedStateMachine = (*replica)(nil)
-	_ changelog.UrgentSnapshot    = (*store.Snapshot)(nil)
+	_ changelog.SizedStateMachine     = (*replica)(nil)
+	_ changelog.InterruptibleSnapshot = pacedSnapshot{}
+	_ changelog.UrgentSnapshot        = (*store.Snapshot)(nil)
 )

@@ -76,7 +76,7 @@ func (r *replica) redactState(erasedOrgs []string, lastIndex uint64) (err error)
 	if err := batch.CommitRedaction(r.stored, erasedOrgs); err != nil {
 		return err
 	}
-	r.registry.config.Logger.Warn("erased organizations ahead of the log, for which the disk is too full; the replica now needs a snapshot",
+	r.registry.config.Logger.Warn("erased organizations ahead of the log, which does not reach this replica; the replica now needs a snapshot",
 		"partition", r.id, "org_count", len(batch.Updates))
 	next := *previous
 	next.clock = keyspace.Timestamp(r.stored.Clock)
