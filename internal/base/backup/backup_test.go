@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -78,6 +79,10 @@ func TestVerifyIncrement(t *testing.T) {
 	}
 	full, first, second := newCut("c", "", "1", ""), newCut("c", "1", "2", ""), newCut("c", "2", "3", "")
 	require.NoError(t, VerifyIncrement(full, first))
+	require.NoError(t, errors.Join(VerifyIncrement(full, newCut("c", "1", "2", "a")), VerifyScope("", "a"), VerifyScope("a", "a")))
+	for _, targetOrg := range []string{"", "b"} {
+		require.ErrorContains(t, VerifyScope("a", targetOrg), `covers organization "a"`)
+	}
 	require.NoError(t, VerifyIncrement(newFeedCopy("", "3"), newFeedCopy("3", "5.h")))
 	require.NoError(t, VerifyIncrement(newFeedCopy("3", "5.h"), newFeedCopy("4.h", "7.h")))
 	for expected, pair := range map[string][2]Manifest{
@@ -85,7 +90,6 @@ func TestVerifyIncrement(t *testing.T) {
 		"parent_cut_id is 2":      {full, second},
 		"parent_cut_id is 1":      {first, first},
 		"cluster_id is other":     {full, newCut("other", "1", "2", "")},
-		`covers organization "a"`: {full, newCut("c", "1", "2", "a")},
 		"format version is 2":     {newFeedCopy("", "3.h"), first},
 		"starts after position 4": {newFeedCopy("", "3.h"), newFeedCopy("4.h", "5.h")},
 		"it is older":             {newFeedCopy("", "3.h"), newFeedCopy("1.h", "2.h")},

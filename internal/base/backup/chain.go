@@ -6,21 +6,27 @@ import (
 	"strings"
 )
 
-// VerifyIncrement returns an error unless increment has all changes since parent, and no older state of any register.
+// VerifyIncrement returns an error unless increment has all changes since parent, and no older state of any register, in the scope that both cover.
 func VerifyIncrement(parent, increment Manifest) error {
 	switch {
 	case !increment.IsIncrement():
 		return errors.New("it is a full backup, expected an increment")
 	case increment.Version != parent.Version:
 		return fmt.Errorf("its format version is %d, expected %d", increment.Version, parent.Version)
-	case increment.Org != parent.Org:
-		return fmt.Errorf("it covers %s, expected %s", DescribeScope(increment.Org), DescribeScope(parent.Org))
 	case increment.Version == FeedVersion:
 		return verifyFeedPositions(parent, increment)
 	case increment.ClusterID != parent.ClusterID:
 		return fmt.Errorf("it is from another cluster: its cluster_id is %s, expected %s", increment.ClusterID, parent.ClusterID)
 	case increment.ParentCutID != parent.CutID:
 		return fmt.Errorf("its parent_cut_id is %s, expected %s: a backup is missing or out of order", increment.ParentCutID, parent.CutID)
+	}
+	return nil
+}
+
+// VerifyScope returns an error unless a backup of org has all data of a restore of targetOrg. The empty name stands for the cluster.
+func VerifyScope(org, targetOrg string) error {
+	if org != "" && org != targetOrg {
+		return fmt.Errorf("the backup covers %s, expected %s", DescribeScope(org), DescribeScope(targetOrg))
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/synonym"
 )
 
 // feedLineJSON is a line of FeedVersion, which an earlier release's export has copied from the feed of any release.
@@ -63,6 +64,8 @@ func ParseFeedLine(data []byte) (*pb.Operation, error) {
 		line.Op, line.Version = opDelete, 0
 	case "reset_acl":
 		line.Op, line.Version = opSetACL, 0
+	case "reset_synonyms":
+		line.Op, line.Version, line.Sets, line.Repair = opSetSynonyms, 0, synonym.Sets{}, &repairJSON{}
 	case "reset_member":
 		// Unlike an empty content or ACL, an empty membership could lift a deny. It is closed until its next write.
 		line.Op, line.Version, line.Repair = opRemoveMember, 0, &repairJSON{RefusedVersion: 1}

@@ -28,3 +28,12 @@ func TestFeedLineKeepsEpochsAndAwaitedVersions(t *testing.T) {
 		require.True(t, expected.EqualVT(actual), "%s: got %v, expected %v", feedFields, actual, expected)
 	}
 }
+
+func TestFeedLineResetsSynonyms(t *testing.T) {
+	expected, err := ParseLine([]byte(`{"op":"set_synonyms","org":"acme","sets":[],"repair_state":{"epoch":2}}`))
+	require.NoError(t, err)
+	expected.State.InfersFences = true
+	actual, err := ParseFeedLine([]byte(`{"op":"reset_synonyms","org":"acme","version":2,"epoch":2}`))
+	require.NoError(t, err)
+	require.True(t, expected.EqualVT(actual), "got %v, expected %v", actual, expected)
+}

@@ -41,7 +41,7 @@ func (l *lineJSON) buildOperation() (*pb.Operation, error) {
 		if l.Repair != nil {
 			operation.State.Content = &pb.ContentState{Repair: l.Repair.buildState()}
 		}
-		return operation, cmp.Or(err, checkVersion(l.Version, l.Repair == nil || !l.Repair.IsRepairing || len(l.Sets) > 0))
+		return operation, cmp.Or(err, checkVersion(l.Version, l.Repair == nil || len(l.Sets) > 0))
 	case opPut, opDelete, opSetAttributes, opSetACL, opSetBounds:
 		operation.Id, operation.State = l.ID, &pb.RegisterState{}
 		return operation, cmp.Or(identifier.Validate("id", l.ID), l.parseContent(operation.State), l.parsePermissions(operation.State))

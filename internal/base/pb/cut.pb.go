@@ -210,8 +210,10 @@ type CutMarker struct {
 	// Every later change has a greater timestamp.
 	Clock uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The state at clock was still current when all partitions of its organizations had their markers.
-	IsConfirmed   bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	IsSealed      bool `protobuf:"varint,7,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	IsConfirmed bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsSealed    bool `protobuf:"varint,7,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// That of an increment, from cluster version 2 on.
+	ParentCutId   uint64 `protobuf:"fixed64,8,opt,name=parent_cut_id,json=parentCutId,proto3" json:"parent_cut_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *CutMarker) GetIsSealed() bool {
 		return x.IsSealed
 	}
 	return false
+}
+
+func (x *CutMarker) GetParentCutId() uint64 {
+	if x != nil {
+		return x.ParentCutId
+	}
+	return 0
 }
 
 type CutMarkerList struct {
@@ -601,7 +610,7 @@ const file_cut_proto_rawDesc = "" +
 	"\x13previous_attempt_id\x18\x06 \x01(\x06R\x11previousAttemptId\x128\n" +
 	"\x18hold_timeout_nanoseconds\x18\a \x01(\x03R\x16holdTimeoutNanoseconds\x12!\n" +
 	"\fomitted_orgs\x18\b \x03(\tR\vomittedOrgs\x12(\n" +
-	"\x10obsolete_cut_ids\x18\t \x03(\x06R\x0eobsoleteCutIds\"\xe0\x01\n" +
+	"\x10obsolete_cut_ids\x18\t \x03(\x06R\x0eobsoleteCutIds\"\x84\x02\n" +
 	"\tCutMarker\x12\x15\n" +
 	"\x06cut_id\x18\x01 \x01(\x06R\x05cutId\x12\x1d\n" +
 	"\n" +
@@ -610,7 +619,8 @@ const file_cut_proto_rawDesc = "" +
 	"\x05range\x18\x04 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12!\n" +
 	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\x12\x1b\n" +
-	"\tis_sealed\x18\a \x01(\bR\bisSealed\"B\n" +
+	"\tis_sealed\x18\a \x01(\bR\bisSealed\x12\"\n" +
+	"\rparent_cut_id\x18\b \x01(\x06R\vparentCutId\"B\n" +
 	"\rCutMarkerList\x121\n" +
 	"\amarkers\x18\x01 \x03(\v2\x17.genswitch.v1.CutMarkerR\amarkers\"\xa7\x01\n" +
 	"\x04Hold\x12\x1d\n" +

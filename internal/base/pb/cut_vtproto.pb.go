@@ -66,6 +66,7 @@ func (m *CutMarker) CloneVT() *CutMarker {
 	r.Clock = m.Clock
 	r.IsConfirmed = m.IsConfirmed
 	r.IsSealed = m.IsSealed
+	r.ParentCutId = m.ParentCutId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -254,6 +255,9 @@ func (this *CutMarker) EqualVT(that *CutMarker) bool {
 		return false
 	}
 	if this.IsSealed != that.IsSealed {
+		return false
+	}
+	if this.ParentCutId != that.ParentCutId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -536,6 +540,12 @@ func (m *CutMarker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ParentCutId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ParentCutId))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.IsSealed {
 		i--
@@ -932,6 +942,9 @@ func (m *CutMarker) SizeVT() (n int) {
 	}
 	if m.IsSealed {
 		n += 2
+	}
+	if m.ParentCutId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1452,6 +1465,16 @@ func (m *CutMarker) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentCutId", wireType)
+			}
+			m.ParentCutId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ParentCutId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2515,6 +2538,16 @@ func (m *CutMarker) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentCutId", wireType)
+			}
+			m.ParentCutId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ParentCutId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/client"
@@ -49,6 +50,8 @@ type restorer struct {
 	// summary.ID is empty until the restore is found or created.
 	summary  RestoreSummary
 	progress RestoreProgress
+	// soughtPosition is that of the target's last backup, until the inputs have reached it.
+	soughtPosition string
 }
 
 // Restore installs a chain of backups in a target without data, or continues the target's restore with them. It verifies
@@ -102,9 +105,17 @@ func (r *restorer) uploadInputs(ctx context.Context, inputs []RestoreInput, mani
 				switch backupIndex++; {
 				case backupIndex <= r.summary.SkippedBackupCount:
 					err = skipBackup(reader)
+				case r.mayPrecedeSoughtPosition(header) && slices.ContainsFunc(manifests[i:], func(verified []backup.Manifest) bool { return verified == nil }):
+					// Only reading a pipe shows whether it leads to the target's last backup.
+					err, r.summary.SkippedBackupCount = skipBackup(reader), backupIndex
+					if reader.GetManifest().Position == r.soughtPosition {
+						r.soughtPosition = ""
+					}
 				case indexInInput < len(manifests[i]):
+					r.soughtPosition = ""
 					err = r.uploadBackup(ctx, reader, &manifests[i][indexInInput])
 				default:
+					r.soughtPosition = ""
 					err = r.uploadBackup(ctx, reader, nil)
 				}
 				if err != nil {
@@ -116,13 +127,26 @@ func (r *restorer) uploadInputs(ctx context.Context, inputs []RestoreInput, mani
 			return err
 		}
 	}
+	if r.soughtPosition != "" {
+		return newRestoreConflict("the backups neither include nor continue the last one of restore %q, at position %s", r.summary.ID, r.soughtPosition)
+	}
 	return nil
+}
+
+// mayPrecedeSoughtPosition reports whether the backup with header cannot be the target's next one.
+func (r *restorer) mayPrecedeSoughtPosition(header backup.Header) bool {
+	if r.soughtPosition == "" || !header.IsIncrement() {
+		return r.soughtPosition != ""
+	}
+	// An increment of FeedVersion may overlap its parent, so only the cluster can judge it, at its trailer.
+	return header.Version != backup.FeedVersion && header.GetParentPosition() != r.soughtPosition
 }
 
 // openRestore finds or creates the target's restore, and counts the backups that it has already.
 func (r *restorer) openRestore(ctx context.Context, first backup.Header, manifests [][]backup.Manifest) error {
-	if r.Org = cmp.Or(r.Org, first.Org); first.Org != "" && first.Org != r.Org {
-		return fmt.Errorf("the backup covers %s, expected %s", backup.DescribeScope(first.Org), backup.DescribeScope(r.Org))
+	r.Org = cmp.Or(r.Org, first.Org)
+	if err := backup.VerifyScope(first.Org, r.Org); err != nil {
+		return err
 	}
 	existing, err := FindRestore(ctx, r.api, r.Org)
 	if err == nil {
@@ -133,6 +157,9 @@ func (r *restorer) openRestore(ctx context.Context, first backup.Header, manifes
 		return err
 	case err == nil && !existing.HasEnded():
 		r.summary.Restore, r.summary.SkippedBackupCount = *existing, countBackupsUntil(manifests, existing.Position)
+		if r.summary.SkippedBackupCount == 0 {
+			r.soughtPosition = existing.Position
+		}
 		return nil
 	case first.IsIncrement():
 		return newRestoreConflict("the backup is an increment, but %s is no standby here: name the full backup and all its increments, in order, for a target without data",

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,10 +44,18 @@ func (r *restorer) verifyInputs(ctx context.Context, inputs []RestoreInput) ([][
 		}
 		err := r.readInput(ctx, input, func(reader *backup.Reader) (err error) {
 			for err == nil {
-				if _, err = reader.ReadHeader(); errors.Is(err, io.EOF) {
+				var header backup.Header
+				if header, err = reader.ReadHeader(); errors.Is(err, io.EOF) {
 					return nil
 				} else if err == nil {
+					if i == 0 && previous == nil {
+						r.Org = cmp.Or(r.Org, header.Org)
+					}
 					err = verifyNextBackup(reader, previous)
+				}
+				// Without Org, the scope of a chain that starts in a pipe is still unknown.
+				if err == nil && (isFile[0] || r.Org != "") {
+					err = backup.VerifyScope(header.Org, r.Org)
 				}
 				manifests[i], previous = append(manifests[i], reader.GetManifest()), new(reader.GetManifest())
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/replica/cut"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -28,7 +29,7 @@ func (r *replica) applyCut(batch *store.Batch, current *state, record *pb.CutRec
 		return nil, err
 	}
 	var effect cut.Effect
-	next := cut.State{Partition: r.stored, Markers: markers.Markers}
+	next := cut.State{Partition: r.stored, Markers: markers.Markers, RecordsParents: version.GetVersion(current.configuration) >= version.Version2}
 	refusal := current.closedScopes.CheckRange(current.keys.Intersect(keyspace.DecodeRange(record.Range)), record.OmittedOrgs...)
 	if refusal == nil {
 		effect, refusal = next.ApplyRecord(record)
@@ -45,7 +46,7 @@ func (r *replica) applyCut(batch *store.Batch, current *state, record *pb.CutRec
 		pinned := r.newFeedSnapshot(record.AttemptId)
 		defer pinned.releaseReference()
 		pinned.isConfirmed = true
-		r.feedSnapshots.keepSnapshot(pinned)
+		r.feedSnapshots.keepSnapshot(pinned, getSnapshotOwner(keyspace.DecodeRange(record.Range), true))
 	}
 	return &applyResult{state: current, cut: effect.Result}, nil
 }

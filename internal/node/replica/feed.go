@@ -39,7 +39,7 @@ func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesReques
 		}
 		response.DependentTimestamp, response.RecoveryNumber = uint64(taken.dependentTimestamp), current.configuration.GetRecoveryNumber()
 		if keepsSnapshot {
-			r.feedSnapshots.keepSnapshot(taken)
+			r.feedSnapshots.keepSnapshot(taken, getSnapshotOwner(store.GetRequestedKeys(request), false))
 		}
 		if !taken.groupFilter.IsEmpty() {
 			response.GroupFilter, err = taken.groupFilter.ToBytes()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -40,6 +41,22 @@ type feedSnapshot struct {
 	// revocations is constant once isConfirmed is set.
 	isConfirmed bool
 	revocations []*pb.Change
+	// owner is set once the snapshot is kept.
+	owner snapshotOwner
+}
+
+// snapshotOwner groups the snapshots that one token can open.
+type snapshotOwner struct {
+	// orgHash is 0 for a range of several organizations.
+	orgHash uint64
+	isCut   bool
+}
+
+func getSnapshotOwner(keys keyspace.Range, isCut bool) snapshotOwner {
+	if keys.First.OrgHash != keys.Last.OrgHash {
+		return snapshotOwner{isCut: isCut}
+	}
+	return snapshotOwner{keys.First.OrgHash, isCut}
 }
 
 func (f *feedSnapshot) releaseReference() {
@@ -60,15 +77,21 @@ type feedSnapshotSet struct {
 	epoch atomic.Uint64
 }
 
-// keepSnapshot ignores a snapshot from before the last discardAll. A full set discards the one that expires first.
-func (s *feedSnapshotSet) keepSnapshot(added *feedSnapshot) {
+// keepSnapshot ignores a snapshot from before the last discardAll. Among those of the owner that has most, a full set discards the one that expires first.
+func (s *feedSnapshotSet) keepSnapshot(added *feedSnapshot, owner snapshotOwner) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if added.epoch != s.epoch.Load() {
 		return
 	}
 	if len(s.kept) == maxFeedSnapshotCount {
-		slices.SortStableFunc(s.kept, func(a, b *feedSnapshot) int { return a.expiryTime.Compare(b.expiryTime) })
+		counts := map[snapshotOwner]int{owner: 1}
+		for _, kept := range s.kept {
+			counts[kept.owner]++
+		}
+		slices.SortStableFunc(s.kept, func(a, b *feedSnapshot) int {
+			return cmp.Or(cmp.Compare(counts[b.owner], counts[a.owner]), a.expiryTime.Compare(b.expiryTime))
+		})
 		s.kept[0].releaseReference()
 		s.kept = slices.Delete(s.kept, 0, 1)
 	}
@@ -77,7 +100,7 @@ func (s *feedSnapshotSet) keepSnapshot(added *feedSnapshot) {
 	if added.isConfirmed {
 		timeout = feedSnapshotIdleTimeout
 	}
-	added.expiryTime, s.kept = time.Now().Add(timeout), append(s.kept, added)
+	added.owner, added.expiryTime, s.kept = owner, time.Now().Add(timeout), append(s.kept, added)
 }
 
 // acquireSnapshot returns a reference that the caller must release.

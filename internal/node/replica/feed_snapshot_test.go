@@ -7,8 +7,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
+
+func TestOneOrganizationEvictsOnlyItsOwnSnapshots(t *testing.T) {
+	r := openSplitNode(t, t.TempDir()).loadParent(1)
+	owners := []snapshotOwner{getSnapshotOwner(keyspace.FullRange, true), getSnapshotOwner(keyspace.GetOrgRange("acme"), false)}
+	for id := range 3 * maxFeedSnapshotCount {
+		snapshot, err := r.takeFeedSnapshot(r.state.Load(), uint64(id))
+		require.NoError(t, err)
+		snapshot.isConfirmed = true
+		owners = append(owners, getSnapshotOwner(keyspace.GetOrgRange("beta"), id%2 == 0))
+		r.feedSnapshots.keepSnapshot(snapshot, owners[id])
+		snapshot.releaseReference()
+	}
+	for id := range uint64(2) {
+		kept, err := r.feedSnapshots.acquireSnapshot(&pb.ReadChangesRequest{SnapshotId: id})
+		require.NoError(t, err)
+		kept.releaseReference()
+	}
+}
 
 func TestFeedSnapshotsAreBounded(t *testing.T) {
 	r := openSplitNode(t, t.TempDir()).loadParent(1)
@@ -19,7 +38,7 @@ func TestFeedSnapshotsAreBounded(t *testing.T) {
 		require.NoError(t, err)
 		taken = append(taken, snapshot)
 		beforeKeep()
-		set.keepSnapshot(snapshot)
+		set.keepSnapshot(snapshot, snapshotOwner{})
 		snapshot.releaseReference()
 	}
 	countOpen := func() (count int) {

@@ -142,8 +142,8 @@ func CheckTakesUploads(restore *pb.Restore) error {
 
 // checkChain refuses an upload that does not continue the restore's backups. position is that of its trailer.
 func checkChain(restore *pb.Restore, upload *pb.RestoreUpload, position string) error {
-	if upload.Org != "" && upload.Org != restore.Org {
-		return newConflict("the backup covers %s, expected %s", backup.DescribeScope(upload.Org), backup.DescribeScope(restore.Org))
+	if err := backup.VerifyScope(upload.Org, restore.Org); err != nil {
+		return newConflict("%v", err)
 	}
 	last := restore.LastBackup
 	if last == nil {

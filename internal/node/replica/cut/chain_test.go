@@ -30,3 +30,30 @@ func TestOnlyRestoreOfOmittedOrgLeavesHold(t *testing.T) {
 		require.Len(t, state.Partition.Holds, expectedCount)
 	}
 }
+
+// All backups of one organization are one chain. Cut 1 is a nightly full backup, and 3 a nightly increment of 2, at which the frequent ones start too.
+func TestFrequentIncrementsDisplaceNoOtherBranch(t *testing.T) {
+	keys := keyspace.GetOrgRange("acme").Encode()
+	state := State{Partition: &pb.StoredPartition{Range: keyspace.FullRange.Encode()}, RecordsParents: true}
+	addCut := func(id, parentID uint64) {
+		for _, record := range []*pb.CutRecord{
+			{Action: pb.CutAction_CUT_ACTION_MARK_DRAFT, AttemptId: 2 * id, ParentCutId: parentID},
+			{Action: pb.CutAction_CUT_ACTION_MARK_FINAL, AttemptId: 2*id + 1, PreviousAttemptId: 2 * id},
+			{Action: pb.CutAction_CUT_ACTION_SEAL, AttemptId: 2*id + 1},
+		} {
+			record.Range, record.CutId = keys, id
+			_, refusal := state.ApplyRecord(record)
+			require.NoError(t, refusal, "cut %d", id)
+		}
+	}
+	for index, parentID := range []uint64{0, 0, 2, 2} {
+		addCut(uint64(index+1), parentID)
+	}
+	const lastID = 2 * maxMarkerCount
+	for id := uint64(5); id <= lastID; id++ {
+		addCut(id, id-1)
+	}
+	for index, parentID := range []uint64{1, 2, 3, lastID - 1} {
+		addCut(uint64(lastID+1+index), parentID)
+	}
+}

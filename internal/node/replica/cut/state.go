@@ -3,6 +3,7 @@
 package cut
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -25,6 +26,8 @@ type State struct {
 	Partition *pb.StoredPartition
 	// Markers has the least recently used one first.
 	Markers []*pb.CutMarker
+	// RecordsParents is set from cluster version 2 on.
+	RecordsParents bool
 }
 
 // Effect is the outcome of a record.
@@ -102,6 +105,9 @@ func (s *State) addMarker(record *pb.CutRecord, keys keyspace.Range) (effect Eff
 		return effect, newLostMarkerError(keys)
 	}
 	marker := &pb.CutMarker{CutId: record.CutId, AttemptId: record.AttemptId, ChainId: getChainID(record, predecessors), Range: record.Range, Clock: s.Partition.Clock}
+	if s.RecordsParents {
+		marker.ParentCutId = cmp.Or(record.ParentCutId, s.findMarker(record.PreviousAttemptId).GetParentCutId())
+	}
 	effect.Result.Marker, effect.ObsoleteAttemptIDs = marker, s.listAttempts(record.CutId, keys)
 	if effect.PinsSnapshot = record.Action == pb.CutAction_CUT_ACTION_MARK_FINAL; effect.PinsSnapshot {
 		if marker.IsConfirmed = keys.HasWholeOrgs(); !marker.IsConfirmed {
@@ -148,15 +154,23 @@ func (s *State) findParentMarkers(cutID uint64, keys keyspace.Range) (parents []
 	}
 }
 
+// evictMarker prefers an old increment that another continues. So the branches of a chain keep their common start and their ends.
 func (s *State) evictMarker() {
-	lengths, maxLength := map[uint64]int{}, 0
+	lengths, maxLength, isContinued := map[uint64]int{}, 0, map[uint64]bool{}
 	for _, marker := range s.Markers {
 		lengths[marker.ChainId]++
 		maxLength = max(maxLength, lengths[marker.ChainId])
+		isContinued[marker.ParentCutId] = isContinued[marker.ParentCutId] || marker.IsSealed
 	}
-	index := slices.IndexFunc(s.Markers, func(marker *pb.CutMarker) bool {
+	isCandidate := func(marker *pb.CutMarker) bool {
 		return maxLength <= reservedChainLength || lengths[marker.ChainId] == maxLength
+	}
+	index := slices.IndexFunc(s.Markers[:maxMarkerCount/2], func(marker *pb.CutMarker) bool {
+		return isCandidate(marker) && marker.ParentCutId != 0 && isContinued[marker.CutId]
 	})
+	if index < 0 {
+		index = slices.IndexFunc(s.Markers, isCandidate)
+	}
 	s.Markers = slices.Delete(s.Markers, index, index+1)
 }
 

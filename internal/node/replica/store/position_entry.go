@@ -64,7 +64,8 @@ func (r Reader) buildState(registerKey []byte, timestamp uint64, admit func(byte
 		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, Org: m.Org, Id: m.Group, Principal: m.Principal, State: state}, nil
 	}
 	document, update, byteCount := entry.document, entry.document.getRegisters().Attributes, 0
-	if document.ContentTimestamp == timestamp {
+	// The content of the synonyms' row has only the state of their repair, which belongs to each of their lines.
+	if document.ContentTimestamp == timestamp || document.ID == keyspace.SynonymsID && document.GetContentRepairState() != nil {
 		state.Content = &pb.ContentState{Version: document.Version, Repair: document.GetContentRepairState()}
 		byteCount += int(document.TextBytes) + len(document.Attributes)
 	}
@@ -167,7 +168,8 @@ func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit f
 			change.Kind = pb.OperationKind_OPERATION_KIND_SET_SYNONYMS
 		}
 		err = admit(change.SizeVT())
-	case isACL && withholdsACL:
+	case isACL && (withholdsACL || document.Acl.GetVersion() == 0):
+		// A restore can install an ACL without a value.
 		change.Kind, change.Epoch = pb.OperationKind_OPERATION_KIND_RESET_ACL, document.GetACLRepairState().GetEpoch()
 		change.Version = max(int64(change.Epoch), 1)
 	case isACL:
