@@ -1448,10 +1448,12 @@ type DescribeNodeResponse struct {
 	// 0 if the node has no map.
 	MapVersion uint64 `protobuf:"varint,45,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The members that have reported an address which the map lacks: all, or for moved_node the control group's voters.
-	MovedNodes    []*NodeInfo `protobuf:"bytes,46,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
-	MapNonce      uint64      `protobuf:"fixed64,47,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MovedNodes []*NodeInfo `protobuf:"bytes,46,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
+	MapNonce   uint64      `protobuf:"fixed64,47,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
+	// For how long a read of the node's store has waited for the disk.
+	ReadStallMilliseconds uint64 `protobuf:"varint,48,opt,name=read_stall_milliseconds,json=readStallMilliseconds,proto3" json:"read_stall_milliseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DescribeNodeResponse) Reset() {
@@ -1529,6 +1531,13 @@ func (x *DescribeNodeResponse) GetMovedNodes() []*NodeInfo {
 func (x *DescribeNodeResponse) GetMapNonce() uint64 {
 	if x != nil {
 		return x.MapNonce
+	}
+	return 0
+}
+
+func (x *DescribeNodeResponse) GetReadStallMilliseconds() uint64 {
+	if x != nil {
+		return x.ReadStallMilliseconds
 	}
 	return 0
 }
@@ -4035,7 +4044,7 @@ const file_control_proto_rawDesc = "" +
 	"\x12unreachable_voters\x18G \x03(\x06R\x11unreachableVoters\x12'\n" +
 	"\x0frecovery_number\x18- \x01(\x04R\x0erecoveryNumber\x12\"\n" +
 	"\rhas_lost_maps\x18. \x01(\bR\vhasLostMaps\x12!\n" +
-	"\fhas_conflict\x188 \x01(\bR\vhasConflict\"\xa3\x02\n" +
+	"\fhas_conflict\x188 \x01(\bR\vhasConflict\"\xdb\x02\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\x12#\n" +
@@ -4046,7 +4055,8 @@ const file_control_proto_rawDesc = "" +
 	"mapVersion\x127\n" +
 	"\vmoved_nodes\x18. \x03(\v2\x16.genswitch.v1.NodeInfoR\n" +
 	"movedNodes\x12\x1b\n" +
-	"\tmap_nonce\x18/ \x01(\x06R\bmapNonce\"6\n" +
+	"\tmap_nonce\x18/ \x01(\x06R\bmapNonce\x126\n" +
+	"\x17read_stall_milliseconds\x180 \x01(\x04R\x15readStallMilliseconds\"6\n" +
 	"\x10CheckNodeRequest\x12\"\n" +
 	"\rpeer_node_ids\x18\x01 \x03(\x06R\vpeerNodeIds\"m\n" +
 	"\x11CheckNodeResponse\x120\n" +

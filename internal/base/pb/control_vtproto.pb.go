@@ -520,6 +520,7 @@ func (m *DescribeNodeResponse) CloneVT() *DescribeNodeResponse {
 	r.IsRecovering = m.IsRecovering
 	r.MapVersion = m.MapVersion
 	r.MapNonce = m.MapNonce
+	r.ReadStallMilliseconds = m.ReadStallMilliseconds
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupInfo, len(rhs))
 		for k, v := range rhs {
@@ -2296,6 +2297,9 @@ func (this *DescribeNodeResponse) EqualVT(that *DescribeNodeResponse) bool {
 		}
 	}
 	if this.MapNonce != that.MapNonce {
+		return false
+	}
+	if this.ReadStallMilliseconds != that.ReadStallMilliseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4896,6 +4900,13 @@ func (m *DescribeNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadStallMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadStallMilliseconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MapNonce != 0 {
 		i -= 8
@@ -7799,6 +7810,9 @@ func (m *DescribeNodeResponse) SizeVT() (n int) {
 	}
 	if m.MapNonce != 0 {
 		n += 10
+	}
+	if m.ReadStallMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadStallMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12770,6 +12784,25 @@ func (m *DescribeNodeResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.MapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadStallMilliseconds", wireType)
+			}
+			m.ReadStallMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadStallMilliseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,6 +71,7 @@ type Controller struct {
 	readSystem        func() systemCounters
 
 	disk    diskBudget
+	reads   readTracker
 	network networkBudget
 	bulk    *bulkBudget
 	waits   waitCounters

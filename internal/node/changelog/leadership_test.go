@@ -57,6 +57,18 @@ func TestLeadershipLeavesSlowDisk(t *testing.T) {
 	})
 }
 
+func TestLeadershipLeavesNodeWhoseReadsStall(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.getHost(nodeA).SetReadStall(testTiming.ConvertToDuration(2 * testTiming.LeaderlessTicks))
+		c.waitUntilLedByOthers(nodeA)
+		if lagging := c.getHost(nodeA).GetGroup(1).ListLaggingVoters(); len(lagging) != 1 || c.countTermsDuring(testTiming.MinPenaltyTicks) != 0 {
+			t.Errorf("the lagging voters are %v, expected nodeA, and no further election", lagging)
+		}
+		c.getHost(nodeA).SetReadStall(0)
+		c.waitUntil("the preferred leader leads again", func() bool { return c.getStatus(nodeA, 1).IsLeader })
+	})
+}
+
 func TestExhaustedDiskGetsEntriesOnlyWhenMajorityNeedsIt(t *testing.T) {
 	t.Parallel()
 	var availableBytes atomic.Uint64

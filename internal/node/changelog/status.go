@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -66,15 +67,28 @@ func (g *Group) isCatchingUp() bool {
 		g.host.backlog.IsApplyLagging(g.countCommittedBacklog())
 }
 
-// isDiskStalled means that a write has been waiting for a slow or full disk for several seconds.
-func (g *Group) isDiskStalled() bool { return g.countPendingWriteTicks() > g.timing.LeaderlessTicks }
+// isDiskStalled means that a write or a read has been waiting for a slow or full disk for several seconds.
+func (g *Group) isDiskStalled() bool { return g.countDiskWaitTicks() > g.timing.LeaderlessTicks }
 
-func (g *Group) countPendingWriteTicks() int64 {
+// countDiskWaitTicks returns the age of the oldest pending write, or the node's read stall if that is longer.
+func (g *Group) countDiskWaitTicks() int64 {
+	stallTicks := int64(g.host.GetReadStall() / g.timing.TickInterval)
 	if len(g.pendingWrites) == 0 {
-		return 0
+		return stallTicks
 	}
-	return g.tick - g.pendingWrites[0].startTick
+	return max(stallTicks, g.tick-g.pendingWrites[0].startTick)
 }
+
+// SetReadStall records for how long a read of the state machines has waited for the disk. A request can read before it proposes,
+// so no commit or apply need be late.
+func (h *Host) SetReadStall(duration time.Duration) {
+	if h.readStall.Store(int64(duration)); duration > h.timing.ConvertToDuration(h.timing.LeaderlessTicks) {
+		h.wakeGroups((*Group).isLeader)
+	}
+}
+
+// GetReadStall returns the last argument of SetReadStall.
+func (h *Host) GetReadStall() time.Duration { return time.Duration(h.readStall.Load()) }
 
 func (g *Group) findUnreadableReason() string {
 	switch {

@@ -72,6 +72,8 @@ type fakeWorld struct {
 	sampledDiskBytes uint64
 	// deadDocumentCounts holds the dead documents of every replica by generation ID.
 	deadDocumentCounts map[uint64]uint64
+	// readStallMilliseconds holds that field of DescribeNode by node ID.
+	readStallMilliseconds map[uint64]uint64
 	// verifyErrors holds the error of Verify by node ID.
 	verifyErrors map[uint64]error
 	// onVerify runs without the fixture's mutex, and may modify the passing response.
@@ -103,7 +105,7 @@ func (n *fakeNode) accessWorld(ctx context.Context, access func(*fakeWorld)) err
 func (n *fakeNode) DescribeNode(ctx context.Context, _ *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
 	// Node 1 leads every partition.
 	response := &pb.DescribeNodeResponse{Node: &pb.NodeInfo{Id: n.id}, Groups: []*pb.GroupInfo{{LeaderNodeId: 1}}}
-	return response, n.accessWorld(ctx, func(*fakeWorld) {})
+	return response, n.accessWorld(ctx, func(world *fakeWorld) { response.ReadStallMilliseconds = world.readStallMilliseconds[n.id] })
 }
 
 func (n *fakeNode) Append(ctx context.Context, request *pb.AppendRequest) (response *pb.AppendResponse, err error) {

@@ -18,7 +18,7 @@ type Progress struct {
 	Tick                                 int64
 	IsLeader                             bool
 	AppliedIndex, CommitIndex, LastIndex uint64
-	// WriteTicks and BarrierTicks are the ages of the oldest unsynced write and unconfirmed read barrier, or 0.
+	// WriteTicks and BarrierTicks are the ages of the oldest unsynced write or stalled read, and of the oldest unconfirmed read barrier, or 0.
 	WriteTicks, BarrierTicks int64
 }
 
