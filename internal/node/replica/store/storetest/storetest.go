@@ -41,20 +41,20 @@ func OpenWriter(t testing.TB, filesystem vfs.FS) *Writer {
 // OpenWriterWithHandler is OpenWriter for a test that expects corruption.
 func OpenWriterWithHandler(t testing.TB, filesystem vfs.FS, onCorruption func(error)) *Writer {
 	t.Helper()
-	return openWriter(t, filesystem, "store", TextFileBytes, onCorruption)
+	return OpenWriterWithConfig(t, store.Config{FS: filesystem, Directory: "store", TextFileBytes: TextFileBytes, OnFatalError: onCorruption})
 }
 
 // OpenWriterOnDisk opens a new store whose files other processes can read.
 func OpenWriterOnDisk(t testing.TB, textFileBytes int64) *Writer {
 	t.Helper()
-	return openWriter(t, vfs.Default, t.TempDir(), textFileBytes, func(err error) { t.Error(err) })
+	return OpenWriterWithConfig(t, store.Config{FS: vfs.Default, Directory: t.TempDir(), TextFileBytes: textFileBytes, OnFatalError: func(err error) { t.Error(err) }})
 }
 
-func openWriter(t testing.TB, filesystem vfs.FS, directory string, textFileBytes int64, onCorruption func(error)) *Writer {
+// OpenWriterWithConfig sets the Logger of config.
+func OpenWriterWithConfig(t testing.TB, config store.Config) *Writer {
 	t.Helper()
-	opened, err := store.Open(store.Config{
-		FS: filesystem, Directory: directory, Logger: slog.New(slog.DiscardHandler), OnFatalError: onCorruption, TextFileBytes: textFileBytes,
-	})
+	config.Logger = slog.New(slog.DiscardHandler)
+	opened, err := store.Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	state, _, err := opened.GetPartition(Partition)
