@@ -1,11 +1,16 @@
 package router
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/identifier"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // This file protects the senders that were written before lines were withheld.
@@ -28,4 +33,21 @@ func convertForEarlierImport(item *bulkItem, outcome *api.BulkItem) {
 	if outcome.Status = http.StatusBadRequest; item.hasRefusedEdits {
 		outcome.Status = http.StatusTooManyRequests
 	}
+}
+
+// isIgnoredForEarlierFeeder reports whether text names an organization or a membership that cannot exist. The feeder of that release
+// repeats such a line with the same later ones indefinitely, and no router of that release protected anything after it.
+func isIgnoredForEarlierFeeder(request *http.Request, text []byte) bool {
+	var line struct {
+		Op        string `json:"op"`
+		Org       string `json:"org"`
+		Group     string `json:"group"`
+		Principal string `json:"principal"`
+	}
+	if !isEarlierGoClient(request) || json.Unmarshal(text, &line) != nil {
+		return false
+	}
+	membership := &pb.Operation{Kind: kindAddMember, Id: line.Group, Principal: line.Principal}
+	return identifier.Validate("org", line.Org) != nil || (line.Op == api.OpAddMember || line.Op == api.OpRemoveMember) &&
+		cmp.Or(identifier.Validate("group", line.Group), identifier.ValidatePrincipal("principal", line.Principal), rejectPrefixedIDs(membership)) != nil
 }

@@ -79,8 +79,12 @@ func TestSendersOfTheEarlierRuleAreProtected(t *testing.T) {
 	f := startFixture(t, &fakeNode{onWrite: answerWithheldLines})
 	f.expectProblem("POST /v1/bulk", strings.NewReader(`{"op":"set_acl","org":"o","id":"d","deny":["3f"],"refused":true}`), http.StatusBadRequest, "upgrade genswitch import")
 	body := formatBulkLine("put", 0) + formatBulkLine("put", 2) +
-		`{"op":"set_acl","org":"o","id":"d","version":2,"refused_edits":[{"version":2,"content_hash":"1","line_hash":"7"}]}`
-	for isEarlierClient, expected := range map[bool]string{true: "1:400 2:400 3:429", false: "1:400 2:424 3:424"} {
+		`{"op":"set_acl","org":"o","id":"d","version":2,"refused_edits":[{"version":2,"content_hash":"1","line_hash":"7"}]}
+{"op":"add_member","org":"o","group":"g","principal":"user:","version":1}
+{"op":"put","org":"o","id":"e","version":1}
+{"op":"put","org":"","id":"e","version":1}
+{"op":"put","org":"other","id":"e","version":1}`
+	for isEarlierClient, expected := range map[bool]string{true: "1:400 2:400 3:429 4:400 5:200 6:400 7:200", false: "1:400 2:424 3:424 4:400 5:424 6:400 7:424"} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+"/v1/bulk", strings.NewReader(body))
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+f.token)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 
@@ -69,7 +70,7 @@ type refusedEditList []*pb.RefusedEdit
 func (l *refusedEditList) UnmarshalJSON(text []byte) error {
 	var edits []struct {
 		api.RefusedEdit
-		// The importer of an earlier release sends this for an invalid edit, which is then awaited like a refused one.
+		// The importer of an earlier release sends this for an invalid edit. Only record format 4 reads it.
 		LineHash string `json:"line_hash"`
 	}
 	if len(text) > maxRefusedEditListBytes || decodeJSON(text, &edits) != nil {
@@ -80,7 +81,11 @@ func (l *refusedEditList) UnmarshalJSON(text []byte) error {
 		if err != nil || edit.Version < 1 {
 			return newInvalidError("refused_edits has version %d and content_hash %.40q, expected a positive version and a hexadecimal hash", edit.Version, edit.ContentHash)
 		}
-		*l = append(*l, &pb.RefusedEdit{Version: edit.Version, ContentHash: max(hash, document.InvalidContentHash), IsAttributeUpdate: edit.IsAttributeUpdate})
+		lineHash, err := strconv.ParseUint(cmp.Or(edit.LineHash, "0"), 16, 64)
+		if err != nil {
+			return newInvalidError("refused_edits has line_hash %.40q, expected a hexadecimal hash", edit.LineHash)
+		}
+		*l = append(*l, &pb.RefusedEdit{LineHash: lineHash, Version: edit.Version, ContentHash: max(hash, document.InvalidContentHash), IsAttributeUpdate: edit.IsAttributeUpdate})
 	}
 	return nil
 }

@@ -102,6 +102,30 @@ func TestWithheldLinesOfClusterVersion1CloseOnlyWhatTheyRevoke(t *testing.T) {
 	org.requireListedRegisters("acl t-2", "membership agents")
 }
 
+func TestEarlierImportCanRepeatAnACLAfterAConflict(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
+	org := f.newOrganization("acme")
+	org.writeOrgLines(secretFields)
+	const grant = allowEveFields + `,"refused_edits":[{"version":1,"content_hash":"99"}]`
+	require.Equal(t, []int{http.StatusFailedDependency}, org.writeOrgLines(grant))
+	earlierClient := client.New(f.GetRouterURLs(), f.Token, client.WithHTTPClient(&http.Client{Transport: earlierClientTransport{}}))
+	response, err := earlierClient.WriteBulkLines(f.ctx, []byte(org.formatOrgLines(grant)))
+	require.NoError(t, err)
+	require.False(t, response.Errors, "%+v", response.Items)
+	org.requireReaders("t-1")
+	org.writeOrgLines(redactionFields + "2")
+	org.requireReaders("t-1", "eve")
+}
+
+// earlierClientTransport sends the headers of the Go client of 5489277e.
+type earlierClientTransport struct{}
+
+func (earlierClientTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Del("User-Agent")
+	return (&http.Transport{DisableCompression: true, DisableKeepAlives: true}).RoundTrip(request)
+}
+
 func TestNoRepeatedMistakeUndoesARepair(t *testing.T) {
 	testcluster.RunInParallel(t)
 	org := startSingleNode(t, testcluster.GetBinary(t), testcluster.CreateDirectory(t)).newOrganization("acme")
