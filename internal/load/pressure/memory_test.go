@@ -2,6 +2,7 @@ package pressure
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"testing/fstest"
 
@@ -18,6 +19,7 @@ func TestMemoryLimitBoundsTheBudgetCoreCount(t *testing.T) {
 		{"0::/a/b", version2Mount, "sys/fs/cgroup/a/b/memory.max", "1073741824", 4},
 		{"0::/a/b", version2Mount, "sys/fs/cgroup/a/memory.max", "1000", 1},
 		{"0::/a/b", version2Mount, "sys/fs/cgroup/a/memory.high", "536870912", 2},
+		{"0::/", "/ /cgroup rw shared:4 - cgroup2 - rw", "cgroup/memory.max", "536870912", 2},
 		{"0::/", version2Mount, "sys/fs/cgroup/memory.max", "536870912", 2},
 		{"0::/a/b", `/a /my\040groups rw - cgroup2 none rw`, "my groups/b/memory.max", "536870912", 2},
 		{"0::/a/b", "/other /mnt rw - cgroup2 none rw", "mnt/memory.max", "536870912", 16},
@@ -26,10 +28,11 @@ func TestMemoryLimitBoundsTheBudgetCoreCount(t *testing.T) {
 		{"4:memory:/", "/ /cgroup rw - cgroup cgroup rw,memory", "cgroup/memory.limit_in_bytes", "9223372036854771712", 16},
 	} {
 		root := t.TempDir()
+		unusualMounts := "33 24 0:28 / /tmp rw - tmpfs - rw\n34 24 0:29 / /image rw - overlay  rw,lowerdir=" + strings.Repeat("/layer:", 10_000) + "\n"
 		require.NoError(t, os.CopyFS(root, fstest.MapFS{
 			"proc/meminfo":        {Data: []byte("MemTotal: 4194304 kB\n")},
 			"proc/self/cgroup":    {Data: []byte(test.membership + "\n")},
-			"proc/self/mountinfo": {Data: []byte("35 24 0:30 " + test.mount + "\n")},
+			"proc/self/mountinfo": {Data: []byte(unusualMounts + "35 24 0:30 " + test.mount + "\n")},
 			test.path:             {Data: []byte(test.limit + "\n")},
 		}))
 		require.Equal(t, test.expectedCount, computeBudgetCoreCount(getLowestLimit(findMemoryDomains(root)), 32), "%+v", test)
