@@ -10,8 +10,8 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// indexExpansion estimates the memory of indexing one byte of text.
-const indexExpansion = 24
+// Indexing a text takes up to indexExpansion times its size, and its first section up to sectionExpansion times, within maxSectionBytes.
+const indexExpansion, sectionExpansion, maxSectionBytes = 40, 200, 48 << 20
 
 type explainRequestJSON struct {
 	api.ExplainRequest
@@ -47,7 +47,8 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 		return response{}, err
 	}
 	text := segment.Document{ID: x.id, Title: []byte(getValue(put.Title)), Body: []byte(getValue(put.Body)), ContentType: put.ContentType}
-	if err := x.ticket.ReserveBytes(indexExpansion * int64(len(text.Title)+len(text.Body))); err != nil {
+	textBytes := int64(len(text.Title) + len(text.Body))
+	if err := x.ticket.ReserveBytes(indexExpansion*textBytes + min(sectionExpansion*textBytes, maxSectionBytes)); err != nil {
 		return response{}, err
 	}
 	reply, scheme, err := s.searcher.FetchStatistics(ctx, query)

@@ -21,6 +21,9 @@ const (
 	timestampTemplate = "0000-00-00T00:00:00"
 )
 
+// MaxSortKeyBytes is the size of the longest key of a string.
+const MaxSortKeyBytes = maxCollationKeyBytes + maxSortedStringBytes + 4
+
 // A key starts with the tag of its boolean or number, or with one of these classes.
 const (
 	timestampClass = tagString + iota

@@ -18,3 +18,11 @@ func CompareHits(left, right *pb.Hit) int {
 	}
 	return strings.Compare(left.Id, right.Id)
 }
+
+// MeasureSortKeys returns the total size of the sort keys of hits.
+func MeasureSortKeys(hits []*pb.Hit) (byteCount int) {
+	for _, hit := range hits {
+		byteCount += len(hit.SortKey)
+	}
+	return byteCount
+}

@@ -2,6 +2,7 @@
 package synonym
 
 import (
+	"crypto/sha256"
 	"strings"
 	"sync"
 
@@ -76,6 +77,13 @@ func DecodeSets(encoded []byte) (Sets, error) {
 type Value struct {
 	Version int64
 	Encoded []byte
-	// Analyzed caches what searches derive from Encoded, for each analyzer.
-	Analyzed sync.Map
+
+	digestOnce sync.Once
+	digest     [sha256.Size]byte
+}
+
+// GetDigest identifies Encoded among the values of all organizations.
+func (v *Value) GetDigest() [sha256.Size]byte {
+	v.digestOnce.Do(func() { v.digest = sha256.Sum256(v.Encoded) })
+	return v.digest
 }

@@ -9,6 +9,8 @@ const (
 	maxBatchTargetCount = 8
 	// maxBatchCount raises that bound for a read of very many partitions, so that its calls cannot fill a node's queue.
 	maxBatchCount = 8
+	// maxCostlyBatchCount replaces maxBatchCount for a read with Read.HasCostlyCalls.
+	maxCostlyBatchCount = 2
 )
 
 // assignment is one call: a node, and the indexes of the targets that it reads.
@@ -18,14 +20,18 @@ type assignment struct {
 	isHedge bool
 }
 
-func getBatchLimit(targetCount int) int {
-	return max(maxBatchTargetCount, (targetCount+maxBatchCount-1)/maxBatchCount)
+func getBatchLimit(targetCount int, hasCostlyCalls bool) int {
+	batchCount := maxBatchCount
+	if hasCostlyCalls {
+		batchCount = maxCostlyBatchCount
+	}
+	return max(maxBatchTargetCount, (targetCount+batchCount-1)/batchCount)
 }
 
 // assignTargets chooses a node for each of targets. Those of one node share calls.
-func (d *Dispatcher) assignTargets(targets []Target) ([]assignment, error) {
+func (d *Dispatcher) assignTargets(targets []Target, hasCostlyCalls bool) ([]assignment, error) {
 	assignments := make([]assignment, 0, min(len(targets), maxBatchCount))
-	limit := getBatchLimit(len(targets))
+	limit := getBatchLimit(len(targets), hasCostlyCalls)
 	for index, target := range targets {
 		replicas, err := d.getReplicas(target.PartitionID)
 		if err != nil {

@@ -16,7 +16,7 @@ import (
 )
 
 func (f *fixture) findFirstNode(target Target) clustermap.NodeID {
-	assignments, err := f.assignTargets([]Target{target})
+	assignments, err := f.assignTargets([]Target{target}, false)
 	require.NoError(f.t, err)
 	return assignments[0].node.ID
 }

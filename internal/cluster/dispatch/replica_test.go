@@ -78,10 +78,21 @@ func TestOnlyRejectedRepliesOfABatchAreRepeated(t *testing.T) {
 	})
 }
 
+func TestCostlyReadHasFewerCalls(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for hasCostlyCalls, expectedCount := range map[bool]int{false: maxBatchCount, true: maxCostlyBatchCount} {
+			assignments, err := f.assignTargets(slices.Repeat(listAllTargets(), maxBatchCount), hasCostlyCalls)
+			if err != nil || len(assignments) != expectedCount {
+				t.Errorf("hasCostlyCalls=%v: %d calls and error %v, expected %d", hasCostlyCalls, len(assignments), err, expectedCount)
+			}
+		}
+	})
+}
+
 func TestAssignmentsAreFewAndFollowPreferenceAndLoad(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		countTargets := func(targets []Target) (countsByNode map[clustermap.NodeID]int, callCount int) {
-			assignments, err := f.assignTargets(targets)
+			assignments, err := f.assignTargets(targets, false)
 			if err != nil {
 				t.Fatal(err)
 			}

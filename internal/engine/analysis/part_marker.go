@@ -55,6 +55,18 @@ func hasPartMarker(term string) bool {
 	return IdentifierMarker <= PartMarker(term[0]) && PartMarker(term[0]) <= ordinalMarker
 }
 
+// CutPartMarker returns the term that a variant with a PartMarker marks, which may be empty.
+func CutPartMarker(variant []byte) (term []byte, found bool) {
+	switch {
+	case !hasPartMarker(string(variant[:1])):
+		return variant, false
+	case PartMarker(variant[0]) == ordinalMarker:
+		return variant[min(2, len(variant)):], true
+	default:
+		return variant[1:], true
+	}
+}
+
 // locatedTerm is the final term of a variant, and its range in the text.
 type locatedTerm[Term comparable] struct {
 	term Term

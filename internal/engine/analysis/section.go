@@ -14,21 +14,37 @@ const (
 	maxSectionTermCount       = 1 << 17
 	// maxSectionRespellingCount bounds the respellings that are analyzed at once. Each can have about 100 variants.
 	maxSectionRespellingCount = 512
+	// selectionDivisor shortens the sections of AnalyzeSelected, which many searches can run at once.
+	selectionDivisor = 8
 )
+
+// SelectionBytes is about the memory that AnalyzeSelected takes for its sections.
+const SelectionBytes = 12 << 20
+
+// sectionSize is the counts at which a section ends.
+type sectionSize struct{ occurrenceCount, termCount int }
+
+var (
+	indexSectionSize     = sectionSize{maxSectionOccurrenceCount, maxSectionTermCount}
+	selectionSectionSize = sectionSize{maxSectionOccurrenceCount / selectionDivisor, maxSectionTermCount / selectionDivisor}
+)
+
+func (a *Analyzer) isSectionFull(occurrenceCount int, size sectionSize) bool {
+	return occurrenceCount >= size.occurrenceCount || a.GetTermCount() >= size.termCount
+}
 
 // sectionState ends the sections of the text that an Analyzer is analyzing. The zero value has no sections.
 type sectionState struct {
 	// endSection may empty the field and the vocabulary. If it returns false, the rest of the text is skipped.
-	endSection         func(*Field) bool
-	maxOccurrenceCount int
-	maxTermCount       int
-	isStopped          bool
+	endSection func(*Field) bool
+	size       sectionSize
+	isStopped  bool
 }
 
 // checkSection ends the section if it is full, and reports whether the analysis continues.
 func (a *Analyzer) checkSection(field *Field) bool {
 	s := &a.section
-	if s.endSection != nil && !s.isStopped && (len(field.Terms)+len(field.Variants) >= s.maxOccurrenceCount || a.GetTermCount() >= s.maxTermCount) {
+	if s.endSection != nil && !s.isStopped && a.isSectionFull(len(field.Terms)+len(field.Variants), s.size) {
 		s.isStopped = !s.endSection(field)
 	}
 	return !s.isStopped
@@ -41,7 +57,22 @@ func (a *Analyzer) checkSectionInPiece(field *Field) bool {
 
 // TryAnalyzeContent is AnalyzeContent for a text of one section. Otherwise it returns false, and leaves field empty.
 func (a *Analyzer) TryAnalyzeContent(source []byte, contentType document.ContentType, field *Field) bool {
-	a.section = sectionState{func(*Field) bool { return false }, maxSectionOccurrenceCount, a.GetTermCount() + maxSectionTermCount, false}
+	return a.analyzeUntilStopped(source, contentType, field, indexSectionSize, func(*Field) bool { return false })
+}
+
+// AnalyzeChecked is AnalyzeContent that passes the size of its result to check after each section. After an error, field is empty.
+func (a *Analyzer) AnalyzeChecked(source []byte, contentType document.ContentType, field *Field, check SectionCheck) (err error) {
+	a.analyzeUntilStopped(source, contentType, field, selectionSectionSize, func(*Field) bool {
+		a.section.size = sectionSize{len(field.Terms) + len(field.Variants) + selectionSectionSize.occurrenceCount, a.GetTermCount() + selectionSectionSize.termCount}
+		err = check(len(field.Terms), len(field.Variants), a.GetTermCount())
+		return err == nil
+	})
+	return err
+}
+
+func (a *Analyzer) analyzeUntilStopped(source []byte, contentType document.ContentType, field *Field, size sectionSize, endSection func(*Field) bool) bool {
+	size.termCount += a.GetTermCount()
+	a.section = sectionState{endSection: endSection, size: size}
 	a.AnalyzeContent(source, contentType, field)
 	isComplete := !a.section.isStopped
 	if a.section = (sectionState{}); !isComplete {
@@ -59,33 +90,33 @@ type SectionVisitor func(analyzer *Analyzer, occurrences []FieldVariant) error
 func (s *Scheme) AnalyzeSections(source []byte, contentType document.ContentType, field *Field, visit SectionVisitor) (err error) {
 	a := NewAnalyzer(s)
 	a.analyzeVisibleText(source, contentType, field, func(text []byte, field *Field) {
-		err = newSectionReader(a, text, field, visit, maxSectionOccurrenceCount).readSections()
+		err = newSectionReader(a, text, field, visit, indexSectionSize).readSections()
 	})
 	return err
 }
 
 // sectionReader is the state of AnalyzeSections for a plain text.
 type sectionReader struct {
-	analyzer           *Analyzer
-	text               []byte
-	hasEmoji           bool
-	field              *Field
-	gapCount           uint32
-	occurrences        []FieldVariant
-	maxOccurrenceCount int
-	visit              SectionVisitor
-	err                error
+	analyzer    *Analyzer
+	text        []byte
+	hasEmoji    bool
+	field       *Field
+	gapCount    uint32
+	occurrences []FieldVariant
+	size        sectionSize
+	visit       SectionVisitor
+	err         error
 }
 
-func newSectionReader(a *Analyzer, text []byte, field *Field, visit SectionVisitor, maxOccurrenceCount int) *sectionReader {
+func newSectionReader(a *Analyzer, text []byte, field *Field, visit SectionVisitor, size sectionSize) *sectionReader {
 	*field = Field{}
-	return &sectionReader{analyzer: a, text: text, hasEmoji: a.scheme.mayHaveEmoji(text), field: field, maxOccurrenceCount: maxOccurrenceCount, visit: visit}
+	return &sectionReader{analyzer: a, text: text, hasEmoji: a.scheme.mayHaveEmoji(text), field: field, size: size, visit: visit}
 }
 
 func (r *sectionReader) readSections() error {
 	a, f := r.analyzer, r.field
 	var section Field
-	a.section = sectionState{r.takeTokens, r.maxOccurrenceCount, maxSectionTermCount, false}
+	a.section = sectionState{endSection: r.takeTokens, size: r.size}
 	a.analyzeWindows(r.text, &section)
 	a.section = sectionState{}
 	if r.err == nil && r.takeTokens(&section) && a.respeller.rules != (respellingRules{}) {
@@ -139,7 +170,7 @@ func (r *sectionReader) readRespellings() {
 		a.visitRespelledTerms(func(found respelling, term TermID) {
 			r.occurrences = append(r.occurrences, FieldVariant{term, uint32(found.tokenIndex), found.source.start, found.source.end})
 		})
-		return len(r.occurrences) < r.maxOccurrenceCount && a.GetTermCount() < maxSectionTermCount || r.visitOccurrences()
+		return !a.isSectionFull(len(r.occurrences), r.size) || r.visitOccurrences()
 	}
 	a.respeller.takeBatch = addOccurrences
 	a.respeller.findRespellings(r.text, r.field.Starts, r.field.Ends)
@@ -157,25 +188,27 @@ func (a *Analyzer) removeTerms() {
 	v.termBytes, v.termOffsets, v.stems = v.termBytes[:0], v.termOffsets[:1], v.stems[:0]
 }
 
+// SectionCheck gets the counts to which the analysis of a long text is growing. Its error ends the analysis.
+type SectionCheck func(tokenCount, variantCount, termCount int) error
+
 // TermSelector limits an analysis to some terms.
 type TermSelector struct {
-	IsSelected func(term []byte) bool
-	// CheckSection is called for each section of a long text, before the result grows to the given counts. Its error ends the analysis.
-	CheckSection func(tokenCount, occurrenceCount, termCount int) error
+	IsSelected   func(term []byte) bool
+	CheckSection SectionCheck
 }
 
 // AnalyzeSelected is AnalyzeContent, except that a text of several sections keeps only the selected terms. Those all become variants,
 // and each token gets a term that no query has. After an error, field is empty.
 func (a *Analyzer) AnalyzeSelected(source []byte, contentType document.ContentType, field *Field, selector TermSelector) (err error) {
-	if !a.TryAnalyzeContent(source, contentType, field) {
+	if !a.analyzeUntilStopped(source, contentType, field, selectionSectionSize, func(*Field) bool { return false }) {
 		a.analyzeVisibleText(source, contentType, field, func(text []byte, field *Field) {
-			err = a.selectOccurrences(text, field, selector, maxSectionOccurrenceCount)
+			err = a.selectOccurrences(text, field, selector, selectionSectionSize)
 		})
 	}
 	return err
 }
 
-func (a *Analyzer) selectOccurrences(text []byte, field *Field, selector TermSelector, maxOccurrenceCount int) error {
+func (a *Analyzer) selectOccurrences(text []byte, field *Field, selector TermSelector, size sectionSize) error {
 	var selected []FieldVariant
 	var isSelected []bool
 	err := newSectionReader(NewAnalyzer(a.scheme), text, field, func(section *Analyzer, occurrences []FieldVariant) error {
@@ -195,7 +228,7 @@ func (a *Analyzer) selectOccurrences(text []byte, field *Field, selector TermSel
 			selected = append(selected, o)
 		}
 		return nil
-	}, maxOccurrenceCount).readSections()
+	}, size).readSections()
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,8 @@ import (
 const (
 	// maxCachedTerms bounds the stem cache of one textAnalyzer.
 	maxCachedTerms = 1 << 15
+	// maxPooledTokenCount bounds the buffers of an unused textAnalyzer.
+	maxPooledTokenCount = 1 << 17
 	// maxPrefixCount is the number of terms above which searching for each costs more than it saves.
 	maxPrefixCount = 12
 )
@@ -23,6 +25,7 @@ const (
 // textAnalyzer analyzes queries and the surroundings of matches.
 type textAnalyzer struct {
 	workMeter
+	reserveMemory func(byteCount int64) error
 	pool          *sync.Pool
 	analyzer      *analysis.Analyzer
 	field         analysis.Field
@@ -57,19 +60,19 @@ func (q *Query) getAnalyzerPool() *sync.Pool {
 	return found.(*sync.Pool)
 }
 
-func (q *Query) acquireAnalyzer(checkpoint func() error) *textAnalyzer {
+func (q *Query) acquireAnalyzer(budget TextBudget) *textAnalyzer {
 	h := &q.highlighter
 	h.prepareOnce.Do(func() {
 		h.analyzerPool, h.sourcePrefixes, h.prefixesByTerm = q.getAnalyzerPool(), q.buildSourcePrefixes(), q.indexPrefixes()
 	})
 	a := h.analyzerPool.Get().(*textAnalyzer)
-	a.workMeter = workMeter{Checkpoint: checkpoint, ctx: context.Background()}
+	a.workMeter, a.reserveMemory = workMeter{Checkpoint: budget.Checkpoint, ctx: context.Background()}, budget.ReserveMemory
 	return a
 }
 
 func (a *textAnalyzer) release() {
-	a.Checkpoint = nil
-	if a.analyzer.GetTermCount() <= maxCachedTerms {
+	a.Checkpoint, a.reserveMemory = nil, nil
+	if a.analyzer.GetTermCount() <= maxCachedTerms && max(cap(a.field.Terms), cap(a.field.Variants), cap(a.folded)) <= maxPooledTokenCount {
 		a.pool.Put(a)
 	}
 }

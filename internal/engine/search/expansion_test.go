@@ -176,7 +176,7 @@ func TestExpandedQueriesMatchReference(t *testing.T) {
 func mustBuildPassages(t *testing.T, query *Query, statistics Statistics, body string, contentType document.ContentType) []*pb.Passage {
 	builder, err := query.NewPassageBuilder(statistics)
 	require.NoError(t, err)
-	passages, err := builder.BuildPassages([]byte(body), contentType, 3, nil, func(int) error { return nil })
+	passages, err := builder.BuildPassages([]byte(body), contentType, 3, TextBudget{}, func(int) error { return nil })
 	require.NoError(t, err)
 	return passages
 }

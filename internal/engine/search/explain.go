@@ -94,11 +94,15 @@ func (q *Query) Explain(ctx context.Context, text segment.Document, recency floa
 	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme),
 		frequencies: make([]uint32, q.scoredCount)}
 	titles := fieldStatistics{q, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
-	counter.analyzeField(text.Title, analysis.GetTitleType(text.ContentType))
+	if err := counter.analyzeField(ctx, text.Title, analysis.GetTitleType(text.ContentType)); err != nil {
+		return nil, err
+	}
 	result.Title = titles.explainField(&counter, analysis.Chunk{EndToken: len(counter.field.Terms)})
 
 	chunks := fieldStatistics{q, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
-	counter.analyzeField(text.Body, text.ContentType)
+	if err := counter.analyzeField(ctx, text.Body, text.ContentType); err != nil {
+		return nil, err
+	}
 	field := &counter.field
 	var bestChunk analysis.Chunk
 	bestScore := -1.0
@@ -140,8 +144,11 @@ type termCounter struct {
 	presentTerms []int
 }
 
-func (c *termCounter) analyzeField(text []byte, contentType document.ContentType) {
-	c.analyzer.AnalyzeContent(text, contentType, &c.field)
+func (c *termCounter) analyzeField(ctx context.Context, text []byte, contentType document.ContentType) error {
+	err := c.analyzer.AnalyzeSelected(text, contentType, &c.field, analysis.TermSelector{
+		IsSelected:   func(term []byte) bool { return findTerm(c.query, term) != noTerm },
+		CheckSection: func(_, _, _ int) error { return ctx.Err() },
+	})
 	for id := len(c.queryTerms); id < c.analyzer.GetTermCount(); id++ {
 		index := findTerm(c.query, c.analyzer.GetTerm(analysis.TermID(id)))
 		if index >= c.query.scoredCount {
@@ -149,6 +156,7 @@ func (c *termCounter) analyzeField(text []byte, contentType document.ContentType
 		}
 		c.queryTerms = append(c.queryTerms, index)
 	}
+	return err
 }
 
 // countTerms sets frequencies and presentTerms, in a time that does not depend on the query's length.

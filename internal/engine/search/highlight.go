@@ -101,9 +101,9 @@ func (q *Query) prepareHighlighter(included []clause) {
 }
 
 // HighlightTitle returns the increasing, disjoint byte ranges of what q matches in title, whose document has a body of
-// bodyType. checkpoint is as in a Lookup.
-func (q *Query) HighlightTitle(title []byte, bodyType document.ContentType, checkpoint func() error) ([][2]int, error) {
-	a := q.acquireAnalyzer(checkpoint)
+// bodyType.
+func (q *Query) HighlightTitle(title []byte, bodyType document.ContentType, budget TextBudget) ([][2]int, error) {
+	a := q.acquireAnalyzer(budget)
 	defer a.release()
 	whole := byteRange{0, len(title)}
 	a.collectTokens(q, title, analysis.GetTitleType(bodyType))
@@ -134,7 +134,12 @@ func (a *textAnalyzer) findMatches(q *Query, field []byte, part byteRange, isTit
 // collectTokens sets a.tokens to the query's terms and the completions in text, with their markers, grouped by term.
 func (a *textAnalyzer) collectTokens(q *Query, text []byte, contentType document.ContentType) {
 	f := &a.field
-	a.analyzer.AnalyzeContent(text, contentType, f)
+	isSelected := func(term []byte) bool {
+		return findTerm(q, term) != noTerm || a.isMarkerOfQuery(q, term) || q.scoredPrefixCount > 0 && len(a.findPrefixes(q, term)) > 0
+	}
+	if err := a.analyzer.AnalyzeSelected(text, contentType, f, analysis.TermSelector{IsSelected: isSelected, CheckSection: a.checkSection}); err != nil {
+		a.checkpointError = err
+	}
 	a.tokens = a.tokens[:0]
 	addToken := func(id analysis.TermID, position, start, end uint32) {
 		if a.addWork(q.scoredPrefixCount) != nil {
@@ -155,6 +160,13 @@ func (a *textAnalyzer) collectTokens(q *Query, text []byte, contentType document
 		addToken(variant.Term, f.Positions[variant.TokenIndex], variant.Start, variant.End)
 	}
 	slices.SortFunc(a.tokens, func(left, right textToken) int { return cmp.Compare(left.term, right.term) })
+}
+
+// isMarkerOfQuery reports whether term is a marker without a term, one whose term may be cut, or one of a term of q or a completion.
+func (a *textAnalyzer) isMarkerOfQuery(q *Query, term []byte) bool {
+	marked, isMarker := analysis.CutPartMarker(term)
+	return isMarker && (len(marked) == 0 || len(term) > analysis.MaxTermBytes-utf8.UTFMax ||
+		findTerm(q, marked) != noTerm || q.scoredPrefixCount > 0 && len(a.findPrefixes(q, marked)) > 0)
 }
 
 // countPositions returns the number of positions of the analyzed text.

@@ -35,11 +35,11 @@ func (q *Query) NewPassageBuilder(statistics Statistics) (*PassageBuilder, error
 }
 
 // BuildPassages returns up to count chunks of body that have a term of the query, by descending score, or else its first
-// chunk. It passes the size of each text to reserveBytes before it copies it. checkpoint is as in a Lookup.
+// chunk. It passes the size of each text to reserveBytes before it copies it.
 func (b *PassageBuilder) BuildPassages(
-	body []byte, contentType document.ContentType, count int, checkpoint func() error, reserveBytes func(int) error,
+	body []byte, contentType document.ContentType, count int, budget TextBudget, reserveBytes func(int) error,
 ) ([]*pb.Passage, error) {
-	a := b.query.acquireAnalyzer(checkpoint)
+	a := b.query.acquireAnalyzer(budget)
 	defer a.release()
 	var visible analysis.VisibleText
 	hasMarkup := b.query.scheme.HasMarkup(contentType)

@@ -69,16 +69,16 @@ func TestHighlightingARepetitivePhraseIsBoundedAndInterruptible(t *testing.T) {
 	const phraseLength = 4000
 	query := ParseQuery(getPreset(t, "simple"), `"`+strings.Repeat("0 ", phraseLength)+`"`, false)
 	text := []byte(strings.Repeat("0,", phraseLength-1) + "1," + strings.Repeat("0,", 2*phraseLength))
-	highlights, err := query.HighlightTitle(text, document.Undeclared, limitCheckpoints(100))
+	highlights, err := query.HighlightTitle(text, document.Undeclared, TextBudget{Checkpoint: limitCheckpoints(100)})
 	require.NoError(t, err)
 	require.Len(t, highlights, 2*phraseLength)
-	_, err = query.HighlightTitle(text, document.Undeclared, limitCheckpoints(0))
+	_, err = query.HighlightTitle(text, document.Undeclared, TextBudget{Checkpoint: limitCheckpoints(0)})
 	require.ErrorIs(t, err, errTooManyCheckpoints)
 
 	hit, readBody := Hit{ChunkStart: 2 * phraseLength, ChunkEnd: 2*phraseLength + 1}, func(int, int) ([]byte, int, error) { return text, 0, nil }
-	snippet, highlights, err := query.BuildSnippet(hit, readBody, limitCheckpoints(100))
+	snippet, highlights, err := query.BuildSnippet(hit, readBody, TextBudget{Checkpoint: limitCheckpoints(100)})
 	require.NoError(t, err)
 	require.Equal(t, strings.Index(snippet, "1,")+2, highlights[0][0])
-	_, _, err = query.BuildSnippet(hit, readBody, limitCheckpoints(0))
+	_, _, err = query.BuildSnippet(hit, readBody, TextBudget{Checkpoint: limitCheckpoints(0)})
 	require.ErrorIs(t, err, errTooManyCheckpoints)
 }

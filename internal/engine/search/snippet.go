@@ -46,10 +46,9 @@ type snippetSource struct {
 }
 
 // BuildSnippet returns about 200 bytes of the body around a match in the best chunk of hit, or the start of the body if
-// only the title matches. highlights are the increasing, disjoint byte ranges of what q matches in snippet. checkpoint
-// is as in a Lookup.
-func (q *Query) BuildSnippet(hit Hit, readBody BodyReader, checkpoint func() error) (snippet string, highlights [][2]int, err error) {
-	a := q.acquireAnalyzer(checkpoint)
+// only the title matches. highlights are the increasing, disjoint byte ranges of what q matches in snippet.
+func (q *Query) BuildSnippet(hit Hit, readBody BodyReader, budget TextBudget) (snippet string, highlights [][2]int, err error) {
+	a := q.acquireAnalyzer(budget)
 	defer a.release()
 	excerpt, excerptStart, err := readBody(q.GetSourceRange(hit))
 	if err != nil {

@@ -3,11 +3,17 @@ package search
 import (
 	"math"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 // markupMarginBytes of source usually hold the visible text that follows a match in its snippet.
 const markupMarginBytes = 32 << 10
+
+// HasMarkup reports whether q matches only the visible part of a text of contentType.
+func (q *Query) HasMarkup(contentType document.ContentType) bool {
+	return q.scheme.HasMarkup(contentType)
+}
 
 // GetSourceRange returns the part of the body that probably suffices for BuildSnippet. With markup it starts at 0,
 // because what HTML displays at an offset depends on everything before it.

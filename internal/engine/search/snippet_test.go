@@ -34,7 +34,7 @@ func (q testQuery) findExpectedMatches(field string, isTitle bool) (matches []te
 func checkTitleHighlights(t testing.TB, query testQuery, title string) {
 	t.Helper()
 	expected := buildHighlights(query.findExpectedMatches(title, true), byteRange{0, len(title)})
-	if actual, err := query.HighlightTitle([]byte(title), document.Undeclared, nil); err != nil || !slices.Equal(actual, expected) {
+	if actual, err := query.HighlightTitle([]byte(title), document.Undeclared, TextBudget{}); err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("query=%q, title=%q: highlights=%v, expected %v", query.text, title, actual, expected)
 	}
 }
@@ -42,7 +42,7 @@ func checkTitleHighlights(t testing.TB, query testQuery, title string) {
 // mustBuildSnippet gives BuildSnippet no more of body than it requests.
 func mustBuildSnippet(t testing.TB, query *Query, hit Hit, body []byte) (string, [][2]int) {
 	readBody := func(start, end int) ([]byte, int, error) { return body[start:min(end, len(body))], start, nil }
-	snippet, highlights, err := query.BuildSnippet(hit, readBody, nil)
+	snippet, highlights, err := query.BuildSnippet(hit, readBody, TextBudget{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -31,15 +30,12 @@ type synonymMatcher struct {
 func (q *Query) expandWords(words []*expression) {
 	x, synonyms, compounds := &q.expander, synonymMatcher{isVersion1: q.isVersion1}, synonymMatcher{isVersion1: q.isVersion1}
 	if q.scheme.ListCompounds() != nil {
-		compounds.thesaurus = q.loadThesaurus(&compoundThesauri, q.scheme.ListCompounds, nil)
+		compounds.thesaurus = q.loadCompounds()
 	}
 	value := x.environment.Synonyms
 	recordsSets := value != nil && (x.fixed == nil || x.renewsSynonyms)
 	if recordsSets {
-		synonyms.thesaurus = q.loadThesaurus(&value.Analyzed, func() [][]string {
-			sets, _ := synonym.DecodeSets(value.Encoded) // Only valid sets are written.
-			return sets
-		}, compounds.thesaurus)
+		synonyms.thesaurus = x.environment.Thesauri.loadThesaurus(q, value, compounds.thesaurus)
 	} else if len(x.fixed.GetSynonyms()) > 0 {
 		var sets [][]string
 		for _, set := range x.fixed.Synonyms {

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -85,21 +84,9 @@ func (s *Search) scoreAndCount(parts []*part, principals *pb.Principals) (*pb.Se
 		s.query.MaxSampledGroups = uint32(max(maxSampledGroups/len(s.parts), minSampledGroups))
 	}
 	sums := newCountSums(s.query)
-	for remaining := parts; len(remaining) > 0; {
-		batch := remaining[:min(s.facetBatchSize, len(remaining))]
-		if err := s.requestScores(batch, principals, nil); apierror.HasCode(err, apierror.TooLarge) && len(batch) > 1 {
-			s.facetBatchSize = len(batch) / 2
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		for _, p := range batch {
-			if err := sums.takeCounts(p.answer); err != nil {
-				return nil, err
-			}
-		}
-		remaining = remaining[len(batch):]
+	page, err := s.scoreInBatches(parts, principals, sums.takeCounts)
+	if err != nil {
+		return nil, err
 	}
-	page := s.mergeAnswers(parts)
 	return page, sums.addToPage(page)
 }

@@ -35,8 +35,7 @@ func (s *Search) scoreParts(principals *pb.Principals) (*pb.SearchResponse, erro
 		return s.scoreAndCount(parts, principals)
 	}
 	if s.query.Sort != nil {
-		err := s.requestScores(parts, principals, nil)
-		return s.mergeAnswers(parts), err
+		return s.scoreInBatches(parts, principals, func(*pb.SearchResponse) error { return nil })
 	}
 	sample, others := s.selectSample(parts)
 	if err := s.requestScores(sample, principals, nil); err != nil {

@@ -105,7 +105,7 @@ func (c *call) fillCached(key cacheKey, v *view, answer transport.Message, fill 
 	if isRepeated {
 		if encoded, found := c.cache.GetIfPresent(key); found {
 			c.cache.insertionCredit.Store(min(c.cache.insertionCredit.Load()+insertionsPerHit, maxInsertionCredit))
-			if err := c.reply.GrowTo(c.ctx, c.pageBytes.Load()+c.cachedBytes.Add(int64(len(encoded)))); err != nil {
+			if err := c.chargeCandidates(len(encoded)); err != nil {
 				return err
 			}
 			return answer.UnmarshalVT(encoded)

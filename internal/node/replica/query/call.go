@@ -35,11 +35,11 @@ type call struct {
 
 	nextTask  atomic.Int64
 	pageBytes atomic.Int64
-	// reply covers pageBytes, and cachedBytes of answers from the cache.
-	cachedBytes atomic.Int64
-	reply       *admission.Reservation
-	helpers     errgroup.Group
-	helperCount atomic.Int64
+	// reply covers pageBytes, and candidateBytes of sort keys and of answers from the cache, which do not count toward a page.
+	candidateBytes atomic.Int64
+	reply          *admission.Reservation
+	helpers        errgroup.Group
+	helperCount    atomic.Int64
 }
 
 // worker runs tasks of a call, one for each partition, in one slot.
@@ -94,6 +94,7 @@ func (w *worker) acquireSlot(g *composite.Generation, environment search.Environ
 	}
 	// The home partition's generation differs from that of the others after a wrong guess.
 	if id := g.GetSettings().Id; err == nil && (id != w.generationID || !w.query.IsValidIn(environment)) {
+		environment.Thesauri = w.thesauri
 		w.query, w.generationID = search.ParseRequest(g.GetScheme(w.request.Org), w.request, environment), id
 	}
 	return err
@@ -133,6 +134,17 @@ func (w *worker) chargeLookup(byteCount int64) (err error) {
 	return err
 }
 
+// growLookup is chargeLookup that keeps the worker's share, so that other searches cannot take it between two steps.
+func (w *worker) growLookup(byteCount int64) (err error) {
+	switch {
+	case w.lookupMemory == nil && byteCount >= minChargedLookupBytes:
+		return w.chargeLookup(byteCount)
+	case w.lookupMemory != nil && byteCount > w.lookupBytes:
+		err, w.lookupBytes = w.lookupMemory.ReserveBytes(byteCount-w.lookupBytes), byteCount
+	}
+	return err
+}
+
 func (w *worker) releaseLookup() {
 	if w.lookupMemory != nil {
 		w.lookupMemory.Release()
@@ -143,7 +155,12 @@ func (w *worker) releaseLookup() {
 // chargePage counts bytes toward the limit of a page and the node's memory for replies, before they are copied.
 func (c *call) chargePage(byteCount int) error {
 	pageBytes := c.pageBytes.Add(int64(byteCount))
-	return cmp.Or(document.CheckPageBytes(pageBytes), c.reply.GrowTo(c.ctx, pageBytes))
+	return cmp.Or(document.CheckPageBytes(pageBytes), c.reply.GrowTo(c.ctx, pageBytes+c.candidateBytes.Load()))
+}
+
+// chargeCandidates counts bytes toward the node's memory for replies.
+func (c *call) chargeCandidates(byteCount int) error {
+	return c.reply.GrowTo(c.ctx, c.pageBytes.Load()+c.candidateBytes.Add(int64(byteCount)))
 }
 
 // resolvePrincipals is catalog.View.GetPrincipals within the organization's share of the cores and the reply memory.

@@ -11,7 +11,7 @@ import (
 // maxReplyBytes bounds the large replies that a node is building or has yet to write.
 const maxReplyBytes = 128 << 20
 
-// maxLookupBytes bounds the term tables of those running searches that have at least minChargedLookupBytes.
+// maxLookupBytes bounds the term tables and the analyzed texts of those running searches that have at least minChargedLookupBytes.
 const maxLookupBytes, minChargedLookupBytes = 256 << 20, 4 << 20
 
 // maxCallLookupBytes bounds the term tables of all workers of one call, unless it has only one.
@@ -29,7 +29,7 @@ func NewLimiter(coreCount int, isPaging func() bool) *Limiter {
 		Refusal:  "the node has no capacity for further large responses",
 		Capacity: admission.Usage{RequestCount: math.MaxInt32, ByteCount: maxReplyBytes},
 	}), lookups: admission.NewLimiter(admission.Config{
-		Refusal:  "the node has no capacity for further long queries",
+		Refusal:  "the node has no capacity for further long queries or texts",
 		Capacity: admission.Usage{RequestCount: math.MaxInt32, ByteCount: maxLookupBytes},
 	})}
 }

@@ -1,12 +1,14 @@
 package query
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
 )
 
 func TestLongQueriesShareBoundedMemory(t *testing.T) {
@@ -22,6 +24,22 @@ func TestLongQueriesShareBoundedMemory(t *testing.T) {
 	require.NoError(t, newWorker("globex").chargeLookup(minChargedLookupBytes))
 	first.releaseLookup()
 	require.NoError(t, second.chargeLookup(minChargedLookupBytes))
+}
+
+func TestTextsWithMarkupShareBoundedMemory(t *testing.T) {
+	server, source := NewServer(Config{Limiter: NewLimiter(1, func() bool { return false })}), make([]byte, 7<<20)
+	email := newHTMLEmail(t, string(source)+" printer ")
+	var budgets []*textBudget
+	for len(budgets) < 100 {
+		budget := &textBudget{worker: &worker{call: &call{Server: server, ctx: t.Context(), request: &pb.SearchRequest{Org: fmt.Sprint(len(budgets))}}}}
+		if err := fillSnippet(&pb.HitText{}, email.query, email.match, email.compressedBody, search.TextBudget{}, budget.reserveSource); err != nil {
+			require.True(t, apierror.HasCode(err, apierror.Overloaded), "error=%v", err)
+			break
+		}
+		budgets = append(budgets, budget)
+	}
+	require.Len(t, budgets, maxLookupBytes/(markupExpansion*len(source)))
+	require.NoError(t, budgets[0].reserveSource(source, true), "a search keeps its share for its next text")
 }
 
 func TestALongQueryGetsFewWorkers(t *testing.T) {

@@ -8,9 +8,6 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/search"
 )
 
-// analysisExpansion estimates the memory of analyzing one byte of a body.
-const analysisExpansion = 12
-
 // buildPassages returns the best chunks of an encoded text.
 func (w *worker) buildPassages(encoded []byte) ([]*pb.Passage, error) {
 	builder, err := w.query.NewPassageBuilder(search.DecodeStatistics(cmp.Or(w.request.Statistics, w.statistics)))
@@ -23,8 +20,9 @@ func (w *worker) buildPassages(encoded []byte) ([]*pb.Passage, error) {
 	} else if cap(*buffer) <= maxPooledExcerptBytes {
 		defer excerptPool.Put(buffer)
 	}
-	if err := w.chargeLookup(analysisExpansion * int64(len(*buffer))); err != nil {
+	contentType, budget := document.GetContentType(encoded), &textBudget{worker: w}
+	if err := budget.reserveSource(*buffer, w.query.HasMarkup(contentType)); err != nil {
 		return nil, err
 	}
-	return builder.BuildPassages(*buffer, document.GetContentType(encoded), int(w.request.PassageCount), w.yieldIfDue, w.chargePage)
+	return builder.BuildPassages(*buffer, contentType, int(w.request.PassageCount), budget.getLimits(), w.chargePage)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -148,7 +149,9 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	if len(hits) > int(request.Limit) {
 		hits, answer.HasMore = hits[:request.Limit], true
 	}
-	answer.Hits, err = v.convertHits(hits)
+	if answer.Hits, err = v.convertHits(hits); err == nil {
+		err = w.chargeCandidates(document.MeasureSortKeys(answer.Hits))
+	}
 	for i, attributeBytes := 0, 0; i < len(hits) && len(request.Attributes) > 0 && err == nil; i++ {
 		if hit := answer.Hits[i]; attributeBytes > limits.maxAttributeBytes {
 			hit.Reference.AttributesTimestamp = hit.WriteTimestamp
@@ -161,8 +164,8 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 }
 
 // selectAttributes returns the requested attributes of a hit's document, and counts them toward the page.
-func (w *worker) selectAttributes(document catalog.Document) ([]byte, error) {
-	attributes := attribute.SelectNames(document.GetAttributes(), w.request.Attributes)
+func (w *worker) selectAttributes(hit catalog.Document) ([]byte, error) {
+	attributes := attribute.SelectNames(hit.GetAttributes(), w.request.Attributes)
 	return attributes, w.chargePage(len(attributes))
 }
 
@@ -185,9 +188,9 @@ func (v *view) convertHits(hits []search.Hit) ([]*pb.Hit, error) {
 
 // newIDMismatchError reports the segment whose ID for ordinal differs from the catalog's.
 func newIDMismatchError(index *search.View, ordinal search.Ordinal) error {
-	for document := range index.GetDocuments() {
-		if document.Ordinal == ordinal {
-			return &segment.CorruptionError{Segment: document.Segment, Detail: "a document ID does not have the hash that the catalog lists"}
+	for indexed := range index.GetDocuments() {
+		if indexed.Ordinal == ordinal {
+			return &segment.CorruptionError{Segment: indexed.Segment, Detail: "a document ID does not have the hash that the catalog lists"}
 		}
 	}
 	return apierror.New(apierror.ReplicaNotReady, "the segment of ordinal %d is unreadable", ordinal)

@@ -43,9 +43,9 @@ func TestHTMLSnippetReadsTheWholeBodyOnlyIfItDependsOnIt(t *testing.T) {
 		"printer <!-- TEXT IMAGE --> end":             true,
 	} {
 		email, text := newHTMLEmail(t, template), &pb.HitText{}
-		require.NoError(t, fillSnippet(text, email.query, email.match, email.compressedBody, nil))
+		require.NoError(t, fillSnippet(text, email.query, email.match, email.compressedBody, search.TextBudget{}, func([]byte, bool) error { return nil }))
 		readWholeBody := func(int, int) ([]byte, int, error) { return email.body, 0, nil }
-		if expected, _, _ := email.query.BuildSnippet(email.match, readWholeBody, nil); text.Snippet != expected {
+		if expected, _, _ := email.query.BuildSnippet(email.match, readWholeBody, search.TextBudget{}); text.Snippet != expected {
 			t.Errorf("%s: snippet is %q, expected %q", template, text.Snippet, expected)
 		}
 		if _, end := email.query.GetSourceRange(email.match); email.query.NeedsWholeBody(email.match, email.body[:end]) != expectedNeed {
@@ -60,7 +60,7 @@ func BenchmarkHTMLSnippet(b *testing.B) {
 			email := newHTMLEmail(b, template)
 			b.ReportAllocs()
 			for b.Loop() {
-				require.NoError(b, fillSnippet(&pb.HitText{}, email.query, email.match, email.compressedBody, nil))
+				require.NoError(b, fillSnippet(&pb.HitText{}, email.query, email.match, email.compressedBody, search.TextBudget{}, func([]byte, bool) error { return nil }))
 			}
 		})
 	}

@@ -1,0 +1,35 @@
+package search
+
+import (
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
+
+// maxTextAnalysisBytes bounds the memory for the matches in one text.
+const maxTextAnalysisBytes = 384 << 20
+
+// These are the bytes, with the growth of their slices, that a textAnalyzer needs for each item of a long text.
+const bytesPerTextToken, bytesPerTextOccurrence, bytesPerTextTerm = 20, 72, 100
+
+// TextBudget limits the work on the text of a hit. Its functions may be nil.
+type TextBudget struct {
+	// Checkpoint is as in a Lookup.
+	Checkpoint func() error
+	// ReserveMemory is called with the total that the analysis of a long text needs, before it takes that.
+	ReserveMemory func(byteCount int64) error
+}
+
+// checkSection is analysis.TermSelector.CheckSection.
+func (a *textAnalyzer) checkSection(tokenCount, occurrenceCount, termCount int) error {
+	byteCount := int64(analysis.SelectionBytes + tokenCount*bytesPerTextToken + occurrenceCount*bytesPerTextOccurrence + termCount*bytesPerTextTerm)
+	if byteCount > maxTextAnalysisBytes {
+		return apierror.New(apierror.TooLarge, "the text of a hit has over %d matches, which need over %d MiB; use longer prefixes, "+
+			"or omit passages and title_highlights", occurrenceCount, maxTextAnalysisBytes>>20)
+	}
+	if a.reserveMemory != nil {
+		if err := a.reserveMemory(byteCount); err != nil {
+			return err
+		}
+	}
+	return a.passCheckpoint()
+}

@@ -1,0 +1,28 @@
+package query
+
+import "github.com/genswitch/genswitch/internal/engine/search"
+
+// markupExpansion is the memory of a source with markup, of its visible text and of their offsets, in multiples of the source.
+const markupExpansion = 8
+
+// textBudget charges a worker for the memory that it takes to analyze one text of a hit.
+type textBudget struct {
+	worker      *worker
+	sourceBytes int64
+}
+
+// reserveSource must precede the first checkpoint at which source is held, and the extraction of its visible text.
+func (b *textBudget) reserveSource(source []byte, hasMarkup bool) error {
+	if b.sourceBytes = int64(len(source)); hasMarkup {
+		b.sourceBytes *= markupExpansion
+	}
+	return b.reserveAnalysis(0)
+}
+
+func (b *textBudget) reserveAnalysis(byteCount int64) error {
+	return b.worker.growLookup(b.sourceBytes + byteCount)
+}
+
+func (b *textBudget) getLimits() search.TextBudget {
+	return search.TextBudget{Checkpoint: b.worker.yieldIfDue, ReserveMemory: b.reserveAnalysis}
+}
