@@ -10,11 +10,16 @@ import (
 // attributeNameBytes is the memory of an element of Org.attributeCounts, without its name.
 const attributeNameBytes = 48
 
-// HasAttribute reports whether a live document of the organization has the named attribute, at present, which may be after v.
+// An organization has counts for at most minCountedNames, plus one for every documentsPerCountedName. If IDs are used as names,
+// their counts would take seven times as much memory as the attributes.
+const minCountedNames, documentsPerCountedName = 1024, 8
+
+// HasAttribute reports whether a live document of the organization may have the named attribute, at present, which may be after v.
+// It is exact unless some names are not counted.
 func (v *View) HasAttribute(name string) bool {
 	v.org.mutex.Lock()
 	defer v.org.mutex.Unlock()
-	return v.org.attributeCounts[name] > 0
+	return v.org.attributeCounts[name] > 0 || v.org.uncountedAttributeCount > 0
 }
 
 // HasReadableAttribute reports whether the subject may read a document that has the named attribute, and was last written up to
@@ -81,13 +86,21 @@ func (o *Org) countAttributesLocked(previous, next payload) {
 		o.attributeCounts = map[string]int32{}
 	}
 	for _, name := range added {
-		nameCount := len(o.attributeCounts)
-		if o.attributeCounts[name]++; len(o.attributeCounts) > nameCount {
+		switch {
+		case o.attributeCounts[name] > 0:
+			o.attributeCounts[name]++
+		case o.uncountedAttributeCount > 0 || int64(len(o.attributeCounts)) >= minCountedNames+o.size.DocumentCount/documentsPerCountedName:
+			// The name may be among the uncounted ones, and its count must be of all its documents.
+			o.uncountedAttributeCount++
+		default:
+			o.attributeCounts[name] = 1
 			o.addPayloadBytesLocked(int64(attributeNameBytes + len(name)))
 		}
 	}
 	for _, name := range removed {
-		if o.attributeCounts[name]--; o.attributeCounts[name] == 0 {
+		if o.attributeCounts[name] == 0 {
+			o.uncountedAttributeCount--
+		} else if o.attributeCounts[name]--; o.attributeCounts[name] == 0 {
 			delete(o.attributeCounts, name)
 			o.addPayloadBytesLocked(-int64(attributeNameBytes + len(name)))
 		}

@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -49,4 +50,38 @@ func TestReadableAttributesAreFoundInEveryKindOfGrant(t *testing.T) {
 			require.Equal(t, divisor > 1, matcher.GetGrants() != nil)
 		}
 	})
+}
+
+func TestDistinctAttributeNamesTakeNoMemoryOfTheirOwn(t *testing.T) {
+	const documentCount, namesPerDocument = 50, 1000
+	documents, timestamp, attributeBytes := catalog.New(), uint64(0), 0
+	var textTimestamps [documentCount]keyspace.Timestamp
+	setNames := func(number, nameCount int) {
+		var members []string
+		for i := range nameCount {
+			members = append(members, fmt.Sprintf(`"%d-%d": 1`, number, i))
+		}
+		attributes, err := attribute.Encode([]byte("{" + strings.Join(members, ",") + "}"))
+		require.NoError(t, err)
+		timestamp, attributeBytes = timestamp+1, attributeBytes+len(attributes)
+		stored := &pb.StoredDocument{Version: int64(timestamp), ContentTimestamp: timestamp, TextTimestamp: timestamp, Attributes: attributes}
+		documents.ApplyUpdate(store.Update{
+			Timestamp: keyspace.Timestamp(timestamp), Document: store.Document{Key: keyspace.Key{DocumentHash: uint64(number + 1)}, Org: org, StoredDocument: stored},
+			PreviousTextTimestamp: textTimestamps[number],
+		})
+		textTimestamps[number] = keyspace.Timestamp(timestamp)
+	}
+	for number := range documentCount {
+		setNames(number, namesPerDocument)
+	}
+	require.Less(t, documents.GetPayloadBytes(), int64(2*attributeBytes))
+	for number := range documentCount - 1 {
+		setNames(number, 0)
+	}
+	setNames(documentCount-1, 1)
+	require.True(t, documents.GetView(org).HasAttribute(fmt.Sprint(documentCount-1, "-0")))
+	setNames(documentCount-1, 0)
+	setNames(0, 1)
+	require.True(t, documents.GetView(org).HasAttribute("0-0"))
+	require.False(t, documents.GetView(org).HasAttribute("0-1"), "the counts are exact again")
 }

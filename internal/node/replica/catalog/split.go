@@ -66,7 +66,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 		copied.closed, copied.awaiting = closedMemberships{o.closed.table.clone(), o.closed.count}, awaitingSet{ordinals: *o.awaiting.ordinals.Clone()}
 		copied.membershipBytes, copied.synonyms = o.membershipBytes, o.synonyms
 		copied.groupCounts, copied.groupFilter = maps.Clone(o.groupCounts), *o.groupFilter.Clone()
-		copied.attributeCounts = maps.Clone(o.attributeCounts)
+		copied.attributeCounts, copied.uncountedAttributeCount = maps.Clone(o.attributeCounts), o.uncountedAttributeCount
 		copied.addPayloadBytesLocked(o.payloadBytes)
 		return copied
 	}
@@ -120,7 +120,7 @@ func (o *Org) clearLocked(timestamp keyspace.Timestamp) (added Size) {
 	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, membershipTable{}, nil, hashIndex{}
 	o.principals, o.membershipBytes, o.groupCounts = principalNames{}, 0, nil
 	o.closed, o.awaiting, o.textHints, o.synonyms = closedMemberships{}, awaitingSet{}, nil, nil
-	o.attributeCounts = nil
+	o.attributeCounts, o.uncountedAttributeCount = nil, 0
 	o.groupFilter.Clear()
 	o.addPayloadBytesLocked(-o.payloadBytes)
 	o.size, o.grants, o.view, o.revision = Size{}, nil, nil, timestamp
