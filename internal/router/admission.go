@@ -9,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/jsonitems"
 	"github.com/genswitch/genswitch/internal/load/admission"
 )
 
@@ -134,6 +135,19 @@ func (x *exchange) reserveBytes(byteCount int64) error {
 	}
 	byteCount, x.prepaidBytes = -x.prepaidBytes, 0
 	return x.ticket.ReserveBytes(byteCount)
+}
+
+// reserveDecodedBody charges x for the decoded form of a body with many members or elements, such as a long filter. A write is
+// exempt: it keeps no such form, and a revocation must not be refused for it.
+func (x *exchange) reserveDecodedBody() error {
+	const bytesPerItem, maxUnchargedCount = 128, 256
+	if x.class != classQuery && x.class != classExport && x.class != classAdmin {
+		return nil
+	}
+	if count := jsonitems.Count(x.body); count > maxUnchargedCount {
+		return x.ticket.ReserveBytes(bytesPerItem * int64(count))
+	}
+	return nil
 }
 
 // isClassHalfFree reports whether x may wait for a leaderless partition. The other half is for the healthy ones.

@@ -59,7 +59,7 @@ func (l *comparedQueryList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 
 func (s *server) handleCompare(ctx context.Context, x *exchange) (response, error) {
 	var body compareRequestJSON
-	if err := decodeJSON(x.body, &body); err != nil {
+	if err := decodeUnlimitedJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
 	if err := cmp.Or(identifier.Validate("baseline", body.Baseline), identifier.Validate("candidate", body.Candidate)); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/identifier"
+	"github.com/genswitch/genswitch/internal/base/jsonitems"
 )
 
 const (
@@ -27,6 +28,19 @@ var decodeOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.WithU
 // decodeJSON rejects unknown and repeated fields, names in another case, invalid UTF-8 and trailing
 // data. The error is an *apierror.Error that names the field.
 func decodeJSON(data []byte, target any) error {
+	prefix, isTruncated := jsonitems.Truncate(data)
+	if !isTruncated {
+		return decodeUnlimitedJSON(data, target)
+	}
+	// The prefix may already exceed the limit of a field, whose error is more specific.
+	if typed, ok := errors.AsType[*apierror.Error](json.Unmarshal(prefix, target, decodeOptions)); ok {
+		return typed
+	}
+	return apierror.New(apierror.InvalidRequest, "the request exceeds the limit of %d members and elements", jsonitems.MaxCount)
+}
+
+// decodeUnlimitedJSON is decodeJSON for any number of members and elements.
+func decodeUnlimitedJSON(data []byte, target any) error {
 	err := json.Unmarshal(data, target, decodeOptions)
 	if err == nil {
 		return nil
@@ -37,7 +51,7 @@ func decodeJSON(data []byte, target any) error {
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		if repaired := replaceLoneSurrogates(data); repaired != nil && !bytes.Equal(repaired, data) {
 			reflect.ValueOf(target).Elem().SetZero()
-			return decodeJSON(repaired, target)
+			return decodeUnlimitedJSON(repaired, target)
 		}
 		return newInvalidError("%s: invalid JSON at byte %d: %.200s", formatField(syntax.JSONPointer), syntax.ByteOffset, syntax.Err)
 	}

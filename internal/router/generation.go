@@ -23,8 +23,8 @@ import (
 // tokenExpansion estimates the memory of the tokens of one byte of text, at worst.
 const tokenExpansion = 40
 
-// variantBytes is the memory of one variant of a token, which tokenExpansion leaves out.
-const variantBytes = 48
+// The variants and the terms of a text, which tokenExpansion leaves out, take these bytes each, and at most maxVariantBytes.
+const bytesPerVariant, bytesPerTerm, maxVariantBytes = 48, 100, 384 << 20
 
 type progressJSON struct {
 	api.Progress
@@ -205,8 +205,15 @@ func (s *server) handleAnalyze(_ context.Context, x *exchange) (response, error)
 		return response{}, err
 	}
 	analyzer, field := analysis.NewAnalyzer(scheme.ResolveOrg(body.Org)), &analysis.Field{Chunks: []analysis.Chunk{}}
-	analyzer.AnalyzeContent(text, body.ContentType, field)
-	if err := x.ticket.ReserveBytes(variantBytes * int64(len(field.Variants))); err != nil {
+	var reservedBytes int64
+	err = analyzer.AnalyzeChecked(text, body.ContentType, field, func(_, variantCount, termCount int) error {
+		addedBytes := int64(bytesPerVariant*variantCount+bytesPerTerm*termCount) - reservedBytes
+		if reservedBytes += max(addedBytes, 0); reservedBytes > maxVariantBytes {
+			return apierror.New(apierror.TooLarge, "the variants and terms of text need over %d MiB; analyze a part of it", maxVariantBytes>>20)
+		}
+		return x.ticket.ReserveBytes(max(addedBytes, 0))
+	})
+	if err != nil {
 		return response{}, err
 	}
 	return response{body: &analyzeResponseJSON{tokenSequence(analyzer.IterateTokens(field)), field.Chunks}, isStreamed: true}, nil

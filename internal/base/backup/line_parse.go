@@ -9,12 +9,16 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/identifier"
+	"github.com/genswitch/genswitch/internal/base/jsonitems"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // ParseLine is the inverse of FormatLine. A state with content always has attributes. The error is an *apierror.Error.
 func ParseLine(data []byte) (*pb.Operation, error) {
+	if _, isTruncated := jsonitems.Truncate(data); isTruncated {
+		return nil, apierror.New(apierror.InvalidRequest, "the line exceeds the limit of %d members and elements", jsonitems.MaxCount)
+	}
 	var line lineJSON
 	if err := json.Unmarshal(data, &line, json.RejectUnknownMembers(true)); err != nil {
 		return nil, apierror.New(apierror.InvalidRequest, "the line is damaged or from a later release: %.300v", err)

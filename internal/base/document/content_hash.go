@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/jsonitems"
 )
 
 // These values of pb.RefusedEdit.ContentHash are no result of HashContent.
@@ -23,8 +24,12 @@ func HashContent(textDigest, attributes []byte) uint64 {
 	return max(xxh3.HashSeed(attributes, xxh3.Hash(textDigest)), AnyContentHash+1)
 }
 
-// HashEditJSON is HashContent for the bulk line of an edit, or the body of a put. It ignores the other members, even invalid ones.
+// HashEditJSON is HashContent for the bulk line of an edit, or the body of a put. It ignores the other members, even invalid ones,
+// unless they exceed jsonitems.MaxCount.
 func HashEditJSON(text []byte) uint64 {
+	if _, isTruncated := jsonitems.Truncate(text); isTruncated {
+		return InvalidContentHash
+	}
 	var edit struct {
 		Op          string         `json:"op"`
 		Title       string         `json:"title"`

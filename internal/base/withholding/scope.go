@@ -9,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/identifier"
+	"github.com/genswitch/genswitch/internal/base/jsonitems"
 )
 
 // Scope is what a failed line may concern. Its zero value is everything.
@@ -55,8 +56,9 @@ type Names struct {
 }
 
 // ReadNames accepts malformed JSON, in which a name is certain only if it occurs once, before the error.
+// Too many members or elements count as such an error.
 func ReadNames(text []byte) (names Names) {
-	if json.Unmarshal(text, &names, jsontext.AllowInvalidUTF8(true)) == nil {
+	if prefix, _ := jsonitems.Truncate(text); json.Unmarshal(prefix, &names, jsontext.AllowInvalidUTF8(true)) == nil {
 		return names
 	}
 	for name, value := range map[string]*jsontext.Value{`"op"`: &names.Op, `"org"`: &names.Org, `"id"`: &names.ID} {

@@ -36,7 +36,7 @@ func TestLongTextHasTheHighlightsAndPassagesOfAShortOne(t *testing.T) {
 	text := "getUserByUserId getUserId get_user Wi-Fi 🔥 login 🔥 loginPage getByUserByGet INC0042 " + strings.Repeat("filler ", 400)
 	padded := text + generateSerialNumbers(5000)
 	for _, queryText := range []string{
-		"login", "wifi", "🔥", "inc42", "log*", "getUser", `"get user id"`, `"by user id"`, `"user by us*"`, "getUserB*", `"id get user"`, "userByGet",
+		"login", "wifi", "🔥", "inc42", "log*", "getUser", `"get user id"`, `"by user id"`, "userByUs*", "getUserB*", `"id get user"`, "userByGet",
 	} {
 		query, reservedBytes := parseTechnicalQuery(t, queryText, Environment{}), int64(0)
 		budget := TextBudget{ReserveMemory: func(byteCount int64) error {

@@ -17,6 +17,9 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/listing"
 )
 
+// filterExpansion is the memory of a parsed filter of short values, in multiples of its text.
+const filterExpansion = 48
+
 // collectStatistics takes the value of cacheKey.request.
 func (w *worker) collectStatistics(v *view, request *pb.StatisticsRequest, encodedRequest string, limits rankLimits) (*pb.PartitionStatistics, error) {
 	answer, candidates := &pb.PartitionStatistics{}, request.Candidates
@@ -64,7 +67,7 @@ func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 	} else if v.attributes != nil && v.attributes.err != nil {
 		return nil, v.attributes.err
 	}
-	if err := w.chargeLookup(v.Index.EstimateLookupBytes(w.query)); err != nil {
+	if err := w.chargeLookup(v.Index.EstimateLookupBytes(w.query) + filterExpansion*int64(len(w.request.Filter))); err != nil {
 		return nil, err
 	}
 	lookup := v.Index.NewLookup(w.query)
