@@ -100,7 +100,8 @@ func ReplaceSource(restore *pb.Restore, creation *pb.RestoreCreation) error {
 		return newConflict("restore %q reads %s, expected %s: cancel it first", restore.Id, describeSource(restore.Source), describeSource(source))
 	case source == nil || CheckTakesUploads(restore) != nil:
 	case !source.Follows && source.Sequence < restore.LastBackup.GetSequence():
-		return newConflict("restore %q has backup %d already, which is later than %d: cancel it first", restore.Id, restore.LastBackup.Sequence, source.Sequence)
+		return newConflict("restore %q has backup %d already, which is later than %d: name backup %[2]d to continue with it; going back needs a cancellation, which empties the target",
+			restore.Id, restore.LastBackup.Sequence, source.Sequence)
 	default:
 		restore.Source = source
 	}

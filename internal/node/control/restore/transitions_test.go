@@ -126,3 +126,9 @@ func TestRestoresAreDisjointAndBounded(t *testing.T) {
 	}
 	require.Len(t, m.EndedRestores, maxEndedCount)
 }
+
+func TestRefusalOfAnEarlierBackupNamesTheLoadedOne(t *testing.T) {
+	_, restore := newStandby(t)
+	restore.Source, restore.LastBackup.Sequence = &pb.RestoreSource{Follows: true}, 3
+	require.ErrorContains(t, ReplaceSource(restore, &pb.RestoreCreation{Source: &pb.RestoreSource{Sequence: 2, Activates: true}}), "name backup 3")
+}
