@@ -149,17 +149,17 @@ func (b fileBucket) updateFile(ctx context.Context, path string, modify func([]b
 }
 
 func (b fileBucket) listObjects(ctx context.Context, directory string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) { b.walkDirectory(ctx, directory, yield) }
+	return func(yield func(string, error) bool) { b.walkDirectory(ctx, directory, directory, yield) }
 }
 
-// walkDirectory returns false once yield has.
-func (b fileBucket) walkDirectory(ctx context.Context, directory string, yield func(string, error) bool) bool {
-	entries, err := runFileCall(ctx, b, directory, func(context.Context) ([]fs.DirEntry, error) { return os.ReadDir(filepath.Join(b.root, directory)) })
+// walkDirectory is a part of the listing of top. It returns false once yield has.
+func (b fileBucket) walkDirectory(ctx context.Context, top, directory string, yield func(string, error) bool) bool {
+	entries, err := runFileCall(ctx, b, top, func(context.Context) ([]fs.DirEntry, error) { return os.ReadDir(filepath.Join(b.root, directory)) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && directory != "lost+found" {
 		return yield("", err)
 	}
 	for _, entry := range entries {
-		if name := filepath.Join(directory, entry.Name()); entry.IsDir() && !b.walkDirectory(ctx, name, yield) || !entry.IsDir() && !yield(name, nil) {
+		if name := filepath.Join(directory, entry.Name()); entry.IsDir() && !b.walkDirectory(ctx, top, name, yield) || !entry.IsDir() && !yield(name, nil) {
 			return false
 		}
 	}

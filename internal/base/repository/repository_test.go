@@ -130,3 +130,27 @@ func TestPruningSparesNestedRepository(t *testing.T) {
 	_, err = nested.ReadManifest(t.Context(), KindBackup, 1)
 	require.NoError(t, err)
 }
+
+func TestNewRepositoryMayHaveOnlyEmptyDirectories(t *testing.T) {
+	directory := t.TempDir()
+	opener := NewOpener([]Location{{path: directory}})
+	require.NoError(t, os.MkdirAll(directory+"/search/empty", 0o700))
+	_, err := opener.CreateRepository(t.Context(), "file://"+directory+"/search", 1)
+	require.NoError(t, err)
+	_, err = opener.CreateRepository(t.Context(), "file://"+directory, 1)
+	require.ErrorContains(t, err, "neither empty nor a repository")
+}
+
+func TestDamagedPermanentErasureTakesItsNameFromANumberedRecord(t *testing.T) {
+	r, directory := createTestRepository(t)
+	require.NoError(t, r.RecordPermanentErasure(t.Context(), "shop"))
+	paths, err := filepath.Glob(directory + "/erasures/*")
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(paths[0], 1))
+	_, err = r.ReadErasedOrgs(t.Context(), 9)
+	require.True(t, IsDamaged(err))
+	require.NoError(t, r.RecordErasures(t.Context(), 2, []string{"other", "shop"}))
+	orgs, err := r.ReadErasedOrgs(t.Context(), 9)
+	require.NoError(t, err)
+	require.Equal(t, []string{"shop"}, orgs)
+}

@@ -42,9 +42,11 @@ func RestoreRepository(ctx context.Context, apiClient *client.Client, org string
 	})
 	switch {
 	case err != nil:
+	case source.Activate && restore.Source.Follow && !restore.HasEnded():
+		err = newRestoreConflict("restore %q is not active, and keeps following: %s", restore.ID, cmp.Or(restore.Failure, "its promotion has failed"))
 	case restore.Failure != "" || restore.State == api.RestoreCanceled:
 		err = errors.New(cmp.Or(restore.Failure, "another request has canceled the restore"))
-	case restore.HasEnded() != source.Activate || restore.Source.Follow != source.Follow || source.Backup != 0 && restore.Backup != source.Backup:
+	case restore.HasEnded() != source.Activate || !source.Activate && restore.Source.Follow != source.Follow || source.Backup != 0 && restore.Backup != source.Backup:
 		err = newRestoreConflict("restore %q is in the state %s with backup %d: another request has changed it", restore.ID, restore.State, restore.Backup)
 	}
 	return restore, err

@@ -50,6 +50,7 @@ func TestStandbyOpensWithAnOlderBackupOnlyOnRequestOrWithoutItsRepository(t *tes
 		require.Contains(t, standby.runClientCommand(3, "", "restore", "activate"), "genswitch restore "+url+" --backup 1 --activate")
 		standby.requireClosed("shop")
 	}
+	require.Contains(t, repaired.runClientCommand(3, "", "restore", url, "--backup", "2", "--activate"), "keeps following")
 
 	require.NoError(t, os.Rename(directory, directory+".lost"))
 	require.Contains(t, forced.runClientCommand(0, "", "restore", url, "--backup", "1", "--activate"), "active")
@@ -129,9 +130,12 @@ func TestErasuresReachLoadedRestoresAndLaterBackups(t *testing.T) {
 	}
 	former.runBackupCommand(0, "create", url)
 	loaded.runClientCommand(0, "", "restore", url)
+	former.runClientCommand(0, "", "restore", url, "--org", "early", "--as", "renamed")
 	former.newOrganization("early").eraseOrg()
 	former.runBackupCommand(0, "create", url)
 	former.runBackupCommand(0, "create", url, "--full")
+	former.runClientCommand(0, "", "restore", "activate", "--org", "renamed")
+	former.newOrganization("renamed").loadDocuments(1)
 	require.Contains(t, promoted.runClientCommand(3, "", "restore", url, "--org", "early", "--as", "copy"), client.CodeOrgErased)
 
 	promoted.runClientCommand(0, "", "restore", url, "--activate")
@@ -140,6 +144,7 @@ func TestErasuresReachLoadedRestoresAndLaterBackups(t *testing.T) {
 	former.runBackupCommand(0, "create", url)
 	former.runBackupCommand(0, "create", url, "--full")
 	require.Zero(t, countStoredLines(t, url)["late"])
+	former.runBackupCommand(0, "prune", url, "--keep", "0")
 	require.Contains(t, loaded.runClientCommand(0, "", "restore", "activate"), "backup 1 of")
 	loaded.newOrganization("early").requireErased()
 	loaded.newOrganization("late").requireErased()
@@ -161,8 +166,24 @@ func TestStandbyKeepsItsGenerationsAndItsSchedule(t *testing.T) {
 	waitUntil(t, "the promoted cluster has a backup", func() error {
 		return discardResult(runJSONCommand[client.BackupTask](standby, 0, "backup", "verify", newURL))
 	})
-	require.Equal(t, 2, countStoredLines(t, newURL)["shop"])
 	list, err := standby.api.ListBackups(standby.ctx, newURL, 0, 10)
 	require.NoError(t, err)
-	require.Len(t, list.Backups, 1)
+	require.EqualValues(t, 2, list.Backups[len(list.Backups)-1].LineCount)
+}
+
+func TestCanceledRestoreKeepsNoErasureFromASchedule(t *testing.T) {
+	testcluster.RunInParallel(t)
+	url, f := "file://"+t.TempDir(), startSingleNodeWithBackups(t)
+	require.NoError(t, discardResult(f.api.CreateRestore(f.ctx, "trial", "")))
+	f.runClientCommand(0, "", "restore", "cancel")
+	f.newOrganization("shop").loadDocuments(2)
+	f.runBackupCommand(0, "create", url)
+	f.newOrganization("shop").eraseOrg()
+	f.runClientCommand(0, "", "backup", "schedule", url, "--every", "1s")
+	waitUntil(t, "the schedule has removed the lines", func() error {
+		if count := countStoredLines(t, url)["shop"]; count > 0 {
+			return fmt.Errorf("%d lines are stored", count)
+		}
+		return nil
+	})
 }

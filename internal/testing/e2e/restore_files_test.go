@@ -49,7 +49,7 @@ func TestRestoredRegistersWithoutValuesReachTheFeedAndExports(t *testing.T) {
 	require.NoError(t, retryWhile(f.ctx, client.IsTransient, func() error { return f.api.UploadLines(f.ctx, "old", upload, 0, 0, []byte(lines)) }))
 	requireState(api.RestoreStandby, discardResult(f.api.CommitUpload(f.ctx, "old", client.CommitUploadRequest{Number: 1, LineCount: 2, Position: "1"})))
 	require.NoError(t, discardResult(transfer.ActivateRestore(f.ctx, f.api, "old")))
-	require.Equal(t, http.StatusOK, f.sendRead(recordedRead{Method: http.MethodGet, Path: "/v1/changes"}).Status)
+	require.Equal(t, http.StatusOK, f.sendRead(recordedRead{Method: http.MethodGet, Path: "/v1/changes?after="}).Status)
 
 	require.Equal(t, http.StatusOK, f.sendRead(recordedRead{Method: http.MethodPut, Path: "/v1/orgs/shop/synonyms", Body: `{"version": 2, "sets": [["laptop", "notebook"]]}`}).Status)
 	exported := readBackupFile(t, f.exportBackup(""))

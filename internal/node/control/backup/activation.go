@@ -6,11 +6,15 @@ import (
 	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/node/control/restore"
 )
 
-// checkLaterErasures reports whether the repository has recorded erasures in the scope of loaded since its last complete backup. If that is unknown, it warns.
+// checkLaterErasures reports whether the repository has recorded erasures for loaded since its last complete backup. It warns of those that it cannot read.
 func (c *Coordinator) checkLaterErasures(ctx context.Context, loaded *pb.Restore) (hasErasures bool, warning string) {
+	if isRenamed(loaded) {
+		return false, ""
+	}
 	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
 	defer cancel()
 	var orgs []string
@@ -19,10 +23,30 @@ func (c *Coordinator) checkLaterErasures(ctx context.Context, loaded *pb.Restore
 		orgs, err = j.readErasuresInScope(ctx, loaded, loaded.LastBackup.Sequence+1)
 	}
 	if err != nil {
-		return false, describeUnknownErasures(loaded, describeFailure(err))
+		warning = describeUnknownErasures(loaded, describeFailure(err))
 	}
-	return len(orgs) > 0, ""
+	return len(orgs) > 0, warning
 }
+
+// isRenamed reports whether loaded is a copy under another name, to which an erasure after its last backup does not apply.
+func isRenamed(loaded *pb.Restore) bool { return loaded.Org != loaded.Source.Org }
+
+// checkLoadedBackup fails if the repository shows that the number of the last complete backup of loaded now stands for another.
+func (c *Coordinator) checkLoadedBackup(ctx context.Context, loaded *pb.Restore) error {
+	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	defer cancel()
+	var manifest *pb.BackupManifest
+	j, err := c.openJob(ctx, loaded.Source.Url, false)
+	if err == nil {
+		manifest, err = j.repository.ReadManifest(ctx, repository.KindBackup, loaded.LastBackup.Sequence)
+	}
+	if err == nil {
+		return j.checkLastBackup(loaded, manifest)
+	}
+	return nil
+}
+
+func joinWarnings(first, second string) string { return strings.Trim(first+"; "+second, "; ") }
 
 func describeUnknownErasures(loaded *pb.Restore, cause string) string {
 	return fmt.Sprintf("erasures after backup %d may be missing, so repeat them here: %s", loaded.LastBackup.Sequence, cause)
@@ -35,7 +59,7 @@ func (c *Coordinator) activateLoadedBackup(ctx context.Context, loaded *pb.Resto
 	if failure := loaded.Source.Failure; hasErasures && hasSameGoal(loaded.Source, goal) && failure != "" {
 		hasErasures, warning = false, describeUnknownErasures(loaded, failure)
 	} else if loaded.Source.Sequence > goal.Sequence {
-		warning = strings.TrimSuffix(fmt.Sprintf("the target opens with backup %d, before it has loaded backup %d; %s", goal.Sequence, loaded.Source.Sequence, warning), "; ")
+		warning = joinWarnings(fmt.Sprintf("the target opens with backup %d, before it has loaded backup %d", goal.Sequence, loaded.Source.Sequence), warning)
 	}
 	updated, err := c.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error {
 		running := findRestore(next, loaded.Id)

@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"context"
+	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
+	"github.com/genswitch/genswitch/internal/cluster/cut"
 )
 
 // addStandby adds a standby that has loaded backup 1.
@@ -99,4 +103,25 @@ func TestLoaderOfAReplacedSourceChangesNothing(t *testing.T) {
 		require.ErrorIs(t, l.changeRestore(t.Context(), request), errSourceReplaced)
 	}
 	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_IDLE, f.getStandby().Phase)
+}
+
+func TestNamedBackupMustBeTheLoadedOne(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0)
+	standby := f.addStandby()
+	standby.Position = cut.FormatPosition(1, f.Pool.GetClusterID())
+	l := &loader{job: f.newJob()}
+	require.NoError(t, errors.Join(l.readTarget(t.Context(), standby.Source), f.checkLoadedBackup(t.Context(), standby)))
+
+	require.NoError(t, os.RemoveAll(f.directory))
+	f.addManifest(&pb.BackupManifest{Kind: repository.KindBackup, Sequence: 1, FirstSequence: 1, CutId: 2})
+	f.CommitCommand = func(ctx context.Context, _ *pb.CommandIdentity, apply func(*pb.ClusterMap, *pb.CommandRecord) error) (*pb.ClusterMap, *pb.CommandRecord, error) {
+		updated, err := f.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error { return apply(next, &pb.CommandRecord{}) })
+		return updated, nil, err
+	}
+	creation := &pb.RestoreCreation{Source: &pb.RestoreSource{Url: f.url, Sequence: 1, Activates: true}}
+	_, err := f.ChangeRestore(t.Context(), &pb.ChangeRestoreRequest{Id: standby.Id, Identity: &pb.CommandIdentity{}, Change: &pb.ChangeRestoreRequest_Creation{Creation: creation}})
+	require.ErrorContains(t, err, "has been replaced")
+	_, err = l.loadNextBackups(t.Context(), standby)
+	require.ErrorContains(t, err, "has been replaced")
 }

@@ -35,6 +35,8 @@ type uploadPlan struct {
 	// hasFixedIndexes means that all attempts give a line the same index, even if an erasure empties other lines between them.
 	// The nodes of cluster version 1 add the number of lines that earlier chunks have sent.
 	hasFixedIndexes bool
+	// omitsLostErasures lets the upload end although an erasure record is damaged.
+	omitsLostErasures bool
 }
 
 // chunkStream has, in order, all chunks with lines of keys.

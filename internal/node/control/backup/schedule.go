@@ -147,16 +147,17 @@ func (c *Coordinator) takeDueBackup(ctx context.Context, url string, interval ti
 	getDelay := func() time.Duration {
 		return computeScheduleDelay(time.Now(), time.Unix(0, state.lastBackup.Load().GetStartTime()), interval, lastRestore)
 	}
-	if lastRestore.GetPhase() == pb.RestorePhase_RESTORE_PHASE_CANCELED {
-		// A standby that is being started again is empty, and its backup would pass for one of the promoted cluster.
-		if hasRegisters, err := c.Restores.HasRegisters(ctx); err != nil || !hasRegisters {
-			c.recordOutcome(ctx, url, stepBackup, err)
-			return nil, scheduleRetryDelay
-		}
-	}
 	j, err := c.openJob(ctx, url, true)
 	if err == nil && state.lastBackup.Load() == nil {
 		_, err = j.readChainEnd(ctx)
+	}
+	if err == nil && state.lastBackup.Load() == nil && lastRestore.GetPhase() == pb.RestorePhase_RESTORE_PHASE_CANCELED {
+		// A standby that is being started again is empty, and its backup would pass for the first of the promoted cluster.
+		var hasRegisters bool
+		if hasRegisters, err = c.Restores.HasRegisters(ctx); err == nil && !hasRegisters {
+			c.recordOutcome(ctx, url, stepBackup, nil)
+			return nil, scheduleRetryDelay
+		}
 	}
 	if err == nil && getDelay() <= 0 {
 		manifest, err = j.takeBackup(ctx)

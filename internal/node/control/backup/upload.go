@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/cluster/upload"
 )
 
@@ -119,16 +120,30 @@ func (l *loader) loadStream(ctx context.Context, current *pb.Restore, plan *uplo
 	return lineCount, nil
 }
 
-// readErasuresInScope returns those organizations of the records from minSequence on, and of knownOrgs, that current restores. Both lists are sorted.
+// readErasuresInScope returns those organizations of the records from minSequence on, and of knownOrgs, that current restores.
+// The result is sorted. With an error about damage, it has those of the other records.
 func (j *job) readErasuresInScope(ctx context.Context, current *pb.Restore, minSequence uint64, knownOrgs ...string) ([]string, error) {
 	orgs, err := j.repository.ReadErasedOrgs(ctx, minSequence)
 	return slices.DeleteFunc(mergeNames(orgs, knownOrgs), func(org string) bool { return current.Org != "" && org != current.Source.Org }), err
 }
 
+func (l *loader) readPlannedErasures(ctx context.Context, current *pb.Restore, plan *uploadPlan) ([]string, error) {
+	orgs, err := l.readErasuresInScope(ctx, current, plan.firstSequence, plan.erasedOrgs...)
+	if plan.omitsLostErasures && repository.IsDamaged(err) {
+		return orgs, nil
+	}
+	return orgs, err
+}
+
 // loadLaterErasures commits an upload without chunks, unless current has all erasures that were recorded after its last backup.
 func (l *loader) loadLaterErasures(ctx context.Context, current *pb.Restore) (isCurrent bool, _ error) {
+	if isRenamed(current) {
+		return true, nil
+	}
 	plan := l.newPlan(current, current.LastBackup.Sequence, current.LastBackup.StartTime, current.Position, current.LastBackup.Sequence+1)
-	orgs, err := l.readErasuresInScope(ctx, current, plan.firstSequence)
+	// The request has warned of a damaged record.
+	plan.omitsLostErasures = isOpeningLoadedBackup(current)
+	orgs, err := l.readPlannedErasures(ctx, current, plan)
 	if err != nil || len(mergeNames(l.installedErasures, orgs)) == len(l.installedErasures) {
 		return err == nil, err
 	}
@@ -139,7 +154,7 @@ func (l *loader) loadLaterErasures(ctx context.Context, current *pb.Restore) (is
 // sendErasures must follow the last chunk: it then includes every organization of which a line was missing.
 // The list can grow, so a longer one has higher indexes.
 func (l *loader) sendErasures(ctx context.Context, current *pb.Restore, plan *uploadPlan, previousIndex uint64) (orgs []string, _ error) {
-	recorded, err := l.readErasuresInScope(ctx, current, plan.firstSequence, plan.erasedOrgs...)
+	recorded, err := l.readPlannedErasures(ctx, current, plan)
 	if err != nil {
 		return nil, err
 	}

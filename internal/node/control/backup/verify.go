@@ -109,7 +109,7 @@ func (v *verification) verifyErasures(ctx context.Context, first uint64) error {
 		for _, org := range record.Orgs {
 			lastSequenceByOrg[org] = max(lastSequenceByOrg[org], record.Sequence)
 		}
-		if record.Damage != nil {
+		if record.IsLost() {
 			v.damagedErasureSequence = max(v.damagedErasureSequence, record.Sequence)
 		}
 	}
