@@ -20,8 +20,9 @@ var errRefusedMark = newInvalidError(`the field "refused" no longer closes a reg
 	"upgrade genswitch import, or repeat the failed line before each line that relies on it")
 
 // isEarlierGoClient recognizes package client before it named itself. Unlike other users of net/http, it accepts no compression.
+// It sent no query parameter either.
 func isEarlierGoClient(request *http.Request) bool {
-	return strings.HasPrefix(request.UserAgent(), "Go-http-client/") && request.Header.Get("Accept-Encoding") == ""
+	return strings.HasPrefix(request.UserAgent(), "Go-http-client/") && request.Header.Get("Accept-Encoding") == "" && request.URL.RawQuery == ""
 }
 
 // convertForEarlierImport replaces the status 424, after which the importer of that release would send dependent lines in later
