@@ -33,4 +33,5 @@ One run each of `segment.Builder` on 8.1 MB under `technical`, with `GOGC=20`, o
 | Random Chinese characters | 1.8 s | 158 MiB | 26 MiB |
 | One token of the ligature U+FDFA, which folds to 10 times its bytes | 4.1 s | 1,005 MiB | |
 
-The last one has no token at which a section could end.
+The last one has no token at which a section could end. So `fold_unicode` now keeps only the first 256 KiB of a term, and the classes of the rest, if no later filter
+reads more than that. This holds for every preset. A scheme that splits or rewrites terms after `fold_unicode` still takes that memory.

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"math"
 	"slices"
 	"unicode"
 	"unicode/utf8"
@@ -37,7 +38,7 @@ func buildFilterTable() map[string]filter {
 		filterSplitIdentifiers:    {apply: splitIdentifiers},
 		filterCJKBigrams:          {apply: formBigrams},
 		filterStopEnglish:         {apply: removeEnglishStopWords},
-		filterFoldUnicode:         {apply: foldUnicode},
+		filterFoldUnicode:         {apply: func(p *pipeline) { foldUnicode(p, math.MaxInt) }},
 		filterIdentifierParts:     {apply: addIdentifierParts},
 		filterKeepUnstemmed:       {apply: keepUnstemmed},
 		filterOptionalStopEnglish: {apply: func(*pipeline) {}}, // AnalyzeQuery implements it.
@@ -62,7 +63,15 @@ func getFilter(names []string, index int) filter {
 	if isRepeatedBigramFilter(names, index) {
 		return filter{apply: func(*pipeline) {}}
 	}
+	if names[index] == filterFoldUnicode && !slices.ContainsFunc(names[index+1:], readsWholeTerm) {
+		return filter{apply: func(p *pipeline) { foldUnicode(p, maxFoldedBytes) }}
+	}
 	return filters[names[index]]
+}
+
+// readsWholeTerm reports whether the result of a filter can depend on more than the classes and the first MaxTermBytes of a term.
+func readsWholeTerm(name string) bool {
+	return slices.Contains([]string{"lowercase", "fold_accents", filterSplitIdentifiers, filterCJKBigrams, filterFoldUnicode, filterIdentifierParts}, name)
 }
 
 func getFilters(names []string) []filter {

@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"sync/atomic"
 	"unicode"
@@ -31,11 +32,14 @@ const (
 	maxComposedBytes = 9
 	// maxComposedCharacterCount bounds pipeline.composedCharacters.
 	maxComposedCharacterCount = 4096
+	// maxFoldedBytes bounds a term that no later filter splits or rewrites, and that is therefore cut to MaxTermBytes. A ligature
+	// folds to ten times its bytes, each of which has a source offset. No term of a query reaches this length.
+	maxFoldedBytes = 256 << 10
 )
 
 // foldUnicode is the fold_unicode filter. It maps each character by itself, so a prefix that ends between two
-// characters stays a prefix. A term that it would erase is kept.
-func foldUnicode(p *pipeline) {
+// characters stays a prefix. A term that it would erase is kept. Of the folded characters beyond maxBytes, it keeps only the classes.
+func foldUnicode(p *pipeline, maxBytes int) {
 	for _, t := range p.takeTokens() {
 		p.tokens = append(p.tokens, t)
 		switch folded := &p.tokens[len(p.tokens)-1]; {
@@ -43,7 +47,7 @@ func foldUnicode(p *pipeline) {
 		case t.combinedClasses&classNonASCII == 0:
 			p.lowercaseASCII(folded)
 		default:
-			*folded = p.foldPrefix(t, len(p.getTerm(t)))
+			*folded = p.foldPrefix(t, len(p.getTerm(t)), maxBytes)
 			p.addPrefixVariants(t)
 		}
 	}
@@ -76,11 +80,15 @@ func (p *pipeline) composeCharacter(character []byte) []byte {
 }
 
 // foldPrefix returns t with the first byteCount bytes of its term, folded, at the end of p.termBytes.
-func (p *pipeline) foldPrefix(t pendingToken, byteCount int) pendingToken {
+func (p *pipeline) foldPrefix(t pendingToken, byteCount, maxBytes int) pendingToken {
 	term, termStart := p.getTerm(t)[:byteCount], len(p.termBytes)
+	var omittedClasses runeClass
 	for start := 0; start < len(term); {
 		size, _ := measureCharacter(term[start:])
-		p.termBytes = p.foldCharacter(p.termBytes, term[start:start+size])
+		end := len(p.termBytes)
+		if p.termBytes = p.foldCharacter(p.termBytes, term[start:start+size]); end-termStart > maxBytes {
+			omittedClasses, p.termBytes = omittedClasses|combineClasses(p.termBytes[end:]), p.termBytes[:end]
+		}
 		p.attributeBytes(t, start)
 		start += size
 	}
@@ -88,6 +96,7 @@ func (p *pipeline) foldPrefix(t pendingToken, byteCount int) pendingToken {
 		p.copyTermPrefix(t, byteCount)
 	}
 	p.replaceTerm(&t, termStart)
+	t.combinedClasses |= omittedClasses
 	return t
 }
 
@@ -96,7 +105,7 @@ func (p *pipeline) foldPrefix(t pendingToken, byteCount int) pendingToken {
 func (p *pipeline) addPrefixVariants(t pendingToken) {
 	term := cutTerm(p.getTerm(t))
 	addVariant := func(byteCount int) {
-		variant := p.foldPrefix(t, byteCount)
+		variant := p.foldPrefix(t, byteCount, math.MaxInt)
 		p.termBytes = append(p.termBytes, prefixTerminator)
 		p.attributeBytes(t, byteCount)
 		p.replaceTerm(&variant, int(variant.termStart))

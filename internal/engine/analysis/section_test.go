@@ -102,3 +102,14 @@ func TestErrorOfASectionEndsTheAnalysis(t *testing.T) {
 	require.Equal(t, 1, sectionCount)
 	require.Empty(t, field.Starts)
 }
+
+func TestFoldingOfOneHugeTokenIsBounded(t *testing.T) {
+	scheme, unbounded := mustParseScheme(t, Presets[2].SchemeJSON), mustParseScheme(t, Presets[2].SchemeJSON)
+	// This filter changes no folded term, but it keeps fold_unicode from cutting one.
+	unbounded.Analyzer.Filters = slices.Insert(unbounded.Analyzer.Filters, slices.Index(unbounded.Analyzer.Filters, filterFoldUnicode)+1, "lowercase")
+	text := []byte("Running " + strings.Repeat("ﷺ", 100_000) + " printers")
+	require.Equal(t, unbounded.Analyze(text), scheme.Analyze(text))
+	var p pipeline
+	NewAnalyzer(scheme).runPipeline(&p, text)
+	require.Less(t, len(p.sourceOffsets), 2*maxFoldedBytes)
+}
