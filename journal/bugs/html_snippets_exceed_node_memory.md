@@ -6,7 +6,7 @@
 
 **Cause** A snippet needs the visible text up to its match, and the offsets of that text. Nothing reserved their memory.
 
-**Fix** A search reserves eight times the source before it extracts the text, from the node's 256 MiB for long queries. It keeps that share for its further hits, so that new searches cannot take it in between.
+**Fix** A search reserves eight times the source before it extracts the text, from the node's 256 MiB for long queries. It keeps that share for its further hits, so that new searches cannot take it in between. The router's search for similar documents extracted a whole text token for its first 1 KiB, and now stops there.
 
 **Test** `query.TestTextsWithMarkupShareBoundedMemory`. The case's peak is now 512 MiB.
 

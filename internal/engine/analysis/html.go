@@ -77,8 +77,10 @@ func (v *VisibleText) ExtractPrefix(source []byte, contentType document.ContentT
 		case kind == markupEndTag && element == atom.Template:
 			templateDepth = max(templateDepth-1, 0)
 		case templateDepth > 0 || kind == markupComment:
+		case kind == markupNone && start > sourceOffset:
+			v.appendText(source[:end], start, marginBytes-(len(v.Text)-requiredLength))
 		case kind == markupNone:
-			v.appendText(source[:end], start)
+			v.appendText(source[:end], start, math.MaxInt)
 		default:
 			v.addSeparator(getElementSeparator(element))
 		}
@@ -152,9 +154,9 @@ func (v *VisibleText) addSeparator(next separator) {
 	v.pending = max(v.pending, next)
 }
 
-// appendText appends source from start on, with whitespace collapsed and character references decoded.
-func (v *VisibleText) appendText(source []byte, start int) {
-	for end := start; start < len(source); start = end {
+// appendText appends source from start on, with whitespace collapsed and character references decoded. It may stop after minBytes.
+func (v *VisibleText) appendText(source []byte, start, minBytes int) {
+	for end, initialLength := start, len(v.Text); start < len(source) && len(v.Text)-initialLength < minBytes; start = end {
 		switch end++; {
 		case isHTMLSpace(source[start]):
 			for end < len(source) && isHTMLSpace(source[end]) {

@@ -113,3 +113,14 @@ func TestFoldingOfOneHugeTokenIsBounded(t *testing.T) {
 	NewAnalyzer(scheme).runPipeline(&p, text)
 	require.Less(t, len(p.sourceOffsets), 2*maxFoldedBytes)
 }
+
+func TestPrefixOfVisibleTextEndsWithinALongToken(t *testing.T) {
+	for _, contentType := range []document.ContentType{document.HTML, document.Undeclared} {
+		var prefix, whole VisibleText
+		source := []byte("<p>" + strings.Repeat("a  &lt;", 10_000))
+		prefix.ExtractPrefix(source, contentType, -1, 100)
+		whole.Extract(source, contentType)
+		require.InDelta(t, 101, len(prefix.Text), 1)
+		require.True(t, bytes.HasPrefix(whole.Text, prefix.Text))
+	}
+}
