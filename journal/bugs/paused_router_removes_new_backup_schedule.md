@@ -8,6 +8,6 @@
 
 **Fix** That of [the late schedule request](late_schedule_request_prunes_backups.md).
 
-**Test** `e2e.TestLateBackupRequestsUndoNothing`. The Go client now reads the sequence first, so a paused router would hold only that read. The case therefore holds the change itself, in a proxy.
+**Test** `e2e.TestLateBackupRequestsUndoNothing`. The Go client now reads the sequence first, so a paused router would hold only that read. The case therefore captures the change itself in a proxy, and writes it to the paused router.
 
 **Cost** The same.

@@ -3,6 +3,7 @@ import contextlib
 import re
 import socket
 import threading
+from collections.abc import Callable
 
 
 def read_whole_request(connection: socket.socket, data: bytes) -> bytes:
@@ -42,6 +43,15 @@ class HoldingProxy:
                     destination.sendall(data)
 
     def deliver_held_request(self) -> bytes:
-        with socket.create_connection(self.router_address, timeout=20) as connection:
-            connection.sendall(self.held_requests[0])
-            return connection.recv(65536).split(b"\r\n")[0]
+        return self.queue_held_request(f"127.0.0.1:{self.router_address[1]}")()
+
+    def queue_held_request(self, router_address: str) -> Callable[[], bytes]:
+        """Write the request to a router, which may be paused, and return a function that waits for its status line."""
+        connection = socket.create_connection(("127.0.0.1", int(router_address.split(":")[1])), timeout=20)
+        connection.sendall(self.held_requests[0])
+
+        def read_status_line() -> bytes:
+            with connection:
+                return connection.recv(65536).split(b"\r\n")[0]
+
+        return read_status_line

@@ -105,7 +105,7 @@ func (r *restorer) uploadInputs(ctx context.Context, inputs []RestoreInput, mani
 				switch backupIndex++; {
 				case backupIndex <= r.summary.SkippedBackupCount:
 					err = skipBackup(reader)
-				case r.mayPrecedeSoughtPosition(header) && slices.ContainsFunc(manifests[i:], func(verified []backup.Manifest) bool { return verified == nil }):
+				case r.mayPrecedeSoughtPosition(header) && slices.ContainsFunc(manifests, func(verified []backup.Manifest) bool { return verified == nil }):
 					// Only reading a pipe shows whether it leads to the target's last backup.
 					err, r.summary.SkippedBackupCount = skipBackup(reader), backupIndex
 					if reader.GetManifest().Position == r.soughtPosition {
@@ -138,8 +138,8 @@ func (r *restorer) mayPrecedeSoughtPosition(header backup.Header) bool {
 	if r.soughtPosition == "" || !header.IsIncrement() {
 		return r.soughtPosition != ""
 	}
-	// An increment of FeedVersion may overlap its parent, so only the cluster can judge it, at its trailer.
-	return header.Version != backup.FeedVersion && header.GetParentPosition() != r.soughtPosition
+	// An increment of FeedVersion may overlap its parent. Unless the inputs repeat the chain, only the cluster can judge it, at its trailer.
+	return (header.Version != backup.FeedVersion || r.summary.SkippedBackupCount > 0) && header.GetParentPosition() != r.soughtPosition
 }
 
 // openRestore finds or creates the target's restore, and counts the backups that it has already.

@@ -29,7 +29,8 @@ func TestPipedChainResumesAndMayEndWithOneOrganization(t *testing.T) {
 	chain := readBackupFile(t, full) + readBackupFile(t, increment)
 	require.Contains(t, target.runClientCommand(1, chain[:strings.LastIndex(chain, backup.TrailerPrefix)], "restore", "-", "--org", "shop", "--activate"), "truncated")
 	require.Contains(t, target.runClientCommand(3, readBackupFile(t, foreign), "restore", "-", "--org", "shop", "--activate"), "neither include nor continue")
-	target.runClientCommand(0, chain, "restore", "-", "--org", "shop", "--activate")
+	target.runClientCommand(0, chain, "restore", "-", "--org", "shop")
+	target.runClientCommand(0, readBackupFile(t, full), "restore", "-", increment, "--org", "shop", "--activate")
 	requireEqualRegisters(source, target)
 }
 
@@ -45,7 +46,7 @@ func TestRestoredRegistersWithoutValuesReachTheFeedAndExports(t *testing.T) {
 	upload := client.RestoreUpload{Number: 1, Format: backup.FeedVersion, Fingerprint: "old", StreamCount: 1}
 	require.NoError(t, discardResult(f.api.CreateRestore(f.ctx, "old", "")))
 	requireState(api.RestoreReceiving, discardResult(f.api.StartUpload(f.ctx, "old", upload)))
-	lines := `{"op":"reset_acl","org":"shop","id":"t-1","version":1}` + "\n" + `{"op":"reset_synonyms","org":"shop","version":1,"epoch":1}` + "\n"
+	lines := `{"op":"reset_acl","org":"shop","id":"t-1","version":1,"epoch":1}` + "\n" + `{"op":"reset_synonyms","org":"shop","version":1,"epoch":1}` + "\n"
 	require.NoError(t, retryWhile(f.ctx, client.IsTransient, func() error { return f.api.UploadLines(f.ctx, "old", upload, 0, 0, []byte(lines)) }))
 	requireState(api.RestoreStandby, discardResult(f.api.CommitUpload(f.ctx, "old", client.CommitUploadRequest{Number: 1, LineCount: 2, Position: "1"})))
 	require.NoError(t, discardResult(transfer.ActivateRestore(f.ctx, f.api, "old")))
