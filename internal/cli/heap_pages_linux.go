@@ -19,6 +19,8 @@ const (
 	minHugeHeapLimitBytes = 4 << 30
 	// reserveHugeHeap covers at most 1/hugeHeapDivisor of the memory limit.
 	hugeHeapDivisor = 4
+	// The runtime clears, and so touches, all of an allocation that starts on a page which it has used before.
+	hugeHeapPieceBytes = 16 << 20
 	// Reading the mappings takes milliseconds on a node with many segment files.
 	hugeHeapInterval = 10 * time.Second
 )
@@ -26,8 +28,12 @@ const (
 // reserveHugeHeap makes the next byteCount bytes of the heap get huge pages when they are first touched. Until then they take only address space.
 func reserveHugeHeap(byteCount int64) {
 	if limit := pressure.GetMemoryLimit(); limit >= minHugeHeapLimitBytes {
-		// The runtime never unmaps its heap, so the advice outlasts the allocation. A refusal leaves small pages.
-		_ = unix.Madvise(make([]byte, min(byteCount, limit/hugeHeapDivisor)), unix.MADV_HUGEPAGE)
+		pieces := make([][]byte, (min(byteCount, limit/hugeHeapDivisor)+hugeHeapPieceBytes-1)/hugeHeapPieceBytes)
+		for index := range pieces {
+			pieces[index] = make([]byte, hugeHeapPieceBytes)
+			// The runtime never unmaps its heap, so the advice outlasts the allocation. A refusal leaves small pages.
+			_ = unix.Madvise(pieces[index], unix.MADV_HUGEPAGE)
+		}
 		debug.FreeOSMemory()
 	}
 }

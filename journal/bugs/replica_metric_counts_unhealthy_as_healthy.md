@@ -11,3 +11,5 @@
 **Test** `e2e.TestAuditReportsAndRepairsAGenerationThatLacksDocuments`, and the monitoring test's list of metrics.
 
 **Cost** One more metric.
+
+**Still open.** An independent check judged a script that read the new metric to be weaker than the original, since `node_replicas` still counts a disconnected replica as a follower. The original script stays an expected failure.
