@@ -19,8 +19,6 @@ const (
 	minHugeHeapLimitBytes = 4 << 30
 	// reserveHugeHeap covers at most 1/hugeHeapDivisor of the memory limit.
 	hugeHeapDivisor = 4
-	// The runtime clears, and so touches, all of an allocation that starts on a page which it has used before.
-	hugeHeapPieceBytes = 16 << 20
 	// Reading the mappings takes milliseconds on a node with many segment files.
 	hugeHeapInterval = 10 * time.Second
 )
@@ -28,12 +26,7 @@ const (
 // reserveHugeHeap makes the next byteCount bytes of the heap get huge pages when they are first touched. Until then they take only address space.
 func reserveHugeHeap(byteCount int64) {
 	if limit := pressure.GetMemoryLimit(); limit >= minHugeHeapLimitBytes {
-		pieces := make([][]byte, (min(byteCount, limit/hugeHeapDivisor)+hugeHeapPieceBytes-1)/hugeHeapPieceBytes)
-		for index := range pieces {
-			pieces[index] = make([]byte, hugeHeapPieceBytes)
-			// The runtime never unmaps its heap, so the advice outlasts the allocation. A refusal leaves small pages.
-			_ = unix.Madvise(pieces[index], unix.MADV_HUGEPAGE)
-		}
+		pressure.AdviseHugeHeap(min(byteCount, limit/hugeHeapDivisor))
 		debug.FreeOSMemory()
 	}
 }

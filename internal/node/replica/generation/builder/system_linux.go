@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 // pipeCapacityBytes is the most that Linux grants an unprivileged process by default.
@@ -70,7 +72,7 @@ func raiseOutOfMemoryScore() { _ = os.WriteFile("/proc/self/oom_score_adj", []by
 // tables are probed at random, so small pages cost a TLB miss per probe, and a page fault per 4 KiB.
 // The Go runtime never asks for them, but it reuses the address range of a freed allocation.
 func requestHugePages() {
-	_ = unix.Madvise(make([]byte, hugePageHeapBytes), unix.MADV_HUGEPAGE) // It fails if the kernel has none.
+	pressure.AdviseHugeHeap(hugePageHeapBytes)
 	runtime.GC()
 }
 
