@@ -51,8 +51,8 @@ func testIndexedDenials(t *testing.T, source *url.URL) {
 	putJSON(t, source.String()+"/denials/_doc/1", `{"name": "Ann", "all": "bo", "number": ["17.0", 18.0], "float": 123456789, "guest": null, "stored": "cy",
 		"dynamic": "di", "excluded": "ed", "rules": [{"user": "fay", "excluded": "gus"}], "flat": {"user": "hal"}}`)
 	for path, expected := range map[string]string{
-		"name": "Ann ann", "all": "bo Ann", "alias": "ann", "number": "17.0 18 17", "float": "123456789", "guest": "guest", "stored": "cy",
-		"dynamic.keyword": "di", "rules.user": "fay", "flat.user": "hal",
+		"name": "Ann ann", "all": "bo Ann", "alias": "Ann ann", "number": "17.0 18 17", "float": "123456789 123456792", "guest": "guest", "stored": "cy",
+		"dynamic.keyword": "di", "excluded.keyword": "ed", "rules.user": "fay", "flat.user": "hal",
 	} {
 		getCountByLine := startBulkRecorder(t)
 		require.NotContains(t, importIndex(t, source.String(), "denials --field "+path+"=deny:user", exitSuccess), "no imported hit")
@@ -60,12 +60,50 @@ func testIndexedDenials(t *testing.T, source *url.URL) {
 	}
 	importIndex(t, source.String(), "denials --field unused=deny:user", exitSuccess)
 	getCountByLine := startBulkRecorder(t)
-	for _, path := range []string{"excluded", "excluded.keyword", "rules.excluded"} {
-		require.Contains(t, importIndex(t, source.String(), "denials --field "+path+"=deny:user", exitRefused), "_source omits it")
+	for _, path := range []string{"excluded", "rules.excluded"} {
+		require.Contains(t, importIndex(t, source.String(), "denials --field "+path+"=deny:user", exitFailure), "_source omits its values")
 	}
 	require.Contains(t, importIndex(t, source.String(), "denials --field flat.usr=deny:user", exitFailure), `no field "flat.usr"`)
 	for line := range getCountByLine() {
 		require.NotContains(t, line, "everyone")
+	}
+}
+
+func testDenialOrigins(t *testing.T, source *url.URL) {
+	putJSON(t, source.String()+"/_cluster/settings", `{"transient": {"search.allow_expensive_queries": false}}`)
+	defer putJSON(t, source.String()+"/_cluster/settings", `{"transient": {"search.allow_expensive_queries": null}}`)
+	putJSON(t, source.String()+"/origins", `{"mappings": {"_source": {"excludes": ["excluded"]}, "properties": {
+		"first": {"type": "keyword", "copy_to": ["denied", "text", "mixed", "lowercase"]}, "absent": {"type": "keyword", "copy_to": ["denied", "text", "lowercase"]},
+		"excluded": {"type": "keyword", "copy_to": "mixed"}, "denied": {"type": "keyword"}, "text": {"type": "text"}, "mixed": {"type": "keyword"},
+		"lowercase": {"type": "keyword", "normalizer": "lowercase", "doc_values": false}, "double": {"type": "double"}, "alias": {"type": "alias", "path": "double"},
+		"number": {"type": "long", "fields": {"keyword": {"type": "keyword"}}}, "rules": {"type": "nested", "properties": {"id": {"type": "long"}}}}}}`)
+	putJSON(t, source.String()+"/origins/_doc/1", `{"first": "ann", "denied": null, "text": "bo", "excluded": "cy", "double": [17, 12345678, 12345678901234567],
+		"number": [17.0, 12345678.0], "acl.denied": "di", "acl": {"denied": "ed"}, "rules": [{"user": "fay", "id": 7}, {"user": "gus"}, {"id": 8}]}`)
+	for path, expected := range map[string]string{
+		"denied": "ann", "text": "bo ann", "mixed": "ann cy", "alias": "17 12345678 12345678901234567", "number.keyword": "17 12345678 12345678.0 17.0",
+		"acl.denied.keyword": "di ed", "rules.user.keyword": "fay gus", "rules.id": "7 8",
+	} {
+		t.Run(path, func(t *testing.T) {
+			getCountByLine := startBulkRecorder(t)
+			importIndex(t, source.String(), "origins --field first=- --field "+path+"=deny:user", exitSuccess)
+			require.Contains(t, strings.Join(slices.Collect(maps.Keys(getCountByLine())), "\n"), `"deny":["user:`+strings.ReplaceAll(expected, " ", `","user:`)+`"]`)
+		})
+	}
+	startBulkRecorder(t)
+	require.Contains(t, importIndex(t, source.String(), "origins --field lowercase=deny:user", exitRefused), "0 values at lowercase for the deny list, expected 1")
+}
+
+func testRawSources(t *testing.T, source *url.URL) {
+	putJSON(t, source.String()+"/raw", `{"mappings": {"properties": {"denied": {"type": "text", "fields": {"keyword": {"type": "keyword"}}}}}}`)
+	formats := []string{"%s // migrated", "%s\n", "\ufeff%s", "%s /* migrated */", "%s"}
+	for id, format := range formats {
+		putJSON(t, fmt.Sprint(source, "/raw/_doc/", id), fmt.Sprintf(format, fmt.Sprintf(`{"body": "http://a 😀", "denied": ["u%d", 12345678901234567891]}`, id)))
+	}
+	getCountByLine := startBulkRecorder(t)
+	importIndex(t, source.String(), "raw --field denied.keyword=deny:user", exitSuccess)
+	for id := range formats {
+		require.Contains(t, getCountByLine(), fmt.Sprintf(`{"op":"put","org":"acme","id":"%d","version":1,`+
+			`"acl":{"version":1,"allow":["everyone"],"deny":["user:u%[1]d","user:12345678901234567891"]},"title":"","body":"http://a 😀"}`, id))
 	}
 }
 

@@ -6,7 +6,7 @@
 
 **Cause** A principal took the number's literal from `_source`.
 
-**Fix** A number with a zero fraction and up to 15 digits becomes an integer, and any other fraction or exponent refuses the hit. A string such as `"17.0"` in a numeric field is covered by `opensearch_import_drops_deny_list`.
+**Fix** A number with a zero fraction and up to 15 digits becomes an integer, and any other fraction or exponent refuses the hit, except OpenSearch's own form of such a number, as in `1.2345678E7`. A string such as `"17.0"` in a numeric field is covered by `opensearch_import_drops_deny_list`.
 
 **Test** `TestNumberForPrincipalIsAnExactInteger`.
 

@@ -13,3 +13,5 @@ On OpenSearch 3.5.0, `_field_caps` reports every path below a `flat_object`, and
 **Test** `cli.TestImportFromOpenSearch/KeepsIndexedDenials` and `TestRuleBelowIgnoredPathApplies`.
 
 **Cost** One query for each deny path in every search. If a target of `copy_to` has both a stored and an excluded origin in one document, only the stored one is read.
+
+`fields` proved incomplete. `opensearch_import_drops_copied_denial` replaced the `exists` query, and removed that limit.

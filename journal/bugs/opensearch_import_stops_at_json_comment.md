@@ -11,3 +11,5 @@
 **Test** `TestCommentsOfDocumentAreIgnored` and `cli.TestImportFromOpenSearch/RefreshesFirst`.
 
 **Cost** Each response is scanned once more.
+
+That fix could merge two hits. `opensearch_trailing_comment_merges_hits` replaced it and its unit test.

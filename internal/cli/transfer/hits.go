@@ -27,8 +27,10 @@ func (s *ndjsonSource) convertHit(result *record) error {
 
 // readIndex passes the records of the hits after resumed to sendRecord. A record's line number counts the hits.
 func (m *importer) readIndex(ctx context.Context, resumed checkpoint, sendRecord func(record) error) error {
-	converter := ndjsonSource{options: &m.options.SourceOptions, lineNumber: resumed.Summary.RecordCount}
-	return m.options.Index.ReadHits(ctx, m.options.Mapping, resumed.IndexCursor, func(hit []byte, cursor opensearch.Cursor) error {
+	options := m.options.SourceOptions
+	converter := ndjsonSource{options: &options, lineNumber: resumed.Summary.RecordCount}
+	return m.options.Index.ReadHits(ctx, m.options.Mapping, resumed.IndexCursor, func(mapping opensearch.Mapping, hit []byte, cursor opensearch.Cursor) error {
+		options.Mapping = mapping
 		converter.lineNumber++
 		next := record{lineNumber: converter.lineNumber, text: hit, indexCursor: cursor}
 		if err := converter.convertHit(&next); err != nil {

@@ -9,11 +9,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"regexp"
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 )
@@ -31,8 +29,6 @@ const (
 var (
 	errResponseTooLarge = fmt.Errorf("the response exceeds %d bytes", maxResponseBytes)
 	errIdleTimeout      = fmt.Errorf("received nothing for %s", idleTimeout)
-	// stringOrComment captures a JSON string, and nothing for a comment.
-	stringOrComment = regexp.MustCompile(`("(?:[^"\\]|\\.)*")|(?s:/\*.*?\*/)|//[^\r\n]*`)
 )
 
 type statusError struct {
@@ -66,7 +62,7 @@ func (x *Index) callWithRetries(ctx context.Context, method, endpoint string, pa
 		case len(body) > maxResponseBytes:
 			finalErr = errResponseTooLarge
 		default:
-			finalErr = decodeResponse(body, output)
+			finalErr = json.Unmarshal(body, output, lenientStrings)
 		}
 		return nil
 	})
@@ -74,14 +70,6 @@ func (x *Index) callWithRetries(ctx context.Context, method, endpoint string, pa
 		return fmt.Errorf("call %s of index %q at %s: %w", endpoint, x.Name, x.URL.Redacted(), err)
 	}
 	return nil
-}
-
-// decodeResponse ignores comments, which OpenSearch accepts in a document and returns verbatim.
-func decodeResponse(body []byte, output any) error {
-	if !jsontext.Value(body).IsValid(lenientStrings) {
-		body = stringOrComment.ReplaceAll(body, []byte("$1"))
-	}
-	return json.Unmarshal(body, output, lenientStrings)
 }
 
 // timerResettingReader restarts idleTimer before each read.

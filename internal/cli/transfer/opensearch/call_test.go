@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
@@ -57,11 +56,4 @@ func TestStalledResponseIsRepeatedAndSlowOneCompletes(t *testing.T) {
 		require.Equal(t, "complete", output)
 		require.Empty(t, delays)
 	})
-}
-
-func TestCommentsOfDocumentAreIgnored(t *testing.T) {
-	var output jsontext.Value
-	require.NoError(t, decodeResponse([]byte("{/* \"a\n*/\"url\":\"http://a/*\\\"\\\\\",// it's \"\r\"size\":1.00000000000000000001/**/}"), &output))
-	require.NoError(t, output.Compact())
-	require.Equal(t, `{"url":"http://a/*\"\\","size":1.00000000000000000001}`, string(output))
 }

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -24,8 +26,12 @@ const (
 
 var lenientStrings = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true))
 
-// exactInteger captures the digits of an integer. A data frame writes 17 as 17.0, which is exact up to 15 digits.
-var exactInteger = regexp.MustCompile(`^(-?\d+)$|^(-?\d{1,15})\.0+$`)
+var (
+	// exactInteger captures the digits of an integer. A data frame writes 17 as 17.0, which is exact up to 15 digits.
+	exactInteger = regexp.MustCompile(`^(-?\d+)$|^(-?\d{1,15})\.0+$`)
+	// scientificNumber is the form in which OpenSearch returns 12345678.0, which is 1.2345678E7.
+	scientificNumber = regexp.MustCompile(`^-?\d\.\d{1,16}E\d{1,2}$`)
+)
 
 type hitJSON struct {
 	ID      jsontext.Value `json:"_id"`
@@ -33,9 +39,8 @@ type hitJSON struct {
 	Routing jsontext.Value `json:"_routing"`
 	Version jsontext.Value `json:"_version"`
 	Source  jsontext.Value `json:"_source"`
-	// Fields and MatchedQueries show what the index has at the deny paths.
-	Fields         map[string]jsontext.Value `json:"fields"`
-	MatchedQueries jsontext.Value            `json:"matched_queries"`
+	// Fields has what the index has at the deny paths.
+	Fields map[string]jsontext.Value `json:"fields"`
 }
 
 // flatHit has the strings, numbers and booleans of a hit by their dotted paths. An array adds nothing to a path.
@@ -204,6 +209,8 @@ func formatPrincipal(path string, value jsontext.Value) (string, error) {
 		return formatText(value), nil
 	} else if match := exactInteger.FindSubmatch(value); match != nil {
 		return string(match[1]) + string(match[2]), nil
+	} else if number, _ := strconv.ParseFloat(string(value), 64); scientificNumber.Match(value) && number == math.Trunc(number) && math.Abs(number) < 1e15 {
+		return strconv.FormatInt(int64(number), 10), nil
 	} else if value.Kind() == 't' || value.Kind() == 'f' {
 		return string(value), nil
 	}

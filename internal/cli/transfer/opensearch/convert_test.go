@@ -57,10 +57,10 @@ func TestInvalidRuleIsRefused(t *testing.T) {
 }
 
 func TestNumberForPrincipalIsAnExactInteger(t *testing.T) {
-	document, _, err := convertSource(t, "teams=allow:group blocked=deny:user", `{"teams": 7.00, "blocked": [17.0, 12345678901234567891, "1.0"]}`)
+	document, _, err := convertSource(t, "teams=allow:group blocked=deny:user", `{"teams": 7.00, "blocked": [17.0, 1.2345678E7, 12345678901234567891, "1.0"]}`)
 	require.NoError(t, err)
-	require.Contains(t, document, `"allow":["group:7"],"body":"","deny":["user:17","user:12345678901234567891","user:1.0"]`)
-	for _, number := range []string{"17.5", "1.7E7", "1234567890123456.0"} {
+	require.Contains(t, document, `"allow":["group:7"],"body":"","deny":["user:17","user:12345678","user:12345678901234567891","user:1.0"]`)
+	for _, number := range []string{"17.5", "1.23456785E7", "1.0E15", "1.7E+7", "1234567890123456.0"} {
 		_, _, err := convertSource(t, "blocked=deny:user", `{"blocked": `+number+"}")
 		require.ErrorContains(t, err, "blocked has "+number)
 	}
@@ -107,8 +107,7 @@ func TestNullValueThatIsNoPrincipalDeniesNobody(t *testing.T) {
 	mapping, err := ParseMapping([]string{"blocked=deny"})
 	require.NoError(t, err)
 	for nullValue, expected := range map[string]string{"none": `"deny":[]`, "group:guests": `"deny":["group:guests"]`} {
-		document, _, err := mapping.ConvertHit([]byte(`{"_id": "1", "_source": {"blocked": null}, "fields": {"blocked": ["` + nullValue + `"]},
-			"matched_queries": ["` + denyQueryPrefix + `blocked"]}`))
+		document, _, err := mapping.ConvertHit([]byte(`{"_id": "1", "_source": {"blocked": null}, "fields": {"blocked": ["` + nullValue + `"]}}`))
 		require.NoError(t, err)
 		require.Contains(t, string(document), expected)
 	}

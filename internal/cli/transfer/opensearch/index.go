@@ -48,8 +48,8 @@ type indexSettings struct {
 	ReplicationType string `json:"index.replication.type"`
 }
 
-// ReadHits calls visit with the JSON of each hit after cursor, until either fails.
-func (x *Index) ReadHits(ctx context.Context, mapping Mapping, cursor Cursor, visit func(hit []byte, next Cursor) error) error {
+// ReadHits calls visit with the JSON of each hit after cursor, until either fails. It passes the mapping that converts the hits of this index.
+func (x *Index) ReadHits(ctx context.Context, mapping Mapping, cursor Cursor, visit func(resolved Mapping, hit []byte, next Cursor) error) error {
 	settings, err := x.readSettings(ctx)
 	if err != nil {
 		return err
@@ -59,7 +59,7 @@ func (x *Index) ReadHits(ctx context.Context, mapping Mapping, cursor Cursor, vi
 	reader := shardReader{Index: x, settings: settings, visit: visit}
 	if err := x.refreshShards(ctx, settings); err != nil {
 		return err
-	} else if reader.deny, err = x.buildDenyRequest(ctx, mapping.ListDenyPaths()); err != nil {
+	} else if reader.mapping, err = x.resolveDenyPaths(ctx, mapping); err != nil {
 		return err
 	}
 	for cursor.IndexUUID = settings.UUID; cursor.Shard < settings.ShardCount; cursor = (Cursor{IndexUUID: settings.UUID, Shard: cursor.Shard + 1}) {

@@ -51,7 +51,7 @@ func (s *scriptedIndex) readHits(t *testing.T) error {
 		return http.StatusOK, strings.NewReader(page)
 	})
 	index.ReportWait = func(time.Duration) { s.events = append(s.events, "wait") }
-	return index.ReadHits(t.Context(), Mapping{}, Cursor{}, func([]byte, Cursor) error { return nil })
+	return index.ReadHits(t.Context(), Mapping{}, Cursor{}, func(Mapping, []byte, Cursor) error { return nil })
 }
 
 func TestShardIsReadFromOneCopyBetweenRefreshes(t *testing.T) {

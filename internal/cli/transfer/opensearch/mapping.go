@@ -31,15 +31,17 @@ type rule struct {
 // Mapping says which values of a hit form a document. It is immutable.
 type Mapping struct {
 	rules []rule
-	// importedPaths are those of the rules that ignore nothing. skippedPaths are ignored, and have no imported path at or below them.
+	// importedPaths are those of the rules that ignore nothing, and their origins. skippedPaths are ignored, and have no imported path at or below them.
 	importedPaths, skippedPaths map[string]bool
 	// explicitCount is the number of rules, at the start, that are no defaults.
 	explicitCount int
+	// denyFields has an entry for each deny path if the hits come from an index.
+	denyFields map[string]denyField
 }
 
 // ParseMapping reads rules of the form PATH=FIELD. The ID, the title and the body default to _id, title and body.
 func ParseMapping(texts []string) (Mapping, error) {
-	mapping := Mapping{importedPaths: map[string]bool{}, skippedPaths: map[string]bool{}, explicitCount: len(texts)}
+	mapping := Mapping{explicitCount: len(texts)}
 	for _, text := range texts {
 		next, isValid := parseRule(text)
 		if !isValid {
@@ -56,15 +58,25 @@ func ParseMapping(texts []string) (Mapping, error) {
 			mapping.rules = append(mapping.rules, next)
 		}
 	}
-	for _, next := range mapping.rules {
+	mapping.indexPaths()
+	return mapping, nil
+}
+
+// indexPaths replaces importedPaths and skippedPaths.
+func (m *Mapping) indexPaths() {
+	m.importedPaths, m.skippedPaths = map[string]bool{}, map[string]bool{}
+	for _, next := range m.rules {
 		if next.field != fieldIgnored {
-			mapping.importedPaths[next.path] = true
+			m.importedPaths[next.path] = true
+		}
+		for _, origin := range m.denyFields[next.path].originPaths {
+			m.importedPaths[origin] = true
 		}
 	}
-	for _, ignored := range mapping.listPaths(fieldIgnored) {
-		mapping.skippedPaths[ignored] = !slices.ContainsFunc(mapping.rules, func(next rule) bool { return next.field != fieldIgnored && isAtOrBelow(next.path, ignored) })
+	imported := slices.Collect(maps.Keys(m.importedPaths))
+	for _, ignored := range m.listPaths(fieldIgnored) {
+		m.skippedPaths[ignored] = !slices.ContainsFunc(imported, func(path string) bool { return isAtOrBelow(path, ignored) })
 	}
-	return mapping, nil
 }
 
 func (r rule) conflictsWith(other rule) bool {

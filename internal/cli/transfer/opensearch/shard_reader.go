@@ -21,8 +21,8 @@ type object = map[string]any
 type shardReader struct {
 	*Index
 	settings indexSettings
-	deny     denyRequest
-	visit    func(hit []byte, next Cursor) error
+	mapping  Mapping
+	visit    func(resolved Mapping, hit []byte, next Cursor) error
 }
 
 // hitPosition locates a hit. Only one with an explanation has NodeID.
@@ -61,7 +61,7 @@ func (r *shardReader) readShard(ctx context.Context, cursor Cursor) error {
 				return fmt.Errorf("hit %q of shard %d has no _node", position.ID, cursor.Shard)
 			} else if err := cursor.advancePast(position); err != nil {
 				return err
-			} else if err := r.visit(hit, cursor); err != nil {
+			} else if err := r.visit(r.mapping, hit, cursor); err != nil {
 				return err
 			}
 		}
@@ -93,11 +93,12 @@ func (r *shardReader) readPage(ctx context.Context, cursor Cursor, hitCount int,
 	alreadyRead := object{"bool": object{"filter": []object{{"term": object{"_seq_no": lastNumber}}, {"ids": object{"values": cursor.LastIDs}}}}}
 	request := object{
 		"size": hitCount, "sort": "_seq_no", "search_after": []int64{lastNumber - 1}, "version": true, "track_total_hits": false, "explain": nodeID == "",
-		// Beside a filter, the clauses of should select nothing, and only report their names.
-		"query": object{"bool": object{"filter": object{"match_all": object{}}, "must_not": alreadyRead, "should": r.deny.namedQueries}},
+		"query": object{"bool": object{"filter": object{"match_all": object{}}, "must_not": alreadyRead}},
 	}
-	if len(r.deny.fieldPaths) > 0 {
-		request["fields"] = r.deny.fieldPaths
+	for path, field := range r.mapping.denyFields {
+		if paths, _ := request[field.parameter].([]string); field.parameter != "" {
+			request[field.parameter] = append(paths, path)
+		}
 	}
 	return r.searchHits(ctx, url.Values{"preference": {preference}}, request)
 }
@@ -108,6 +109,8 @@ func (x *Index) searchHits(ctx context.Context, parameters url.Values, request o
 			Hits []jsontext.Value `json:"hits"`
 		} `json:"hits"`
 	}
+	// A filter makes OpenSearch encode each _source again. Otherwise the response has its stored bytes, with comments and in any encoding.
+	parameters.Set("filter_path", "hits.hits")
 	parameters.Set("allow_partial_search_results", "false")
 	if err := x.callWithRetries(ctx, http.MethodPost, "_search", parameters, request, &page); err != nil {
 		return nil, err
