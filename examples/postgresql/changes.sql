@@ -6,6 +6,8 @@ SELECT jsonb_build_object('org', key[2], 'version', revoked_version) || CASE
 END
 FROM search_outbox WHERE id = $1;
 
+-- STATEMENT SEPARATOR: the feeder splits the file at this comment.
+
 -- Returns the bulk line of any other outbox entry $1, or NULL while the entry must wait. It is one statement, so the
 -- version and the pending revocations come from the same snapshot as the rows that the line describes.
 SELECT jsonb_build_object('org', key[2], 'version', coalesce(version, 1)) || CASE

@@ -20,6 +20,8 @@ import (
 
 const (
 	maxBatchEntries = 500
+	// maxClaimedEntries includes the further entries of a batch's keys. It keeps each statement far below shortReadTimeout.
+	maxClaimedEntries = 20_000
 	// firstOrgCursor precedes the hash of every organization.
 	firstOrgCursor int64 = math.MinInt64
 )
@@ -27,15 +29,21 @@ const (
 //go:embed changes.sql
 var changesFile string
 
-// getLineQuery returns the statement of changes.sql for one kind of entry.
-func getLineQuery(isRevocation bool) string {
-	if isRevocation {
-		return lineQueries[0]
-	}
-	return lineQueries[len(lineQueries)-1]
-}
+// statementSeparator is the comment between the two statements of changes.sql.
+const statementSeparator = "-- STATEMENT SEPARATOR"
 
-var lineQueries = regexp.MustCompile(`;\s*\n`).Split(strings.TrimRight(changesFile, "; \r\n"), -1)
+// statementEnd is a final semicolon and the comments after it.
+var statementEnd = regexp.MustCompile(`;(\s|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/)*$`)
+
+// getLineQuery returns the statement of file for one kind of entry. A file without statementSeparator has one for both.
+func getLineQuery(file string, isRevocation bool) string {
+	first, second, hasSeparator := strings.Cut(file, statementSeparator)
+	if isRevocation || !hasSeparator {
+		return first
+	}
+	// The rest of the separator's line stays a comment.
+	return "--" + second
+}
 
 // outbox is a pool of connections to the database.
 type outbox struct {
@@ -69,7 +77,7 @@ type claimLimits struct {
 	excludedOrgHashes []int64
 }
 
-// claimEntries leases the next due entries of source, with all others of their keys, and returns the IDs for each key.
+// claimEntries leases the next due entries of source, with others of their keys up to maxClaimedEntries, and returns the IDs for each key.
 // They become retries, which are due if they still exist when the lease ends.
 // It starts with the organization after cursor, in round-robin order. Only a claim at firstOrgCursor ends with backfill keys.
 func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64, limits claimLimits) (batch [][]int64, nextCursor int64, hasBackfill bool, err error) {
@@ -104,14 +112,15 @@ func (o outbox) claimRange(ctx context.Context, source queue, startHash, endHash
 				SELECT id FROM (SELECT DISTINCT key FROM next) AS keys, LATERAL (
 					SELECT id FROM search_outbox
 					WHERE key = keys.key AND ((is_revocation, attempt_count) = ($1, $2) AND due_time <= now()) IS TRUE -- Selects the index on key.
-					FOR UPDATE SKIP LOCKED
+					LIMIT $10 / (SELECT greatest(count(DISTINCT key), 1) FROM next) FOR UPDATE SKIP LOCKED
 				) AS entries))
 			RETURNING id, key
 		)
 		SELECT array_agg(id ORDER BY id DESC), (SELECT coalesce(max(hashtext(key[2])), $7::bigint) FROM next WHERE NOT is_backfill),
 			key NOT IN (SELECT key FROM next WHERE NOT is_backfill) AS is_backfill
 		FROM claimed GROUP BY key ORDER BY is_backfill, count(*) OVER (PARTITION BY key[2]), min(id)`,
-		source.isRevocation, source.attemptCount, maxBatchEntries, leaseDuration, min(source.attemptCount+1, maxAttemptCount), startHash, firstOrgCursor, includesBackfill, endHash)
+		source.isRevocation, source.attemptCount, maxBatchEntries, leaseDuration, min(source.attemptCount+1, maxAttemptCount), startHash, firstOrgCursor, includesBackfill, endHash,
+		maxClaimedEntries)
 	var entryIDs []int64
 	if _, err := pgx.ForEachRow(rows, []any{&entryIDs, &lastHash, &hasBackfill}, func() error {
 		batch, entryIDs = append(batch, entryIDs), nil
@@ -166,7 +175,7 @@ func (o outbox) scheduleEditRevocations(ctx context.Context, entryIDs []int64) e
 
 // readChange returns a change without a line if it must wait for a revocation, or has been sent meanwhile.
 func (o outbox) readChange(ctx context.Context, entryIDs []int64) (change, error) {
-	return scanChange(o.QueryRow(ctx, getLineQuery(o.readsRevocations), entryIDs[0]), entryIDs)
+	return scanChange(o.QueryRow(ctx, getLineQuery(changesFile, o.readsRevocations), entryIDs[0]), entryIDs)
 }
 
 func scanChange(row pgx.Row, entryIDs []int64) (change, error) {
@@ -182,8 +191,12 @@ func scanChange(row pgx.Row, entryIDs []int64) (change, error) {
 
 // readOperation returns the op of an entry's line, even if the line cannot be converted to UTF-8. It is empty if the entry must wait.
 func (o outbox) readOperation(ctx context.Context, entryID int64) (op string, err error) {
-	err = o.QueryRow(ctx, "SELECT coalesce(("+getLineQuery(o.readsRevocations)+") ->> 'op', '')", entryID).Scan(&op)
+	err = o.QueryRow(ctx, buildOperationQuery(getLineQuery(changesFile, o.readsRevocations)), entryID).Scan(&op)
 	return op, err
+}
+
+func buildOperationQuery(lineQuery string) string {
+	return "SELECT coalesce((" + statementEnd.ReplaceAllString(lineQuery, "") + "\n) ->> 'op', '')"
 }
 
 // isEncodingError reports whether the database could not convert a value to UTF-8.
@@ -213,7 +226,10 @@ func (o outbox) deleteEntries(ctx context.Context, acknowledged []change) (super
 		), deleted AS (
 			DELETE FROM search_outbox WHERE id = ANY(ARRAY(
 				SELECT id FROM search_outbox WHERE id = ANY(ARRAY(
-					SELECT unnest(entry_ids || ARRAY(SELECT id FROM search_outbox WHERE ends_revocations AND key = sent.key AND revoked_version <= sent.version))
+					SELECT unnest(entry_ids || ARRAY(
+						SELECT id FROM search_outbox WHERE ends_revocations AND key = sent.key AND revoked_version <= sent.version
+						-- A revocation never gets longReadTimeout. The entries that it leaves end with their own lines, or with the key's put.
+						LIMIT CASE WHEN sent.is_revocation THEN $2::bigint END))
 					FROM sent WHERE NOT is_stuck AND (ends_revocations OR NOT is_revocation)))
 				ORDER BY id FOR UPDATE))
 		), repeated AS (
@@ -222,6 +238,6 @@ func (o outbox) deleteEntries(ctx context.Context, acknowledged []change) (super
 					SELECT entry_ids[1] FROM sent WHERE is_revocation AND NOT is_stuck AND NOT ends_revocations))
 				FOR UPDATE SKIP LOCKED))
 		)
-		SELECT entry_ids[1] FROM sent WHERE is_stuck`, acknowledged)
+		SELECT entry_ids[1] FROM sent WHERE is_stuck`, acknowledged, maxClaimedEntries/len(acknowledged))
 	return pgx.CollectRows(rows, pgx.RowTo[int64])
 }

@@ -93,6 +93,33 @@ func TestClaimSkipsOnlyTheExcludedOrganizations(t *testing.T) {
 	require.Equal(t, 6, f.countEntries(fmt.Sprintf("(attempt_count = 0) = (id < 6 AND hashtext(key[2]) IN (%d, %d))", hashes[1].Hash, hashes[3].Hash)))
 }
 
+func TestClaimOfFewKeysIsBounded(t *testing.T) {
+	f := startFixture(t)
+	f.executeFile("outbox.sql")
+	f.executeSQL(fmt.Sprintf("INSERT INTO search_outbox (key) SELECT ARRAY['ticket', 'acme', (id %% 2)::text] FROM generate_series(1, %d) AS id", maxClaimedEntries+10))
+	database := f.openOutbox()
+	for _, expectedCount := range []int{10, 0, 0} {
+		_, _, _, err := database.claimEntries(t.Context(), queue{}, firstOrgCursor, claimLimits{})
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, f.countEntries("attempt_count = 0"))
+	}
+}
+
+func TestCommentsInChangesFileAreNoStatements(t *testing.T) {
+	f := startFixture(t)
+	f.executeFile("outbox.sql")
+	f.executeSQL("INSERT INTO search_outbox (key) VALUES ('{ticket,acme,1}')")
+	database, file := f.openOutbox(), "-- A note;\n"+changesFile+"-- Another note;\n/* A third */ -- The last"
+	for isRevocation, expectedOp := range map[bool]string{true: client.OpSetACL, false: client.OpDelete} {
+		result, err := scanChange(database.QueryRow(t.Context(), getLineQuery(file, isRevocation), 1), nil)
+		require.NoError(t, err)
+		require.Equal(t, expectedOp, result.Op)
+		var op string
+		require.NoError(t, database.QueryRow(t.Context(), buildOperationQuery(getLineQuery(file, isRevocation)), 1).Scan(&op))
+		require.Equal(t, expectedOp, op)
+	}
+}
+
 func TestLiveEntriesPrecedeBackfillInBatch(t *testing.T) {
 	f := startFixture(t)
 	f.executeFile("outbox.sql")

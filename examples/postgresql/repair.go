@@ -107,5 +107,5 @@ func (o outbox) readCurrentChange(ctx context.Context, key []string) (current ch
 	if err := transaction.QueryRow(ctx, "INSERT INTO search_outbox (key) VALUES ($1) RETURNING id", key).Scan(&entryID); err != nil {
 		return change{}, err
 	}
-	return scanChange(transaction.QueryRow(ctx, getLineQuery(false), entryID), nil)
+	return scanChange(transaction.QueryRow(ctx, getLineQuery(changesFile, false), entryID), nil)
 }

@@ -60,7 +60,7 @@ func TestUpgradeSendsPendingRevocationsFirst(t *testing.T) {
 	f.executeSQL(`INSERT INTO tickets VALUES ('acme', 2, 'ticket', 'open', 'dan', 'sales'); INSERT INTO team_members VALUES ('acme', 'support', 'eve')`)
 	for _, entry := range queryRows[struct{ ID int64 }](f, "SELECT id FROM search_outbox WHERE key IN ('{ticket,acme,2}', '{member,acme,support,eve}')") {
 		var line []byte
-		require.NoError(t, f.database.QueryRow(t.Context(), getLineQuery(false), entry.ID).Scan(&line))
+		require.NoError(t, f.database.QueryRow(t.Context(), getLineQuery(changesFile, false), entry.ID).Scan(&line))
 		require.Empty(t, string(line), "the line does not wait for the pending revocations")
 	}
 	stop := f.runFeeders(f.startFailingProxy(func(_ *http.Request, operation client.Operation) bool { return operation.Op == client.OpPut }))
