@@ -32,8 +32,11 @@ func TestRemovalWaitsWhileReplicaMayHoldLastCopyOfSplit(t *testing.T) {
 			c.waitUntil("C has repeated its attempts", func() bool { return checkCount.Load() > testTiming.InactiveTicks/electionTicks })
 			require.True(t, host.GetGroup(parentID).LacksCommittedEntry(), "a last copy may erase ahead of its log")
 			if isRecovered {
+				require.True(t, c.tryRedactState(nodeC))
 				c.requireNoError(host.RecoverGroups(t.Context(), &pb.RecoverNodeRequest{RecoveryNumber: 1, DetachedGroupIds: []uint32{uint32(parentID)}}))
-				require.True(t, host.GetGroup(parentID).IsDetached())
+				detached, machine := c.findReplica(nodeC, parentID)
+				require.True(t, detached.IsDetached())
+				c.waitUntil("an entry has ended the redaction", func() bool { return detached.GetStatus().AppliedIndex > machine.GetRedactedIndex() })
 				return
 			}
 			hasOtherCopy.Store(true)

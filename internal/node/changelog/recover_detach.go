@@ -30,10 +30,13 @@ func (r *replicaRecovery) detachReplica(recoveryNumber uint64) {
 	g.freshness.startProof(0) // It sends no query, so the replica never votes or answers again.
 }
 
-// commitDetachedLog waits until the detachment and the entries are durable.
+// commitDetachedLog waits until the detachment and the entries are durable. A redacted state continues with the next
+// entry, so it gets an empty one, as it would from a new leader.
 func (r *replicaRecovery) commitDetachedLog() {
 	g := r.group
-	if len(g.pendingWrites) == 0 {
+	if g.redaction.needsSnapshot(g.state.LastIndex) {
+		g.appendWithoutLeader([]*pb.RaftEntry{{Term: g.state.Term, Index: g.state.LastIndex + 1}})
+	} else if len(g.pendingWrites) == 0 {
 		g.commitThrough(g.state.LastIndex)
 	}
 }
