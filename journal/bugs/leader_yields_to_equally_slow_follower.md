@@ -10,4 +10,4 @@
 
 **Test** `TestLeaderYieldsOnlyToVoterThatWouldServeBetter`.
 
-**Cost** A stopped disk among slow ones keeps its leaderships for 29 s instead of 2.4.
+**Cost** At first, [a stopped disk among slow ones kept its leaderships](stopped_disk_keeps_leading_slow_followers.md) for 37 s.

@@ -139,6 +139,31 @@ func TestEquallySlowDisksCauseNoElection(t *testing.T) {
 	})
 }
 
+func TestStoppedDiskYieldsToSlowDisks(t *testing.T) {
+	for _, syncTicks := range []int64{electionTicks / 2, 5 * electionTicks / 4} {
+		runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+			defer c.delaySyncs(syncTicks, nodeB, nodeC)()
+			// The test's ticks are too short for a sync to exceed half of MaxDelaySample.
+			proposeToLateFollowers := func() {
+				for range 32 {
+					c.getHost(nodeB).delay.RecordSample(testTiming.MaxDelaySample)
+					c.getHost(nodeC).delay.RecordSample(testTiming.MaxDelaySample)
+				}
+				_, _, _ = c.proposeValue(nodeA, 1, 0)
+			}
+			c.proposalTimeout = 2 * testTickInterval
+			proposeToLateFollowers()
+			defer c.delaySyncs(testTiming.StalledTicks, nodeA)()
+			start := time.Now()
+			c.waitUntil("another node leads", func() bool {
+				proposeToLateFollowers()
+				return c.getStatus(nodeB, 1).IsLeader || c.getStatus(nodeC, 1).IsLeader
+			})
+			require.Less(t, time.Since(start), testTiming.ConvertToDuration(testTiming.StalledTicks*3/4), "with syncs of %d ticks", syncTicks)
+		})
+	}
+}
+
 func TestVotersWithSlowDisksElectLeader(t *testing.T) {
 	for _, syncTicks := range []int64{electionTicks, 5 * electionTicks / 2, 5 * electionTicks} {
 		runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {

@@ -30,6 +30,34 @@ func (m *LagMeter) IsLagging(tick, maxTicks int64) bool {
 	return max(m.getAge(tick), m.lastTickCount) > maxTicks
 }
 
+// AcknowledgementMeter measures how long a follower takes to acknowledge new entries.
+type AcknowledgementMeter struct {
+	// awaitedIndex is 0 while the follower has the whole log.
+	awaitedIndex                          uint64
+	startTick, lastEndTick, lastTickCount int64
+}
+
+// RecordIndexes is called at every tick of a leader.
+func (m *AcknowledgementMeter) RecordIndexes(tick int64, matchIndex, lastIndex uint64) {
+	if m.awaitedIndex != 0 && matchIndex >= m.awaitedIndex {
+		*m = AcknowledgementMeter{lastEndTick: tick, lastTickCount: tick - m.startTick}
+	}
+	if m.awaitedIndex == 0 && matchIndex < lastIndex {
+		m.awaitedIndex, m.startTick = lastIndex, tick
+	}
+}
+
+// GetRecentTicks returns the longer of the last and the running measurement, or 0 if none has ended within maxAgeTicks.
+func (m *AcknowledgementMeter) GetRecentTicks(tick, maxAgeTicks int64) int64 {
+	switch {
+	case m.lastTickCount == 0 || tick-m.lastEndTick > maxAgeTicks:
+		return 0
+	case m.awaitedIndex != 0:
+		return max(m.lastTickCount, tick-m.startTick)
+	}
+	return m.lastTickCount
+}
+
 // delayWindow is the inverse of the weight that a DelayMeter gives its last sample.
 const delayWindow = 16
 

@@ -39,8 +39,10 @@ type Follower struct {
 	Health Health
 	// HealthyTicks is for how long it has been responsive and caught up, and SilentTicks the age of its last message.
 	HealthyTicks, SilentTicks int64
-	MatchIndex                uint64
-	IsCatchingUp              bool
+	// AcknowledgementTicks is the time that it took for its last new entries, or 0 if it has acknowledged none during WriteTicks.
+	AcknowledgementTicks int64
+	MatchIndex           uint64
+	IsCatchingUp         bool
 	// IsLeaving means that the membership is removing it, or that the placement lacks it.
 	IsLeaving bool
 }
@@ -143,15 +145,17 @@ func (p *Policy) PlanYield(status Status) Action {
 	if action := p.planResignation(status); action.IsResignation {
 		return action
 	}
-	// A leader whose disk is stalled cannot apply, so it answers no proposal. A follower that is late itself would do no better,
-	// unless the disk has stopped for Timing.StalledTicks.
+	// A leader whose disk is stalled cannot apply, so it answers no proposal. A follower that is late itself must have
+	// shown that it is much faster, unless the disk has stopped for Timing.StalledTicks.
 	isDiskStalled, isApplyOverdue := status.WriteTicks > p.timing.LeaderlessTicks, p.applyLag.getAge(status.Tick) > p.timing.OverdueTicks
 	for _, follower := range status.Followers {
-		hasFasterDisk := isDiskStalled && (!p.isLate(follower.Health) || follower.Health.HasOnlyPenalty || status.WriteTicks > p.timing.StalledTicks)
-		isBetter := hasFasterDisk || !follower.IsLeaving &&
+		hasFasterDisk := isDiskStalled && (follower.Health.HasOnlyPenalty || !p.isLate(follower.Health))
+		isLessSlow := isDiskStalled && (status.WriteTicks > p.timing.StalledTicks || follower.AcknowledgementTicks > 0 && status.WriteTicks > slownessRatio*follower.AcknowledgementTicks)
+		isBetter := hasFasterDisk || isLessSlow || !follower.IsLeaving &&
 			(isApplyOverdue && !p.isLate(follower.Health) || p.isHealthier(follower.Health, status.Health, status.IsDelayPersistent))
 		if isBetter && p.admitTransfer(status, follower, p.timing.RetryTicks) {
-			return Action{Successor: follower.ID}
+			// Raft would abandon a transfer before a slow follower has synced the whole log.
+			return Action{Successor: follower.ID, IsResignation: isLessSlow && !hasFasterDisk}
 		}
 	}
 	return Action{}
