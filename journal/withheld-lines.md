@@ -27,7 +27,7 @@ The router, the partitions and the importer share one implementation, `base/with
 | Around the finalization | The router's map and a partition can have different versions, and format 5 would write an `is_invalid` operation. So a write's record has the format of the router's version. |
 | New importer or client, earlier router | A placeholder would protect nothing there. Requests with one have a query parameter that the earlier router refuses. |
 | Earlier importer, new router | It does not know 424, and would send a grant after a withheld redaction. It names no version, so the router recognizes the earlier Go client by its default headers, and answers 400, which that importer tracks. Its `"refused": true` expects a lasting closure, so that fails the request. Hiding the document of every withheld edit would need no such recognition, but one typing error could hide a whole import. |
-| Earlier feeder, new router | It repeats a withheld line later, and its outbox orders dependent changes. It also [repeats an invalid row indefinitely](bugs/earlier_feeder_never_sends_withheld_lines.md). Behind a put with a lasting conflict, it still never adds a member of a split organization, though nothing leaks. Only the whole earlier rule would change that, so the feeder is upgraded first: the new one works with both routers. |
+| Earlier feeder, new router | It repeats a withheld line later, and its outbox orders dependent changes. It also [repeats an invalid row indefinitely](bugs/earlier_feeder_never_sends_withheld_lines.md). So it does [with a conflict](bugs/earlier_feeder_stalls_behind_conflict.md). |
 | Checkpoints | Neither release can protect the other's failed records, so each starts again. |
 
 Format 4 is not copied into `store/legacy`, which would have repeated about 500 lines. `register.MergeVersion4` has its differences, and `TestRecordsOfVersion4KeepTheirOutcomes` pins 10,000 seeded records to the digest of 5489277e.
@@ -53,7 +53,7 @@ Each leaking history also leaks with 5489277e alone. Every mixture converged aft
 
 ## Cost
 
-- The code did not shrink: the rule added 1,133 lines of Go and deleted 993, without tests. About 220 of the new ones, and 90 of later fixes, only serve cluster version 1 and earlier senders.
+- The code did not shrink: the rule added 1,133 lines of Go and deleted 993, without tests. About 220 of the new ones, and 110 of later fixes, only serve cluster version 1 and earlier senders.
 - A sender that only logs 424 loses valid lines, redactions included, and leaves their registers closed. `GenswitchLinesWithheld` reports any.
 - One invalid document withholds its organization's changed memberships. A line without a readable `org` withholds the rest of its request or import.
 - A withheld revocation is not acknowledged: a late, older grant can win.

@@ -6,7 +6,7 @@
 
 **Cause** One position yields one change. Bounds that shared theirs with a put or a reset were dropped.
 
-**Fix** Every change of a document has the versions that it awaits then. So a change without any also tells a reader that a repair has cleared them. The script's second case, a conflict that raised the bounds, no longer occurs: its setup expects a withheld line.
+**Fix** Every change of a document has the versions that it awaits then. So a change without any also tells a reader that a repair has cleared them. The script's second case, a conflict that raised the bounds, no longer occurs. It now gets its `reset_acl` from an ACL whose `exact_text` the text exceeds.
 
 **Test** `store.TestFeedNamesTheAwaitedVersionsInEachChangeOfADocument`.
 

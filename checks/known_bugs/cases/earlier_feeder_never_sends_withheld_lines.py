@@ -3,11 +3,8 @@
 The feeder is built from the repository's history. With --control, the cluster runs the previous release too.
 """
 import os
-import subprocess
-import tempfile
 
-import feeder_support
-from feeder_support import start_database, start_feeder
+from feeder_support import start_database, start_feeder, use_previous_feeder
 from local_cluster import log_event, poll_until, run_case, start_cluster
 
 PREVIOUS_BINARY = os.environ["GENSWITCH_5489277E_BINARY"]
@@ -34,13 +31,6 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
             return {"readable_count": TICKET_COUNT}, {"readable_count": count_readable_documents()}
 
 
-def run_with_previous_feeder(is_control: bool) -> tuple[object, object]:
-    with tempfile.TemporaryDirectory() as source_directory:
-        archive = subprocess.check_output(["git", "archive", "5489277e"], cwd=os.environ["GENSWITCH_SOURCE"])
-        subprocess.run(["tar", "-x", "-C", source_directory], input=archive, check=True)
-        feeder_support.EXAMPLE_DIRECTORY = os.path.join(source_directory, "examples", "postgresql")
-        return run_scenario(is_control)
-
-
 if __name__ == "__main__":
-    run_case(run_with_previous_feeder)
+    with use_previous_feeder():
+        run_case(run_scenario)

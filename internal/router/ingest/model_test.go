@@ -31,11 +31,12 @@ func listContentVersions(registers registerTable, id rowID) [2]contentVersion {
 
 // sourceSystem makes random changes to a few documents of one user, with rising versions.
 type sourceSystem struct {
-	t           *testing.T
-	random      *rand.Rand
-	registers   registerTable
-	documents   []rowID
-	lastVersion int64
+	t               *testing.T
+	random          *rand.Rand
+	registers       registerTable
+	documents       []rowID
+	lastVersion     int64
+	isEarlierClient bool
 	// readable has the content that the user could read at some time.
 	readable map[contentVersion]bool
 }
@@ -119,6 +120,9 @@ func (s *sourceSystem) sendRequest(writer *Writer, changes []*pb.Operation) []*L
 	if s.random.IntN(4) == 0 {
 		request.RefuseEdits(errOverloaded)
 	}
+	if s.isEarlierClient {
+		request.ServeEarlierClient()
+	}
 	firstCount := s.random.IntN(len(lines) + 1)
 	for _, line := range lines[firstCount:] {
 		if isMembership(line.Operation) && firstCount > 0 {
@@ -157,6 +161,7 @@ func runSeeds(t *testing.T, faultLimit recordFault, run func(*sourceSystem, *sim
 		if seed%4 == 0 {
 			cluster.configuration.ClusterVersion = 1
 		}
+		source.isEarlierClient = seed%8 == 0
 		cluster.injectFaults(seed, faultLimit)
 		run(source, cluster)
 		require.False(t, t.Failed(), "seed %d", seed)

@@ -265,6 +265,17 @@ func TestWithheldLinesOnlyRevoke(t *testing.T) {
 	}
 }
 
+func TestMembershipOfAnEarlierClientPassesAConflictThatHidesItsDocument(t *testing.T) {
+	cluster, conflicting := newSimulatedCluster(t), newPut(wholeOrg, "d", 1, nil)
+	cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 1, &pb.ACL{Version: 1, Allow: []string{"group:g"}}))
+	conflicting.Content.Attributes = []byte("redacted")
+	request, lines := startUnlimitedBulk(cluster.newWriter()), newLines(conflicting, newAddition(wholeOrg, 1))
+	request.ServeEarlierClient()
+	request.AnnounceMembership(wholeOrg, 2)
+	require.Equal(t, []string{"version_conflict", "applied"}, append(writeLines(t, request, lines[:1]), writeLines(t, request, lines[1:])...))
+	require.False(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "d"}))
+}
+
 func TestRequestFailsIfAWithheldLineCannotRevoke(t *testing.T) {
 	for _, fault := range []recordFault{recordRefused, requestLost} {
 		for _, later := range []*pb.Operation{newSetACL(wholeOrg, "d", 2), newAddition(wholeOrg, 1)} {

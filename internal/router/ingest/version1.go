@@ -17,6 +17,18 @@ import (
 
 const maxConcurrentRegisterReads = 32
 
+// ServeEarlierClient selects the records of cluster version 1, in which a conflict hides its document from later membership changes
+// instead of withholding them. The earlier importer relies on that for its refused_edits, and the earlier feeder would repeat a
+// conflict with the same withheld lines indefinitely. It must precede WriteLines.
+func (r *Request) ServeEarlierClient() { r.failures.isFromEarlierClient = true }
+
+// promoteConflict makes a conflict of line's document withhold it, and so the later membership changes too.
+func (f *failureTracker) promoteConflict(line *Line) {
+	if failure, mustFollow := f.protectedConflicts.FindFailure(document.DescribeLine(line.Operation, line.Number)); mustFollow && !isMembership(line.Operation) {
+		f.failedLines.AddFailure(failure)
+	}
+}
+
 // omitHarmlessClosures returns record without the withheld steps that revoke nothing, whose registers record format 4 would
 // close nevertheless. A step whose register cannot be read stays.
 func (r *Request) omitHarmlessClosures(ctx context.Context, partition keyspace.PartitionID, record []step) (kept []step) {
@@ -77,7 +89,8 @@ func (w *Writer) readRevocation(ctx context.Context, partition keyspace.Partitio
 
 // convertToVersion1 replaces operations of request. A withheld one closes its register as an invalid one. An operation on which a
 // later one of the record relies protects its own register after a conflict, since that later one is then still written.
-func convertToVersion1(request *pb.WriteRequest) {
+// So does one for whose index precedesMembership is true.
+func convertToVersion1(request *pb.WriteRequest, precedesMembership func(index int) bool) {
 	operations := request.Operations
 	// An earlier leader would omit an ACL that repeats the lists of a closed register.
 	request.OptionalIndexes = slices.DeleteFunc(request.OptionalIndexes, func(index uint32) bool { return operations[index].IsWithheld })
@@ -85,6 +98,7 @@ func convertToVersion1(request *pb.WriteRequest) {
 	hasLaterACL, hasLaterEdit, hasLaterMembership := map[documentID]bool{}, map[documentID]bool{}, map[string]bool{}
 	for i, operation := range slices.Backward(operations) {
 		id, isEdit := documentID{operation.Org, operation.Id}, document.IsEdit(operation)
+		hasLaterMembership[id.org] = hasLaterMembership[id.org] || precedesMembership(i)
 		precedesGrant := (isEdit || operation.Kind == kindAwaitText) && (hasLaterACL[id] || hasLaterMembership[id.org])
 		closesACL := operation.Acl != nil && (hasLaterEdit[id] || hasLaterMembership[id.org])
 		switch {

@@ -202,17 +202,18 @@ func TestNoGrantOfAnImportPassesARefusedLineOfAnEarlierBatch(t *testing.T) {
 }
 
 // runWithEachSender calls test with a new organization, and a function that sends an invalid line and a later one.
-func runWithEachSender(f *fixture, name string, test func(org *organization, sendLines func(invalid, later string))) {
+func runWithEachSender(f *fixture, name string, test func(org *organization, sendLines func(invalid, later string, isWithheld bool))) {
 	for sender, separator := range map[string]string{"bulk": "", "one-batch": "", "two-batches": otherBatches} {
 		org := f.newOrganization(name + "-" + sender)
 		f.t.Log(org.name)
-		test(org, func(invalid, later string) {
+		test(org, func(invalid, later string, isWithheld bool) {
 			// Only import reads a plain document, which has no op.
 			if sender == "bulk" && strings.HasPrefix(invalid, `"op"`) {
-				require.Equal(f.t, http.StatusBadRequest, org.writeOrgLines(invalid, later)[0])
-			} else {
-				f.importWithRefusals(org.formatOrgLines(`"op":"delete","id":"other","version":1`, invalid) + separator + org.formatOrgLines(later))
+				require.Equal(f.t, []int{http.StatusBadRequest, map[bool]int{false: http.StatusOK, true: http.StatusFailedDependency}[isWithheld]}, org.writeOrgLines(invalid, later))
+				return
 			}
+			exitCode, output := f.importLines(org.formatOrgLines(`"op":"delete","id":"other","version":1`, invalid) + separator + org.formatOrgLines(later))
+			require.Equal(f.t, []any{5, isWithheld}, []any{exitCode, strings.Contains(output, "1 valid records were withheld")}, output)
 		})
 	}
 }
@@ -236,9 +237,9 @@ func TestNoEditPassesTheACLOfAnInvalidPut(t *testing.T) {
 		"plain-invalid-list":  `"id":"t-1","version":2,"allow":"user:bo"`,
 		"plain-malformed":     `"id":"t-1","version":2,"allow":["user:bo",]`,
 	} {
-		runWithEachSender(f, name, func(org *organization, sendLines func(invalid, later string)) {
+		runWithEachSender(f, name, func(org *organization, sendLines func(invalid, later string, isWithheld bool)) {
 			org.writeOrgLines(secretFields, addEveFields)
-			sendLines(invalid, redactionFields+"3")
+			sendLines(invalid, redactionFields+"3", true)
 			org.requireBody("t-1", "secret")
 			org.writeOrgLines(`"op":"set_acl","id":"t-1","version":2,"allow":["user:eve"]`, redactionFields+"3")
 			org.requireBody("t-1", "redacted")
@@ -260,9 +261,9 @@ func TestCorrectedPutNeedsNoNewVersionOfWhatItRepeats(t *testing.T) {
 		"null-acl":       {redactionFields + `2,"subject":"a","acl":null`, redactionFields + "2"},
 		"plain-repeated": {`"id":"t-1","body":"redacted","url":"a",` + allow + "]", redactionFields + "1" + acl},
 	} {
-		runWithEachSender(f, name, func(org *organization, sendLines func(invalid, later string)) {
+		runWithEachSender(f, name, func(org *organization, sendLines func(invalid, later string, isWithheld bool)) {
 			org.writeOrgLines(redactionFields + "1" + acl)
-			sendLines(test.invalid, addEveFields)
+			sendLines(test.invalid, addEveFields, true)
 			require.Equal(t, []int{http.StatusOK}, org.writeOrgLines(test.correction))
 			org.requireReaders("t-1", "eve")
 		})
@@ -294,15 +295,15 @@ func TestRepeatedInvalidLineDoesNotUndoItsCorrection(t *testing.T) {
 		"plain":         {`"id":"t-1","version":2,"subject":"%s"`, redactionFields + "2"},
 		"attributes":    {`"op":"set_attributes","id":"t-1","version":2,"attributes":"%s"`, `"op":"set_attributes","id":"t-1","version":2,"attributes":{"a":1}`},
 	} {
-		runWithEachSender(f, name, func(org *organization, sendLines func(invalid, later string)) {
+		runWithEachSender(f, name, func(org *organization, sendLines func(invalid, later string, isWithheld bool)) {
 			org.writeOrgLines(secretFields)
 			for range 2 {
-				sendLines(fmt.Sprintf(test.invalidFormat, "a"), addEveFields)
+				sendLines(fmt.Sprintf(test.invalidFormat, "a"), addEveFields, true)
 				org.requireReaders("t-1")
 			}
 			require.Equal(t, []int{http.StatusOK, http.StatusOK}, org.writeOrgLines(test.correction, addEveFields))
 			for _, value := range []string{"a", "b"} {
-				sendLines(fmt.Sprintf(test.invalidFormat, value), addEveFields)
+				sendLines(fmt.Sprintf(test.invalidFormat, value), addEveFields, false)
 				org.requireReaders("t-1", "eve")
 			}
 		})
