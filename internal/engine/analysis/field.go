@@ -47,8 +47,10 @@ func (f *Field) setTokenCount(count int) {
 	f.Ends = f.Ends[:count]
 }
 
+// growTokens gives Starts and Ends at least the capacity of Terms, which is the only one that setTokenCount tests.
 func (f *Field) growTokens(count int) {
-	f.Terms, f.Starts, f.Ends = resizeSlice(f.Terms, count), resizeSlice(f.Starts, count), resizeSlice(f.Ends, count)
+	f.Terms = resizeSlice(f.Terms, count)
+	f.Starts, f.Ends = resizeSlice(f.Starts, cap(f.Terms)), resizeSlice(f.Ends, cap(f.Terms))
 }
 
 // computePositions fills Positions. Most schemes leave no gaps, and then the previous text's are still right.

@@ -124,3 +124,15 @@ func TestPrefixOfVisibleTextEndsWithinALongToken(t *testing.T) {
 		require.True(t, bytes.HasPrefix(whole.Text, prefix.Text))
 	}
 }
+
+func TestFieldOfSectionsCanBeReused(t *testing.T) {
+	a, selector := NewAnalyzer(mustParseScheme(t, InitialSchemeJSON)), TermSelector{func([]byte) bool { return false }, func(_, _, _ int) error { return nil }}
+	for wordCount := 100; wordCount < 3000; wordCount += 100 {
+		var field Field
+		require.NoError(t, a.selectOccurrences([]byte(strings.Repeat("word ", wordCount)), &field, selector, sectionSize{50, 50}))
+		for _, laterCount := range []int{wordCount + 1, 2 * wordCount} {
+			a.AnalyzeField([]byte(strings.Repeat("word ", laterCount)), &field)
+			require.Len(t, field.Ends, laterCount)
+		}
+	}
+}

@@ -19,6 +19,7 @@ type highlighter struct {
 	withPrefix  []*sequence
 	bodyPhrases []*sequence // without a prefix
 	maxOffset   uint32      // bounds the distance between two tokens of one occurrence
+	hasParts    bool        // in one of sequences
 
 	// prepareOnce guards the remaining fields, which only a query that reads texts needs.
 	prepareOnce  sync.Once
@@ -94,6 +95,7 @@ func (q *Query) prepareHighlighter(included []clause) {
 				q.terms[s.tokens[0].term].isStandalone = true
 				continue
 			}
+			h.hasParts = h.hasParts || len(s.parts) > 0
 			h.sequences, h.maxOffset = append(h.sequences, s), max(h.maxOffset, s.lastOffset+uint32(len(s.parts)))
 		}
 	}
@@ -162,10 +164,10 @@ func (a *textAnalyzer) collectTokens(q *Query, text []byte, contentType document
 	slices.SortFunc(a.tokens, func(left, right textToken) int { return cmp.Compare(left.term, right.term) })
 }
 
-// isMarkerOfQuery reports whether term is a marker without a term, one whose term may be cut, or one of a term of q or a completion.
+// isMarkerOfQuery reports whether term is a marker that orders the parts of a sequence, one whose term may be cut, or one of a term of q or a completion.
 func (a *textAnalyzer) isMarkerOfQuery(q *Query, term []byte) bool {
 	marked, isMarker := analysis.CutPartMarker(term)
-	return isMarker && (len(marked) == 0 || len(term) > analysis.MaxTermBytes-utf8.UTFMax ||
+	return isMarker && (len(marked) == 0 && q.highlighter.hasParts || len(term) > analysis.MaxTermBytes-utf8.UTFMax ||
 		findTerm(q, marked) != noTerm || q.scoredPrefixCount > 0 && len(a.findPrefixes(q, marked)) > 0)
 }
 

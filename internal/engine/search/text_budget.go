@@ -23,8 +23,8 @@ type TextBudget struct {
 func (a *textAnalyzer) checkSection(tokenCount, occurrenceCount, termCount int) error {
 	byteCount := int64(analysis.SelectionBytes + tokenCount*bytesPerTextToken + occurrenceCount*bytesPerTextOccurrence + termCount*bytesPerTextTerm)
 	if byteCount > maxTextAnalysisBytes {
-		return apierror.New(apierror.TooLarge, "the text of a hit has over %d matches, which need over %d MiB; use longer prefixes, "+
-			"or omit passages and title_highlights", occurrenceCount, maxTextAnalysisBytes>>20)
+		return apierror.New(apierror.TooLarge, "the text of a hit has over %d words and identifiers that a term, a prefix or a phrase "+
+			"of the query may match, which need over %d MiB; omit passages and title_highlights", occurrenceCount, maxTextAnalysisBytes>>20)
 	}
 	if a.reserveMemory != nil {
 		if err := a.reserveMemory(byteCount); err != nil {

@@ -119,3 +119,16 @@ func TestThesauriStayWithinTheirCache(t *testing.T) {
 	require.NotZero(t, cache.entries.EstimatedSize())
 	runtime.KeepAlive(values)
 }
+
+func TestMarkersOfOtherIdentifiersAreNoMatchesOfAWord(t *testing.T) {
+	const tokenCount = 100_000
+	var reservedBytes int64
+	_, err := parseTechnicalQuery(t, "ticket", Environment{}).HighlightTitle([]byte("ticket"+strings.Repeat(" 0x0", tokenCount)), document.PlainText, TextBudget{
+		ReserveMemory: func(byteCount int64) error {
+			reservedBytes = byteCount
+			return nil
+		},
+	})
+	require.NoError(t, err)
+	require.Less(t, reservedBytes, int64(analysis.SelectionBytes+tokenCount*(bytesPerTextToken+bytesPerTextOccurrence)))
+}
