@@ -129,11 +129,9 @@ func (r *repair) hasStuckFence(state client.RegisterState) bool {
 // checkKeptValue fails if a value that no begin has discarded may be stuck too: the completion would then expose that mistake.
 // state precedes the reading of the source, whose sourceVersion is 0 if COMMAND has printed none.
 func (r *repair) checkKeptValue(state client.RegisterState, sourceVersion int64) error {
-	for index, minVersion := range r.minVersions {
-		if state.Version >= minVersion && state.Version > sourceVersion && (sourceVersion != 0 || state.Version <= r.stuckVersions[index]) {
-			return fmt.Errorf("the %s has version %d, which may be a mistake too, and no line has that version or a later one: "+
-				"print the %[1]s, or add --stuck-version %[2]d with its --min-stuck-version", state.Kind, state.Version)
-		}
+	if len(r.minVersions) > 0 && state.Version >= slices.Min(r.minVersions) && state.Version > sourceVersion {
+		return fmt.Errorf("the %s has version %d, which may be a mistake too, and no line has that version or a later one: "+
+			"print the %[1]s, or add --stuck-version %[2]d with its --min-stuck-version", state.Kind, state.Version)
 	}
 	return nil
 }

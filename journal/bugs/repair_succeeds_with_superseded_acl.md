@@ -14,4 +14,4 @@ it writes nothing, names that version, and exits with 4. The document stays clos
 
 **Test.** `e2e.TestRepairCommandLeavesNoNamedMistake`.
 
-**Cost.** A command that prints no ACL now fails if the ACL's version is in the named range.
+**Cost.** A command that prints no ACL now fails if the ACL's version is `--min-stuck-version` or higher, and the reverse.

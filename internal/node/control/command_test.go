@@ -108,7 +108,7 @@ func TestRepeatedAndLateCommands(t *testing.T) {
 					for _, other := range issued {
 						other.laterKinds = append(other.laterKinds, request.kind)
 					}
-				case apierror.HasCode(err, apierror.NoRollbackTarget) && strings.Contains(err.Error(), "canceled"):
+				case apierror.HasCode(err, apierror.NoRollbackTarget) && strings.Contains(err.Error(), "neither active"):
 					for _, other := range issued {
 						if other.kind == "cutover" || other.kind == "stage" {
 							other.laterKinds = append(other.laterKinds, request.kind)

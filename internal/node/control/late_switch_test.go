@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,6 +70,15 @@ func TestRollbackCancelsCutoverThatWaitsForItsBuild(t *testing.T) {
 		f.expectCode(apierror.EpochConflict)(nil, pollGeneration())
 		f.expectCode(apierror.EpochConflict)(nil, f.sendAttempt("cutover", pending))
 	})
+}
+
+func TestRefusedRollbackPromisesItsCancellationOnlyAfterTheFinalization(t *testing.T) {
+	for _, clusterVersion := range []uint32{1, 2} {
+		configuration := &pb.Configuration{ClusterVersion: clusterVersion, Route: &pb.Route{ActiveGenerationId: 1}, Generations: []*pb.Generation{{Id: 2, Name: "g2"}}}
+		err := applyRollback(&pb.ClusterMap{Configuration: configuration, RouteChange: &pb.RouteChange{}}, &pb.CommandRecord{}, &pb.RollbackRequest{From: "g2"}, false)
+		require.ErrorContains(t, err, "neither active")
+		require.Equal(t, clusterVersion == 2, strings.Contains(err.Error(), "canceled"))
+	}
 }
 
 func TestRollbackAwaitsAnnouncementAfterFailover(t *testing.T) {

@@ -50,7 +50,7 @@ func planRollback(route *pb.Route, from *pb.Generation) (*pb.Route, error) {
 		// The active generation keeps its own rollback target.
 		return &pb.Route{ActiveGenerationId: route.ActiveGenerationId, PreviousGenerationId: route.PreviousGenerationId, WithdrawnGenerationId: from.Id}, nil
 	case from.Id != route.ActiveGenerationId:
-		return nil, apierror.New(apierror.NoRollbackTarget, "generation %q is neither active nor being rolled out; any pending cutover to it is canceled", from.Name)
+		return nil, apierror.New(apierror.NoRollbackTarget, "generation %q is neither active nor being rolled out", from.Name)
 	case route.PreviousGenerationId == 0:
 		return nil, apierror.New(apierror.NoRollbackTarget, "no generation that was active before %q exists", from.Name)
 	}

@@ -55,6 +55,11 @@ func TestRepairCommandLeavesNoNamedMistake(t *testing.T) {
 	}
 	runRepair(0, "both", putWithACL, append(formatRange(minVersion, laterVersion), formatRange(minVersion, earlierVersion)...)...)
 	org.requireReaders("both", "ann")
+
+	// The content's mistake is above the range that names the ACL's.
+	org.writeOperations(newPut("later", laterVersion, earlierVersion))
+	require.Contains(t, runRepair(4, "later", `{"op": "set_acl", "version": 4, "allow": ["user:ann"]}`, formatRange(minVersion, earlierVersion)...), fmt.Sprint(laterVersion))
+	org.requireReaders("later")
 }
 
 func TestErasedMembershipHasNoRegister(t *testing.T) {
