@@ -56,6 +56,8 @@ are those of the commit and machine that an entry describes.
 | [Ranking](ranking.md) | Which boosts, spellings and parameters do the presets have? |
 | [Columns](columns.md) | How are filters, sorts, totals, facets and groups answered for every match? |
 | [The engine's worst cases](engine-gaps.md) | What fixed them, and what failed to lower the mean? |
+| [Analysis in sections](analysis-sections.md) | How is a large text indexed in bounded memory, with the same terms? |
+| [Query rules](query-rules.md) | How do typos, synonyms and conditions agree, also during an upgrade? |
 
 ## Serving requests
 
@@ -84,6 +86,7 @@ are those of the commit and machine that an entry describes.
 | [CPU time of serving](serving-cpu.md) | Where do the live load's cores go, and why would one message loop not reach 3 cores? |
 | [Pacing bulk work](bulk-pacing.md) | How do imports and returning nodes leave the cores to searches? |
 | [Search load on nine machines](search-load.md) | What delays searches during a build? |
+| [Withheld lines](withheld-lines.md) | What happens to the lines after an invalid or conflicting one? |
 
 ## Storage and replication
 
@@ -107,6 +110,9 @@ are those of the commit and machine that an entry describes.
 | [Majority reads](majority-reads.md) | How does a read barrier pass without the leader? |
 | [Message counts](message-counts.md) | Which frames of an edit could go, and do links beat gRPC? |
 | [Fence ranges](fence-ranges.md) | Which versions does a repair fence? |
+| [Adopted memberships](adopted-memberships.md) | Whose replies count in a membership that is ahead of the log? |
+| [Limits of replication](replication-limits.md) | Which suspected losses are no bugs, and which have no fix? |
+| [Interrupted transfers](interrupted-transfers.md) | Why does a slow snapshot never complete beside erasures? |
 
 ## Cluster and operations
 
@@ -138,6 +144,9 @@ are those of the commit and machine that an entry describes.
 | [Certificate rotation](certificate-rotation.md) | How does the internal certificate change without a restart or new tokens? |
 | [Vacant partitions](vacant-partitions.md) | Which partitions can be removed after an erasure? |
 | [Bulk load on separate machines](bulk-machines.md) | What limits its rate? |
+| [Promotion](promotion.md) | When does a standby open? |
+| [Earlier exports](earlier-exports.md) | What can a restore of an earlier release's export not guarantee? |
+| [Copyset exchanges](copyset-exchanges.md) | Why do an upgraded cluster's replicas stay outside copysets? |
 
 ## Testing and reviews
 
@@ -156,6 +165,7 @@ are those of the commit and machine that an entry describes.
 | [Review of the design](design-review.md) | What was written twice, dead or misplaced, why were the tests slow, and how were the largest types split? |
 | [Second review](second-review.md) | What did an independent review of the changes since 0.1.0 find? |
 | [Mixed histories](mixed-histories.md) | How is a mix of repairs, backups, restores, splits and overload checked? |
+| [Independent tests](independent-tests.md) | What did the tests of 0.3.0 and of its fixes run and find? |
 
 ## Measuring
 
