@@ -10,4 +10,4 @@
 
 **Test** `TestLargeAppendUsesLinkThatFollowerHasDialed`.
 
-**Cost** Heartbeats then queue behind large appends. A snapshot still needs the leader's own connection, and a leader with the lower ID has no such link.
+**Cost** Heartbeats then queue behind large appends. A snapshot still needs the leader's own connection.

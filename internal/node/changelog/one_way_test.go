@@ -64,3 +64,13 @@ func TestLargeAppendUsesLinkThatFollowerHasDialed(t *testing.T) {
 		c.requireValues(1, c.appendValues(1, 1, 2*largeAppendBytes), followerIndex, leaderIndex)
 	})
 }
+
+func TestLowerIDAnswersOnLinkThatHigherIDHasDialed(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(_ *testing.T, c *testCluster) {
+		nodeIndexes := c.sortNodesByID()
+		c.moveLeadership(nodeIndexes[2])
+		c.blockDials(nodeIndexes[0], nodeIndexes[1])
+		c.stopNode(nodeIndexes[2])
+		c.requireValues(1, c.appendValues(1, 1, 2*largeAppendBytes), nodeIndexes[:2]...)
+	})
+}
