@@ -46,6 +46,21 @@ func (c *Coordinator) checkLoadedBackup(ctx context.Context, loaded *pb.Restore)
 	return nil
 }
 
+// checkLatestSequence fails if the repository can be read, and its latest backup is earlier than the last complete backup of loaded.
+func (c *Coordinator) checkLatestSequence(ctx context.Context, loaded *pb.Restore) error {
+	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	defer cancel()
+	var latest uint64
+	j, err := c.openJob(ctx, loaded.Source.Url, false)
+	if err == nil {
+		latest, err = j.repository.FindLatestSequence(ctx, repository.KindBackup)
+	}
+	if err == nil && latest < loaded.LastBackup.Sequence {
+		return fmt.Errorf("backup %d has been replaced or deleted since it was loaded, and the repository's latest is %d", loaded.LastBackup.Sequence, latest)
+	}
+	return nil
+}
+
 func joinWarnings(first, second string) string { return strings.Trim(first+"; "+second, "; ") }
 
 func describeUnknownErasures(loaded *pb.Restore, cause string) string {

@@ -31,6 +31,15 @@ func (f *fixture) activateStandby() error {
 	return err
 }
 
+func (f *fixture) activateNamedBackup(sequence uint64) (*pb.Restore, error) {
+	f.CommitCommand = func(ctx context.Context, _ *pb.CommandIdentity, apply func(*pb.ClusterMap, *pb.CommandRecord) error) (*pb.ClusterMap, *pb.CommandRecord, error) {
+		updated, err := f.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error { return apply(next, &pb.CommandRecord{}) })
+		return updated, nil, err
+	}
+	creation := &pb.RestoreCreation{Source: &pb.RestoreSource{Url: f.url, Sequence: sequence, Activates: true}}
+	return f.ChangeRestore(f.t.Context(), &pb.ChangeRestoreRequest{Id: "standby", Identity: &pb.CommandIdentity{}, Change: &pb.ChangeRestoreRequest_Creation{Creation: creation}})
+}
+
 func TestLineIndexesDoNotDependOnErasedLines(t *testing.T) {
 	f := newFixture(t)
 	f.addBackup(1, 1, 0, "erased", "shop")
@@ -115,13 +124,26 @@ func TestNamedBackupMustBeTheLoadedOne(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(f.directory))
 	f.addManifest(&pb.BackupManifest{Kind: repository.KindBackup, Sequence: 1, FirstSequence: 1, CutId: 2})
-	f.CommitCommand = func(ctx context.Context, _ *pb.CommandIdentity, apply func(*pb.ClusterMap, *pb.CommandRecord) error) (*pb.ClusterMap, *pb.CommandRecord, error) {
-		updated, err := f.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error { return apply(next, &pb.CommandRecord{}) })
-		return updated, nil, err
-	}
-	creation := &pb.RestoreCreation{Source: &pb.RestoreSource{Url: f.url, Sequence: 1, Activates: true}}
-	_, err := f.ChangeRestore(t.Context(), &pb.ChangeRestoreRequest{Id: standby.Id, Identity: &pb.CommandIdentity{}, Change: &pb.ChangeRestoreRequest_Creation{Creation: creation}})
+	_, err := f.activateNamedBackup(1)
 	require.ErrorContains(t, err, "has been replaced")
 	_, err = l.loadNextBackups(t.Context(), standby)
 	require.ErrorContains(t, err, "has been replaced")
+}
+
+func TestRefusalAdvisesNoBackupOfADeletedRepository(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0)
+	f.addStandby()
+	f.updateMap(func(next *pb.ClusterMap) { next.Configuration.Restores[0].LastBackup.Sequence = 3 })
+	_, err := f.activateNamedBackup(1)
+	require.ErrorContains(t, err, "has been replaced")
+	activated, err := f.activateNamedBackup(3)
+	require.NoError(t, err)
+	require.Contains(t, activated.Warning, "has been replaced")
+}
+
+func TestRenamedCopyTakesNoErasure(t *testing.T) {
+	l := &loader{job: newFixture(t).newJob()}
+	_, err := l.sendErasures(t.Context(), &pb.Restore{Org: "store", Source: &pb.RestoreSource{Org: "shop"}}, &uploadPlan{erasedOrgs: []string{"shop"}}, 0)
+	require.ErrorContains(t, err, "takes no further backup")
 }

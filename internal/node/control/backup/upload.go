@@ -157,6 +157,8 @@ func (l *loader) sendErasures(ctx context.Context, current *pb.Restore, plan *up
 	recorded, err := l.readPlannedErasures(ctx, current, plan)
 	if err != nil {
 		return nil, err
+	} else if isRenamed(current) && len(recorded) > 0 {
+		return nil, apierror.New(apierror.OrgErased, "organization %q has been erased, so its copy %q takes no further backup", current.Source.Org, current.Org)
 	}
 	batch := upload.Batch{Record: &pb.RestoreRecord{RestoreId: l.restoreID, UploadNumber: current.UploadNumber, Stream: uint32(len(plan.streams)), CompleteIndex: previousIndex + 1<<lineCountBits}}
 	for _, org := range recorded {

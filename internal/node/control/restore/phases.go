@@ -19,6 +19,7 @@ const retryDelay = 250 * time.Millisecond
 func (c *Coordinator) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	workers.Go(func() { c.runAdoptions(ctx) })
 	isRunning, finishedIDs := map[string]bool{}, make(chan string, maxRunningCount)
 	for {
 		current, mapChanged := c.Watcher.SubscribeToMap()

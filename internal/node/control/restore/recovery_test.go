@@ -38,3 +38,14 @@ func TestEndOfARestoreUsesNewFieldsOnlyFromVersion2(t *testing.T) {
 		require.Len(t, m.Configuration.RestoreEnds, int(clusterVersion-1))
 	}
 }
+
+func TestEndOfARestoreRepeatsTheAdoptionAfterARecovery(t *testing.T) {
+	m, restore := newReceivingRestore(t)
+	m.Configuration.RecoveryNumber, m.FinishedRecoveryNumber = 2, 2
+	require.False(t, needsAdoption(m, 0))
+	endRestore(m, restore, m.Configuration, phaseCanceled)
+	require.True(t, needsAdoption(m, 0))
+	require.False(t, needsAdoption(m, restore.EndRevision))
+	m.Configuration.RecoveryNumber++
+	require.False(t, needsAdoption(m, 0))
+}
