@@ -86,6 +86,8 @@ func (r *restorer) setRestore(restore *client.Restore, err error) error {
 func (r *restorer) uploadInputs(ctx context.Context, inputs []RestoreInput, manifests [][]backup.Manifest) error {
 	r.progress.ReadBytes = 0
 	var backupIndex int
+	// skippedRefusal is that of an increment which ends before soughtPosition. It applies unless a later backup reaches that position.
+	var skippedRefusal error
 	for i, input := range inputs {
 		err := r.readInput(ctx, input, func(reader *backup.Reader) error {
 			for indexInInput := 0; ; indexInInput++ {
@@ -115,8 +117,11 @@ func (r *restorer) uploadInputs(ctx context.Context, inputs []RestoreInput, mani
 					r.soughtPosition = ""
 					err = r.uploadBackup(ctx, reader, &manifests[i][indexInInput])
 				default:
-					r.soughtPosition = ""
-					err = r.uploadBackup(ctx, reader, nil)
+					if err = r.uploadBackup(ctx, reader, nil); client.HasCode(err, client.CodeRestoreConflict) && r.endsBeforeSoughtPosition(reader.GetManifest()) {
+						skippedRefusal, err, r.summary.SkippedBackupCount = err, nil, backupIndex
+					} else {
+						r.soughtPosition = ""
+					}
 				}
 				if err != nil {
 					return err
@@ -128,7 +133,7 @@ func (r *restorer) uploadInputs(ctx context.Context, inputs []RestoreInput, mani
 		}
 	}
 	if r.soughtPosition != "" {
-		return newRestoreConflict("the backups neither include nor continue the last one of restore %q, at position %s", r.summary.ID, r.soughtPosition)
+		return cmp.Or(skippedRefusal, newRestoreConflict("the backups neither include nor continue the last one of restore %q, at position %s", r.summary.ID, r.soughtPosition))
 	}
 	return nil
 }
@@ -140,6 +145,11 @@ func (r *restorer) mayPrecedeSoughtPosition(header backup.Header) bool {
 	}
 	// An increment of FeedVersion may overlap its parent. Unless the inputs repeat the chain, only the cluster can judge it, at its trailer.
 	return (header.Version != backup.FeedVersion || r.summary.SkippedBackupCount > 0) && header.GetParentPosition() != r.soughtPosition
+}
+
+// endsBeforeSoughtPosition reports whether manifest has a trailer with an earlier position. Those of FeedVersion compare bytewise.
+func (r *restorer) endsBeforeSoughtPosition(manifest backup.Manifest) bool {
+	return manifest.Version == backup.FeedVersion && manifest.Position != "" && manifest.Position < r.soughtPosition
 }
 
 // openRestore finds or creates the target's restore, and counts the backups that it has already.

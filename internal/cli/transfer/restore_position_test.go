@@ -16,3 +16,11 @@ func TestRepeatedChainOfAnEarlierReleaseIsSkippedUpToThePosition(t *testing.T) {
 	require.True(t, r.mayPrecedeSoughtPosition(backup.Header{Version: backup.FeedVersion, After: "2"}))
 	require.False(t, r.mayPrecedeSoughtPosition(backup.Header{Version: backup.FeedVersion, After: "3"}))
 }
+
+func TestRefusedIncrementIsSkippedOnlyIfItEndsBeforeThePosition(t *testing.T) {
+	r := &restorer{soughtPosition: "3"}
+	for position, expected := range map[string]bool{"": false, "2": true, "3": false, "4": false} {
+		manifest := backup.BuildManifest(backup.FeedVersion, "", "1", position)
+		require.Equal(t, expected, r.endsBeforeSoughtPosition(manifest), position)
+	}
+}
