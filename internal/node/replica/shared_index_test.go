@@ -66,7 +66,7 @@ func TestIndexHoldsExactlyTheOrgsThatAGenerationUsesItFor(t *testing.T) {
 	require.Equal(t, documentCount, n.countIndexedDocuments(r))
 }
 
-func TestPauseHoldsTheOrgsThatOnlyThePausedGenerationNeeds(t *testing.T) {
+func TestSharedIndexStaysCurrentForAPausedGenerationWithoutSharingItsLag(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	r := n.loadParent(10)
 	first := r.state.Load().configuration.Generations[0]
@@ -79,16 +79,18 @@ func TestPauseHoldsTheOrgsThatOnlyThePausedGenerationNeeds(t *testing.T) {
 
 	paused := whole.CloneVT()
 	paused.Ready, paused.Paused = false, true
-	n.applyGenerations(r, first, paused, overridden)
-	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, "new", 1, "ticket", nil), storetest.NewPut("other", "new", 1, "ticket", nil)}})
+	// Pausing the other generation too gives the shared index a backlog, as a slow document would.
+	stalled := overridden.CloneVT()
+	stalled.Paused = true
+	n.applyGenerations(r, first, paused, stalled)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, "new", 1, "ticket", nil)}})
 	current := r.state.Load()
 	require.Eventually(t, func() bool { return current.generations[3].GetBacklog().IsEmpty() }, time.Minute, time.Millisecond)
 	require.False(t, current.generations[2].GetBacklog().IsEmpty(), "the paused generation has indexed an edit")
 	require.Positive(t, current.generations[2].GetStatus().LagSeconds)
-	require.Zero(t, current.generations[3].GetStatus().LagSeconds)
 	require.Zero(t, current.getIndexingLag(current.catalog.GetOrg(splitOrg)))
 
-	n.applyGenerations(r, first, whole, overridden)
+	n.applyGenerations(r, first, paused, overridden)
 	require.Eventually(t, func() bool { return current.generations[2].GetBacklog().IsEmpty() }, time.Minute, time.Millisecond)
-	require.EqualValues(t, 12, shared.GetStatus().SegmentDocumentCount)
+	require.EqualValues(t, 11, shared.GetStatus().SegmentDocumentCount)
 }

@@ -15,29 +15,6 @@ func (ix *Index) submitJob(submitted job) {
 	ix.indexer.scheduler.submitJob(guarded)
 }
 
-// submitRound is submitJob for the start of a round, whose flow is its organization. It holds the round while only paused
-// generations use the index for that organization. The scan does not pass here, since it has one status for all generations.
-func (ix *Index) submitRound(start job) {
-	ix.mutex.Lock()
-	defer ix.mutex.Unlock()
-	if settings := ix.GetSettings(); settings.RunningScope.ContainsOrg(start.flow) || !settings.Scope.ContainsOrg(start.flow) {
-		ix.submitJob(start)
-	} else {
-		ix.pausedRounds = append(ix.pausedRounds, start)
-	}
-}
-
-// resumeRounds must follow a change of the settings.
-func (ix *Index) resumeRounds() {
-	ix.mutex.Lock()
-	paused := ix.pausedRounds
-	ix.pausedRounds = nil
-	ix.mutex.Unlock()
-	for _, start := range paused {
-		ix.submitRound(start)
-	}
-}
-
 // selectQueue keeps the backlog of one generation from delaying the rounds of another.
 func (ix *Index) selectQueue(submitted job) (class jobClass, flow string) {
 	settings := ix.GetSettings()

@@ -23,14 +23,6 @@ func IsIndexUsed(configuration *pb.Configuration, key generation.Key) bool {
 	})
 }
 
-// extendScope returns added, together with current if that is set.
-func extendScope(current sharing.Scope, isSet bool, added sharing.Scope) sharing.Scope {
-	if !isSet {
-		return added
-	}
-	return current.Union(added)
-}
-
 // describeIndexes returns settings that satisfy every generation that uses an index.
 func describeIndexes(configuration *pb.Configuration) (map[generation.Key]generation.Settings, error) {
 	described := map[generation.Key]generation.Settings{}
@@ -48,11 +40,10 @@ func describeIndexes(configuration *pb.Configuration) (map[generation.Key]genera
 				}}
 			}
 			settings.Scope = settings.Scope.Union(scope)
-			if description.Ready {
-				settings.ReadyScope = extendScope(settings.ReadyScope, settings.Ready, scope)
-			}
-			if !description.Paused {
-				settings.RunningScope = extendScope(settings.RunningScope, !settings.Paused, scope)
+			if description.Ready && settings.Ready {
+				settings.ReadyScope = settings.ReadyScope.Union(scope)
+			} else if description.Ready {
+				settings.ReadyScope = scope
 			}
 			settings.Paused, settings.Ready = settings.Paused && description.Paused, settings.Ready || description.Ready
 			settings.IsActive = settings.IsActive || description.Id == configuration.Route.GetActiveGenerationId()
