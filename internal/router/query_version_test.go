@@ -9,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/router/cursor"
 )
 
@@ -67,4 +68,15 @@ func TestEverySearchOfATokenHasItsScopeAndVersion2(t *testing.T) {
 	node.runLocked(func() { require.Equal(t, [][]string{{"status"}, {"status"}}, scopes) })
 	f.finalizeUpgrade()
 	f.expectProblem("POST /v1/orgs/o/search", strings.NewReader(nextPage), 410, "before an upgrade")
+
+	for name, expectedStatus := range map[string]int{"status": 200, "updated": 410} {
+		next := f.server.watcher.GetMap().Encoded.CloneVT()
+		next.Version++
+		scheme := fmt.Appendf(nil, `%s,"overrides":[{"orgs":["o"],"scorer":{"type":"bm25","recency":{"attribute":%q}}}]}`,
+			strings.TrimSuffix(analysis.InitialSchemeJSON, "}"), name)
+		next.Configuration.Generations = []*pb.Generation{{Id: 1, Name: "g1", Scheme: scheme}}
+		require.NoError(t, f.server.watcher.OfferMap(next))
+		reply, text := f.sendRequest("POST /v1/orgs/o/search", strings.NewReader(nextPage))
+		require.Equal(t, expectedStatus, reply.StatusCode, "recency of %s: %s", name, text)
+	}
 }

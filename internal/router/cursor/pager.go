@@ -9,6 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/version"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
@@ -65,7 +66,8 @@ func (p *Pager) ApplyCursor(ctx context.Context, query *pb.SearchRequest, text s
 	}
 	// The scores of version 1 reveal the recency attribute, even if the scope omits it.
 	if len(query.AttributeScope) > 0 && position.Statistics.GetExpansion().GetRecencyTime() != 0 &&
-		version.Version(position.QueryVersion) < version.Version2 && version.GetVersion(current.Configuration) >= version.Version2 {
+		version.Version(position.QueryVersion) < version.Version2 && version.GetVersion(current.Configuration) >= version.Version2 &&
+		!isRecencyInScope(query, p.findGeneration(position.GenerationID)) {
 		return false, apierror.New(apierror.GenerationGone, "cursor is from before an upgrade that changed this token's scores: start again at the first page")
 	}
 	query.GenerationId, query.Statistics, query.After = position.GenerationID, position.Statistics, position.After
@@ -75,14 +77,25 @@ func (p *Pager) ApplyCursor(ctx context.Context, query *pb.SearchRequest, text s
 	return isGenerationNamed || position.IsGenerationNamed, nil
 }
 
-// getSnapshotTimestamp returns 0 for the first generation, and for one that the router's map lacks.
-func (p *Pager) getSnapshotTimestamp(generationID uint64) uint64 {
+// findGeneration returns nil for a generation that the router's map lacks.
+func (p *Pager) findGeneration(generationID uint64) *pb.Generation {
 	for _, generation := range p.Routing.GetMap().Configuration.GetGenerations() {
 		if generation.Id == generationID {
-			return generation.SnapshotTimestamp
+			return generation
 		}
 	}
-	return 0
+	return nil
+}
+
+// getSnapshotTimestamp returns 0 for the first generation, and for one that the router's map lacks.
+func (p *Pager) getSnapshotTimestamp(generationID uint64) uint64 {
+	return p.findGeneration(generationID).GetSnapshotTimestamp()
+}
+
+// isRecencyInScope reports whether query.AttributeScope lists the recency attribute that generation has for query.Org.
+func isRecencyInScope(query *pb.SearchRequest, generation *pb.Generation) bool {
+	scheme, err := analysis.ParseScheme(generation.GetScheme())
+	return err == nil && slices.Contains(query.AttributeScope, scheme.ResolveOrg(query.Org).Scorer.Recency.Attribute)
 }
 
 // formatCursorScope returns what a cursor is valid for: the query text, the groups and the order. None
