@@ -114,10 +114,13 @@ func NewZoneConflictError(facet *pb.RangeFacet, startSeconds int64) error {
 }
 
 // FormatBound returns the JSON of the value that stands for the start or the end of a period. It returns nil
-// for an instant outside the years that a timestamp can have.
+// for an instant after the year 9999. One before the year 0000 becomes the first timestamp, since no period counts a text before that.
 func (c *Calendar) FormatBound(instant time.Time) []byte {
 	if c.takesNumbers {
 		return strconv.AppendInt(nil, min(max(instant.Unix(), 0), 1e10)*int64(math.Pow10(c.fractionDigitCount)), 10)
+	}
+	if instant.UTC().Year() < 0 {
+		return []byte(`"0000-01-01T00:00:00Z"`)
 	}
 	inUTC, _ := instant.UTC().MarshalJSON()
 	// RFC 3339 has no offsets with seconds, which some zones had until 1972.

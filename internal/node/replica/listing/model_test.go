@@ -315,6 +315,7 @@ func TestEachPeriodCountsTheMatchesOfItsRange(t *testing.T) {
 	values := []any{
 		"2026-03-05T09:00:00Z", "2026-03-05T10:00:00+01:00[Europe/Berlin]", "2026-03-01T10:00:00 CET", "2026-03-01T10:00:00,5Z", "2026-03-01 10:00 +02:00",
 		"2026-03", "2026", "2026-02-30", "2026-03-05T25:00:00Z", "9999-12-31T23:00:00-02:00", []any{"2026-03-05", "2026-04 review"}, "unknown",
+		"0000-01-01T00:00:00Z", "0000-00-25T23:30:61.5", "0000-01-01T00:00:00+05:00",
 	}
 	for i, value := range values {
 		m.timestamp++
@@ -338,7 +339,7 @@ func TestEachPeriodCountsTheMatchesOfItsRange(t *testing.T) {
 			require.Len(t, hits, int(count), "%s from %s", interval, start)
 			sum += count
 		}
-		require.EqualValues(t, len(values), sum, "expected each value but one to count, and the array twice")
+		require.EqualValues(t, len(values)-2, sum, "expected each value but three to count, and the array twice")
 	}
 }
 
