@@ -37,6 +37,8 @@ def run_scenario(is_control: bool) -> tuple[list[str], list[str]]:
             cluster.write_bulk([{"op": "put", "org": "acme", "id": f"log-{batch_index}-{index}", "version": 1, "body": generate_log(generator, 10_000)}
                                 for index in range(100)])
         time.sleep(14)
+        # A loaded machine needs longer for the edits. If the pause holds them, the split follows the timeout.
+        poll_until(lambda: is_control or cluster.require_success("GET", "/v1/generations/g2")["lag_seconds"] == 0, 45)
         expected_answer = (200, "g3", "stale=False", [("t-1", 1)])
         assert cluster.summarize_search(org="shop") == expected_answer
         exit_code, output = cluster.run_command("org", "split", "acme", "--partitions", "4")

@@ -92,5 +92,7 @@ func TestSharedIndexStaysCurrentForAPausedGenerationWithoutSharingItsLag(t *test
 
 	n.applyGenerations(r, first, paused, overridden)
 	require.Eventually(t, func() bool { return current.generations[2].GetBacklog().IsEmpty() }, time.Minute, time.Millisecond)
-	require.EqualValues(t, 11, shared.GetStatus().SegmentDocumentCount)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, "later", 1, "ticket", nil)}})
+	require.Eventually(t, func() bool { return current.generations[2].GetBacklog().IsEmpty() }, time.Minute, time.Millisecond)
+	require.EqualValues(t, 12, shared.GetStatus().SegmentDocumentCount)
 }
