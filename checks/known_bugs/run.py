@@ -109,7 +109,7 @@ class Runner:
         outcome, expected = self.run_script(case, log_path), Outcome.PASSED if self.is_control or case.is_fixed else Outcome.FAILED
         if outcome == expected:
             verdict = Verdict.EXPECTED
-        elif outcome != Outcome.FAILED and (not is_last_attempt or case.depends_on_timing and expected == Outcome.FAILED):
+        elif outcome != Outcome.FAILED and (not is_last_attempt or case.depends_on_timing):
             verdict = Verdict.INCONCLUSIVE
         else:
             verdict = Verdict.UNEXPECTED

@@ -11,3 +11,5 @@
 **Test** `replica.TestSharedIndexStaysCurrentForAPausedGenerationWithoutSharingItsLag`.
 
 **Cost** A pause saves no work in a shared index.
+
+A second find, that a restart indexed the held backlog, no longer reaches its trigger, since nothing is held. It is not counted as fixed: as in 5489277e, a pause does not stop a shared index.
