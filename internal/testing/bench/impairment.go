@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/client"
@@ -119,7 +121,13 @@ func (r *scriptRun) impairNode(ctx context.Context, step scriptStep) error {
 func (e *environment) startRetryingProbe(ctx context.Context) (stop func() RevocationFigures) {
 	const requestsPerSecond = 90
 	firstVersion := newVersionBase()
+	var logFirstFailure sync.Once
 	return startProbe(ctx, requestsPerSecond, func(number int64) (err error) {
+		defer func() {
+			if err != nil {
+				logFirstFailure.Do(func() { slog.Warn("a request of the probe has failed after retries", "error", err) })
+			}
+		}()
 		switch org, version := getProbeOrg(number), firstVersion+number; number % 3 {
 		case 0:
 			_, err = e.client.Search(ctx, org, client.SearchRequest{Query: "probe", User: "probe"})

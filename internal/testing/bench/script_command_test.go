@@ -49,7 +49,7 @@ wait 2h`)
 		"impair 1s throttle": false, "impair 1s unknown": true,
 	}
 	if !maps.Equal(hasFailed, expected) || result.Guards[0].Held {
-		t.Errorf("failed steps are %v with guards %+v, expected %v and a broken guard", hasFailed, result.Guards, expected)
+		t.Errorf("the steps are %+v with guards %+v, expected the failures %v and a broken guard\n%s", result.Steps, result.Guards, expected, &progress)
 	}
 	queryCount := 0
 	for _, second := range result.Report.Seconds {
