@@ -166,6 +166,7 @@ are those of the commit and machine that an entry describes.
 | [Second review](second-review.md) | What did an independent review of the changes since 0.1.0 find? |
 | [Mixed histories](mixed-histories.md) | How is a mix of repairs, backups, restores, splits and overload checked? |
 | [Independent tests](independent-tests.md) | What did the tests of 0.3.0 and of its fixes run and find? |
+| [A throttled node](throttled-node-test.md) | Why did one test of the benchmark fail once? |
 
 ## Measuring
 

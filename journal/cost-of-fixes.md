@@ -32,3 +32,19 @@ No run had a violation or broke a guard. The median rebuild took 48% longer, and
 
 No run had a violation. The first broke the guard of 1 s for revocations during the load, so it has no rate.
 The rate follows the host's contention in all six runs, whichever the commit, so they can show only that the cost is smaller than that noise.
+
+## At 43214547
+
+With `--warm-up 20s --serve 6s`. The rate is the rebuilt text over the time to the cutover and 24 cores.
+
+| Figure | 5489277e | 43214547 |
+| --- | --- | --- |
+| Time that the virtual CPUs waited for their host, s | 24; 31; 12 | 16; 8; 6 |
+| Rebuild rate, MB/s per core | 30.9; 36.6; 32.1 | 30.9; 37.9; 36.5 |
+| Bulk load, MB/s | 100; 106; 104 | 109; 96; 107 |
+| Cores for the live load, one generation | 6.0; 6.3; 6.1 | 7.0; 6.2; 6.4 |
+| Query p99 in the worst 10 s, ms | 49; 29; 19 | 34; 36; 41 |
+| Revocation p99, ms | 174; 81; 107 | 62; 81; 74 |
+| CPU time of the whole run, s | 2,408; 2,268; 2,139 | 2,248; 2,207; 2,143 |
+
+No run had a violation. The median live load takes 5% more cores, and the median query p99 is 7 ms higher. The ranges overlap, so three runs establish neither.
