@@ -31,15 +31,22 @@ func RunBackupTask(ctx context.Context, apiClient *client.Client, request client
 // RestoreRepository makes the cluster load the backups of source into org, or into all of it if org is empty, and waits for that.
 // It continues the target's restore if one is running. The result is nil only if no restore has started.
 func RestoreRepository(ctx context.Context, apiClient *client.Client, org string, source client.RestoreSource, onProgress func(*client.Restore)) (*client.Restore, error) {
-	id := newRequestID()
+	id, wasFollowing := newRequestID(), false
 	if existing, err := FindRestore(ctx, apiClient, org); err == nil && !existing.HasEnded() {
-		id = existing.ID
+		id, wasFollowing = existing.ID, existing.Backup > 0 && existing.Source.Follow
 	} else if err != nil && !client.HasCode(err, client.CodeNotFound) {
 		return nil, err
 	}
 	restore, err := watchRestore(ctx, apiClient, onProgress, func(ctx context.Context) (*client.Restore, error) {
 		return apiClient.CreateRestoreFromSource(ctx, id, org, source)
 	})
+	if err == nil && wasFollowing && source.Activate && !restore.Source.Follow && !restore.HasEnded() && restore.Failure != "" {
+		// At cluster version 1, the request has ended the following.
+		if _, err := apiClient.CreateRestoreFromSource(ctx, id, org, client.RestoreSource{URL: source.URL, Org: source.Org, Follow: true}); err != nil {
+			return restore, newRestoreConflict("restore %q is not active: %s; it follows again only after a request with --follow, which has failed: %v", id, restore.Failure, err)
+		}
+		restore.Source.Follow = true
+	}
 	switch {
 	case err != nil:
 	case source.Activate && restore.Source.Follow && !restore.HasEnded():

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/node/control/restore"
@@ -67,8 +68,19 @@ func describeUnknownErasures(loaded *pb.Restore, cause string) string {
 	return fmt.Sprintf("erasures after backup %d may be missing, so repeat them here: %s", loaded.LastBackup.Sequence, cause)
 }
 
+// hasFailedActivation reports whether running was to open with a later backup than its last complete one, and could not load that.
+// At cluster version 1, it can be a standby after a planned move.
+func hasFailedActivation(running *pb.Restore) bool {
+	source := running.Source
+	return source.GetActivates() && source.Failure != "" && running.LastBackup != nil && source.Sequence > running.LastBackup.Sequence
+}
+
 // activateLoadedBackup opens a restore that does not follow. The loader first installs later erasures, unless it has just failed at that.
 func (c *Coordinator) activateLoadedBackup(ctx context.Context, loaded *pb.Restore) (*pb.Restore, error) {
+	if hasFailedActivation(loaded) {
+		return nil, apierror.New(apierror.RestoreConflict, "restore %q has backup %d, and has failed to load backup %d: repeat `genswitch restore %s` with --follow, "+
+			"or with --activate and the --backup to open", loaded.Id, loaded.LastBackup.Sequence, loaded.Source.Sequence, loaded.Source.Url)
+	}
 	goal := &pb.RestoreSource{Url: loaded.Source.Url, Org: loaded.Source.Org, Sequence: loaded.LastBackup.Sequence, Activates: true}
 	hasErasures, warning := c.checkLaterErasures(ctx, loaded)
 	if failure := loaded.Source.Failure; hasErasures && hasSameGoal(loaded.Source, goal) && failure != "" {

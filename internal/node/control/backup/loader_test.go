@@ -147,3 +147,16 @@ func TestRenamedCopyTakesNoErasure(t *testing.T) {
 	_, err := l.sendErasures(t.Context(), &pb.Restore{Org: "store", Source: &pb.RestoreSource{Org: "shop"}}, &uploadPlan{erasedOrgs: []string{"shop"}}, 0)
 	require.ErrorContains(t, err, "takes no further backup")
 }
+
+func TestFailedActivationOpensOnlyANamedBackup(t *testing.T) {
+	f := newFixture(t)
+	f.addStandby()
+	f.updateMap(func(next *pb.ClusterMap) {
+		next.Configuration.Restores[0].Source = &pb.RestoreSource{Url: f.url, Sequence: 2, Activates: true, Failure: "a chunk is missing"}
+	})
+	require.ErrorContains(t, f.activateStandby(), "has failed to load backup 2")
+	require.NoError(t, os.RemoveAll(f.directory))
+	activated, err := f.activateNamedBackup(1)
+	require.NoError(t, err)
+	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_ACTIVATING, activated.Phase)
+}
