@@ -10,4 +10,4 @@
 
 **Test** `replica.TestScopeOpensOnlyAfterTheLastWorkOfItsRestore`.
 
-**Cost** An operator can still open it with `restore activate`, after that message.
+**Cost** An operator could still open it with `restore activate`, until [a later fix](activation_opens_partial_backup_after_recover.md).

@@ -18,7 +18,7 @@ def change_restore(cluster: Cluster, method: str, suffix: str, body: Any, expect
     assert poll_until(lambda: cluster.send_request("GET", RESTORE_PATH)[1].get("state") == expected_state, 20)
 
 
-def run_scenario(is_control: bool) -> tuple[object, object]:
+def run_scenario(is_control: bool, repeats_activation: bool = False) -> tuple[object, object]:
     with start_cluster("--nodes", "1", "--routers", "1", "--partitions", "1") as source, start_cluster("--routers", "1", "--partitions", "1") as target:
         survivor, lost_nodes = target.nodes[0], target.nodes[1:]
         membership_path = "/v1/orgs/acme/groups/contractors/members/user:ann"
@@ -47,6 +47,8 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         assert target.recover_without(*lost_nodes)[0] == 0
         time.sleep(1)
         log_event(target.run_command("restore", "status")[1])
+        if repeats_activation:
+            log_event("restore activate:", *target.run_command("restore", "activate"))
         log_event("search of ann:", target.summarize_search())
         status, _ = target.send_request("GET", "/v1/orgs/acme/documents/salaries?user=ann")
         assert status in (200, 404, 503)

@@ -125,12 +125,10 @@ type Restore struct {
 	Source *RestoreSource `protobuf:"bytes,15,opt,name=source,proto3" json:"source,omitempty"`
 	// Only in the reply to a request.
 	Warning string `protobuf:"bytes,16,opt,name=warning,proto3" json:"warning,omitempty"`
-	// CANCELING has interrupted APPLYING, so the staged erasures belong to a complete backup.
+	// From cluster version 2 on: CANCELING has interrupted APPLYING, so the staged erasures belong to a complete backup.
 	KeepsStagedErasures bool `protobuf:"varint,17,opt,name=keeps_staged_erasures,json=keepsStagedErasures,proto3" json:"keeps_staged_erasures,omitempty"`
-	// It has no backups, and stands for a scope that a recovery has left closed in some partitions.
-	IsRecovered   bool `protobuf:"varint,18,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -278,13 +276,6 @@ func (x *Restore) GetWarning() string {
 func (x *Restore) GetKeepsStagedErasures() bool {
 	if x != nil {
 		return x.KeepsStagedErasures
-	}
-	return false
-}
-
-func (x *Restore) GetIsRecovered() bool {
-	if x != nil {
-		return x.IsRecovered
 	}
 	return false
 }
@@ -553,7 +544,9 @@ type RestoreProgress struct {
 	// The store key from which the deletion of the scope's registers continues.
 	DeletionCursor []byte `protobuf:"bytes,8,opt,name=deletion_cursor,json=deletionCursor,proto3" json:"deletion_cursor,omitempty"`
 	// From cluster version 2 on: the last configuration revision whose work the partition has finished.
-	WorkRevision  uint64 `protobuf:"varint,9,opt,name=work_revision,json=workRevision,proto3" json:"work_revision,omitempty"`
+	WorkRevision uint64 `protobuf:"varint,9,opt,name=work_revision,json=workRevision,proto3" json:"work_revision,omitempty"`
+	// From cluster version 2 on: the upload is an increment of which no line is applied, so the registers are those of a complete backup.
+	IsStaging     bool `protobuf:"varint,10,opt,name=is_staging,json=isStaging,proto3" json:"is_staging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +642,13 @@ func (x *RestoreProgress) GetWorkRevision() uint64 {
 		return x.WorkRevision
 	}
 	return 0
+}
+
+func (x *RestoreProgress) GetIsStaging() bool {
+	if x != nil {
+		return x.IsStaging
+	}
+	return false
 }
 
 // A sequence of lines that arrive in order. All lines of a register belong to one stream.
@@ -790,7 +790,7 @@ var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
 	"\n" +
-	"\rrestore.proto\x12\fgenswitch.v1\"\xb9\x05\n" +
+	"\rrestore.proto\x12\fgenswitch.v1\"\x96\x05\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x120\n" +
@@ -812,8 +812,7 @@ const file_restore_proto_rawDesc = "" +
 	"\fend_revision\x18\x0e \x01(\x04R\vendRevision\x123\n" +
 	"\x06source\x18\x0f \x01(\v2\x1b.genswitch.v1.RestoreSourceR\x06source\x12\x18\n" +
 	"\awarning\x18\x10 \x01(\tR\awarning\x122\n" +
-	"\x15keeps_staged_erasures\x18\x11 \x01(\bR\x13keepsStagedErasures\x12!\n" +
-	"\fis_recovered\x18\x12 \x01(\bR\visRecovered\"P\n" +
+	"\x15keeps_staged_erasures\x18\x11 \x01(\bR\x13keepsStagedErasures\"P\n" +
 	"\n" +
 	"RestoreEnd\x12\x1d\n" +
 	"\n" +
@@ -835,7 +834,7 @@ const file_restore_proto_rawDesc = "" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\a \x01(\x03R\tstartTime\x12$\n" +
-	"\x0emax_line_count\x18\b \x01(\x04R\fmaxLineCount\"\xf3\x02\n" +
+	"\x0emax_line_count\x18\b \x01(\x04R\fmaxLineCount\"\x92\x03\n" +
 	"\x0fRestoreProgress\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\tR\trestoreId\x12\x10\n" +
@@ -846,7 +845,10 @@ const file_restore_proto_rawDesc = "" +
 	"\x13received_line_count\x18\x06 \x01(\x04R\x11receivedLineCount\x12,\n" +
 	"\x12applied_line_count\x18\a \x01(\x04R\x10appliedLineCount\x12'\n" +
 	"\x0fdeletion_cursor\x18\b \x01(\fR\x0edeletionCursor\x12#\n" +
-	"\rwork_revision\x18\t \x01(\x04R\fworkRevision\"U\n" +
+	"\rwork_revision\x18\t \x01(\x04R\fworkRevision\x12\x1d\n" +
+	"\n" +
+	"is_staging\x18\n" +
+	" \x01(\bR\tisStaging\"U\n" +
 	"\rRestoreStream\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12%\n" +

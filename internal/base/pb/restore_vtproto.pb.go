@@ -42,7 +42,6 @@ func (m *Restore) CloneVT() *Restore {
 	r.Source = m.Source.CloneVT()
 	r.Warning = m.Warning
 	r.KeepsStagedErasures = m.KeepsStagedErasures
-	r.IsRecovered = m.IsRecovered
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -129,6 +128,7 @@ func (m *RestoreProgress) CloneVT() *RestoreProgress {
 	r.ReceivedLineCount = m.ReceivedLineCount
 	r.AppliedLineCount = m.AppliedLineCount
 	r.WorkRevision = m.WorkRevision
+	r.IsStaging = m.IsStaging
 	if rhs := m.Streams; rhs != nil {
 		tmpContainer := make([]*RestoreStream, len(rhs))
 		for k, v := range rhs {
@@ -255,9 +255,6 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		return false
 	}
 	if this.KeepsStagedErasures != that.KeepsStagedErasures {
-		return false
-	}
-	if this.IsRecovered != that.IsRecovered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -419,6 +416,9 @@ func (this *RestoreProgress) EqualVT(that *RestoreProgress) bool {
 	if this.WorkRevision != that.WorkRevision {
 		return false
 	}
+	if this.IsStaging != that.IsStaging {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -517,18 +517,6 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsRecovered {
-		i--
-		if m.IsRecovered {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x90
 	}
 	if m.KeepsStagedErasures {
 		i--
@@ -890,6 +878,16 @@ func (m *RestoreProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStaging {
+		i--
+		if m.IsStaging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.WorkRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkRevision))
 		i--
@@ -1125,9 +1123,6 @@ func (m *Restore) SizeVT() (n int) {
 	if m.KeepsStagedErasures {
 		n += 3
 	}
-	if m.IsRecovered {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1258,6 +1253,9 @@ func (m *RestoreProgress) SizeVT() (n int) {
 	}
 	if m.WorkRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkRevision))
+	}
+	if m.IsStaging {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1787,26 +1785,6 @@ func (m *Restore) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.KeepsStagedErasures = bool(v != 0)
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovered", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRecovered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2680,6 +2658,26 @@ func (m *RestoreProgress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStaging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStaging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3521,26 +3519,6 @@ func (m *Restore) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.KeepsStagedErasures = bool(v != 0)
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovered", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRecovered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4451,6 +4429,26 @@ func (m *RestoreProgress) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStaging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStaging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

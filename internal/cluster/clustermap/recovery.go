@@ -98,3 +98,9 @@ func (m *Map) needsRecovery(group *Partition, descriptions Descriptions) bool {
 	}
 	return lacksMajority(newest.GetVoters())
 }
+
+// IsUnconditionalEnd reports whether the end of the restore with id, which configuration lists, opens even a partition that a recovery
+// has taken back to before that restore's last work. Every end at cluster version 1 does.
+func IsUnconditionalEnd(configuration *pb.Configuration, id string) bool {
+	return !slices.ContainsFunc(configuration.RestoreEnds, func(end *pb.RestoreEnd) bool { return end.RestoreId == id })
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 const (
@@ -67,6 +68,10 @@ func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 		adoptLostMap(next, newest)
 	}
 	skipLostCounters(next, request.RecoveryNumber)
+	// A partition that still needs such an end stays closed, until FinishRecovery gives it a new restore.
+	next.Configuration.EndedRestoreIds = slices.DeleteFunc(slices.Clone(next.Configuration.EndedRestoreIds), func(id string) bool {
+		return clustermap.IsUnconditionalEnd(next.Configuration, id)
+	})
 	for _, reachableNode := range request.ReachableNodes {
 		if i := slices.IndexFunc(next.Nodes, func(member *pb.NodeInfo) bool { return member.Id == reachableNode.Id }); i >= 0 {
 			next.Nodes[i].Address = reachableNode.Address

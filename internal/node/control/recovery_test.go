@@ -36,3 +36,11 @@ func TestRecoveriesFromSameMapUseDifferentPartitionIDs(t *testing.T) {
 		lastIDs = append(lastIDs, lastID)
 	}
 }
+
+func TestRecoveryOmitsUnconditionalEndsOfRestores(t *testing.T) {
+	m, err := BuildFirstMap([]*pb.NodeInfo{{Id: 1}}, Layout{PartitionCount: 1})
+	require.NoError(t, err)
+	m.Configuration.EndedRestoreIds, m.Configuration.RestoreEnds = []string{"version1", "version2"}, []*pb.RestoreEnd{{RestoreId: "version2"}}
+	require.NoError(t, applyRecovery(m, &pb.RemoveNodesRequest{RecoveryNumber: 1e12}))
+	require.Equal(t, []string{"version2"}, m.Configuration.EndedRestoreIds)
+}

@@ -47,3 +47,28 @@ func TestCancellationKeepsTheErasuresOfACommittedUpload(t *testing.T) {
 		d.requireState(expected)
 	}
 }
+
+func TestRecoveredPartitionRefusesEarlierUnconditionalEnd(t *testing.T) {
+	configuration := &pb.Configuration{RecoveryNumber: 1, EndedRestoreIds: []string{"first"}}
+	require.NoError(t, checkRestoreEnds(configuration, 1))
+	require.ErrorContains(t, checkRestoreEnds(configuration, 2), "precedes recovery 2")
+	configuration.RestoreEnds = []*pb.RestoreEnd{{RestoreId: "first"}}
+	require.NoError(t, checkRestoreEnds(configuration, 2))
+}
+
+func TestOnlyAnUnappliedIncrementCountsAsStaging(t *testing.T) {
+	for _, clusterVersion := range []version.Version{1, version.Version2} {
+		d := newRestoreDriver(t, 1, 0)
+		isStaging := func() bool { return d.partitions[0].stored.Restores[0].IsStaging }
+		d.configuration.ClusterVersion = uint32(clusterVersion)
+		d.createRestore("first", "org0")
+		d.uploadLines(restoredState{}, 5)
+		require.False(t, isStaging())
+		d.commitUpload(5)
+		d.uploadLines(restoredState{}, 300)
+		require.Equal(t, clusterVersion > 1, isStaging())
+		d.setPhase(pb.RestorePhase_RESTORE_PHASE_APPLYING)
+		require.True(t, d.appendRecord(d.partitions[0], &pb.Record{Restore: &pb.RestoreRecord{RestoreId: "first"}}).restoreStep.HasMoreWork)
+		require.False(t, isStaging())
+	}
+}

@@ -13,7 +13,7 @@ func TestScopeThatARecoveryLeavesClosedGetsARestore(t *testing.T) {
 	m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "canceled", Phase: phaseCanceled}, {Id: "active", Phase: phaseActive}}}
 	// Each has two closed partitions.
 	for _, id := range []string{"canceled", "canceled", "active", "active", "lost", "lost"} {
-		adoptClosedScope(m, &pb.RestoreProgress{RestoreId: id, Org: id})
+		adoptClosedScope(m, &pb.RestoreProgress{RestoreId: id, Org: id}, nil)
 	}
 	require.Len(t, m.Configuration.Restores, 3)
 	canceled, active, lost := m.Configuration.Restores[0], m.Configuration.Restores[1], m.Configuration.Restores[2]
@@ -25,6 +25,17 @@ func TestScopeThatARecoveryLeavesClosedGetsARestore(t *testing.T) {
 	require.NoError(t, RequestActivation(active))
 	finishPhase(m, active, m.Configuration, append(newReplies(0), &pb.AdvanceRestoreResponse{}))
 	require.Equal(t, phaseActive, active.Phase)
+}
+
+func TestPartOfABackupCannotBeActivatedAfterARecovery(t *testing.T) {
+	for _, isStaging := range []bool{false, true} {
+		m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "active", Phase: phaseActive}}}
+		orphans := []*pb.RestoreProgress{{RestoreId: "active"}, {RestoreId: "active", Streams: []*pb.RestoreStream{{}}, IsStaging: isStaging}}
+		adoptClosedScope(m, orphans[0], orphans)
+		adopted := m.Configuration.Restores[0]
+		require.ErrorContains(t, startUpload(adopted, newUpload(1, "", "")), "restore cancel")
+		require.Equal(t, isStaging, RequestActivation(adopted) == nil)
+	}
 }
 
 func TestEndOfARestoreUsesNewFieldsOnlyFromVersion2(t *testing.T) {

@@ -164,7 +164,7 @@ func startUpload(restore *pb.Restore, start *pb.RestoreUploadStart) error {
 	switch err := CheckTakesUploads(restore); {
 	case err != nil:
 		return err
-	case restore.IsRecovered:
+	case isAdopted(restore):
 		return newConflict("restore %q takes no backup: %s", restore.Id, restore.Failure)
 	case restore.Source != nil && start.Upload.Sequence == 0:
 		return newConflict("restore %q reads %s, and takes no export file: cancel it first", restore.Id, describeSource(restore.Source))
@@ -255,7 +255,7 @@ func finishPhase(next *pb.ClusterMap, restore *pb.Restore, worked *pb.Configurat
 	case isScopeOpen && restore.BackupCount == 0:
 		// A write arrived between the check of the scope and its closing.
 		abandonPhase(phaseCanceling, describeOccupiedScope(next, restore.Org))
-	case isScopeOpen && !restore.IsRecovered || appliedLineCount < restore.LineCount:
+	case isScopeOpen && !isAdopted(restore) || appliedLineCount < restore.LineCount:
 		abandonPhase(phaseIdle, fmt.Sprintf("the partitions have %d lines of the restore, expected %d; `recover` or old disks have lost the others: cancel the restore and repeat it",
 			appliedLineCount, restore.LineCount))
 	case restore.Phase == phaseActivating || restore.IsActivationRequested:

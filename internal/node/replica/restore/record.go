@@ -131,6 +131,7 @@ func (p *Partition) PeekStep(reader store.Reader) ([]*pb.Operation, error) {
 }
 
 func (p *Partition) takeStagedLines(batch *store.Batch) (Step, error) {
+	p.progress.IsStaging = false
 	if count := min(len(p.progress.StagedErasures), maxStepErasureCount); count > 0 {
 		step := Step{HasMoreWork: true}
 		for _, org := range p.progress.StagedErasures[:count] {
@@ -161,6 +162,7 @@ func (p *Partition) discardUpload(batch *store.Batch, clock *keyspace.Timestamp,
 		progress.AppliedLineCount = 0
 	}
 	progress.UploadNumber, progress.ReceivedLineCount, progress.StagedErasures, progress.Streams = p.restore.UploadNumber, 0, nil, nil
+	progress.IsStaging = p.workRevision != 0 && p.restore.Upload != nil && !deletesRegisters
 	for range p.restore.Upload.GetStreamCount() {
 		progress.Streams = append(progress.Streams, &pb.RestoreStream{})
 	}
