@@ -27,6 +27,9 @@ const (
 // A router that would not withhold the lines which follow them refuses the request.
 const PlaceholdersParameter = "placeholders"
 
+// WithholdingHeader, with the value "true", says that the sender of refused_edits knows that their line can be withheld.
+const WithholdingHeader = "Genswitch-Withholding"
+
 // Operation is one line of a bulk request, or one change of the feed.
 type Operation struct {
 	Op      string `json:"op"`
@@ -69,7 +72,7 @@ type BulkItem struct {
 	Line   int `json:"line"`
 	Status int `json:"status"`
 	WriteResult
-	// GrantAwaits is set for an edit that got 409, unless it is outdated or repeats a repaired mistake.
+	// GrantAwaits is set for an edit that got 424, and for one that got 409 unless it is outdated or repeats a repaired mistake.
 	GrantAwaits *AwaitedEdit `json:"grant_awaits,omitempty"`
 	// SupersededByLaterLine means that the router repeated the line after a node's failure, and that its
 	// ACL or membership then lost to a later line of the same request. It does not count as superseded.

@@ -117,6 +117,9 @@ func (r *router) sendRequest(ctx context.Context, outgoing request, output any) 
 	httpRequest.Header.Set("Authorization", r.settings.authorization)
 	// A router tells earlier releases of this package by the default value.
 	httpRequest.Header.Set("User-Agent", "genswitch-go-client")
+	if outgoing.contentType == bulkContentType {
+		httpRequest.Header.Set(api.WithholdingHeader, "true")
+	}
 	if outgoing.contentType != "" {
 		httpRequest.Header.Set("Content-Type", outgoing.contentType)
 	}

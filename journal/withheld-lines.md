@@ -26,7 +26,7 @@ The router, the partitions and the importer share one implementation, `base/with
 | New router, cluster version 1 | The design proposed to refuse every request with a dependent line until the finalization. That would lose revocations for as long as an upgrade lasts. Instead the router sends a withheld line as the `is_invalid` operation of record format 4, which closes its register. It first reads the register, and omits a line that revokes nothing. Leaving that to the leader [failed during a downgrade](bugs/downgrade_closes_repeated_membership.md). Within one record, a conflict keeps the earlier protection. |
 | Around the finalization | The router's map and a partition can have different versions, and format 5 would write an `is_invalid` operation. So a write's record has the format of the router's version. |
 | New importer or client, earlier router | A placeholder would protect nothing there. Requests with one have a query parameter that the earlier router refuses. |
-| Earlier importer, new router | It does not know 424, and would send a grant after a withheld redaction. It names no version, so the router recognizes the earlier Go client by its default headers, and answers 400, which that importer tracks. Its `"refused": true` expects a lasting closure, so that fails the request. Hiding the document of every withheld edit would need no such recognition, but one typing error could hide a whole import. |
+| Earlier importer, new router | It does not know 424, and would send a grant after a withheld redaction. It names no version, so the router recognizes the earlier Go client by its default headers, and answers 400, which that importer tracks. [Behind a proxy](bugs/earlier_import_behind_proxy_exposes_text.md), it follows `grant_awaits`. Its `"refused": true` expects a lasting closure, so that fails the request. Hiding the document of every withheld edit would need no such recognition, but one typing error could hide a whole import. |
 | Earlier feeder, new router | It repeats a withheld line later, and its outbox orders dependent changes. It also [repeats an invalid row indefinitely](bugs/earlier_feeder_never_sends_withheld_lines.md). So it does [with a conflict](bugs/earlier_feeder_stalls_behind_conflict.md). |
 | Checkpoints | Neither release can protect the other's failed records, so each starts again. |
 

@@ -8,7 +8,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/genswitch/genswitch/api"
-	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -25,14 +24,17 @@ func isEarlierGoClient(request *http.Request) bool {
 	return strings.HasPrefix(request.UserAgent(), "Go-http-client/") && request.Header.Get("Accept-Encoding") == "" && request.URL.RawQuery == ""
 }
 
-// convertForEarlierImport replaces the status 424, after which the importer of that release would send dependent lines in later
-// requests. After 400 it protects those, and after 429 it repeats a line behind the edits that the line names.
-func convertForEarlierImport(item *bulkItem, outcome *api.BulkItem) {
-	if !item.isFromEarlierClient || outcome.Code != string(apierror.Withheld) {
-		return
-	}
-	if outcome.Status = http.StatusBadRequest; item.hasRefusedEdits {
-		outcome.Status = http.StatusTooManyRequests
+// getWithheldStatus returns the status of operation's line if it is withheld. The importer of that release takes 424 for the outcome of
+// a line with refused_edits, and would send grants that rely on it. After 429 it repeats the line behind the edits that it names.
+// After 400 it awaits an edit by its content, which protects more than the version in grant_awaits.
+func getWithheldStatus(request *http.Request, operation *pb.Operation) int {
+	switch {
+	case len(operation.RefusedEdits) > 0 && request.Header.Get(api.WithholdingHeader) != "true":
+		return http.StatusTooManyRequests
+	case isEarlierGoClient(request):
+		return http.StatusBadRequest
+	default:
+		return http.StatusFailedDependency
 	}
 }
 

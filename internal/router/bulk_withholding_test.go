@@ -84,7 +84,7 @@ func TestSendersOfTheEarlierRuleAreProtected(t *testing.T) {
 {"op":"put","org":"o","id":"e","version":1}
 {"op":"put","org":"","id":"e","version":1}
 {"op":"put","org":"other","id":"e","version":1}`
-	for isEarlierClient, expected := range map[bool]string{true: "1:400 2:400 3:429 4:400 5:200 6:400 7:200", false: "1:400 2:424 3:424 4:400 5:424 6:400 7:424"} {
+	for isEarlierClient, expected := range map[bool]string{true: "1:400 2:400 3:429 4:400 5:200 6:400 7:200", false: "1:400 2:424 3:429 4:400 5:424 6:400 7:424"} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+"/v1/bulk", strings.NewReader(body))
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+f.token)
@@ -94,5 +94,11 @@ func TestSendersOfTheEarlierRuleAreProtected(t *testing.T) {
 		require.NoError(t, json.NewDecoder(response.Body).Decode(&reply))
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, expected, summarizeItems(reply.Items))
+		require.Equal(t, !isEarlierClient, reply.Items[1].GrantAwaits != nil)
 	}
+	reply, err := f.client.WriteBulkLines(t.Context(), []byte(body+"\n"+`{"op":"set_attributes","org":"o","id":"d","version":3,"epoch":1,"attributes":{}}`))
+	require.NoError(t, err)
+	require.Equal(t, "1:400 2:424 3:424 4:400 5:424 6:400 7:424 8:424", summarizeItems(reply.Items))
+	require.Equal(t, []*client.AwaitedEdit{{Version: 2}, nil, {AwaitedAttributesVersion: 3, Epoch: 1}},
+		[]*client.AwaitedEdit{reply.Items[1].GrantAwaits, reply.Items[2].GrantAwaits, reply.Items[7].GrantAwaits})
 }

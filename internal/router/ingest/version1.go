@@ -19,7 +19,7 @@ const maxConcurrentRegisterReads = 32
 
 // ServeEarlierClient selects the records of cluster version 1, in which a conflict hides its document from later membership changes
 // instead of withholding them. The earlier importer relies on that for its refused_edits, and the earlier feeder would repeat a
-// conflict with the same withheld lines indefinitely. It must precede WriteLines.
+// conflict with the same withheld lines indefinitely. It applies to the later calls of WriteLines.
 func (r *Request) ServeEarlierClient() { r.failures.isFromEarlierClient = true }
 
 // promoteConflict makes a conflict of line's document withhold it, and so the later membership changes too.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -117,13 +118,14 @@ func TestEarlierImportCanRepeatAnACLAfterAConflict(t *testing.T) {
 	org.requireReaders("t-1", "eve")
 }
 
-// earlierClientTransport sends the headers of the Go client of 5489277e.
+// earlierClientTransport sends the headers of the Go client of 5489277e behind a proxy that replaces User-Agent.
 type earlierClientTransport struct{}
 
 func (earlierClientTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
-	request.Header.Del("User-Agent")
-	return (&http.Transport{DisableCompression: true, DisableKeepAlives: true}).RoundTrip(request)
+	request.Header.Set("User-Agent", "proxy")
+	request.Header.Del(api.WithholdingHeader)
+	return (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 }
 
 func TestNoRepeatedMistakeUndoesARepair(t *testing.T) {
