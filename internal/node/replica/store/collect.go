@@ -57,7 +57,8 @@ func (s *Store) CollectTexts(ctx context.Context, now time.Time) (hasMore bool, 
 	return s.collectTexts(ctx, now, 0)
 }
 
-// collectTexts treats the files up to lastExpired as older than maxGarbageAge.
+// collectTexts treats the files up to lastExpired as older than maxGarbageAge. If it keeps a file because of an unreadable text,
+// it collects the others, and returns ErrTextUnreadable.
 func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired textfile.Number) (hasMore bool, err error) {
 	s.collectMutex.Lock()
 	defer s.collectMutex.Unlock()
@@ -87,7 +88,12 @@ func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired tex
 			return false, err
 		}
 	}
-	if err := s.relocateTexts(ctx, selected); err != nil {
+	var damage error
+	err = s.relocateTexts(ctx, selected, func(number textfile.Number, cause error) {
+		delete(selected, number)
+		damage = cause
+	})
+	if err != nil {
 		return false, s.reportTextError(err)
 	}
 	// The sweeps and relocations that freed the files must survive a crash before the files go.
@@ -100,7 +106,7 @@ func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired tex
 			return false, err
 		}
 	}
-	return hasMore, nil
+	return hasMore, damage
 }
 
 // computeSpareBytes returns how much one collection may copy. Half of the free space can be less than one file, which an
@@ -240,8 +246,8 @@ func (r *relocation) addText(key []byte, location textfile.Location, record []by
 }
 
 // relocateTexts leaves no reference to the selected files, which must be sealed. It copies in key order, which
-// brings the texts of an organization together.
-func (s *Store) relocateTexts(ctx context.Context, selected map[textfile.Number]bool) error {
+// brings the texts of an organization together. onUnreadable must remove its file from selected.
+func (s *Store) relocateTexts(ctx context.Context, selected map[textfile.Number]bool, onUnreadable func(textfile.Number, error)) error {
 	pending, input := relocation{records: textfile.NewBuffer()}, textfile.NewBuffer()
 	defer pending.records.Release()
 	defer input.Release()
@@ -250,7 +256,10 @@ func (s *Store) relocateTexts(ctx context.Context, selected map[textfile.Number]
 			return nil
 		}
 		record, err := s.readOrRepairRecord(key, location, input)
-		if err != nil {
+		if errors.Is(err, ErrTextUnreadable) {
+			onUnreadable(location.File, err)
+			return nil
+		} else if err != nil {
 			return err
 		}
 		pending.addText(key, location, record)

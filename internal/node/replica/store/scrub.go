@@ -180,7 +180,8 @@ func (s *Store) scrubFiles(ctx context.Context, deadline time.Time) error {
 	var gaps textGaps
 	for hasMore := true; hasMore; {
 		var err error
-		if hasMore, err = s.collectTexts(ctx, start, lastFile); diskspace.IsFull(err) {
+		if hasMore, err = s.collectTexts(ctx, start, lastFile); diskspace.IsFull(err) || errors.Is(err, ErrTextUnreadable) {
+			hasMore = false
 			gaps, err = s.findTextGaps(ctx, lastFile)
 		}
 		if err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
-// textGaps is the garbage that a scrub overwrites in place, because the disk has no space for a copy of the live texts.
+// textGaps is the garbage that a scrub overwrites in place, because it cannot copy the live texts: the disk is full, or one is unreadable.
 type textGaps map[textfile.Number][]textfile.Location
 
 // findTextGaps returns the garbage of the files up to lastFile. Only snapshots from before its return can refer to it.

@@ -153,3 +153,30 @@ func TestScrubUsesOverHalfOfTheFreeSpaceForOneFile(t *testing.T) {
 	usage.AvailableBytes = 600 << 20
 	require.EqualValues(t, 300<<20, store.ComputeSpareBytes(usage, fileBytes, true))
 }
+
+func TestUnreadableTextBlocksNeitherCollectionOfOtherFilesNorScrub(t *testing.T) {
+	filesystem := vfs.NewMem()
+	writer := openIdleWriter(t, filesystem)
+	writer.SetFetchText(failFetch)
+	writer.ApplyOperation(newLongPut(1, 1))
+	overwriteTextFiles(t, filesystem, 100, []byte("damage"))
+	for index := range 16 {
+		writer.ApplyOperation(storetest.NewPut("erased", fmt.Sprint(index), 1, erasedMarker, nil))
+		writer.ApplyOperation(newLongPut(2+index, 1))
+	}
+	_, oldNames := readTextFiles(t, filesystem)
+	require.Greater(t, len(oldNames), 2)
+	eraseAndSweep(t, writer, "erased")
+
+	_, err := writer.CollectTexts(t.Context(), time.Now().Add(8*24*time.Hour))
+	require.ErrorIs(t, err, store.ErrTextUnreadable)
+	_, names := readTextFiles(t, filesystem)
+	require.Contains(t, names, oldNames[0])
+	require.NotSubset(t, names, oldNames)
+
+	require.NoError(t, writer.ScrubFiles(t.Context()))
+	require.Empty(t, findFilesWithMarker(t, filesystem))
+	require.ErrorIs(t, readAllTexts(writer), store.ErrTextUnreadable)
+	writer.ApplyOperation(newLongPut(1, 2))
+	require.NoError(t, readAllTexts(writer))
+}
