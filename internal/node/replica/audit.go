@@ -77,14 +77,14 @@ func (a *audit) compareAll(ctx context.Context) error {
 	}
 	for name, expected := range stored {
 		if err = cmp.Or(err, ctx.Err()); err == nil {
-			err = a.compareOrg(name, enforced[name], *expected)
+			err = a.compareOrg(ctx, name, enforced[name], *expected)
 		}
 	}
-	return err
+	return cmp.Or(err, ctx.Err())
 }
 
 // compareOrg takes the digests of an organization in the catalog and in the store.
-func (a *audit) compareOrg(name string, actual, expected catalog.Digests) error {
+func (a *audit) compareOrg(ctx context.Context, name string, actual, expected catalog.Digests) error {
 	view := cmp.Or(a.views[name], catalog.GetEmptyView())
 	if actual != expected {
 		a.isCatalogDamaged = true
@@ -96,7 +96,7 @@ func (a *audit) compareOrg(name string, actual, expected catalog.Digests) error 
 			if slices.ContainsFunc(a.generations[:i], func(compared *composite.Generation) bool { return compared.GetIndex(name) == index }) {
 				continue
 			}
-			if mismatched := a.compareGeneration(index, org, view); len(mismatched) > 0 {
+			if mismatched := a.compareGeneration(ctx, index, org, view); len(mismatched) > 0 {
 				index.ReindexDocuments(org, mismatched)
 			}
 		}
@@ -125,12 +125,15 @@ func (a *audit) digestStore(ctx context.Context) (stored map[string]*catalog.Dig
 		a.permissionsDigest, a.documentCount = a.permissionsDigest+bucket.allACLs, a.documentCount+uint64(bucket.liveCount)
 	}
 	err = a.snapshot.ScanMemberships(a.state.keys, func(membership store.Membership) {
+		if ctx.Err() != nil {
+			return
+		}
 		a.yielder.Yield()
 		edge := getDigests(membership.Org).AddMembership(membership)
 		a.permissionsDigest += edge
 		a.registers.addMembership(membership, edge)
 	})
-	if err != nil {
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, false, err
 	}
 	return stored, isFullScan, nil
@@ -167,13 +170,16 @@ func (a *audit) describeCatalogDamage(name string, view *catalog.View, actual, e
 }
 
 // compareGeneration checks the documents that have not changed since the record, and returns the
-// ordinals to index again.
-func (a *audit) compareGeneration(g *generation.Index, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
+// ordinals to index again. It ends early with ctx.
+func (a *audit) compareGeneration(ctx context.Context, g *generation.Index, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
 	name := g.GetSettings().Name
 	seen := bitset.New(uint(view.GetOrdinalCount()))
 	pinned := g.PinIndex(org)
 	defer pinned.Release()
 	for indexed := range pinned.Index.GetDocuments() {
+		if ctx.Err() != nil {
+			return mismatched
+		}
 		a.yielder.Yield()
 		timestamp := keyspace.Timestamp(indexed.TextTimestamp)
 		if timestamp > a.state.clock {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pressure"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -75,4 +77,31 @@ func BenchmarkAudit(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*documentCount), "ns/document")
 		})
 	}
+}
+
+func TestCanceledAuditEndsWithinMembershipsAndWithinAGeneration(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(10)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{
+		storetest.NewMembership(splitOrg, "team", "user:ann", 1, true),
+	}})
+	current := r.state.Load()
+	captured := r.captureCheckpoint(1, current)
+	defer captured.closeSnapshot()
+	canceled := &audit{checkpoint: captured}
+	_, _, err := canceled.digestStore(t.Context())
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+
+	// With its summary, the audit reads only the memberships.
+	canceled.registers = &registerDigest{}
+	_, _, err = canceled.digestStore(ctx)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Zero(t, canceled.registers.sum)
+
+	n.countIndexedDocuments(r)
+	index, org := current.generations[1].GetIndex(splitOrg), current.catalog.GetOrg(splitOrg)
+	require.NotEmpty(t, canceled.compareGeneration(t.Context(), index, org, catalog.GetEmptyView()))
+	require.Empty(t, canceled.compareGeneration(ctx, index, org, catalog.GetEmptyView()))
 }
