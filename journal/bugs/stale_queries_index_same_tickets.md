@@ -23,5 +23,5 @@ It did not recur: the longest delays of 60 such tickets were 0.5 to 1.5 s in fiv
 
 **Documents above 2 MiB.** A pass skips them, so a ticket of 7 MB that was edited as fast as it was indexed was in no answer for over 5 s. A query could wait for the worker, but then one ticket would
 delay its whole organization by seconds. The leader delays the writer instead, until the previous text has been searchable for a second. The scenario's longest delay fell to 0.1 s (one run).
-`TestLargeTextIsSearchableForASecondBeforeAnotherReplacesIt` covers it. A follower that indexes over a second later than its leader can still omit the ticket from a stale answer.
+`TestLargeTextIsSearchableForASecondBeforeAnotherReplacesIt` covers it. A follower that indexes over a second later than its leader could [still omit the ticket](late_follower_omits_large_ticket.md) from a stale answer.
 Before, the delays were 5, 7 and 17 s, and indexing such documents in the pass did not help (3, 12 and 14 s).

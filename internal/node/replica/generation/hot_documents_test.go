@@ -139,3 +139,37 @@ func TestHotPassLeavesNoSupersededTextBehindTheWatermark(t *testing.T) {
 		require.False(t, o.isMissing(ordinal, entry) && o.subscription.GetBacklog().IsAfter(entry.TextTimestamp), "isRoundFinished=%t", isRoundFinished)
 	}
 }
+
+func TestLagCountsFromTheFirstLargeTextThatNoSearchHasFound(t *testing.T) {
+	f, o := newBuiltFixture(t)
+	f.occupyClasses(roundClass)
+	holdRound(o)
+	// The age of a timestamp also counts as lag.
+	f.writer.State.Clock = uint64(time.Now().Add(time.Hour).UnixNano())
+	version := int64(1)
+	replaceText := func() {
+		version++
+		f.replaceTexts(1, version, fmt.Sprint(strings.Repeat(" ", maxInlineRoundBytes), version))
+	}
+	runRound := func(beforeCommit func()) {
+		r, tasks := o.planRound()
+		output, err := r.buildSegment(tasks[0], r.view)
+		require.NoError(t, err)
+		beforeCommit()
+		r.commitTask(output)
+	}
+	getLag := func() time.Duration {
+		view, err := o.pinStaleView(o.org.GetView())
+		require.NoError(t, err)
+		return view.Lag
+	}
+	replaceText()
+	firstEditTime := time.Now()
+	runRound(replaceText)
+	runRound(replaceText)
+	minLag := time.Since(firstEditTime)
+	require.GreaterOrEqual(t, getLag(), minLag)
+
+	runRound(func() {})
+	require.True(t, o.omittedBacklog.IsEmpty())
+}

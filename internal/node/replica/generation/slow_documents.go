@@ -2,9 +2,11 @@ package generation
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -36,6 +38,18 @@ func (o *orgIndex) watchLargeDocuments(ctx context.Context, cancel func(), plann
 			ctxtime.TrySleep(o.owner.context, minVisibleDuration)
 		})
 	}
+}
+
+// isLargeTextSupersededLocked reports whether another large text has replaced one of output, which has been added to the index.
+func (o *orgIndex) isLargeTextSupersededLocked(output taskOutput) bool {
+	if getTotalCost(output.size) <= maxInlineRoundBytes {
+		return false
+	}
+	view := o.org.GetView()
+	return slices.ContainsFunc(output.indexed, func(ordinal search.Ordinal) bool {
+		entry := view.GetDocument(catalog.Ordinal(ordinal)).Entry
+		return IsLargeText(entry.TextBytes) && o.isMissingLocked(catalog.Ordinal(ordinal), entry.TextTimestamp)
+	})
 }
 
 // IsLargeText reports whether only a worker process indexes a text of textBytes.

@@ -115,7 +115,7 @@ func (ix *Index) RewindView(orgName string, view View) View {
 
 func (o *orgIndex) pinStaleView(documents *catalog.View) (View, error) {
 	o.mutex.Lock()
-	index, backlog := o.published.Load().index, o.subscription.GetBacklog()
+	index, backlog, omitted := o.published.Load().index, o.subscription.GetBacklog(), o.omittedBacklog
 	o.mutex.Unlock()
 	if !backlog.IsAfter(max(scanTimestamp, keyspace.Timestamp(o.owner.GetSettings().RequiredTimestamp))) {
 		return View{}, ErrCatchingUp
@@ -123,7 +123,7 @@ func (o *orgIndex) pinStaleView(documents *catalog.View) (View, error) {
 	// A replica that was disconnected has applied old changes only just now.
 	var lag time.Duration
 	if !backlog.IsEmpty() {
-		lag = max(backlog.GetAge(), fault.GetWallTime().Sub(time.Unix(0, int64(backlog.Timestamp))))
+		lag = max(backlog.GetAge(), omitted.GetAge(), fault.GetWallTime().Sub(time.Unix(0, int64(backlog.Timestamp))))
 	}
 	return View{Catalog: documents, Index: index, IsStale: true, Lag: lag}, nil
 }
