@@ -70,5 +70,5 @@ started, and truncating without syncing the state machine.
 ## Limits
 
 - Idle groups still send 10 heartbeats a second to each follower. Only 60 groups per node have been run.
-- If a node writes more than 2 GiB while it sends a snapshot, the recipient may need another one.
+- If a group writes over twice the size of its snapshot while it sends that, and its node over 2 GiB, the recipient [may need another one](bugs/writes_outrun_snapshot.md).
 - A full disk delays writes to the log, but a failed fsync stops the node.

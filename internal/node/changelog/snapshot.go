@@ -44,7 +44,11 @@ type incomingSnapshot struct {
 }
 
 // snapshotProgress is what an outgoing transfer reports, without the group's mutex.
-type snapshotProgress struct{ isQueued, hasSentChunk atomic.Bool }
+type snapshotProgress struct {
+	isQueued, hasSentChunk atomic.Bool
+	// sentBytes is of the last snapshot, until its recipient has caught up.
+	sentBytes atomic.Int64
+}
 
 // hasAdvanced reports whether the transfer has sent data since the last call, or waits for other transfers.
 func (p *snapshotProgress) hasAdvanced() bool { return p.hasSentChunk.Swap(false) || p.isQueued.Load() }
@@ -138,8 +142,10 @@ func (s *snapshotTransfers) sendSnapshot(recipient memberID, progress *snapshotP
 	if err != nil {
 		return err
 	}
+	progress.sentBytes.Store(0)
 	if err = stream.Send(&pb.RaftSnapshotChunk{Header: header}); err == nil {
-		err = encodeSnapshot(chunkWriter{stream, snapshot, g.host.snapshotLimiter, func() {
+		err = encodeSnapshot(chunkWriter{stream, snapshot, g.host.snapshotLimiter, func(byteCount int) {
+			progress.sentBytes.Add(int64(byteCount))
 			stallTimer.Reset(stallTimeout)
 			progress.hasSentChunk.Store(true)
 		}}, snapshot)
@@ -164,7 +170,7 @@ type chunkWriter struct {
 	stream   pb.Raft_InstallSnapshotClient
 	snapshot Snapshot
 	limiter  *rate.Limiter
-	onSent   func()
+	onSent   func(byteCount int)
 }
 
 func (w chunkWriter) Write(data []byte) (int, error) {
@@ -178,7 +184,7 @@ func (w chunkWriter) Write(data []byte) (int, error) {
 		if err := w.stream.Send(&pb.RaftSnapshotChunk{Data: bytes.Clone(chunk)}); err != nil {
 			return 0, err
 		}
-		w.onSent()
+		w.onSent(len(chunk))
 	}
 	return len(data), nil
 }

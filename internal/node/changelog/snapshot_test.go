@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/timing"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // A paused process neither sends nor closes its stream, and its kernel keeps the connection alive.
@@ -98,8 +101,42 @@ func TestLeaderRetainsEntriesAfterDelayedSnapshot(t *testing.T) {
 	c.appendValues(1, 3, 0)
 	leader.update(func() {
 		leader.getPeer(learner).contactTick = leader.tick
-		if index, _ := leader.planTruncation(math.MaxInt32, true); index > header.LastIndex {
+		if index, _ := leader.planTruncation(math.MaxInt32, retainForFollowers); index > header.LastIndex {
 			t.Errorf("the leader would truncate up to %d, past its snapshot at %d", index, header.LastIndex)
 		}
+	})
+}
+
+func TestRecipientNeedsOneSnapshotAlthoughTheLogPassesItsLimitMeanwhile(t *testing.T) {
+	const snapshotBytes = 16 * snapshotChunkBytes
+	fakeclock.RunTest(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.SnapshotBytesPerSecond = snapshotChunkBytes })
+		c.waitUntilPlaced(nodeA, nodeB, nodeC)
+		c.stopNode(nodeC)
+		c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB)
+		for _, nodeIndex := range []int{nodeA, nodeB} {
+			group, machine := c.findReplica(nodeIndex, 1)
+			machine.mutex.Lock()
+			machine.values = append(make([]uint64, snapshotBytes/8), machine.values...)
+			machine.mutex.Unlock()
+			c.truncateAppliedEntries(group)
+		}
+		c.startNode(nodeC)
+		leader, _ := c.findReplica(c.waitForLeader(1), 1)
+		recipient, machine := c.findReplica(nodeC, 1)
+		var progress *snapshotProgress
+		leader.update(func() { progress = &leader.getPeer(recipient.memberID).snapshotProgress })
+		c.waitUntil("a quarter of the snapshot is sent", func() bool { return progress.sentBytes.Load() >= snapshotBytes/4 })
+
+		c.appendValues(1, 100, 4<<10)
+		leader.host.compactor.compactLog()
+		require.Zero(t, machine.getRestoreCount(), "the transfer has ended before the writes")
+		lastIndex := leader.GetStatus().AppliedIndex
+		c.waitUntil("the recipient has caught up", func() bool { return recipient.GetStatus().AppliedIndex >= lastIndex })
+		require.Equal(t, 1, machine.getRestoreCount())
+		c.waitUntil("the leader retains nothing for it", func() bool {
+			c.appendValues(1, 1, 0)
+			return progress.sentBytes.Load() == 0
+		})
 	})
 }

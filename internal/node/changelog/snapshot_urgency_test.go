@@ -24,7 +24,7 @@ func (discardingSnapshotStream) Send(*pb.RaftSnapshotChunk) error { return nil }
 
 func TestOnlyAnUrgentSnapshotIsExemptFromTheRateLimit(t *testing.T) {
 	for _, isUrgent := range []bool{false, true} {
-		writer := chunkWriter{discardingSnapshotStream{}, fakeUrgentSnapshot{isUrgent: isUrgent}, rate.NewLimiter(0, 0), func() {}}
+		writer := chunkWriter{discardingSnapshotStream{}, fakeUrgentSnapshot{isUrgent: isUrgent}, rate.NewLimiter(0, 0), func(int) {}}
 		_, err := writer.Write([]byte("chunk"))
 		require.Equal(t, isUrgent, err == nil, "error=%v", err)
 	}
