@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/version"
@@ -159,12 +161,16 @@ func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, curre
 		sink.emitGauge(diskGauge, float64(status.DiskBuildBytes))
 	}
 	survey := clustermap.NewSurvey(statuses)
-	for _, group := range current.GetGroups() {
-		if group.HasReplica(c.member.id) {
-			info := describeGroup(c.member.getGroup(changelog.GroupID(group.ID)))
-			counts[current.RefineState(group.ClassifyReplica(c.member.id, info), group, c.member.id, survey)]++
-			unappliedCount += max(info.GetCommitIndex(), info.GetAppliedIndex()) - info.GetAppliedIndex()
-		}
+	groups := slices.DeleteFunc(slices.Clone(current.GetGroups()), func(group *clustermap.Partition) bool { return !group.HasReplica(c.member.id) })
+	infos := map[keyspace.PartitionID]*pb.GroupInfo{}
+	for _, group := range groups {
+		info := describeGroup(c.member.getGroup(changelog.GroupID(group.ID)))
+		infos[group.ID] = info
+		unappliedCount += max(info.GetCommitIndex(), info.GetAppliedIndex()) - info.GetAppliedIndex()
+	}
+	descriptions := current.DescribePeers(ctx, c.member.pool, c.member.id, infos)
+	for _, group := range groups {
+		counts[current.GetReplicaState(group, c.member.id, descriptions, survey)]++
 	}
 	emitCounts(sink, replicasGauge, counts)
 	sink.emitGauge(pendingUpgradeGauge, float64(min(c.member.Versions.GetRange().Max-version.GetVersion(current.Configuration), 1)))

@@ -6,10 +6,11 @@
 
 **Cause** It used only the state of each replica's log.
 
-**Fix** It applies `indexing`, `diverged` and `inconsistent`, by the function of `genswitch cluster`. A node cannot know that it is `disconnected`, since it sees a dead peer in the same way, so the control leader exports all states as `cluster_replicas`. The script reads that metric now.
+**Fix** A scrape applies the function of `genswitch cluster` to the node's own replicas. It asks their leaders, which know who is `lagging`. A node sees a dead peer and a broken link in the same way,
+so it asks the other voters to forward a call to that peer: if one gets an answer, the replica is `disconnected`.
 
-**Test** `e2e.TestAuditReportsAndRepairsAGenerationThatLacksDocuments`, and the monitoring test's list of metrics.
+**Test** `clustermap.TestNodeLearnsTheStatesOfItsReplicasFromItsPeers`, `e2e.TestAuditReportsAndRepairsAGenerationThatLacksDocuments`, and the case of this name, which alone covers the forwarded call.
 
-**Cost** One more metric.
+**Cost** One call to each leader for each scrape, which waits up to 1 s for a silent one. Unlike `genswitch cluster`, a scrape tests no link that the groups do not use.
 
-**Still open.** An independent check judged a script that read the new metric to be weaker than the original, since `node_replicas` still counts a disconnected replica as a follower. The original script stays an expected failure.
+**Failed attempt** The first fix only added `cluster_replicas` on the control leader, and changed the script to read that. An independent check judged that weaker than the original script.

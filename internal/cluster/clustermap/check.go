@@ -3,8 +3,11 @@ package clustermap
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
@@ -45,4 +48,36 @@ func (d Descriptions) listRunningPeers(id NodeID) (peerIDs []uint64) {
 	}
 	slices.Sort(peerIDs)
 	return slices.DeleteFunc(slices.Compact(peerIDs), func(peerID uint64) bool { return NodeID(peerID) == id || d[NodeID(peerID)] == nil })
+}
+
+// DescribePeers returns the descriptions that the states of the replicas on node id depend on, given its own groups. It asks only
+// their leaders, and the voters that the node cannot reach. Such a voter counts as running, without groups, if a third voter reaches it.
+func (m *Map) DescribePeers(ctx context.Context, pool *transport.Pool, id NodeID, groups map[keyspace.PartitionID]*pb.GroupInfo) Descriptions {
+	isAsked, proxies := map[NodeID]bool{}, map[NodeID]map[transport.Target]bool{}
+	for _, info := range groups {
+		isAsked[NodeID(info.GetLeaderNodeId())] = true
+		for _, unreachable := range info.GetUnreachableVoters() {
+			if isAsked[NodeID(unreachable)] = true; proxies[NodeID(unreachable)] == nil {
+				proxies[NodeID(unreachable)] = map[transport.Target]bool{}
+			}
+			for _, voter := range info.Voters {
+				if proxy, found := m.FindNode(NodeID(voter)); found && proxy.ID != id && !slices.Contains(info.UnreachableVoters, voter) {
+					proxies[NodeID(unreachable)][proxy.GetTarget()] = true
+				}
+			}
+		}
+	}
+	return askAllNodes(m, func(node Node) (map[keyspace.PartitionID]*pb.GroupInfo, bool) {
+		if node.ID == id || !isAsked[node.ID] {
+			return groups, node.ID == id
+		}
+		var isRunning atomic.Bool
+		var calls sync.WaitGroup
+		for proxy := range proxies[node.ID] {
+			calls.Go(func() { isRunning.CompareAndSwap(false, node.IsReachable(ctx, pool, &proxy)) })
+		}
+		described, isValid := node.describeGroups(ctx, pool)
+		calls.Wait()
+		return described, isValid || isRunning.Load()
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
@@ -37,5 +38,28 @@ func TestStatusShowsFaultsThatNoGroupHasNoticed(t *testing.T) {
 		for i, expected := range []ReplicaState{ReplicaLagging, ReplicaDisconnected, ReplicaFollower} {
 			require.EqualValues(t, expected, control.Replicas[i].State)
 		}
+	})
+}
+
+func TestNodeLearnsTheStatesOfItsReplicasFromItsPeers(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		network, voters := transporttest.NewNetwork(t), []uint64{1, 2, 3}
+		leaderInfo := &pb.GroupInfo{LeaderNodeId: 1, Voters: voters}
+		var addresses []string
+		for _, id := range voters[:2] {
+			node := &fakeNode{description: &pb.DescribeNodeResponse{Node: &pb.NodeInfo{Id: id}, Groups: []*pb.GroupInfo{leaderInfo}}}
+			addresses = append(addresses, network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, node) }))
+		}
+		m, err := Decode(buildTestMap(1, append(addresses, "stopped:1")...))
+		require.NoError(t, err)
+		pool := network.NewPool()
+		getState := func(id NodeID, unreachableVoters ...uint64) ReplicaState {
+			own := map[keyspace.PartitionID]*pb.GroupInfo{ControlGroupID: {LeaderNodeId: 1, Voters: voters, UnreachableVoters: unreachableVoters}}
+			return m.GetReplicaState(m.Control, id, m.DescribePeers(t.Context(), pool, id, own), NewSurvey(nil))
+		}
+		require.Equal(t, ReplicaFollower, getState(2, 3))
+		require.Equal(t, ReplicaDisconnected, getState(1, 2))
+		leaderInfo.LaggingVoters = []uint64{2}
+		require.Equal(t, ReplicaLagging, getState(2))
 	})
 }

@@ -74,14 +74,16 @@ type Descriptions map[NodeID]map[keyspace.PartitionID]*pb.GroupInfo
 
 // DescribeNodes asks all members in parallel for all their groups. It takes about a second at most.
 func (m *Map) DescribeNodes(ctx context.Context, pool *transport.Pool) Descriptions {
-	return askAllNodes(m, func(node Node) (map[keyspace.PartitionID]*pb.GroupInfo, bool) {
-		response, err := DescribeNode(ctx, pool, node.GetTarget(), &pb.DescribeNodeRequest{AllGroups: true})
-		groups := make(map[keyspace.PartitionID]*pb.GroupInfo, len(response.GetGroups()))
-		for _, group := range response.GetGroups() {
-			groups[keyspace.PartitionID(group.Id)] = group
-		}
-		return groups, err == nil && NodeID(response.Node.GetId()) == node.ID
-	})
+	return askAllNodes(m, func(node Node) (map[keyspace.PartitionID]*pb.GroupInfo, bool) { return node.describeGroups(ctx, pool) })
+}
+
+func (n Node) describeGroups(ctx context.Context, pool *transport.Pool) (groups map[keyspace.PartitionID]*pb.GroupInfo, isValid bool) {
+	response, err := DescribeNode(ctx, pool, n.GetTarget(), &pb.DescribeNodeRequest{AllGroups: true})
+	groups = make(map[keyspace.PartitionID]*pb.GroupInfo, len(response.GetGroups()))
+	for _, group := range response.GetGroups() {
+		groups[keyspace.PartitionID(group.Id)] = group
+	}
+	return groups, err == nil && NodeID(response.Node.GetId()) == n.ID
 }
 
 // InspectNodes runs DescribeNodes and SurveyNodes concurrently.
@@ -143,18 +145,7 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 	var leaderTerm uint64
 	for _, node := range group.Replicas {
 		info := descriptions[node.ID][group.ID]
-		state := ReplicaUnreachable
-		if descriptions[node.ID] != nil {
-			state = group.ClassifyReplica(node.ID, info)
-		}
-		if state.IsHealthy() && descriptions.isLagging(group, node.ID) {
-			state = ReplicaLagging
-		}
-		state = m.RefineState(state, group, node.ID, survey)
-		surveyed := survey.GetReplica(node.ID, group.ID)
-		if state.IsHealthy() && slices.ContainsFunc(info.UnreachableVoters, func(id uint64) bool { return descriptions[NodeID(id)] != nil }) {
-			state = ReplicaDisconnected
-		}
+		state, surveyed := m.GetReplicaState(group, node.ID, descriptions, survey), survey.GetReplica(node.ID, group.ID)
 		replica := api.Replica{
 			NodeID: node.ID.String(), Address: node.Address, State: string(state), Healthy: state.IsHealthy(), AppliedIndex: info.GetAppliedIndex(),
 			AuditFailure: surveyed.GetAuditFailure(),
@@ -187,15 +178,25 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 	return status
 }
 
-// RefineState returns the state of the replica of group on node id, given the state of its log and that node's answer in survey.
-func (m *Map) RefineState(state ReplicaState, group *Partition, id NodeID, survey *Survey) ReplicaState {
-	surveyed := survey.GetReplica(id, group.ID)
+// GetReplicaState returns the state of the replica of group on node id. It needs the descriptions of the group's running voters,
+// and that node's answer in survey.
+func (m *Map) GetReplicaState(group *Partition, id NodeID, descriptions Descriptions, survey *Survey) ReplicaState {
+	state, info, surveyed := ReplicaUnreachable, descriptions[id][group.ID], survey.GetReplica(id, group.ID)
+	if descriptions[id] != nil {
+		state = group.ClassifyReplica(id, info)
+	}
+	if state.IsHealthy() && descriptions.isLagging(group, id) {
+		state = ReplicaLagging
+	}
 	if state.IsHealthy() && group != m.Control {
 		if survey.Nodes[id] == nil {
 			state = ReplicaUnreachable
 		} else if lacksReadyGeneration(surveyed, m.Configuration) {
 			state = ReplicaIndexing
 		}
+	}
+	if state.IsHealthy() && slices.ContainsFunc(info.UnreachableVoters, func(voter uint64) bool { return descriptions[NodeID(voter)] != nil }) {
+		state = ReplicaDisconnected
 	}
 	return cmp.Or(classifyContent(surveyed), state)
 }
