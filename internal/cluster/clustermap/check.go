@@ -25,6 +25,10 @@ func (m *Map) checkNodes(ctx context.Context, pool *transport.Pool, descriptions
 			func(ctx context.Context, client pb.NodeClient) (*pb.CheckNodeResponse, error) {
 				return client.CheckNode(ctx, &pb.CheckNodeRequest{PeerNodeIds: descriptions.listRunningPeers(node.ID)})
 			})
+		if err != nil && ctx.Err() == nil {
+			// The node has just described its groups, so it is listed as lagging, not as unreachable.
+			return &pb.CheckNodeResponse{IsDiskStalled: true}, true
+		}
 		return response, err == nil
 	})
 	for id, result := range results {

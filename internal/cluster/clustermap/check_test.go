@@ -14,18 +14,26 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
-// faultyNode 1 has a stalled disk, and 2 cannot reach 3.
+func (*fakeNode) CheckNode(context.Context, *pb.CheckNodeRequest) (*pb.CheckNodeResponse, error) {
+	return &pb.CheckNodeResponse{}, nil
+}
+
+// faultyNode 1 has a stalled disk, 2 cannot reach 3, and 4 never finishes its check.
 type faultyNode struct{ *fakeNode }
 
-func (n faultyNode) CheckNode(_ context.Context, request *pb.CheckNodeRequest) (*pb.CheckNodeResponse, error) {
+func (n faultyNode) CheckNode(ctx context.Context, request *pb.CheckNodeRequest) (*pb.CheckNodeResponse, error) {
 	id := n.description.Node.Id
+	if id == 4 {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	unreachable := slices.DeleteFunc(request.PeerNodeIds, func(peerID uint64) bool { return id != 2 || peerID != 3 })
 	return &pb.CheckNodeResponse{IsDiskStalled: id == 1, UnreachableNodeIds: unreachable}, nil
 }
 
 func TestStatusShowsFaultsThatNoGroupHasNoticed(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
-		network, voters := transporttest.NewNetwork(t), []uint64{1, 2, 3}
+		network, voters := transporttest.NewNetwork(t), []uint64{1, 2, 3, 4}
 		var addresses []string
 		for _, id := range voters {
 			node := &fakeNode{description: &pb.DescribeNodeResponse{Node: &pb.NodeInfo{Id: id}, Groups: []*pb.GroupInfo{{LeaderNodeId: 1, Voters: voters}}}}
@@ -35,7 +43,7 @@ func TestStatusShowsFaultsThatNoGroupHasNoticed(t *testing.T) {
 		require.NoError(t, err)
 		control := m.CollectStatus(t.Context(), network.NewPool()).Control
 		require.False(t, control.Healthy)
-		for i, expected := range []ReplicaState{ReplicaLagging, ReplicaDisconnected, ReplicaFollower} {
+		for i, expected := range []ReplicaState{ReplicaLagging, ReplicaDisconnected, ReplicaFollower, ReplicaLagging} {
 			require.EqualValues(t, expected, control.Replicas[i].State)
 		}
 	})
