@@ -9,7 +9,7 @@
 
 **Fix** If a generation's directory exists when it opens, only the `building` marker makes its scan a build. A split now writes its child's marker at once, since a paused child starts no scan.
 Exempting the active generation was rejected: it leaves the rollback target stalled, and lets a cutover resume a real build on a low disk.
-A replica whose whole `segments/` directory was deleted, and that replays the creation, still waits for space.
+A replica whose whole `segments/` directory was deleted, and that replays the creation, [was fixed later](lost_segments_wait_for_disk_space.md).
 
 **Tests** `generation.TestReplayedCreationOfFinishedBuildIsNotPausedOnLowDisk` and `TestChildOfPausedBuildHasBuildMarker`.
 

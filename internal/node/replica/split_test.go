@@ -15,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
@@ -43,6 +44,7 @@ func openSplitNodeWithFilesystem(t testing.TB, filesystem vfs.FS, directory stri
 		Pressure: pressure.New(vfs.Default, t.TempDir()),
 		FS:       filesystem, Directory: directory, Logger: slog.New(slog.DiscardHandler),
 		GetGroup: func(changelog.GroupID) *changelog.Group { return nil }, OnFatalError: func(err error) { t.Error(err) },
+		GetMap: func() *clustermap.Map { return nil },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -138,7 +138,7 @@ func (s *fileSet) openFiles(scheme *analysis.Scheme) (files []*storedFile, err e
 	}
 	for path, cause := range unusable {
 		cause = errors.Join(cause, s.removeOrphan(path))
-		s.indexer.Logger.Warn("deleted an incomplete or damaged segment file", "path", path, "error", cause)
+		s.indexer.Logger.Warn("deleted an incomplete, outdated or damaged segment file", "path", path, "error", cause)
 	}
 	return files, nil
 }

@@ -85,7 +85,7 @@ func (ix *Index) startScan() {
 	if wasStarted {
 		return
 	}
-	ix.bulk.isBuild.Store(!ix.GetSettings().Ready && !ix.bulk.hadDirectory || ix.bulk.isBuild.Load() || ix.bulk.hasBuildMarker())
+	ix.bulk.isBuild.Store(!ix.GetSettings().Ready && !ix.GetSettings().IsActiveInMap && !ix.bulk.hadDirectory || ix.bulk.isBuild.Load() || ix.bulk.hasBuildMarker())
 	views := map[*orgIndex]*catalog.View{}
 	for _, o := range scanned {
 		views[o] = o.getDocumentsInScope()

@@ -147,6 +147,22 @@ func TestReplayedCreationOfFinishedBuildIsNotPausedOnLowDisk(t *testing.T) {
 	}
 }
 
+func TestLostDirectoryOfActiveGenerationIsIndexedOnLowDisk(t *testing.T) {
+	f, filesystem := newLowDiskFixture(t)
+	f.index.Close()
+	require.NoError(t, filesystem.RemoveAll(f.index.files.directory))
+	filesystem.availableBytes.Store(400 << 20)
+	f.indexer.isDiskFull.Store(true)
+	replayed := newUnreadySettings()
+	replayed.IsActiveInMap = true
+	var err error
+	f.index, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), replayed)
+	require.NoError(t, err)
+	require.False(t, f.index.bulk.isBuild.Load())
+	f.index.SetSettings(newSettings(false))
+	f.requireIndexEqualsStore()
+}
+
 func TestUnitOfBuildWaitsUntilItFitsOutsideTheReserve(t *testing.T) {
 	f, filesystem := newLowDiskFixture(t)
 	f.index.SetSettings(newUnreadySettings())

@@ -18,9 +18,18 @@ func getIndexKey(use *pb.IndexUse) generation.Key {
 
 // IsIndexUsed reports whether a generation of configuration uses the index with key.
 func IsIndexUsed(configuration *pb.Configuration, key generation.Key) bool {
+	return slices.ContainsFunc(configuration.Generations, func(description *pb.Generation) bool { return usesIndex(description, key) })
+}
+
+// IsIndexActive reports whether the active generation of configuration uses the index with key.
+func IsIndexActive(configuration *pb.Configuration, key generation.Key) bool {
 	return slices.ContainsFunc(configuration.Generations, func(description *pb.Generation) bool {
-		return slices.ContainsFunc(sharing.ListUses(description), func(use *pb.IndexUse) bool { return getIndexKey(use) == key })
+		return description.Id == configuration.Route.GetActiveGenerationId() && usesIndex(description, key)
 	})
+}
+
+func usesIndex(description *pb.Generation, key generation.Key) bool {
+	return slices.ContainsFunc(sharing.ListUses(description), func(use *pb.IndexUse) bool { return getIndexKey(use) == key })
 }
 
 // describeIndexes returns settings that satisfy every generation that uses an index.
