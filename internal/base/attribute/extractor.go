@@ -86,3 +86,6 @@ func HashGroup(value []byte) (hash uint64) {
 	}
 	return hash
 }
+
+// HashSingleGroup returns the hash by which a cursor remembers a document that is a group by itself. Its seed keeps it apart from HashGroup.
+func HashSingleGroup(documentID []byte) uint64 { return max(xxh3.HashSeed(documentID, 1), 1) }

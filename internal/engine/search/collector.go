@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/attribute"
 )
 
 // boundTolerance is the relative rounding error that a bound may have. Stored bounds are 32-bit floats.
@@ -95,7 +97,11 @@ func (c *collector) loadGroup(next *candidate) bool {
 	if next.group = c.getGroup(next.source.ordinals[next.document]); c.after == nil {
 		return true
 	}
-	_, isRepeated := slices.BinarySearch(c.after.Groups, next.group)
+	group := next.group
+	if group == 0 {
+		group = attribute.HashSingleGroup(next.getID())
+	}
+	_, isRepeated := slices.BinarySearch(c.after.Groups, group)
 	return !isRepeated
 }
 

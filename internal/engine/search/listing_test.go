@@ -12,6 +12,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -151,4 +152,14 @@ func TestRandomHTMLMatchesReference(t *testing.T) {
 	if hitCount < 100 {
 		t.Errorf("hitCount=%d, expected at least 100", hitCount)
 	}
+}
+
+func TestDocumentThatIsAGroupByItselfIsOnOnePageOnly(t *testing.T) {
+	scheme := getPreset(t, "simple")
+	view := buildIndex(scheme, reference.Document{ID: "a", Body: "vpn"}, reference.Document{ID: "b", Body: "vpn"}).GetView()
+	// Both now score below the end of the first page, on which "a" was.
+	after := &After{Score: 100, Groups: []uint64{attribute.HashSingleGroup([]byte("a"))}}
+	hits := searchView(t, view, ParseQuery(scheme, "vpn", false), Options{Limit: 2, After: after, GetGroup: func(Ordinal) uint64 { return 0 }})
+	require.Len(t, hits, 1)
+	require.Equal(t, "b", hits[0].ID)
 }

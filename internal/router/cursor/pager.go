@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -29,16 +30,24 @@ func (p *Pager) FormatNextCursor(query *pb.SearchRequest, reply *pb.SearchRespon
 		return "", nil
 	}
 	last := reply.Hits[len(reply.Hits)-1]
-	after := &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey, Groups: slices.Clone(query.After.GetGroups())}
-	for _, hit := range reply.Hits {
-		if hit.Group != 0 {
-			after.Groups = append(after.Groups, hit.Group)
-		}
-	}
-	slices.Sort(after.Groups)
+	after := &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey, Groups: listPagedGroups(query, reply.Hits)}
 	origin := Origin{p.GetClusterID(), isGenerationNamed, p.getSnapshotTimestamp(reply.GenerationId)}
 	next := Position{origin, reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after, query.FilterTime, query.QueryVersion}
 	return p.Codec.EncodeCursor(query.Org, formatCursorScope(query), next)
+}
+
+// listPagedGroups returns the sorted groups of hits and of the pages before them.
+func listPagedGroups(query *pb.SearchRequest, hits []*pb.Hit) []uint64 {
+	groups := slices.Clone(query.After.GetGroups())
+	for _, hit := range hits {
+		if hit.Group != 0 {
+			groups = append(groups, hit.Group)
+		} else if query.GroupBy != "" && version.Version(query.QueryVersion) >= version.Version2 {
+			groups = append(groups, attribute.HashSingleGroup([]byte(hit.Id)))
+		}
+	}
+	slices.Sort(groups)
+	return groups
 }
 
 // ApplyCursor makes query continue at the cursor in text, unless that is empty. It reports whether this request or that of an

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -16,4 +17,11 @@ func TestCursorPastTheLimitOfGroupsIsRefused(t *testing.T) {
 	require.Less(t, len(text), 11*maxPagedGroups)
 	_, err = pager.ApplyCursor(t.Context(), query, text)
 	require.ErrorContains(t, err, "the first 10000 groups")
+}
+
+func TestCursorRemembersDocumentsThatAreGroupsByThemselves(t *testing.T) {
+	hits := []*pb.Hit{{Id: "a"}, {Id: "b", Group: 1}}
+	require.Equal(t, []uint64{1, attribute.HashSingleGroup([]byte("a"))}, listPagedGroups(&pb.SearchRequest{GroupBy: "ticket", QueryVersion: 2}, hits))
+	require.Equal(t, []uint64{1}, listPagedGroups(&pb.SearchRequest{GroupBy: "ticket", QueryVersion: 1}, hits))
+	require.Empty(t, listPagedGroups(&pb.SearchRequest{QueryVersion: 2}, hits[:1]))
 }
