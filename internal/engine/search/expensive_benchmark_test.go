@@ -41,6 +41,9 @@ func BenchmarkExpensiveQueries(b *testing.B) {
 		{"nested", "x" + repeatItem(func() string {
 			return "OR (" + drawWords(1) + " (" + drawWords(1)[:1] + "* OR NOT " + drawWords(1) + `) -"` + drawWords(2) + `")`
 		}), false},
+		{"repeated-prefixes", repeatItem(func() string { return strings.ReplaceAll("(L* OR -L*)", "L", (drawWords(1) + "r")[:1]) }), false},
+		{"repeated-longer-prefixes", repeatItem(func() string { return strings.ReplaceAll("(L* OR -L*)", "L", (drawWords(1) + "re")[:2]) }), false},
+		{"repeated-phrases", repeatItem(func() string { return strings.ReplaceAll(`("the L*" OR -"the L*")`, "L", (drawWords(1) + "r")[:1]) }), false},
 		{"prefixes", repeatItem(func() string { return drawWords(1) + "*" }), true},
 	} {
 		b.Run(test.name, func(b *testing.B) {

@@ -2,6 +2,7 @@ package search
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -76,6 +77,43 @@ func TestManyPrefixesMatchReference(t *testing.T) {
 			require.True(t, query.hasManyPrefixes())
 			hits := searchView(t, m.indexes[0].GetView(), query, Options{Limit: 7})
 			require.NoError(t, reference.CompareHits(index.Search(text, true), convertHits(hits), 7), text)
+		}
+	}
+}
+
+func TestRepeatedPrefixesAndPhrasesAreMatchedOnce(t *testing.T) {
+	for seed := range uint64(6) {
+		m := newModel(t, 600+seed, 2000, 1)
+		for _, documentCount := range []int{300, 200, 5} {
+			m.addBatch(0, documentCount)
+		}
+		var documents []reference.Document
+		for _, document := range m.documents {
+			documents = append(documents, document.Document)
+		}
+		index, random := reference.NewIndex(m.scheme, documents), rand.New(rand.NewPCG(seed, 1))
+		measureWork := func(text string, matchAny bool) int {
+			lookup := m.indexes[0].GetView().NewLookup(ParseQuery(m.scheme, text, matchAny))
+			statistics, err := lookup.CollectStatistics()
+			require.NoError(t, err)
+			hits, total, err := findHitsAndCount(t, lookup, Options{Statistics: statistics, Limit: 7})
+			require.NoError(t, err)
+			expected := index.Search(text, matchAny)
+			require.NoError(t, reference.CompareHits(expected, convertHits(hits), 7), text)
+			require.Len(t, expected, total, text)
+			return lookup.getTotalWork()
+		}
+		const groups = `(w* OR -w*) ("the w*" OR -"the w*") `
+		require.Less(t, measureWork(strings.Repeat(groups, 40), false), 5*measureWork(groups, false))
+		drawItem := func() string {
+			return selectOne(random, "", "NOT ") + selectOne(random, "w*", "title:t*", `"the vpn"`, `"of t*"`, "error")
+		}
+		for range 10 {
+			text := selectOne(random, "", "vpn ", "re* ")
+			for range 20 {
+				text += "(" + drawItem() + " OR " + drawItem() + " OR (" + drawItem() + " AND " + drawItem() + ")) " + selectOne(random, "", "OR ", "OR ")
+			}
+			measureWork(text+"token", random.IntN(3) == 0)
 		}
 	}
 }

@@ -23,10 +23,10 @@ type Lookup struct {
 	firstSource int
 }
 
-// EstimateLookupBytes returns the memory that searching v for q takes for its pairs of a term and a segment.
+// EstimateLookupBytes returns the memory that searching v for q takes for its pairs of a term and a segment, and its repeated sequences.
 func (v *View) EstimateLookupBytes(q *Query) int64 {
 	const pairBytes = unsafe.Sizeof(termEntry{}) + unsafe.Sizeof(segment.Postings{}) + unsafe.Sizeof(termList{})
-	return int64(min(len(v.segments), q.countSegmentsPerPass())*len(q.terms)) * int64(pairBytes)
+	return int64(min(len(v.segments), q.countSegmentsPerPass())*len(q.terms))*int64(pairBytes) + int64(q.repeatedCount)*int64(v.counts.Documents/8)
 }
 
 // countSegmentsPerPass returns the number of segments that are searched together.

@@ -9,7 +9,7 @@ import (
 )
 
 // matchSet applies clauses to all documents of a segment, one posting list at a time. Its memory depends
-// only on the number of documents.
+// only on the numbers of documents and of repeated sequences.
 type matchSet struct {
 	documents documentSet
 
@@ -20,6 +20,7 @@ type matchSet struct {
 	wordCounts            []uint16 // by document
 	// verifiedPhrase, unless nil, is a required phrase that computeMatches has found in each of documents.
 	verifiedPhrase *sequence
+	repeated       repeatedMatches
 }
 
 // matcher finds the documents of the planner's current segment that satisfy clauses, whatever their scores.
@@ -110,6 +111,7 @@ func (s *matcher) isWithinField(document uint32, positions []uint32, countBefore
 
 // applyClauses leaves the documents in s.matches that satisfy the selected clauses. It must follow applyRequiredTerms.
 func (s *matcher) applyClauses(isSelected func(*clause) bool) error {
+	s.matches.repeated.reset(s.query, s.matches.documents)
 	for i := range s.query.clauses {
 		c := &s.query.clauses[i]
 		if c.isImplied && len(c.alternatives) == 1 && !c.needsMatchSet() || !isSelected(c) {
@@ -163,7 +165,11 @@ func (s *matcher) findUnmatched(c *clause) error {
 	m := &s.matches
 	m.unmatched.copyFrom(m.documents)
 	for i := 0; i < len(c.alternatives) && !m.unmatched.isEmpty(); i++ {
-		if err := s.removeMatched(&c.alternatives[i]); err != nil {
+		removeMatched := s.removeMatched
+		if c.alternatives[i].repeatedNumber > 0 {
+			removeMatched = s.removeRepeated
+		}
+		if err := removeMatched(&c.alternatives[i]); err != nil {
 			return err
 		}
 	}
