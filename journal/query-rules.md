@@ -16,7 +16,7 @@ which had copied the same rules. Properties that compare two queries with each o
 
 Each of those tests fails with `query_version` 1. They also passed with 40 seeds in place of 2, and the comparison with the reference with 300 in place of 16, before the test corpus got its long documents.
 `TestExactMatchesOfOneWordRankFirst` at first passed at version 1 too, since all documents were short.
-Under 120 random schemes, one run found no hit that typos lose. Exact matches did not rank first in 41 of them, all with a `title_boost` of 0, 0.1 or 1,000.
+Under 120 random schemes, one run found no hit that typos lose. Exact matches did not rank first in 41 of them, all with a `title_boost` of 0, 0.1 or 1,000, for which [the weights now allow](bugs/title_boost_ranks_correction_first.md).
 Under the `whitespace` tokenizer, the test's own `(202) 555-0143` is a group and not the entry, and the reference differed twice: it keeps the punctuation that a parenthesized suggestion drops.
 
 | Question | Chosen | Rejected |
@@ -51,5 +51,22 @@ nDCG@10 of the language's preset, by `benchmarks/relevance/judged_sets.py`. The 
 | | Correct, with `typos` | 0.9400 | 0.9396 | 0.9392 | 0.9396 |
 | | Misspelled, with `typos` | 0.9367 | 0.9369 | 0.9366 | 0.9369 |
 
-Two figures fall, each by 0.0004. On Cranfield the cause is the weight of 1/1,024 under `or`, without which a correction outranks the typed word.
-The German one is less than a single query's answer moving from the first rank to the second. Neither of the two variants explains it, and its cause was not isolated.
+Two figures fall, each by 0.0004. Both have one cause: under `or`, a correction of a word that documents have weighs 1/1,024 in place of 1/8.
+
+The German fall at first seemed to have another, since 1/8 did not undo it. A second change hid that: a document with only a variant of a word now counts as inexact for `exact_word_boost`,
+by the variant's weight, which matters at 1/8 and hardly at 1/1,024. Undoing each in turn gave these figures for correct queries with `typos`. With both undone, every query had the release's nDCG.
+
+| Set | Queries | Version 1 | Version 2 | Corrections at 1/8 | Variants not inexact | Both |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cranfield | Even, as above | 0.38577 | 0.38542 | 0.38582 | 0.38537 | 0.38577 |
+| | Odd | 0.40959 | 0.41002 | 0.41002 | 0.40959 | 0.40959 |
+| XQuAD, German | Even | 0.93998 | 0.93957 | 0.93924 | 0.93945 | 0.93998 |
+| | Odd | 0.94337 | 0.94169 | 0.94337 | 0.94231 | 0.94337 |
+| XQuAD, English | Even | 0.97050 | 0.97072 | 0.97050 | 0.97072 | 0.97050 |
+| | Odd | 0.96826 | 0.96607 | 0.96713 | 0.96596 | 0.96826 |
+
+So the odd-numbered queries, which the first table omits, lose up to 0.0022. Of the 595 even German queries, four lose and two gain. In each,
+1/8 of the score of a correct word's neighbor had decided between two paragraphs. All six now have the nDCG that they have without `typos`.
+
+The fix needs that weight. At 1/8, `form zzz` ranks `from from from` above a text of 501 words that has `form`, which is [the bug](bugs/correction_outranks_exact_word.md).
+Any weight that lets a correction decide between documents with other words also lets it outweigh a typed word in a long document, since a score is a sum.

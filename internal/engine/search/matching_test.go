@@ -184,3 +184,26 @@ func TestPhraseWordIsHighlightedOnlyInThePhrase(t *testing.T) {
 		checkSnippet(t, query, searchView(t, buildIndex(scheme, reference.Document{Body: body}).GetView(), query.Query, Options{Limit: 1})[0], body)
 	}
 }
+
+func TestPresetsFindThePrefixesWithCombiningMarksThatSimpleFinds(t *testing.T) {
+	letters := []rune("aeIu1-._'+éиب\u0640कか東ก\u1112\u1161\u11ab\u200d\u0301\u0306\u0308\u0345\u034f\u05b4\u064e\u093c\u093f\u0e48\u20dd\u3099")
+	simple, random := getPreset(t, "simple"), rand.New(rand.NewPCG(1, 1))
+	isFound := func(scheme *analysis.Scheme, text, body string) bool {
+		view := buildIndex(scheme, reference.Document{ID: "d", Body: body}).GetView()
+		return len(searchView(t, view, ParseRequest(scheme, newRequest(text, false, false), Environment{}), Options{Limit: 1})) > 0
+	}
+	for _, preset := range analysis.Presets[1:] {
+		scheme, foundCount := getPreset(t, preset.Name), 0
+		for range 300 {
+			body := make([]rune, 1+random.IntN(5))
+			for i := range body {
+				body[i] = selectOne(random, letters...)
+			}
+			if text := string(body[:1+random.IntN(len(body))]) + "*"; isFound(simple, text, string(body)) {
+				foundCount++
+				require.True(t, isFound(scheme, text, string(body)), "%s: %+q does not find %+q", preset.Name, text, string(body))
+			}
+		}
+		require.Greater(t, foundCount, 200)
+	}
+}
