@@ -33,6 +33,7 @@ type Expansion struct {
 	// For a scorer with recency: the Unix seconds from which ages count.
 	RecencyTime int64 `protobuf:"varint,4,opt,name=recency_time,json=recencyTime,proto3" json:"recency_time,omitempty"`
 	// Only in a request: the home partition replaces synonyms by the sets that have an entry in the corrected query.
+	// Without corrections, it also lists the words that may have a typo.
 	RenewsSynonyms bool `protobuf:"varint,5,opt,name=renews_synonyms,json=renewsSynonyms,proto3" json:"renews_synonyms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -130,19 +130,46 @@ func TestScoreWithoutBoostsIsTheSumOfItsExplanation(t *testing.T) {
 	})
 }
 
+func (c *ticketCorpus) requireExactMatchesFirst() {
+	for _, word := range strings.Fields(strings.Join(ticketWords, " ")) {
+		for _, text := range []string{word, word + "*", word + " zzz"} {
+			matchAny := strings.Contains(text, " ")
+			exact := c.findScores(newRequest(text, matchAny, false))
+			hits, _ := c.runSearch(newRequest(text, matchAny, true))
+			for _, hit := range hits[:len(exact)] {
+				require.Contains(c.t, exact, hit.ID, "query=%s, title_boost=%g", text, c.scheme.Scorer.TitleBoost)
+			}
+		}
+	}
+}
+
 func TestExactMatchesOfOneWordRankFirst(t *testing.T) {
-	visitTicketCorpora(t, propertySeedCount, func(c *ticketCorpus) {
-		for _, word := range strings.Fields(strings.Join(ticketWords, " ")) {
-			for _, text := range []string{word, word + "*", word + " zzz"} {
-				matchAny := strings.Contains(text, " ")
-				exact := c.findScores(newRequest(text, matchAny, false))
-				hits, _ := c.runSearch(newRequest(text, matchAny, true))
-				for _, hit := range hits[:len(exact)] {
-					require.Contains(c.t, exact, hit.ID, text)
-				}
+	visitTicketCorpora(t, propertySeedCount, (*ticketCorpus).requireExactMatchesFirst)
+}
+
+func TestExactMatchesRankFirstUnderAnyTitleBoost(t *testing.T) {
+	visitTicketCorpora(t, 1, func(c *ticketCorpus) {
+		for _, c.scheme.Scorer.TitleBoost = range []float64{0, 1e-60, 0.001, 0.1, 1000} {
+			if c.view = buildIndex(c.scheme, c.documents...).GetView(); c.scheme.Scorer.TitleBoost >= minFieldRatio {
+				c.requireExactMatchesFirst()
+			}
+			index := reference.NewIndex(c.scheme, c.documents)
+			for range 30 {
+				request := newRequest(c.generateQuery(1), c.random.IntN(3) == 0, true)
+				query := parseCorrected(c.t, c.view, c.scheme, request, c.environment)
+				expected := index.FindHits(reference.Request{Query: request.Query, MatchAny: request.MatchAny, Synonyms: ticketSynonyms, Corrections: query.GetExpansion().GetCorrections()})
+				require.NoError(c.t, reference.CompareHits(expected, convertHits(searchView(c.t, c.view, query, Options{Limit: 3})), 3), "%v", request)
 			}
 		}
 	})
+}
+
+func TestTitleBoostLetsNoOtherWordOutweighARequiredExactWord(t *testing.T) {
+	scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"simple"},"scorer":{"type":"bm25","title_boost":1000}}`)
+	view := buildIndex(scheme, reference.Document{ID: "exact", Body: "form vpn"}, reference.Document{ID: "corrected", Title: "vpn", Body: "from"}).GetView()
+	hits := searchView(t, view, parseCorrected(t, view, scheme, newRequest("form vpn", false, true), Environment{}), Options{Limit: 2})
+	require.Len(t, hits, 2)
+	require.Equal(t, "exact", hits[0].ID)
 }
 
 func TestConditionChangesNoHitOrScoreOfTheWords(t *testing.T) {

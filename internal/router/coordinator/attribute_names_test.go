@@ -6,7 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/search"
 )
 
 // churningCluster changes the user's memberships before every round. Only partition 1 has the attribute status.
@@ -44,4 +47,53 @@ func TestAttributeNamesComeFromEarlierWritesUnderConstantMembershipChanges(t *te
 	require.True(t, plan.Stale)
 	require.Equal(t, []string{"status"}, plan.Statistics.Expansion.AttributeNames)
 	require.Equal(t, cluster.principalsRound-2, cluster.maxWriteTimestamp, "expected the partition's last token before the principals")
+}
+
+// parsingCluster parses each request as nodes do. Only the home partition has the synonyms, and only the other the attribute status.
+type parsingCluster struct {
+	Cluster
+	scheme     *analysis.Scheme
+	partitions []*clustermap.Partition
+	synonyms   *synonym.Value
+}
+
+type statusAttribute struct{}
+
+func (statusAttribute) HasAttribute(name string) bool { return name == "status" }
+
+func (*parsingCluster) IsOverdue() bool { return false }
+
+func (c *parsingCluster) CollectStatistics(request *pb.StatisticsRequest) (answers []*pb.PartitionStatistics, _ error) {
+	for _, read := range request.Partitions {
+		environment := []search.Environment{{Synonyms: c.synonyms}, {Attributes: statusAttribute{}}}[read.PartitionId]
+		query := search.ParseRequest(c.scheme, request.Search, environment)
+		answer := &pb.PartitionStatistics{
+			Range: c.partitions[read.PartitionId].Range.Encode(), GenerationId: 1, Timestamp: 1, Principals: &pb.Principals{},
+			Statistics: &pb.Statistics{Expansion: query.GetExpansion()}, Corrections: query.ListCorrectableWords(),
+		}
+		if answers = append(answers, answer); request.Candidates != nil {
+			answer.Corrections = request.Candidates.CloneVT().Words
+			for _, word := range answer.Corrections {
+				word.Candidates = []*pb.Candidate{{Text: word.Word + "s", Terms: []string{word.Word + "s"}, DocumentCount: 1}}
+			}
+		}
+	}
+	return answers, nil
+}
+
+func TestConditionThatOnlyAnotherPartitionKnowsKeepsTheSynonymsAroundIt(t *testing.T) {
+	scheme, err := analysis.ParseScheme([]byte(analysis.InitialSchemeJSON))
+	require.NoError(t, err)
+	encoded, err := synonym.Sets{{"sso", "single sign on"}}.Encode()
+	require.NoError(t, err)
+	cluster := &parsingCluster{scheme: scheme, partitions: []*clustermap.Partition{{ID: 0}, {ID: 1}}, synonyms: &synonym.Value{Encoded: encoded}}
+	for correctsTypos, expected := range map[bool]string{false: "", true: "single status:open sign on errors"} {
+		request := &pb.SearchRequest{Query: "single status:open sign on error", CorrectsTypos: correctsTypos, QueryVersion: 2}
+		plan, err := NewSearch(cluster, cluster.partitions, request).CollectStatistics(1)
+		require.NoError(t, err)
+		expansion := plan.Statistics.Expansion
+		require.Equal(t, []string{"status"}, expansion.AttributeNames)
+		require.Len(t, expansion.Synonyms, 1)
+		require.Equal(t, expected, search.FormatCorrectedQuery(request, expansion))
+	}
 }

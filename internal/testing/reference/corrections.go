@@ -72,6 +72,12 @@ func (n node) requiresExactWord(matchAny bool) bool {
 	})
 }
 
+// lowerWeight returns the weight with which a word of either field counts at most 1/ratio as much as one of the other.
+func lowerWeight(scheme *analysis.Scheme, ratio float64) float64 {
+	boost := max(scheme.Scorer.TitleBoost, 0.001)
+	return 1 / (ratio * max(boost, 1/boost))
+}
+
 // correctWords applies the corrections of n's words, and renews their sequences.
 func (n *node) correctWords(scheme *analysis.Scheme, requiresExactWord bool) {
 	for i := range n.children {
@@ -85,9 +91,9 @@ func (n *node) correctWords(scheme *analysis.Scheme, requiresExactWord bool) {
 		w.applyCorrection(scheme)
 	}
 	if requiresExactWord && !w.hasExactMatches() {
-		w.weight /= 32
+		w.weight *= lowerWeight(scheme, 32)
 		for i := range w.variants {
-			w.variants[i].weight /= 32
+			w.variants[i].weight *= lowerWeight(scheme, 32)
 		}
 	}
 	n.sequences = w.listSequences()
@@ -114,7 +120,7 @@ func (w *word) applyCorrection(scheme *analysis.Scheme) {
 	correction, suggested, weight := w.correction, w.Alternatives, 1.0
 	switch typed := scheme.AnalyzeQuery(correction.typedText, w.isPrefix); {
 	case w.hasExactMatches():
-		weight = 1.0 / 1024
+		weight = lowerWeight(scheme, 1024)
 		for i := range w.variants {
 			w.variants[i].weight *= weight / float64(correction.wordCount)
 			w.variants[i].share *= weight / float64(correction.wordCount)
