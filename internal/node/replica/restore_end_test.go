@@ -48,14 +48,6 @@ func TestCancellationKeepsTheErasuresOfACommittedUpload(t *testing.T) {
 	}
 }
 
-func TestRecoveredPartitionRefusesEarlierUnconditionalEnd(t *testing.T) {
-	configuration := &pb.Configuration{RecoveryNumber: 1, EndedRestoreIds: []string{"first"}}
-	require.NoError(t, checkRestoreEnds(configuration, 1))
-	require.ErrorContains(t, checkRestoreEnds(configuration, 2), "precedes recovery 2")
-	configuration.RestoreEnds = []*pb.RestoreEnd{{RestoreId: "first"}}
-	require.NoError(t, checkRestoreEnds(configuration, 2))
-}
-
 func TestOnlyAnUnappliedIncrementCountsAsStaging(t *testing.T) {
 	for _, clusterVersion := range []version.Version{1, version.Version2} {
 		d := newRestoreDriver(t, 1, 0)

@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// checkAppendAfterRecovery refuses the requests that rely on entries which the recovery with recoveryNumber may have lost. A recovered
+// partition has a leader before the cluster map, and with it the sender, knows of that recovery. current may be nil.
+func checkAppendAfterRecovery(request *pb.AppendRequest, current *state, recoveryNumber uint64) error {
+	// A draft omits a register that has changed since its marker. If that change is lost, no later marker has the register either.
+	if request.Cut != nil && current != nil && current.configuration.GetRecoveryNumber() < recoveryNumber {
+		return apierror.New(apierror.Unavailable, "recovery %d of the partition is unfinished, so it takes part in no backup", recoveryNumber)
+	}
+	// The end could open a canceled or partial restore. The recovery's own configuration has no such end.
+	for _, id := range request.Configuration.GetEndedRestoreIds() {
+		if request.Configuration.RecoveryNumber < recoveryNumber && clustermap.IsUnconditionalEnd(request.Configuration, id) {
+			return apierror.New(apierror.Unavailable, "the end of restore %q precedes recovery %d of the partition, which is unfinished", id, recoveryNumber)
+		}
+	}
+	return nil
+}

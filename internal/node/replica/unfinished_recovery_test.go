@@ -1,0 +1,24 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func TestRecoveredPartitionRefusesEarlierUnconditionalEnd(t *testing.T) {
+	request := &pb.AppendRequest{Configuration: &pb.Configuration{RecoveryNumber: 1, EndedRestoreIds: []string{"first"}}}
+	require.NoError(t, checkAppendAfterRecovery(request, nil, 1))
+	require.ErrorContains(t, checkAppendAfterRecovery(request, nil, 2), "precedes recovery 2")
+	request.Configuration.RestoreEnds = []*pb.RestoreEnd{{RestoreId: "first"}}
+	require.NoError(t, checkAppendAfterRecovery(request, nil, 2))
+}
+
+func TestRecoveredPartitionRefusesCutsUntilItsConfigurationArrives(t *testing.T) {
+	request, current := &pb.AppendRequest{Cut: &pb.CutRecord{}}, &state{configuration: &pb.Configuration{RecoveryNumber: 1}}
+	require.NoError(t, checkAppendAfterRecovery(request, current, 1))
+	require.ErrorContains(t, checkAppendAfterRecovery(request, current, 2), "recovery 2")
+	require.NoError(t, checkAppendAfterRecovery(&pb.AppendRequest{}, current, 2))
+}
