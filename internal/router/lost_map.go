@@ -22,7 +22,7 @@ func (s *server) supersedeMap(ctx context.Context, lost *pb.ClusterMap) error {
 }
 
 // reportOvertakenMaps calls supersedeMap for each lost map that the watcher replaces because of its lower version, until ctx ends.
-// A recovery may not have got this router's map, and with it the last revocations of tokens.
+// A recovery may not have got this router's map, and with it the last revocations of tokens and the last rollback.
 func (s *server) reportOvertakenMaps(ctx context.Context) {
 	for previous := (*pb.ClusterMap)(nil); ; {
 		current, err := s.watcher.WaitForMap(ctx, previous.GetVersion())

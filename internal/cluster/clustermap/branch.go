@@ -71,6 +71,13 @@ func HasUnrecordedRestore(next, previous *pb.ClusterMap) bool {
 	return next.Configuration.GetRecoveryNumber() == previous.Configuration.GetRecoveryNumber() && next.SupersededNonce != previous.Nonce && MayUndoChanges(next, previous)
 }
 
+// IsRecoveredFrom reports whether a recovery has continued next from lost or one of its ancestors.
+func IsRecoveredFrom(next, lost *pb.ClusterMap) bool {
+	id, _ := findBranchID(next.Branches, lost.Version)
+	return next.Configuration.GetRecoveryNumber() > lost.Configuration.GetRecoveryNumber() &&
+		slices.ContainsFunc(lost.Branches, func(branch *pb.MapBranch) bool { return branch.Id == id })
+}
+
 // IsRefusedFromRouter reports whether the node with nodeID keeps current. It does not if a later recovery has continued without it.
 func IsRefusedFromRouter(offered, current *pb.ClusterMap, nodeID NodeID) bool {
 	isRemoved := offered.GetConfiguration().GetRecoveryNumber() > current.GetConfiguration().GetRecoveryNumber() && slices.Contains(offered.RetiredNodeIds, uint64(nodeID))

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -32,6 +33,7 @@ func (s *Service) SupersedeMap(ctx context.Context, lost *pb.ClusterMap) (*pb.Cl
 			}
 			// An ancestor of next has no revocation that next lacks.
 			copyRevocations(next, lost)
+			copyRollback(next, lost)
 			return nil
 		})
 	})
@@ -50,6 +52,8 @@ func adoptLostMap(next, lost *pb.ClusterMap) {
 	}
 	next.Configuration, next.DeliveredConfiguration = committed.Configuration, committed.DeliveredConfiguration
 	next.RouteChange, next.Tokens = committed.RouteChange, committed.Tokens
+	// copyRollback must not take a route change of lost for a later one.
+	next.RouteChange.Revision = max(next.RouteChange.Revision, lost.RouteChange.Revision)
 	copyRevocations(next, lost)
 }
 
@@ -74,6 +78,21 @@ func copyRevocations(next, source *pb.ClusterMap) {
 	for _, record := range next.Tokens {
 		if record.RevocationRevision == 0 && isRevoked[record.Claims.Id] {
 			record.RevocationRevision, next.Configuration.Revision = revision, revision
+		}
+	}
+}
+
+// copyRollback repeats a rollback that a recovery has undone because only lost had it, unless the operator has requested a route since.
+func copyRollback(next, lost *pb.ClusterMap) {
+	records := next.Commands.GetRecords()
+	if !lost.RouteChange.GetIsRollback() || lost.RouteChange.Revision <= next.RouteChange.Revision || !clustermap.IsRecoveredFrom(next, lost) ||
+		len(records) == maxCommandCount || slices.ContainsFunc(records, (*pb.CommandRecord).GetIsCutover) {
+		return
+	}
+	lostRoute := lost.Configuration.Route
+	if from := findGenerationByID(next.Configuration, getLastLeftID(lostRoute)); from != nil {
+		if planned, err := planRollback(next.Configuration.Route, from); err == nil && planned.ActiveGenerationId == lostRoute.ActiveGenerationId {
+			switchRoute(next, planned, &pb.RouteChange{IsRollback: true})
 		}
 	}
 }

@@ -111,6 +111,35 @@ func TestMapThatRecoveryLackedStillRevokesItsTokens(t *testing.T) {
 	})
 }
 
+func TestMapThatRecoveryLackedStillRollsBack(t *testing.T) {
+	for scenario, expectedActive := range map[string]string{"unchanged": "g1", "confirmed": "g2", "other history": "g2", "earlier rollback": "g2"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.createReadyGeneration("g2")
+			f.expectCode("")(f.cutOver("g2", nil))
+			lost := f.log.state.getMap().CloneVT()
+			require.NoError(t, applyRollback(lost, &pb.CommandRecord{}, &pb.RollbackRequest{From: "g2"}, false))
+			switch lost.Version += 100; scenario {
+			case "other history":
+				f.startNewTerm()
+				f.expectCode("")(f.CreateToken(t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "restored"}}))
+			case "earlier rollback":
+				f.expectCode("")(f.rollBack("g2", nil))
+				f.expectCode("")(f.cutOver("g2", nil))
+			}
+			f.expectCode("")(f.RemoveNodes(t.Context(), &pb.RemoveNodesRequest{RecoveryNumber: 1e12}))
+			if scenario == "confirmed" {
+				f.expectCode("")(f.cutOver("g2", nil))
+			}
+			// A second router reports the same map.
+			for range 2 {
+				next, err := f.SupersedeMap(t.Context(), lost)
+				require.NoError(t, err)
+				require.Equal(t, f.getGenerationID(expectedActive), next.Configuration.Route.ActiveGenerationId, scenario)
+			}
+		})
+	}
+}
+
 func TestLostMapDoesNotConfirmDeliveryOfRevocation(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		lost := f.buildLostMap()
