@@ -54,12 +54,14 @@ func TestAuditLogOmitsMisplacedSecrets(t *testing.T) {
 	readLog := f.captureAuditLog()
 	f.useClaims(&pb.TokenClaims{Role: pb.Role_ROLE_SEARCH})
 	for target, expected := range map[string]string{
-		"/v1/tokens/0123456789abcdef?descendants=true": "/v1/tokens/0123456789abcdef?descendants=true",
-		"/v1/tokens/gs1_secret":                        "/v1/tokens/invalid ",
-		"/v1/generations/g2?token=secret":              "/v1/generations/g2 ",
-		"/v1/backup-schedules?url=s3://key:secret@a/b": "?url=invalid",
-		"/v1/backup-schedules?url=s3://key:1/secret@a": "?url=invalid",
-		"/v1/backup-schedules?url=s3://backups/a":      "?url=s3%3A%2F%2Fbackups%2Fa",
+		"/v1/tokens/0123456789abcdef?descendants=true":   "/v1/tokens/0123456789abcdef?descendants=true",
+		"/v1/tokens/gs1_secret":                          "/v1/tokens/invalid ",
+		"/v1/tokens/0123456789abcdef?descendants=secret": "?descendants=invalid",
+		"/v1/generations/g2?if_id=gs1_secret":            "?if_id=invalid",
+		"/v1/generations/g2?token=secret":                "/v1/generations/g2 ",
+		"/v1/backup-schedules?url=s3://key:secret@a/b":   "?url=invalid",
+		"/v1/backup-schedules?url=s3://key:1/secret@a":   "?url=invalid",
+		"/v1/backup-schedules?url=s3://backups/a":        "?url=s3%3A%2F%2Fbackups%2Fa",
 	} {
 		offset := len(readLog())
 		f.sendRequest("DELETE "+target, nil)

@@ -24,6 +24,9 @@ const RootTokenID = "root"
 
 var tokenEncoding = base64.RawURLEncoding.Strict()
 
+// HasTokenPrefix reports whether text starts like every token but the root token.
+func HasTokenPrefix(text string) bool { return strings.HasPrefix(text, tokenPrefix) }
+
 // Signer converts between claims and bearer tokens, which have the form
 //
 //	"gs1_" base64url(pb.TokenClaims | HMAC-SHA256(pb.TokenClaims))

@@ -1,0 +1,13 @@
+# The audit log kept a token that was passed in the query
+
+**Found by** a model-run reading of [the previous fix](token_revoke_logs_valid_token.md), and reproduced in a package test.
+
+**Symptom** `DELETE /v1/tokens/ID?descendants=TOKEN` was refused, and the log had the valid token.
+
+**Cause** The log omitted unknown parameters, but kept any value of a known one.
+
+**Fix** It has `invalid` for a value that starts like a token, and for a `descendants` that is no Boolean.
+
+**Test** `TestAuditLogOmitsMisplacedSecrets`.
+
+**Cost** None. A token in place of a name in the path, or the root token in another parameter, is still logged: both are valid names.
