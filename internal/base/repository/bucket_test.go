@@ -38,6 +38,12 @@ func sendGatewayPage(status int) responseFault {
 	}
 }
 
+func sendSuccessPage(page string) responseFault {
+	return func(writer http.ResponseWriter, _ *http.Request, _ func() *httptest.ResponseRecorder) {
+		http.Error(writer, page, http.StatusOK)
+	}
+}
+
 // changeResponse returns the fault that sends the correct response after change.
 func changeResponse(change func(*httptest.ResponseRecorder)) responseFault {
 	return func(writer http.ResponseWriter, request *http.Request, getResponse func() *httptest.ResponseRecorder) {
@@ -58,6 +64,8 @@ func listS3Storages() map[string]func(*testing.T) faultyStorage {
 		"gateway 404":        {fault: sendGatewayPage(http.StatusNotFound)},
 		"one gateway 403":    {fault: sendGatewayPage(http.StatusForbidden), isOnce: true},
 		"gateway 502":        {fault: sendGatewayPage(http.StatusBadGateway)},
+		"one HTML page":      {fault: sendSuccessPage("<!DOCTYPE html><html><body>Maintenance</body></html>"), isOnce: true},
+		"XHTML page":         {fault: sendSuccessPage(`<?xml version="1.0"?><html><body>Maintenance</body></html>`)},
 		"one truncated body": {fault: truncateBody, isOnce: true},
 		"truncated body":     {fault: truncateBody},
 		"unsorted listing":   {fault: sendResponse, isHidden: true, isUnsorted: true},

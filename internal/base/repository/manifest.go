@@ -3,7 +3,6 @@ package repository
 import (
 	"context"
 	"fmt"
-	"iter"
 	"strconv"
 	"strings"
 
@@ -36,21 +35,12 @@ func parseDescendingName(name string) uint64 {
 	return 0
 }
 
-// ListSequences yields the sequences of the manifests of kind, highest first.
-func (r *Repository) ListSequences(ctx context.Context, kind pb.ManifestKind) iter.Seq2[uint64, error] {
-	return func(yield func(uint64, error) bool) {
-		for name, err := range r.listObjects(ctx, directoryByKind[kind]) {
-			if sequence := parseDescendingName(name); (err != nil || sequence >= r.Descriptor.MinSequence) && !yield(sequence, err) {
-				return
-			}
-		}
-	}
-}
-
-// FindLatestSequence returns 0 if there is no manifest of kind.
+// FindLatestSequence returns 0 if there is no manifest of kind, and no marker of one.
 func (r *Repository) FindLatestSequence(ctx context.Context, kind pb.ManifestKind) (uint64, error) {
-	for sequence, err := range r.ListSequences(ctx, kind) {
-		return sequence, err
+	for name, err := range r.listObjects(ctx, directoryByKind[kind]) {
+		if sequence := parseDescendingName(name); err != nil || sequence >= r.Descriptor.MinSequence {
+			return sequence, err
+		}
 	}
 	return 0, nil
 }
@@ -72,6 +62,18 @@ func (r *Repository) ReadManifest(ctx context.Context, kind pb.ManifestKind, seq
 func (r *Repository) CreateManifest(ctx context.Context, manifest *pb.BackupManifest) error {
 	_, err := r.writeMessage(ctx, formatDescendingName(directoryByKind[manifest.Kind], manifest.Sequence), manifest, true)
 	return err
+}
+
+// MarkLatestBackup follows the commit of the backup with sequence. Its marker keeps that sequence in the listing, so the loss of
+// the manifest is reported as damage, and no earlier backup counts as the latest.
+func (r *Repository) MarkLatestBackup(ctx context.Context, sequence uint64) error {
+	formatMarkerName := func(sequence uint64) string {
+		return formatDescendingName(directoryByKind[KindBackup], sequence) + "-latest"
+	}
+	if _, err := r.writeMessage(ctx, formatMarkerName(sequence), &pb.BackupManifest{}, false); err != nil || sequence == 1 {
+		return err
+	}
+	return r.deleteObjects(ctx, formatMarkerName(sequence-1))
 }
 
 func formatCheckpointName(kind pb.ManifestKind) string { return "checkpoints/" + directoryByKind[kind] }

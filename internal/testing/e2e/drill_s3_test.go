@@ -227,7 +227,8 @@ func TestDrillS3ThrottlingInterruptionsAndDamage(t *testing.T) {
 	for range 2 {
 		source.runBackupCommand(0, "create", s3URL)
 	}
-	for _, key := range s.listKeys("backups/")[:2] {
+	// These are two manifests, and the marker of the latest.
+	for _, key := range s.listKeys("backups/")[:3] {
 		s.takeObject(key)
 	}
 	require.True(t, source.runBackupCommand(0, "create", s3URL).Backup.Full)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -81,4 +82,19 @@ func TestRestoreWarnsOfALostOverride(t *testing.T) {
 	require.Contains(t, describeLostOverride(source, source, creation), `rebuild with "copy"`)
 	require.Empty(t, describeLostOverride(source, newConfiguration(`"shop", "copy"`), creation))
 	require.Empty(t, describeLostOverride(newConfiguration(`"other"`), source, creation))
+}
+
+func TestLossOfTheLatestManifestIsDamage(t *testing.T) {
+	f := newFixture(t)
+	f.updateMap(func(next *pb.ClusterMap) { next.RouteChange = &pb.RouteChange{} })
+	for sequence := range uint64(2) {
+		require.NoError(t, f.newJob().commitBackup(t.Context(), &pb.BackupManifest{Kind: repository.KindBackup, Sequence: sequence + 1}, chainEnd{}))
+	}
+	require.Len(t, f.findObjects("backups/*-latest"), 1)
+	require.NoError(t, os.Remove(f.findObjects("backups/*-2")[0]))
+	_, err := f.newJob().readBackup(t.Context(), 0)
+	require.ErrorContains(t, err, "-2 is missing")
+	end, err := f.newJob().readChainEnd(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, chainEnd{sequence: 2}, end, "the next backup is full, and has a new number")
 }

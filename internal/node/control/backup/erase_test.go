@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
 )
@@ -104,5 +105,29 @@ func TestVerificationCountsOnlyBackupsWithTheirErasures(t *testing.T) {
 			require.EqualValues(t, test.backupCount, result.BackupCount)
 			require.Len(t, result.Problems, test.expectedDamage)
 		})
+	}
+}
+
+func TestVerificationFindsAChunkThatArrivedAfterTheErasure(t *testing.T) {
+	for problemCount, org := range []string{"shop", "erased"} {
+		f := newFixture(t)
+		manifest, j := f.addBackup(1, 1, 0), f.newJob()
+		eraseOrg := func() {
+			require.NoError(t, j.repository.RecordErasures(t.Context(), 2, []string{"erased"}))
+			require.NoError(t, j.removeErasedLines(t.Context()))
+		}
+		_, err := j.repository.WriteChunk(t.Context(), j.repository.LocateChunk(manifest, nil), keyspace.FullRange.Encode(), []*pb.Operation{{Org: org}})
+		require.NoError(t, err)
+		path, delayedPath := f.findObjects("chunks/backups/*/*")[0], filepath.Join(t.TempDir(), "chunk")
+		require.NoError(t, os.Rename(path, delayedPath))
+		eraseOrg()
+		require.NoError(t, os.Rename(delayedPath, path))
+
+		result := &pb.BackupTask{}
+		require.Equal(t, problemCount == 0, j.verifyBackups(t.Context(), 0, result) == nil)
+		require.Len(t, result.Problems, problemCount)
+		require.EqualValues(t, 1, result.BackupCount)
+		eraseOrg()
+		require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))
 	}
 }

@@ -98,7 +98,7 @@ type job struct {
 
 // openJob needs only read access. With createsRepository, the repository must be new or this cluster's.
 func (c *Coordinator) openJob(ctx context.Context, url string, createsRepository bool) (_ *job, err error) {
-	opened := &job{Coordinator: c, progress: &progress{}, nodes: newNodeCaller(c.Restores.Watcher, c.Pool)}
+	opened := &job{Coordinator: c, progress: &progress{}, nodes: c.newNodeCaller()}
 	if createsRepository {
 		opened.repository, err = c.Opener.CreateRepository(ctx, url, c.Pool.GetClusterID())
 	} else {

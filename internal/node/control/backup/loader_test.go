@@ -5,9 +5,11 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/cluster/cut"
@@ -75,6 +77,19 @@ func TestCallAvoidsNodesWithoutTheRepository(t *testing.T) {
 		err := f.newJob().scanChunk(t.Context(), manifest, manifest.Chunks[0], nil)
 		require.Equal(t, index < len(f.nodes)-1, err == nil, "error: %v", err)
 	}
+}
+
+func TestLaterJobsAvoidANodeWhoseStorageHasStalled(t *testing.T) {
+	f := newFixture(t)
+	nodes, failure := f.Restores.Watcher.GetMap().Nodes, apierror.New(apierror.StorageFailed, "timeout")
+	f.newNodeCaller().recordStall(nodes[0].ID, time.Minute, failure)
+	f.newNodeCaller().recordStall(nodes[1].ID, time.Millisecond, failure)
+	later := f.newNodeCaller()
+	chosen, load := later.chooseNode(nodes[:2])
+	require.Equal(t, nodes[1].ID, chosen.ID)
+	load.failureTime = time.Now()
+	chosen, _ = later.chooseNode(nodes[:2])
+	require.Equal(t, nodes[0].ID, chosen.ID, "it is still tried once the others have failed")
 }
 
 func TestPromotionIsRefusedWhileAnyNodeReadsTheRepository(t *testing.T) {

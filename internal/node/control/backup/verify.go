@@ -23,6 +23,8 @@ type manifestName struct {
 // verification reads every object of some backups.
 type verification struct {
 	*job
+	// completedErasures has the records whose lines have been removed.
+	completedErasures repository.Erasures
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
@@ -82,6 +84,13 @@ func (j *job) findBackups(ctx context.Context, sequence uint64) (first, last uin
 }
 
 func (v *verification) verifyObjects(ctx context.Context, first, last uint64) error {
+	records, err := v.repository.ListErasures(ctx, first)
+	pending, pendingErr := v.repository.ListPendingErasures(ctx)
+	if err := cmp.Or(err, pendingErr); err != nil {
+		return err
+	} else if len(pending) == 0 {
+		v.completedErasures = records
+	}
 	if err := v.verifyManifests(ctx, repository.KindBackup, listSequences(first, last)); err != nil {
 		return err
 	}
@@ -166,7 +175,34 @@ func (v *verification) verifyManifest(ctx context.Context, name manifestName) er
 		v.erasedOrgs[name.sequence] = manifest.ErasedOrgs
 	}
 	v.mutex.Unlock()
-	return v.verifyChunks(ctx, manifest)
+	return cmp.Or(v.verifyChunks(ctx, manifest), v.verifyUnlistedChunks(ctx, manifest))
+}
+
+// verifyUnlistedChunks finds the erased lines of a write that has reached the storage after the erasure, and whose node has died. No restore reads them.
+func (v *verification) verifyUnlistedChunks(ctx context.Context, manifest *pb.BackupManifest) error {
+	if len(v.completedErasures) == 0 || v.completedErasures[0].Sequence < manifest.Sequence {
+		return nil
+	}
+	stored, err := v.repository.ListChunks(ctx, manifest.Kind, manifest.Sequence)
+	if err != nil {
+		return err
+	}
+	isListed := map[uint64]bool{}
+	for _, chunk := range manifest.Chunks {
+		isListed[chunk.Id] = true
+	}
+	for _, chunk := range slices.DeleteFunc(stored, func(chunk *pb.ChunkInfo) bool { return isListed[chunk.Id] }) {
+		lines, err := v.repository.ReadChunk(ctx, v.repository.LocateChunk(manifest, chunk))
+		if err != nil && !repository.IsDamaged(err) {
+			return err
+		}
+		orgs := v.completedErasures.ListOrgs()
+		if index := slices.IndexFunc(lines, func(line *pb.Operation) bool { return slices.Contains(orgs, line.Org) }); index >= 0 {
+			v.addProblem(apierror.New(apierror.BackupDamaged, "the unused chunk %016x of backup %d has lines of the erased organization %q: run `genswitch backup erase`",
+				chunk.Id, manifest.Sequence, lines[index].Org))
+		}
+	}
+	return nil
 }
 
 func (v *verification) verifyChunks(ctx context.Context, manifest *pb.BackupManifest) error {

@@ -1,0 +1,44 @@
+"""`backup verify` must report an erased organization's chunk that has reached the storage after the erasure.
+
+The storage holds the first write of a chunk until its node has been killed and the erasure has ended. With --control, it discards that write.
+"""
+import threading
+
+from local_cluster import log_event, poll_until, run_case
+from s3_service_support import BUCKET_URL, Handler, start_s3_cluster, start_service
+
+REPOSITORY = f"{BUCKET_URL}/search"
+
+
+def run_scenario(is_control: bool) -> tuple[object, object]:
+    held_keys: list[str] = []
+    is_released = threading.Event()
+
+    def hold_first_chunk(handler: Handler) -> bool:
+        if held_keys or handler.command != "PUT" or not handler.key.startswith("search/chunks/"):
+            return False
+        held_keys.append(handler.key)
+        is_released.wait()
+        return is_control
+
+    with start_service() as service, start_s3_cluster(service) as cluster:
+        cluster.put_document("t-1", 1, "ticket")
+        service.intercept_request = hold_first_chunk
+        cluster.send_request("PUT", "/v1/backup-tasks/interrupted", {"action": "create", "url": REPOSITORY})
+        assert poll_until(lambda: held_keys, 20)
+        cluster.nodes[0].stop_process()
+        cluster.nodes[0].start_process(service.build_environment())
+        assert cluster.wait_until_healthy()
+        assert cluster.run_command("backup", "create", REPOSITORY)[0] == 0
+        cluster.require_success("DELETE", "/v1/orgs/acme")
+        assert cluster.run_command("backup", "create", REPOSITORY)[0] == 0
+        is_released.set()
+        assert is_control or poll_until(lambda: held_keys[0] in service.objects, 10)
+        exit_code, output = cluster.run_command("backup", "verify", REPOSITORY)
+        log_event("backup verify:", exit_code, output)
+        assert cluster.run_command("backup", "erase", REPOSITORY, "--org", "acme")[0] == 0
+        return [0 if is_control else 1, 0], [exit_code, cluster.run_command("backup", "verify", REPOSITORY)[0]]
+
+
+if __name__ == "__main__":
+    run_case(run_scenario)
