@@ -1,0 +1,15 @@
+# Limits of recoveries, tokens and the audit log that were left
+
+Each was examined again after the last fixes to `recover`. All are from a model's reading, unless they name a case.
+
+| Limit | Why it stays |
+| --- | --- |
+| A router that exits while its log's disk is full loses the queued audit entries (`full_log_disk_loses_urgent_audit_entry`). | It must either refuse a revocation and a rollback, or store the entry elsewhere. Space that is preallocated behind the log would go to ordinary lines. A call that logs on a node would send each refused request to the controller, whose log is often on the same disk. Neither was built. Under the supplied units and chart the log is a socket or a pipe, for which the router waits. |
+| Two histories that never meet stay undetected. | No message passes between them, so each has exactly the inputs of a cluster whose other disks are lost. That cluster must serve. |
+| `backup verify` does not notice a missing record of `backup erase`. | No manifest names that record, and the erasing cluster may write none. The lines of the earlier backups are gone already. A former primary's later backups would restore the organization, so stop its schedule. |
+| Before the finalization, a controller of 5489277e runs a pending cutover after a refused rollback. | That is [its own code](bugs/previous_controller_runs_canceled_cutover.md), and the refusal promises no cancellation. |
+| A planned move that names a backup is refused once the standby has a later one. | Accepting later backups without lines would race the schedule, and the command of 5489277e would report the promotion as failed. The refusal changes nothing, and names the backup to use. |
+| Without a control majority, routers refuse everything if lost maps revoked over 128 tokens. | The partition no longer lists those tokens, so serving could accept one. Listing all 1,000 would put them into every configuration record and every renewal of a lease. |
+| A node that returns with a map from before a restore of disks causes 503 until `recover`. | Its replicas hold a second history. Choosing one loses acknowledged writes, which needs the operator. |
+| A generation's ID can repeat, or a creation can remove a valid token, if clocks are wrong. | The clock is the only input that separates the two cases: see [IDs](bugs/restored_disks_repeat_generation_id.md) and [tokens](bugs/controller_clock_prunes_valid_tokens.md). |
+| The printed `recover` command lists a moved survivor that has reached nobody as lost. | No running process has its address. If it is in `--join` by then, `recover` refuses. |
