@@ -26,7 +26,7 @@ func (c *Client) GetRegister(ctx context.Context, org string, register Register)
 	return callJSON[RegisterState](ctx, c, http.MethodGet, formatOrgPath(org)+"/register?"+parameters.Encode(), nil)
 }
 
-// ListRepairs returns the closed registers of org.
+// ListRepairs returns up to 1,000 closed or awaiting registers of org.
 func (c *Client) ListRepairs(ctx context.Context, org string) (*RepairList, error) {
 	return callJSON[RepairList](ctx, c, http.MethodGet, formatOrgPath(org)+"/repairs", nil)
 }

@@ -138,7 +138,7 @@ class FanoutWorkload(Workload):
         self.read_pages(generator, "racing", request, DOCUMENTS_PER_ROLE, expected_ids=list_racing_ids(user, "readable"))
 
     def probe_freshness(self, generator: random.Random) -> None:
-        """Follows each acknowledgement by the same search on another router. No other document has the term."""
+        """Follows each acknowledgement by the same search on another router. No other document has the term or the ID."""
         name = str(next(self.serial_numbers))
         document = {"org": "probed", "id": f"probe{name}"}  # A query also finds the document whose ID it is.
         for version, (line, is_visible) in enumerate([
@@ -155,6 +155,9 @@ class FanoutWorkload(Workload):
                 return
             self.send_search(generator, "probed", {"query": name, "user": name, "limit": 10}, "page", reader,
                              sequence_id=next(self.serial_numbers), expected_ids=[document["id"]] * is_visible)
+            is_readable = is_visible or line.get("body") == "token"
+            self.send_search(generator, "probed", {"query": document["id"], "user": name, "limit": 10}, "page", reader,
+                             sequence_id=next(self.serial_numbers), expected_ids=[document["id"]] * is_readable)
 
     def read_final_state(self, generator: random.Random) -> None:
         """Reads every document that each user may read, in both generations."""

@@ -178,7 +178,7 @@ func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
 	figures := model.computeFigures()
 	require.Less(t, figures.heaviestRatio, 1.05)
 	require.Less(t, figures.busiestRatio, 1.7)
-	require.Less(t, figures.movedShare, 0.25)
+	require.Less(t, figures.movedShare, 0.20)
 	require.Less(t, figures.partitionsPerQuery, 2.0)
 	require.Less(t, model.getMeanPeerCount(), 3.0)
 

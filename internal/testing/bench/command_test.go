@@ -91,6 +91,9 @@ func runBenchmark(t *testing.T, arguments string) *bench.Result {
 	if result.RawRate <= 0 || result.Profile.DocumentCount != 600 || (result.RebuildRate == nil) != (len(result.NoRateReasons) > 0) {
 		t.Errorf("inconsistent result:\n%s", output)
 	}
+	if slices.Contains(result.NoRateReasons, "the guard replica_wait broke") {
+		t.Errorf("a replica stayed unhealthy after the cutover: %v", result.Notes)
+	}
 	return result
 }
 

@@ -57,6 +57,7 @@ func (r *Result) evaluateGuards() []Guard {
 	}
 	guards = append(guards,
 		newDurationGuard("load_revocation_p99", "Revocation p99 during the bulk load", load.P99, load.Count, revocationLatencyLimit, revocationLatencyTarget),
+		newDurationGuard("replica_wait", "Every replica healthy after the cutover", r.Job.ReplicaWait, 1, replicaTimeout, 0),
 		newDurationGuard("rollback", "Rollback", rollback, rollbackCount, 30*time.Second, time.Second))
 	return judgeGuards(guards)
 }

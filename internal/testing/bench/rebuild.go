@@ -225,11 +225,11 @@ func (r *rebuildRun) killNode() error {
 
 // waitUntilReplicasAnswer returns how long after the call every replica could answer. The gate has
 // verified the generation on every replica that it could reach, so if all are healthy at the first
-// look, the wait is zero. After replicaTimeout it records why the run has no rate, and lets the job continue.
+// look, the wait is zero. A wait over replicaTimeout breaks a guard, and lets the job continue.
 func (r *rebuildRun) waitUntilReplicasAnswer(ctx context.Context) (time.Duration, error) {
 	start := time.Now()
 	var healthErr error
-	for waited := time.Duration(0); waited < replicaTimeout; waited = time.Since(start) {
+	for waited := time.Duration(0); waited <= replicaTimeout; waited = time.Since(start) {
 		if healthErr = r.checkReplicasHealthy(ctx); healthErr == nil {
 			return waited, nil
 		}
@@ -237,8 +237,8 @@ func (r *rebuildRun) waitUntilReplicasAnswer(ctx context.Context) (time.Duration
 			return 0, err
 		}
 	}
-	r.result.NoRateReasons = append(r.result.NoRateReasons, fmt.Sprintf("%s after cutover: %v", replicaTimeout, healthErr))
-	return replicaTimeout, nil
+	r.result.addNote("%s after the cutover: %v", replicaTimeout, healthErr)
+	return time.Since(start), nil
 }
 
 func (r *rebuildRun) checkReplicasHealthy(ctx context.Context) error {

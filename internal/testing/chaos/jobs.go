@@ -61,17 +61,24 @@ func (r *run) drawScheme(random *rand.Rand) string {
 	return fmt.Sprintf(`{%s,"overrides":[%s]}`, drawSections(), strings.Join(overrides, ","))
 }
 
+// maxConflictRetries is the number of switches in a job with a rollout, each of which can overtake one request.
+const maxConflictRetries = 7
+
 // retireGeneration pauses a generation, unless it is still the rollback target, and drops it. Each follows delay, and excuses nothing.
 func (r *run) retireGeneration(ctx context.Context, name string, delay time.Duration) {
-	for _, change := range []func(context.Context, string) error{r.workload.PauseGeneration, r.workload.DropGeneration} {
+	runChange := func(change func(context.Context, string) error) error {
 		ctxtime.TrySleep(ctx, delay)
 		err := change(ctx, name)
-		// A switch of the main job can overtake the request.
-		for client.HasCode(err, client.CodeEpochConflict) {
+		for retryCount := 0; retryCount < maxConflictRetries && client.HasCode(err, client.CodeEpochConflict); retryCount++ {
 			err = change(ctx, name)
 		}
-		if err != nil && ctx.Err() == nil && !client.HasCode(err, client.CodeGenerationInUse) {
-			r.abort(err)
-		}
+		return err
+	}
+	err := runChange(r.workload.PauseGeneration)
+	if err == nil || client.HasCode(err, client.CodeGenerationInUse) {
+		err = runChange(r.workload.DropGeneration)
+	}
+	if err != nil && ctx.Err() == nil {
+		r.abort(err)
 	}
 }

@@ -23,10 +23,14 @@ func TestSharedIndexesBreakNoPromise(t *testing.T) {
 	for text := range strings.FieldsSeq(*sharingSeeds) {
 		seed, err := strconv.ParseUint(text, 10, 64)
 		require.NoError(t, err)
-		schedule := DrawSchedule(seed, allKinds[:43])
-		schedule.SharingJobCount = 3
-		t.Run(text, func(t *testing.T) { requirePassingRun(t, schedule) })
+		t.Run(text, func(t *testing.T) { requirePassingRun(t, drawSharingSchedule(seed)) })
 	}
+}
+
+func drawSharingSchedule(seed uint64) Schedule {
+	schedule := DrawSchedule(seed, allKinds[:43])
+	schedule.SharingJobCount = 3
+	return schedule
 }
 
 func TestSharedIndexesSurviveASplitACrashAndAnErasure(t *testing.T) {

@@ -101,3 +101,14 @@ func TestRegressionSeedsWithClonesBreakNoPromise(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:43])) })
 	}
 }
+
+// In seed 3012, a cutover overtook the pause of an earlier generation.
+func TestRegressionSeedsWithSharedIndexesBreakNoPromise(t *testing.T) {
+	if !*runsRegressionSeeds {
+		t.Skip("needs the flag -regressions")
+	}
+	t.Parallel()
+	for _, seed := range []uint64{3012, 3013} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, drawSharingSchedule(seed)) })
+	}
+}

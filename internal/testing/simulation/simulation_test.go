@@ -24,7 +24,7 @@ import (
 const (
 	liveOrgCount    = 8
 	promotionCount  = 2
-	backupsPerChain = 3
+	backupsPerChain = 4
 	stepsPerRound   = 10
 )
 
