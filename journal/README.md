@@ -167,6 +167,8 @@ are those of the commit and machine that an entry describes.
 | [Mixed histories](mixed-histories.md) | How is a mix of repairs, backups, restores, splits and overload checked? |
 | [Independent tests](independent-tests.md) | What did the tests of 0.3.0 and of its fixes run and find? |
 | [A throttled node](throttled-node-test.md) | Why did one test of the benchmark fail once? |
+| [Restored tests](restored-tests.md) | Which tests had been weakened, and what do they check now? |
+| [Contradictions between pages](page-contradictions.md) | Which statement of each pair holds? |
 
 ## Measuring
 

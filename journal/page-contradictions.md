@@ -7,7 +7,7 @@ its own entry. In the others, the general statement omitted an exception that an
 | --- | --- |
 | A write with 4xx is not applied, but a refused put saves its ACL, and a withheld or fenced change closes its register. | Both exceptions only revoke. api.md names them once, and guarantees.md links there. |
 | A conflict applies nothing, but a put's ACL is decided separately. | A conflict applies no ACL either, which the conformance check tests. A conflict needs a correction, so nothing is acknowledged. |
-| Permission changes apply after a refused edit, but dependent lines can get 429. | They are then withheld and still revoke, as failed-writes.md says since [that rule](failed-lines.md). |
+| Permission changes apply after a refused edit, but dependent lines can get 429. | They are then withheld and still revoke, as failed-writes.md says since [that rule](withheld-lines.md). |
 | A hit belongs to its version, but an attribute update keeps an older text. | That is the purpose of the update. guarantees.md says so. |
 | Within four assumptions no answer is wrong, but a replica's data may change and pass its checksums. | The third assumption named only memory. It now names the data. |
 | A score does not depend on the user, but whether `name:value` is a condition does. | Deciding it from unreadable documents would leak attribute names. schemes.md lists the dependency. |
