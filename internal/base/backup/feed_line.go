@@ -2,6 +2,8 @@ package backup
 
 import (
 	"cmp"
+	"encoding/binary"
+	"encoding/hex"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -38,7 +40,9 @@ type legacyRepairJSON struct {
 	Count      int64                `json:"count"`
 	MaxVersion int64                `json:"max_version"`
 	Intervals  []*pb.RepairInterval `json:"intervals"`
-	Others     jsontext.Value       `json:",embed"`
+	// DiscardedHashes has 8 bytes for each hash.
+	DiscardedHashes string         `json:"discarded_hashes"`
+	Others          jsontext.Value `json:",embed"`
 }
 
 // buildFences returns nil if r is.
@@ -46,7 +50,12 @@ func (r *legacyRepairJSON) buildFences(version int64) *repairJSON {
 	if r == nil {
 		return nil
 	}
-	return formatRepair(document.ConvertLegacyRepair(&pb.Repair{Count: r.Count, Intervals: r.Intervals}, version))
+	repair := &pb.Repair{Count: r.Count, Intervals: r.Intervals}
+	// Without its hash, the repetition of a mistake only closes its register.
+	for hashes, _ := hex.DecodeString(r.DiscardedHashes); len(hashes) >= 8; hashes = hashes[8:] {
+		repair.DiscardedHashes = append(repair.DiscardedHashes, binary.BigEndian.Uint64(hashes))
+	}
+	return formatRepair(document.ConvertLegacyRepair(repair, version))
 }
 
 // ParseFeedLine is ParseLine for a backup of FeedVersion.

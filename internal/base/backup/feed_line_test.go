@@ -17,6 +17,8 @@ func TestFeedLineKeepsEpochsAndAwaitedVersions(t *testing.T) {
 		`"op":"set_acl","version":9,"repair":{"count":2,"intervals":[{"count":2,"min_stuck_version":1010,"stuck_version":4000},` +
 			`{"count":1,"min_stuck_version":5000,"stuck_version":6000,"min_unknown_version":8}]}`: `"op":"set_acl","version":9,` +
 			`"repair_state":{"epoch":2,"fences":[{"version":4000,"min_version":1010,"value_hash":"1"},{"version":6000,"value_hash":"1"}]}`,
+		`"op":"set_acl","version":9,"repair":{"count":1,"intervals":[{"stuck_version":4000}],"discarded_hashes":"00000000000000070000000000000009"}`: `"op":"set_acl","version":9,` +
+			`"repair_state":{"epoch":1,"fences":[{"version":4000,"value_hash":"9"}]}`,
 		`"op":"reset_content","version":3,"epoch":3,"acl":{"version":5,"deny":["user:bo"],"epoch":1}`: `"op":"delete","repair_state":{"epoch":3},` +
 			`"acl":{"version":5,"deny":["user:bo"],"repair_state":{"epoch":1}}`,
 	} {

@@ -70,12 +70,24 @@ func (m Membership) getRegisters() register.State {
 	return register.State{Membership: register.Register{Value: value, Repair: m.GetRepairState(), Timestamp: m.Timestamp}}
 }
 
+// omitLegacyHashes modifies converted, which is new unless the row has stored. A record of version 4 stores converted fences without hashes.
+func (b *Batch) omitLegacyHashes(converted, stored *pb.RepairState) {
+	if b.RecordVersion != version4 || stored != nil {
+		return
+	}
+	for _, fence := range converted.GetFences() {
+		fence.ValueHash = document.InvalidContentHash
+	}
+}
+
 func (b *Batch) applyToMembership(operation *pb.Operation, timestamp keyspace.Timestamp, merge mergeFunction) (*pb.WriteResult, error) {
 	previous, err := b.GetMembership(operation.Org, operation.Id, operation.Principal)
 	if err != nil {
 		return nil, err
 	}
-	state, result, err := merge(previous.getRegisters(), operation, uint64(timestamp))
+	registers := previous.getRegisters()
+	b.omitLegacyHashes(registers.Membership.Repair, previous.Repair)
+	state, result, err := merge(registers, operation, uint64(timestamp))
 	if merged := &state.Membership; merged.Timestamp != previous.Timestamp {
 		err = b.storeMembership(previous, &pb.StoredMembership{Version: merged.Version, Timestamp: merged.Timestamp, Removed: !merged.IsPresent, Repair: merged.Repair})
 	}
@@ -87,7 +99,10 @@ func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Time
 	if err != nil {
 		return nil, err
 	}
-	state, result, err := merge(previous.getRegisters(), operation, uint64(timestamp))
+	registers := previous.getRegisters()
+	b.omitLegacyHashes(registers.Content.Repair, previous.ContentRepair)
+	b.omitLegacyHashes(registers.ACL.Repair, previous.AclRepair)
+	state, result, err := merge(registers, operation, uint64(timestamp))
 	// The hashes alone create no row, since it would have no position.
 	hasNewHashes := !slices.Equal(state.InvalidLineHashes, previous.InvalidLineHashes) && previous.GetLastTimestamp() != 0
 	if !hasNewHashes && max(state.Content.Timestamp, state.ACL.Timestamp, state.BoundsTimestamp) != uint64(timestamp) && state.Attributes.Timestamp == previous.AttributeUpdate.GetTimestamp() {

@@ -193,3 +193,24 @@ func TestRepairOfAnOldRecordFencesItsMistake(t *testing.T) {
 		require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_APPLIED, pb.Outcome_OUTCOME_FENCED}, []pb.Outcome{correct.Outcome, mistake.Outcome}, "kind %d", kind)
 	}
 }
+
+func TestRepeatedMistakeOfAnOldRecordClosesNothing(t *testing.T) {
+	for kind := range 3 {
+		for _, mistakenVersion := range []int64{hugeVersion, hugeVersion + 1, hugeVersion + 2} {
+			for recordVersion, expectsHash := range map[uint32]bool{4: false, store.RecordFormatVersion: true} {
+				writer, target := storetest.OpenWriter(t, vfs.NewMem()), storetest.Register{Kind: kind, Org: "org", ID: "d"}
+				repair := target.NewWrite(7)
+				repair.Version, repair.StuckVersion = 7, mistakenVersion
+				writer.RecordVersion = 3
+				writer.ApplyOperation(target.NewWrite(mistakenVersion))
+				writer.ApplyOperation(repair)
+				writer.RecordVersion = recordVersion
+				writer.ApplyOperation(target.NewWrite(8))
+				writer.RecordVersion = store.RecordFormatVersion
+				result, _ := writer.ApplyOperation(target.NewWrite(mistakenVersion))
+				require.Equal(t, pb.Outcome_OUTCOME_FENCED, result.Outcome)
+				require.Equal(t, expectsHash, !result.IsClosed && result.RefusedVersions == nil, "kind %d, version %d, record version %d", kind, mistakenVersion, recordVersion)
+			}
+		}
+	}
+}

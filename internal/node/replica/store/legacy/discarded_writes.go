@@ -1,11 +1,9 @@
 package legacy
 
 import (
-	"fmt"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -14,9 +12,7 @@ import (
 
 // hashWrite is a part of the store's format. value is nil if the payload is unknown, or if there is none.
 func hashWrite(summary write, value *pb.RegisterValue) uint64 {
-	content, acl := value.GetContent(), value.GetAcl()
-	return xxh3.Hash(fmt.Appendf(nil, "%d %t %x %x %x %x %x",
-		summary.version, summary.isRemoval, content.GetTextDigest(), content.GetAttributes(), acl.GetAllow(), acl.GetDeny(), acl.GetListsDigest()))
+	return document.HashLegacyWrite(summary.version, summary.isRemoval, value.GetContent(), value.GetAcl())
 }
 
 func (r *registerState) addDiscardedWrite(discarded knownWrite) {
