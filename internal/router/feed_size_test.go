@@ -2,11 +2,13 @@ package router
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -58,4 +60,16 @@ func TestFeedDoesNotScanEmptyPartitionsBeyondItsPage(t *testing.T) {
 	_, err := startFixture(t, node).client.ReadChanges(t.Context(), client.ChangesRequest{Limit: pageLimit})
 	require.NoError(t, err)
 	node.runLocked(func() { require.LessOrEqual(t, emptyReadCount, 3*partitionCount) })
+}
+
+func TestShardOfTheFeedRequestsOnlyItsKeys(t *testing.T) {
+	var requested []keyspace.Range
+	node := &fakeNode{partitionCount: 1, onReadChanges: func(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+		requested = append(requested, keyspace.DecodeRange(request.Range))
+		return &pb.ReadChangesResponse{Range: keyspace.FullRange.Encode(), Clock: 1000, ScannedTimestamp: 1000}, nil
+	}}
+	_, err := startFixture(t, node).client.ReadChanges(t.Context(), client.ChangesRequest{Shard: "1/2"})
+	require.NoError(t, err)
+	expected := keyspace.Range{First: keyspace.Key{OrgHash: 1 << 63}, Last: keyspace.FullRange.Last}
+	node.runLocked(func() { require.Equal(t, []keyspace.Range{expected}, slices.Compact(requested)) })
 }

@@ -86,7 +86,7 @@ type pageBuilder struct {
 	ticket *admission.Ticket
 	org    string
 	limit  int
-	// keys holds whole organizations. A partition may also have others, which the page skips.
+	// keys holds whole organizations. A partition may also have others, which it skips.
 	keys keyspace.Range
 	// snapshotAction is that of the page's next reads.
 	snapshotAction pb.SnapshotAction
@@ -100,7 +100,7 @@ type pageBuilder struct {
 	byteCount int
 	// next is the position up to which this page and the earlier ones are complete.
 	next keyspace.Position
-	// hasPassedChange means that next has moved past a change, whether or not keys selects it.
+	// hasPassedChange means that next has moved past a change.
 	hasPassedChange bool
 	// tailStart, if set, is the last position that is complete although next passes it. Later changes get provisional positions.
 	tailStart *keyspace.Position
@@ -248,9 +248,6 @@ func (p *pageBuilder) findBlockers(first *partitionSource) (blockers []*partitio
 func (p *pageBuilder) moveChange(source *partitionSource) {
 	operation := source.buffer[0].Operation
 	p.next, p.hasPassedChange, source.buffer = source.getFrontier(), true, source.buffer[1:]
-	if !p.keys.Contains(keyspace.GetHomeKey(operation.Org)) {
-		return
-	}
 	p.delivered = keyspace.FeedPosition{Complete: p.next, Change: p.next}
 	if p.tailStart != nil && p.next.Compare(*p.tailStart) > 0 {
 		p.delivered.Complete = *p.tailStart
@@ -300,7 +297,7 @@ func (p *pageBuilder) readSources(ctx context.Context, sources []*partitionSourc
 
 // readSource extends the buffer of source.
 func (p *pageBuilder) readSource(ctx context.Context, source *partitionSource, defersLargeChange bool) error {
-	request := &pb.ReadChangesRequest{Org: p.org, Limit: uint32(source.limit), MaxBytes: uint32(source.maxBytes), SnapshotAction: p.snapshotAction, SnapshotId: p.snapshot.id,
+	request := &pb.ReadChangesRequest{Org: p.org, Range: p.keys.Encode(), Limit: uint32(source.limit), MaxBytes: uint32(source.maxBytes), SnapshotAction: p.snapshotAction, SnapshotId: p.snapshot.id,
 		FirstTimestamp: source.scanned + 1, LastTimestamp: math.MaxUint64, DefersLargeChange: defersLargeChange}
 	reply, err := p.reader.ReadPartition(ctx, source.partition, request)
 	if err := cmp.Or(err, p.ticket.ReserveBytes(int64(reply.SizeVT()))); err != nil {
