@@ -272,9 +272,8 @@ func TestSuccessiveRequestsForOneDocumentExposeNothing(t *testing.T) {
 	})
 }
 
-// After an unknown outcome, the ACL of a refused put is written even if it repeats its lists, and then awaits the put.
 func TestRefusedEditsHideNothingWhilePermissionsAreUnchanged(t *testing.T) {
-	runSeeds(t, replyLost, func(source *sourceSystem, cluster *simulatedCluster) {
+	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
 		changes := source.drawChanges(editKindCount)
 		cluster.afterOperation = func() {
 			for _, id := range source.documents {
