@@ -50,7 +50,7 @@ With --list, show the registers that are closed, and the documents that await a 
 		}
 		r := &repair{
 			api: call.client, org: call.arguments[0], target: target, stuckVersions: *stuckVersions, minVersions: *minVersions, fencedKinds: *fencedKinds,
-			tokens: map[string]string{},
+			tokens: map[string]string{}, seenFences: map[fenceID]bool{},
 		}
 		if *isListing && len(call.arguments) == 1 {
 			return r.printList(ctx, call.printer)

@@ -23,6 +23,14 @@ type repair struct {
 	fenceError error
 	// tokens has the token of each unfinished repair, by the kind of its register.
 	tokens map[string]string
+	// seenFences has the fences that have had their requested range. A register with 64 fences joins two at each begin, so a later
+	// state can have a wider one instead.
+	seenFences map[fenceID]bool
+}
+
+type fenceID struct {
+	kind    string
+	version int64
 }
 
 func (r *repair) listKinds() []string {
@@ -81,6 +89,7 @@ func (r *repair) beginRepairs(ctx context.Context) ([]client.RegisterState, erro
 		states, err := r.getStates(ctx)
 		hasBegun := false
 		for _, state := range states {
+			r.recordFences(state)
 			if request, isNeeded := r.buildRequest(state); isNeeded {
 				begun, err := r.api.BeginRepair(ctx, r.org, request)
 				if err != nil {
@@ -105,11 +114,20 @@ func (r *repair) beginRepairs(ctx context.Context) ([]client.RegisterState, erro
 	}
 }
 
+func (r *repair) recordFences(state client.RegisterState) {
+	for position, minVersion := range state.MinFencedVersions {
+		version := state.FencedVersions[position]
+		if index := slices.Index(r.stuckVersions, version); index >= 0 && minVersion == r.minVersions[index] {
+			r.seenFences[fenceID{state.Kind, version}] = true
+		}
+	}
+}
+
 // buildFenceRequest returns a begin for a stuck version that lacks a fence. No register has that version any longer,
 // so unless fencedKinds names its register, it belongs to those that have the fence of another stuck version.
 func (r *repair) buildFenceRequest(states []client.RegisterState) (request client.BeginRepairRequest, isNeeded bool) {
 	for index, version := range r.stuckVersions {
-		hasFence := func(state client.RegisterState) bool { return slices.Contains(state.FencedVersions, version) }
+		hasFence := func(state client.RegisterState) bool { return r.seenFences[fenceID{state.Kind, version}] }
 		for _, state := range states {
 			isTarget := slices.Contains(r.fencedKinds, state.Kind) || r.hasStuckFence(state) && !slices.ContainsFunc(states, hasFence)
 			if isTarget && !hasFence(state) {
@@ -139,12 +157,9 @@ func (r *repair) checkKeptValue(state client.RegisterState, sourceVersion int64)
 // buildRequest names no version for a register that a refused revocation has closed. Its repair discards nothing.
 func (r *repair) buildRequest(state client.RegisterState) (request client.BeginRepairRequest, isNeeded bool) {
 	request = client.BeginRepairRequest{Register: state.Register, IfEpoch: state.Epoch}
-	versions, minFencedVersions := []int64{state.Version, state.AwaitedVersion, state.AwaitedAttributesVersion}, map[int64]int64{}
-	for index, minVersion := range state.MinFencedVersions {
-		minFencedVersions[state.FencedVersions[index]] = minVersion
-	}
+	versions := []int64{state.Version, state.AwaitedVersion, state.AwaitedAttributesVersion}
 	for _, version := range slices.Concat(versions, state.FencedVersions) {
-		if index := slices.Index(r.stuckVersions, version); index >= 0 && (slices.Contains(versions, version) || minFencedVersions[version] != r.minVersions[index]) {
+		if index := slices.Index(r.stuckVersions, version); index >= 0 && (slices.Contains(versions, version) || !r.seenFences[fenceID{state.Kind, version}]) {
 			request.StuckVersion, request.MinStuckVersion = version, r.minVersions[index]
 			return request, true
 		}

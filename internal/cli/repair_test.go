@@ -77,3 +77,24 @@ func TestRepairWithAValueFromBeforeItsBeginningIsRefused(t *testing.T) {
 	}
 	require.Empty(t, writes)
 }
+
+// The register has room for one more fence, and each begin joins the previous one into its successor.
+func TestRepairCommandBeginsOnceForEachFenceThatIsJoinedLater(t *testing.T) {
+	state := client.RegisterState{Register: client.Register{Kind: client.RegisterMembership}, Version: 1}
+	var begunVersions []int64
+	startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		var begin client.BeginRepairRequest
+		if request.Method == http.MethodPost && assert.NoError(t, json.UnmarshalRead(request.Body, &begin)) && begin.StuckVersion != 0 {
+			if begunVersions = append(begunVersions, begin.StuckVersion); len(begunVersions) > 10 {
+				writer.WriteHeader(http.StatusBadRequest)
+			}
+			state.Closed, state.RepairToken = true, "token"
+			state.FencedVersions, state.MinFencedVersions = []int64{begin.StuckVersion}, []int64{begin.MinStuckVersion}
+		}
+		assert.NoError(t, json.MarshalWrite(writer, state))
+	})
+	exitCode, _, errorOutput := runArguments(t, "repair acme --group g --principal user:u --add-fence membership "+
+		"--stuck-version 98 --min-stuck-version 98 --stuck-version 99 --min-stuck-version 99 -- cat", `{"op":"add_member","version":2}`)
+	require.Equal(t, []int64{98, 99}, begunVersions)
+	require.Equal(t, exitSuccess, exitCode, errorOutput)
+}
