@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxRefreshInterval is the longest that an import waits for. It is also assumed for the cluster's default, which an index's settings omit.
+	// maxRefreshInterval is the longest that an import waits for.
 	maxRefreshInterval = time.Minute
 	// refreshDuration is the time that a scheduled refresh is allowed to take.
 	refreshDuration = 5 * time.Second
@@ -110,9 +110,11 @@ func (x *Index) refreshShards(ctx context.Context, settings indexSettings) error
 	} else if !hasStatus(err, http.StatusForbidden, "") {
 		return err
 	}
-	interval, parseErr := time.ParseDuration(cmp.Or(settings.RefreshInterval, maxRefreshInterval.String()))
+	// The settings of an index omit the cluster's default, which can be any interval.
+	interval, parseErr := time.ParseDuration(settings.RefreshInterval)
 	if parseErr != nil || interval <= 0 || interval > maxRefreshInterval {
-		return fmt.Errorf("%w; with a refresh_interval of %s, the import would miss recent writes, so its user needs the permission indices:admin/refresh*", err, settings.RefreshInterval)
+		return fmt.Errorf("%w; the import could miss recent writes, so its user needs the permission indices:admin/refresh*, "+
+			"or the index its own refresh_interval of at most %s; it has %s", err, maxRefreshInterval, cmp.Or(settings.RefreshInterval, "none"))
 	}
 	x.ReportWait(interval + refreshDuration)
 	ctxtime.TrySleep(ctx, interval+refreshDuration)

@@ -62,13 +62,13 @@ func TestShardIsReadFromOneCopyBetweenRefreshes(t *testing.T) {
 
 func TestUserWithoutPermissionWaitsForRefresh(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
-		for interval, expectedWait := range map[string]time.Duration{"30s": 35 * time.Second, "": 65 * time.Second} {
+		for interval, expectedWait := range map[string]time.Duration{"30s": 35 * time.Second, "1m": 65 * time.Second} {
 			index, startTime := scriptedIndex{refreshInterval: interval, refreshStatus: http.StatusForbidden}, time.Now()
 			require.NoError(t, index.readHits(t))
 			require.Equal(t, []string{"refresh", "wait", "_shards:0"}, index.events)
 			require.Equal(t, expectedWait, time.Since(startTime))
 		}
-		for _, interval := range []string{"-1", "2m", "1d"} {
+		for _, interval := range []string{"", "-1", "2m", "1d"} {
 			index := scriptedIndex{refreshInterval: interval, refreshStatus: http.StatusForbidden}
 			require.ErrorContains(t, index.readHits(t), "needs the permission indices:admin/refresh*")
 		}
