@@ -22,6 +22,7 @@ func TestInvalidContentTypeRefusesTheFile(t *testing.T) {
 
 func TestInvisibleCharacterInIDRefusesTheFile(t *testing.T) {
 	requireRefusals(t, newImportOptions(t, FormatCSV), "id,title\nt\u200e1,a\nt\u00ad2,a\n\u06cc\u200c\u0631,a\nt4\u200c,a\n", "invisible", 2, 3, 5)
+	requireRefusals(t, newImportOptions(t, FormatCSV), "id,title\nt 1,a\nt\u30002,a\n\u2764\ufe0f,a\nt4\u3164,a\nt\u034f5,a\nt\u00a06,a\n", "invisible", 5, 6, 7)
 }
 
 func TestQuotedHeaderAfterByteOrderMarkIsASecondFile(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode"
 )
 
 var (
@@ -16,13 +17,19 @@ var (
 	compoundKind       = regexp.MustCompile(`(?i)\b((work|sub|news)group|superuser):|[_-](user|group):`)
 	// capitalizedKind matches both "group:interns User:bob" and "group:Power User:eu".
 	capitalizedKind = regexp.MustCompile(`(?i)([^a-z_-]|\\[a-z])(user|group)\s*[:：]`)
-	// escapedPrincipal matches an escaped backslash, and the spaces that look like U+0020. Japanese names have U+3000.
-	escapedPrincipal = regexp.MustCompile(`\\\\|[^\PZ \x{3000}]|\p{Cf}`)
+	// escapedPrincipal matches an escaped backslash, and the joiners.
+	escapedPrincipal = regexp.MustCompile(`\\\\|\p{Cf}`)
 	// escapedID matches control characters, Excel's escapes of them, and format characters other than the joiners, which words and emoji have.
-	escapedID = regexp.MustCompile(`\p{Cc}|[^\P{Cf}\x{200C}\x{200D}]|^\p{Cf}|\p{Cf}$|_x00[01][[:xdigit:]]_`)
+	// It also matches the spaces that look like U+0020. Japanese names have U+3000.
+	escapedID = regexp.MustCompile(`\p{Cc}|[^\P{Cf}\x{200C}\x{200D}]|^\p{Cf}|\p{Cf}$|_x00[01][[:xdigit:]]_|[^\PZ \x{3000}]`)
 	// floatID matches what a spreadsheet or a data frame leaves of an integer.
 	floatID = regexp.MustCompile(`(?i)^-?(\d([.,]\d+E\+?|E\+)\d+|\d+\.0)$`)
 )
+
+// isIgnorable reports whether character is invisible although it is no format character, such as U+034F or U+3164.
+func isIgnorable(character rune) bool {
+	return unicode.Is(unicode.Other_Default_Ignorable_Code_Point, character)
+}
 
 func newEscapeError(identifier string) error {
 	return fmt.Errorf("%+.80q has an invisible or escaped character; remove it", identifier)
@@ -43,7 +50,7 @@ func isPlainPrincipal(principal string) bool {
 func checkIdentifier(identifier string) error {
 	if strings.ContainsAny(identifier, ".,+") && floatID.MatchString(identifier) {
 		return fmt.Errorf("%.80q is an identifier that was rounded or reformatted as a number; format the column as text and save the file again", identifier)
-	} else if !isPlainASCII(identifier) && escapedID.MatchString(identifier) {
+	} else if !isPlainASCII(identifier) && (escapedID.MatchString(identifier) || strings.ContainsFunc(identifier, isIgnorable)) {
 		return newEscapeError(identifier)
 	}
 	return nil
