@@ -1,0 +1,6 @@
+"""As earlier_repair_forgets_its_mistake, but the cluster stays at version 1, whose records must have the results of 5489277e."""
+from earlier_repair_forgets_its_mistake import run_scenario
+from local_cluster import run_case
+
+if __name__ == "__main__":
+    run_case(lambda is_control: run_scenario(is_control, is_finalized=False))
