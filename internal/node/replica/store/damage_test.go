@@ -193,6 +193,17 @@ func TestDamageThatAReadMeetsIsFatal(t *testing.T) {
 	require.True(t, isReported.Load())
 }
 
+func TestTableThatIsTruncatedWhileOpenIsCorrupt(t *testing.T) {
+	var isReported atomic.Bool
+	opened, directory := openCompactedStore(t, func(err error) { isReported.Store(store.IsCorruption(err)) })
+	_, _, err := opened.GetPartition(1) // That opens the table, and caches its footer.
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(strings.TrimSuffix(damageNewestTable(t, directory), ".parity"), 0))
+	err = opened.ScanDocuments(keyspace.FullRange, func(store.Document) error { return nil })
+	require.True(t, store.IsCorruption(err), err)
+	require.True(t, isReported.Load())
+}
+
 func TestVerifierFindsDamagedTableBlockBehindTheCache(t *testing.T) {
 	opened, directory := openCompactedStore(t, func(err error) { t.Error(err) })
 	require.NoError(t, opened.ScanDocuments(keyspace.FullRange, func(store.Document) error { return nil }))

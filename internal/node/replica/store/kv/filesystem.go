@@ -2,10 +2,13 @@ package kv
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -152,8 +155,13 @@ func (f readOnlyFile) Read(data []byte) (int, error) {
 // ReadAt repairs an unreadable page of a table, which Pebble does not report as damage.
 func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)
-	if errors.Is(err, syscall.EIO) && strings.HasSuffix(f.path, tableSuffix) && f.parities.tryRepair(f.path) {
+	isTable := strings.HasSuffix(f.path, tableSuffix)
+	if errors.Is(err, syscall.EIO) && isTable && f.parities.tryRepair(f.path) {
 		count, err = f.File.ReadAt(data, offset)
+	}
+	if errors.Is(err, io.EOF) && isTable {
+		// Pebble reads only within the size that it has recorded.
+		return count, fmt.Errorf("%w: %s ends before offset %d: %w", pebble.ErrCorruption, f.path, offset+int64(len(data)), err)
 	}
 	return count, textfile.ClassifyReadError(err)
 }
