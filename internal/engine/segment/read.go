@@ -117,6 +117,9 @@ func recordCorruption(err error, segments ...*Segment) error {
 	return err
 }
 
+// GetCorruption returns the damage that any read has met, or nil.
+func (s *Segment) GetCorruption() *CorruptionError { return s.corruption.Load() }
+
 // Verify reads the segment from its file, if it has one, and returns a *CorruptionError if it is damaged or has ever been.
 func (s *Segment) Verify() error { return s.verifyPart(s.data) }
 

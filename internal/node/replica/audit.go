@@ -9,6 +9,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/load/pressure"
@@ -96,12 +97,30 @@ func (a *audit) compareOrg(ctx context.Context, name string, actual, expected ca
 			if slices.ContainsFunc(a.generations[:i], func(compared *composite.Generation) bool { return compared.GetIndex(name) == index }) {
 				continue
 			}
-			if mismatched := a.compareGeneration(ctx, index, org, view); len(mismatched) > 0 {
+			pinned := index.PinIndex(org)
+			mismatched := a.compareGeneration(ctx, index.GetSettings().Name, pinned.Index, org, view)
+			err := reportDamagedSegments(index, org, pinned.Index)
+			if pinned.Release(); err != nil {
+				return err
+			}
+			if len(mismatched) > 0 {
 				index.ReindexDocuments(org, mismatched)
 			}
 		}
 	}
 	return nil
+}
+
+// reportDamagedSegments returns an error if the comparison with indexed is void, because a segment has failed its checksum.
+// The replica then counts as unreachable. It answers no query of org until it has indexed those documents again.
+func reportDamagedSegments(g *generation.Index, org *catalog.Org, indexed *search.View) (err error) {
+	for compared := range indexed.GetSegments() {
+		if corruption := compared.GetCorruption(); corruption != nil {
+			g.ReportIndexError(org, corruption)
+			err = apierror.New(apierror.ReplicaNotReady, "a damaged segment of %s is being indexed again: %v", g.GetSettings().Name, corruption)
+		}
+	}
+	return err
 }
 
 // digestStore advances a.summary to the record, and returns the digests of every organization of the store or the catalog.
@@ -171,12 +190,9 @@ func (a *audit) describeCatalogDamage(name string, view *catalog.View, actual, e
 
 // compareGeneration checks the documents that have not changed since the record, and returns the
 // ordinals to index again. It ends early with ctx.
-func (a *audit) compareGeneration(ctx context.Context, g *generation.Index, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
-	name := g.GetSettings().Name
+func (a *audit) compareGeneration(ctx context.Context, name string, index *search.View, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
 	seen := bitset.New(uint(view.GetOrdinalCount()))
-	pinned := g.PinIndex(org)
-	defer pinned.Release()
-	for indexed := range pinned.Index.GetDocuments() {
+	for indexed := range index.GetDocuments() {
 		if ctx.Err() != nil {
 			return mismatched
 		}

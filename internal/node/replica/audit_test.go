@@ -1,14 +1,22 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
@@ -101,7 +109,59 @@ func TestCanceledAuditEndsWithinMembershipsAndWithinAGeneration(t *testing.T) {
 	require.Zero(t, canceled.registers.sum)
 
 	n.countIndexedDocuments(r)
-	index, org := current.generations[1].GetIndex(splitOrg), current.catalog.GetOrg(splitOrg)
-	require.NotEmpty(t, canceled.compareGeneration(t.Context(), index, org, catalog.GetEmptyView()))
-	require.Empty(t, canceled.compareGeneration(ctx, index, org, catalog.GetEmptyView()))
+	org := current.catalog.GetOrg(splitOrg)
+	pinned := current.generations[1].GetIndex(splitOrg).PinIndex(org)
+	defer pinned.Release()
+	require.NotEmpty(t, canceled.compareGeneration(t.Context(), "g1", pinned.Index, org, catalog.GetEmptyView()))
+	require.Empty(t, canceled.compareGeneration(ctx, "g1", pinned.Index, org, catalog.GetEmptyView()))
+}
+
+func TestAuditOfDamagedSegmentIsVoidAndRepairsIt(t *testing.T) {
+	directory, idPrefix := t.TempDir(), strings.Repeat("x", 200)
+	n := openSplitNode(t, directory)
+	r := n.loadParent(1)
+	record := &pb.Record{}
+	for i := range 1000 {
+		record.Operations = append(record.Operations, storetest.NewPut(splitOrg, fmt.Sprint(idPrefix, i, "."), 1, strings.Repeat("ticket ", 20), nil))
+	}
+	n.applyRecord(r, record)
+	configuration := r.state.Load().configuration.CloneVT()
+	configuration.Revision, configuration.LastGenerationId = 2, 2
+	configuration.Generations = append(configuration.Generations, &pb.Generation{Id: 2, Scheme: []byte(analysis.InitialSchemeJSON)})
+	n.applyRecord(r, &pb.Record{Configuration: configuration})
+	waitForIndex := func() {
+		require.Eventually(t, func() bool {
+			g := r.state.Load().generations[2]
+			return g.GetStatus().Built && g.GetBacklog().IsEmpty() && n.GetUnsyncedIndexBytes() == 0
+		}, time.Minute, time.Millisecond)
+	}
+	runAudit := func() (*audit, error) {
+		current := r.state.Load()
+		started := &audit{checkpoint: r.captureCheckpoint(1, current), generations: []*composite.Generation{current.generations[2]}}
+		defer started.closeSnapshot()
+		return started, started.compareAll(t.Context())
+	}
+	waitForIndex()
+	require.NoError(t, errors.Join(r.Sync(), n.Close()))
+	paths, err := filepath.Glob(filepath.Join(directory, "segments", "1", "2", "*.seg"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	content[bytes.Index(content, []byte(idPrefix+"500."))] ^= 1
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+
+	n = openSplitNode(t, directory)
+	r = n.openReplica(splitParentID)
+	waitForIndex()
+	// The background verification can find the damage first.
+	if first, err := runAudit(); err != nil {
+		require.True(t, apierror.HasCode(err, apierror.ReplicaNotReady), err)
+	} else {
+		require.NotContains(t, first.documents.String(), "holds a deleted")
+	}
+	waitForIndex()
+	second, err := runAudit()
+	require.NoError(t, err)
+	require.Empty(t, second.documents.String())
 }
