@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -69,4 +70,28 @@ func TestLargeTextIsSearchableForASecondBeforeAnotherReplacesIt(t *testing.T) {
 	configureGeneration(3, false)
 	require.NoError(t, ctxtime.RetryUntilSuccess(t.Context(), time.Millisecond, func() error { return writeText(3, largeBytes+1) }))
 	require.GreaterOrEqual(t, time.Since(resumeTime), time.Second)
+}
+
+func TestShorterTextWithTooManyTermsForAQueryIsPacedLikeALargeOne(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(1)
+	var distinctWords strings.Builder
+	for i := range 200_000 {
+		distinctWords.WriteString(strconv.FormatInt(int64(i), 36) + "q ")
+	}
+	commonWords := strings.Repeat("comment ", distinctWords.Len()/8)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, "common", 1, commonWords, nil)}})
+	n.countIndexedDocuments(r)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, "distinct", 1, distinctWords.String(), nil)}})
+	n.countIndexedDocuments(r)
+	configuration := r.state.Load().configuration.CloneVT()
+	configuration.Revision, configuration.Generations[0].Paused = 2, true
+	n.applyRecord(r, &pb.Record{Configuration: configuration})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for id, text := range map[string]string{"common": commonWords, "distinct": distinctWords.String()} {
+		current := n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, id, 2, text+"2", nil)}}).state
+		err := n.waitForLargeTexts(ctx, current, []*pb.Operation{storetest.NewPut(splitOrg, id, 3, text+"33", nil)})
+		require.Equal(t, id == "distinct", apierror.HasCode(err, apierror.Overloaded), "id=%s, error=%v", id, err)
+	}
 }

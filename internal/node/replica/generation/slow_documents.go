@@ -19,11 +19,14 @@ const slowDocumentInterval = 250 * time.Millisecond
 // that is replaced as soon as it is indexed would never be a hit.
 const minVisibleDuration = time.Second
 
+// MinSectionedBytes keeps a document that has shrunk from counting as large. A shorter edit can also wait in a batch.
+const MinSectionedBytes = 128 << 10
+
 // watchLargeDocuments calls cancel once a large document of planned has shrunk. It watches until ctx ends.
 func (o *orgIndex) watchLargeDocuments(ctx context.Context, cancel func(), planned task, source *catalog.View) {
 	for _, ordinal := range planned.ordinals {
 		entry := source.GetDocument(ordinal).Entry
-		if !IsLargeText(entry.TextBytes) {
+		if !o.isLargeDocument(entry.DocumentHash, entry.TextBytes) {
 			continue
 		}
 		o.largeDocuments.Store(entry.DocumentHash, &entry)
@@ -42,19 +45,33 @@ func (o *orgIndex) watchLargeDocuments(ctx context.Context, cancel func(), plann
 
 // isLargeTextSupersededLocked reports whether another large text has replaced one of output, which has been added to the index.
 func (o *orgIndex) isLargeTextSupersededLocked(output taskOutput) bool {
-	if getTotalCost(output.size) <= maxInlineRoundBytes {
+	if getTotalCost(output.size) < MinSectionedBytes {
 		return false
 	}
 	view := o.org.GetView()
 	return slices.ContainsFunc(output.indexed, func(ordinal search.Ordinal) bool {
 		entry := view.GetDocument(catalog.Ordinal(ordinal)).Entry
-		return IsLargeText(entry.TextBytes) && o.isMissingLocked(catalog.Ordinal(ordinal), entry.TextTimestamp)
+		return o.isLargeDocument(entry.DocumentHash, entry.TextBytes) && o.isMissingLocked(catalog.Ordinal(ordinal), entry.TextTimestamp)
 	})
 }
 
 // IsLargeText reports whether only a worker process indexes a text of textBytes.
 func IsLargeText(textBytes uint32) bool {
 	return getCost(catalog.Entry{TextBytes: textBytes}) > maxInlineRoundBytes
+}
+
+// IsLargeDocument is IsLargeText, but also holds for a shorter text of a document that has needed a worker because of its terms.
+func (ix *Index) IsLargeDocument(org *catalog.Org, documentHash uint64, textBytes uint32) bool {
+	o := ix.findOrgIndex(org)
+	return o != nil && o.isLargeDocument(documentHash, textBytes)
+}
+
+func (o *orgIndex) isLargeDocument(documentHash uint64, textBytes uint32) bool {
+	if textBytes < MinSectionedBytes {
+		return false
+	}
+	_, isSectioned := o.sectionedDocuments.Load(documentHash)
+	return isSectioned || IsLargeText(textBytes)
 }
 
 // IsShrunk reports whether a text of textBytes is worth canceling the indexing of one of previousBytes.
