@@ -22,3 +22,6 @@ Equal partitions flatter it. With sizes from 100 MiB to 3 GiB, the last attempt 
 
 Scattered replicas lose no data and give no wrong answer, and [copysets have shown no gain in CPU time](copysets.md#messages-on-one-machine). That does not justify these copies.
 A fix would choose the final copysets first, and move each partition once.
+
+That design was examined on paper, and not built. An idle controller could assign every partition to disjoint copysets, and store all those moves as queued ones. It would copy up to two thirds of the data without being asked,
+and a node could hold nearly twice its share on the way. It also needs a rule that fires once: the model's large clusters rest above four peers, and would be reshuffled after each load.
