@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -134,7 +135,14 @@ func TestPermissionChangesOutlastTheDeadlineOfEdits(t *testing.T) {
 }
 
 func TestUnavailablePartitionGetsOneRecordAndBlocksNoOtherOrg(t *testing.T) {
+	checkUnavailablePartition(t, math.MaxInt, "unavailable")
+	// The last ACL is in the available partition, and passes the closed membership.
+	checkUnavailablePartition(t, maxOrderedAlternations, "applied")
+}
+
+func checkUnavailablePartition(t *testing.T, maxAlternations int, lastACLCode string) {
 	cluster := newSimulatedCluster(t)
+	cluster.maxAlternations = maxAlternations
 	failedCount, healthyID := 0, cluster.known.FindPartition(keyspace.GetHomeKey(wholeOrg)).ID
 	cluster.drawFault = func(request *pb.WriteRequest) recordFault {
 		if request.PartitionId == uint32(healthyID) {
@@ -148,7 +156,7 @@ func TestUnavailablePartitionGetsOneRecordAndBlocksNoOtherOrg(t *testing.T) {
 		operations = append(operations, newSetACL(splitOrg, fmt.Sprint(version), 1), newAddition(splitOrg, version), newAddition(wholeOrg, version))
 	}
 	codes := writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...))
-	require.Equal(t, []string{"unavailable", "unavailable", "applied"}, codes[len(codes)-3:])
+	require.Equal(t, []string{lastACLCode, "unavailable", "applied"}, codes[len(codes)-3:])
 	require.Equal(t, 1, failedCount)
 }
 
@@ -330,4 +338,15 @@ func TestEveryPutPrecedesALaterMembership(t *testing.T) {
 		}
 	}
 	require.NotContains(t, writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...)), "unavailable")
+}
+
+func TestWithheldRevocationOfARefusedGrantFailsTheRequest(t *testing.T) {
+	for firstWindowCount := range 3 {
+		request := startUnlimitedBulk(newSimulatedCluster(t).newWriter())
+		request.RefuseEdits(errOverloaded)
+		lines := newLines(setInvalid(newPut(wholeOrg, "d", 1, nil)), newPut(wholeOrg, "d", 2, &pb.ACL{Version: 2, Allow: []string{testUser}}), newSetACL(wholeOrg, "d", 3))
+		codes := append(writeLines(t, request, lines[:firstWindowCount]), writeLines(t, request, lines[firstWindowCount:])...)
+		require.Equal(t, []string{"invalid_request", "overloaded", "withheld"}, codes)
+		require.ErrorContains(t, request.GetError(), "repeat the whole request")
+	}
 }

@@ -1,0 +1,64 @@
+package ingest
+
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// maxOrderedAlternations is the number of alternations in one organization that are written in their order, with a commit each.
+const maxOrderedAlternations = 16
+
+// groupMemberships bounds the stages of each organization that has over maxAlternations. First each membership change is written if it
+// repeats the stored value, and otherwise closes its register. The documents follow, and then the changes that remain. A closed membership
+// grants only what both of its values do, and opens with its last line. So every state grants only what a prefix of the lines does.
+func groupMemberships(current *clustermap.Map, steps []step, maxAlternations int) []step {
+	isGrouped := findAlternatingOrgs(current, steps, maxAlternations)
+	if len(isGrouped) == 0 {
+		return steps
+	}
+	var closures, others, memberships []step
+	for _, s := range steps {
+		if !isMembership(s.operation) || !isGrouped[s.key.OrgHash] {
+			others = append(others, s)
+			continue
+		}
+		closure := s
+		closure.operation, closure.isClosure = s.operation.CloneVT(), true
+		closure.operation.RequiresStoredValue, s.followsClosure = true, true
+		closures, memberships = append(closures, closure), append(memberships, s)
+	}
+	return slices.Concat(closures, others, memberships)
+}
+
+// findAlternatingOrgs returns the hashes of the organizations in which over maxAlternations steps of other partitions follow a membership change.
+// It omits one that both adds and removes a member with one version, since the first of those would open the register.
+func findAlternatingOrgs(current *clustermap.Map, steps []step, maxAlternations int) map[uint64]bool {
+	type membershipVersion struct {
+		org, group, principal string
+		version               int64
+	}
+	counts, lastHome, isAlternating := map[uint64]int{}, map[uint64]*clustermap.Partition{}, map[uint64]bool{}
+	for _, s := range steps {
+		if orgHash := s.key.OrgHash; isMembership(s.operation) {
+			lastHome[orgHash] = current.FindPartition(keyspace.GetHomeKey(s.operation.Org))
+		} else if home := lastHome[orgHash]; home != nil && !home.Range.Contains(s.key) {
+			if counts[orgHash], lastHome[orgHash] = counts[orgHash]+1, nil; counts[orgHash] > maxAlternations {
+				isAlternating[orgHash] = true
+			}
+		}
+	}
+	kinds := map[membershipVersion]pb.OperationKind{}
+	for _, s := range steps {
+		if operation := s.operation; isMembership(operation) && isAlternating[s.key.OrgHash] {
+			id := membershipVersion{operation.Org, operation.Id, operation.Principal, operation.Version}
+			if kind, isRepeated := kinds[id]; isRepeated && kind != operation.Kind {
+				delete(isAlternating, s.key.OrgHash)
+			}
+			kinds[id] = operation.Kind
+		}
+	}
+	return isAlternating
+}

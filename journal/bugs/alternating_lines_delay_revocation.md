@@ -1,0 +1,15 @@
+# Alternating memberships and ACLs delayed a split organization's revocation by seconds
+
+**Found by** measurements of ordered bulk requests. [An earlier remedy](../deferred-edits.md) covered only edits, leaked twice, and was deleted.
+
+**Symptom** Each alternation cost a commit, so a revocation behind 8,000 waited for about 10 s.
+
+**Cause** A membership change is ordered with the lines of every partition of its organization.
+
+**Fix** Beyond 16 alternations in a window, the router closes the memberships that change, writes all documents in order, and then writes those memberships. It uses the operation of withheld lines, which writes a membership that repeats its value.
+
+The deferral wrote grants early and hid documents against them, so a late write of another sender could end the hiding. Here no grant is early: a closed membership grants only what both of its values do, and opens only at its last version. An addition and a removal with one version keep the strict order.
+
+**Test** `TestAlternatingMembershipsOfASplitOrgShareRecords`, `TestGroupedMembershipsExposeNoLaterText`, and half of the seeds of every model test of `ingest`. Those found no leak in 60,000 seeds each.
+
+**Cost** A changed membership is written twice, and appears as closed in between, or until its retry after a failure. Cluster version 1 and the earlier Go client keep the strict order.
