@@ -39,3 +39,9 @@ type CutPage struct {
 	// Expired means that the section must be advanced before Next can be read.
 	Expired bool `json:"expired"`
 }
+
+// These bound the parameter max_bytes of a CutPage, whose default is MaxCutPageBytes. A page ends with the line that exceeds it.
+const (
+	MinCutPageBytes = 32 << 10
+	MaxCutPageBytes = 8 << 20
+)

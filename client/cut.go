@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/genswitch/genswitch/api"
 )
@@ -29,8 +30,18 @@ func (c *Client) ReadCutPage(ctx context.Context, org, cursor string) (*CutPage,
 
 // ReadCutPageJSON returns the JSON of a CutPage without decoding it.
 func (c *Client) ReadCutPageJSON(ctx context.Context, org, cursor string) ([]byte, error) {
+	return c.ReadLimitedCutPageJSON(ctx, org, cursor, api.MaxCutPageBytes)
+}
+
+// ReadLimitedCutPageJSON is ReadCutPageJSON for a page that ends with the line that exceeds maxBytes. A router of an earlier release
+// refuses less than api.MaxCutPageBytes with 400.
+func (c *Client) ReadLimitedCutPageJSON(ctx context.Context, org, cursor string, maxBytes int64) ([]byte, error) {
+	parameters := url.Values{"cursor": {cursor}}
+	if maxBytes < api.MaxCutPageBytes {
+		parameters.Set("max_bytes", strconv.FormatInt(maxBytes, 10))
+	}
 	var body rawBody
-	err := c.sendWithRetries(ctx, request{method: http.MethodGet, path: formatCutPath("/lines", org, url.Values{"cursor": {cursor}})}, &body)
+	err := c.sendWithRetries(ctx, request{method: http.MethodGet, path: formatCutPath("/lines", org, parameters)}, &body)
 	return body, err
 }
 

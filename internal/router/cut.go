@@ -47,10 +47,15 @@ func handleSealCut(ctx context.Context, exporter cut.Exporter, org string, body 
 
 func handleReadCutPage(s *server, ctx context.Context, x *exchange) (response, error) {
 	org, err := x.getQueryIdentifier("org")
-	if err != nil {
+	requestedBytes, sizeErr := x.getQueryPositiveInteger("max_bytes")
+	if err := cmp.Or(err, sizeErr); err != nil {
 		return response{}, err
 	}
-	page, err := newExporter(s).ReadPage(ctx, org, x.query.Get("cursor"), x.ticket.ReserveBytes)
+	maxBytes := api.MaxCutPageBytes
+	if requestedBytes != nil {
+		maxBytes = int(min(max(*requestedBytes, api.MinCutPageBytes), api.MaxCutPageBytes))
+	}
+	page, err := newExporter(s).ReadPage(ctx, org, x.query.Get("cursor"), maxBytes, x.ticket.ReserveBytes)
 	if err != nil {
 		return response{}, err
 	}

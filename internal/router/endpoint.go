@@ -75,7 +75,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: "/v1/bulk", access: accessBulk, class: classBulk, handle: (*server).handleBulk, queryNames: []string{api.PlaceholdersParameter}, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true, hasPuts: true},
 	{method: "GET", pattern: "/v1/changes", access: accessFeed, class: classExport, handle: handleChanges, queryNames: []string{"after", "limit", "org", "shard", "snapshot"}, isLongRunning: true},
 	{method: "POST", pattern: "/v1/cuts", access: accessFeed, class: classExport, handle: newCutHandler(handleBeginCut), queryNames: []string{"org"}, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
-	{method: "GET", pattern: "/v1/cuts/lines", access: accessFeed, class: classExport, handle: handleReadCutPage, queryNames: []string{"org", "cursor"}, isLongRunning: true},
+	{method: "GET", pattern: "/v1/cuts/lines", access: accessFeed, class: classExport, handle: handleReadCutPage, queryNames: []string{"org", "cursor", "max_bytes"}, isLongRunning: true},
 	{method: "POST", pattern: "/v1/cuts/advance", access: accessFeed, class: classExport, handle: newCutHandler(handleAdvanceCut), queryNames: []string{"org"}, maxBodyBytes: maxCutBodyBytes, isLongRunning: true},
 	{method: "POST", pattern: "/v1/cuts/seal", access: accessFeed, class: classExport, handle: newCutHandler(handleSealCut), queryNames: []string{"org"}, maxBodyBytes: maxCutBodyBytes, isLongRunning: true},
 	{method: "POST", pattern: "/v1/analyze", access: accessClusterAdmin, class: classExport, handle: (*server).handleAnalyze, maxBodyBytes: maxTextBodyBytes},

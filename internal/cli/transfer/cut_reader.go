@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/backup"
 )
@@ -22,6 +24,8 @@ type cutReader struct {
 	limiter *concurrencyLimiter
 	// pageSlots bounds the pages that are being read or wait for writeLines.
 	pageSlots *semaphore.Weighted
+	// pageBytes limits the next pages, unless it is 0.
+	pageBytes atomic.Int64
 	// outputMutex serializes the calls of writeLines.
 	outputMutex sync.Mutex
 	writeLines  func(*client.CutPage) error
@@ -84,9 +88,30 @@ func (r *cutReader) CopyPage(ctx context.Context, cursor string) (next string, i
 	return page.Next, page.Done, page.Expired, r.writeLines(page)
 }
 
+// requestPage returns JSON, since the client's own decoder is several times slower. A router limits the duration of a response,
+// so pages are small after a slow one has broken off, and double with each fast one.
+func (r *cutReader) requestPage(ctx context.Context, cursor string) ([]byte, error) {
+	startTime, maxBytes := time.Now(), cmp.Or(r.pageBytes.Load(), api.MaxCutPageBytes)
+	if maxBytes > api.MinCutPageBytes {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, divisibleRequestTimeout)
+		defer cancel()
+	}
+	body, err := r.api.ReadLimitedCutPageJSON(ctx, r.options.Org, cursor, maxBytes)
+	_, isResponse := errors.AsType[*client.Error](err)
+	switch isFast := time.Since(startTime) < fastRequestDuration; {
+	case maxBytes < api.MaxCutPageBytes && client.HasCode(err, client.CodeInvalidRequest):
+		return r.api.ReadCutPageJSON(ctx, r.options.Org, cursor) // The router may be of an earlier release.
+	case err == nil && isFast:
+		r.pageBytes.CompareAndSwap(maxBytes, min(2*maxBytes, api.MaxCutPageBytes))
+	case err != nil && !isResponse && !isFast:
+		r.pageBytes.Store(api.MinCutPageBytes)
+	}
+	return body, err
+}
+
 func (r *cutReader) readPage(ctx context.Context, cursor string) (*client.CutPage, error) {
-	// The client's own decoder is several times slower.
-	body, err := retryCutRequest(ctx, r.limiter, true, func(ctx context.Context) ([]byte, error) { return r.api.ReadCutPageJSON(ctx, r.options.Org, cursor) })
+	body, err := retryCutRequest(ctx, r.limiter, true, func(ctx context.Context) ([]byte, error) { return r.requestPage(ctx, cursor) })
 	if err != nil {
 		return nil, err
 	}

@@ -109,3 +109,39 @@ func TestExportRetriesItsFirstRequest(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "1.c", summary.Position)
 }
+
+// brokenPageTransport is serveCut in memory. A page of the default size breaks off, the first or each one.
+type brokenPageTransport struct {
+	isEarlierRouter bool
+	pageSizes       []string
+}
+
+func (s *brokenPageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, size := httptest.NewRecorder(), request.URL.Query().Get("max_bytes")
+	if request.URL.Path == "/v1/cuts/lines" {
+		s.pageSizes = append(s.pageSizes, size)
+		if size == "" && (!s.isEarlierRouter || len(s.pageSizes) == 1) {
+			time.Sleep(26 * time.Second)
+			return nil, io.ErrUnexpectedEOF
+		} else if size != "" && s.isEarlierRouter {
+			response.Header().Set("Content-Type", "application/problem+json")
+			response.WriteHeader(http.StatusBadRequest)
+			_, _ = fmt.Fprint(response, `{"status":400,"code":"invalid_request"}`)
+			return response.Result(), nil
+		}
+	}
+	serveCut(response, request)
+	return response.Result(), nil
+}
+
+func TestExportRequestsSmallPagesAfterASlowOneBreaksOff(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		for isEarlierRouter, expectedSizes := range map[bool][]string{false: {"", "32768", "65536"}, true: {"", "32768", ""}} {
+			transport := &brokenPageTransport{isEarlierRouter: isEarlierRouter}
+			api := client.New([]string{"http://router"}, "token", client.WithHTTPClient(&http.Client{Transport: transport}))
+			_, err := Export(t.Context(), api, io.Discard, ExportOptions{})
+			require.NoError(t, err)
+			require.Equal(t, expectedSizes, transport.pageSizes[:3])
+		}
+	})
+}

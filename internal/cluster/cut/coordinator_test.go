@@ -170,7 +170,7 @@ func (s *simulation) exportCut(t *testing.T, parentPosition string, restoredVers
 	readToEnd := func(cursors []string) bool {
 		isComplete := true
 		for index := 0; index < len(cursors); {
-			page, err := c.ReadPage(t.Context(), "", cursors[index], func(int64) error { return nil })
+			page, err := c.ReadPage(t.Context(), "", cursors[index], api.MaxCutPageBytes, func(int64) error { return nil })
 			require.NoError(t, err)
 			for _, line := range page.Lines {
 				var state api.Operation

@@ -18,12 +18,11 @@ const (
 	maxPageLineCount = 4096
 	// A page ends with the register that brings its size, with compressed texts, past maxPageBytes.
 	maxPageBytes = 1 << 20
-	// It also ends with the line that brings its JSON past maxPageJSONBytes, since a text can expand a thousandfold.
-	maxPageJSONBytes = 8 << 20
 )
 
-// ReadPage returns the next lines of a cursor, and passes their size to reserveBytes.
-func (e Exporter) ReadPage(ctx context.Context, org, encodedCursor string, reserveBytes func(int64) error) (*api.CutPage, error) {
+// ReadPage returns the next lines of a cursor, and passes their size to reserveBytes. The page also ends with the register that
+// brings its JSON past maxJSONBytes, since a text can expand a thousandfold.
+func (e Exporter) ReadPage(ctx context.Context, org, encodedCursor string, maxJSONBytes int, reserveBytes func(int64) error) (*api.CutPage, error) {
 	cursor, err := decodeCursor(encodedCursor, org)
 	if err != nil {
 		return nil, err
@@ -32,7 +31,7 @@ func (e Exporter) ReadPage(ctx context.Context, org, encodedCursor string, reser
 	if !IsAtEnd(cursor) {
 		reply, err := e.readStates(ctx, cursor)
 		if page.Expired = apierror.HasCode(err, apierror.NotFound); err == nil {
-			page.Lines, cursor.ReadTimestamp, err = formatLines(cursor, reply, reserveBytes)
+			page.Lines, cursor.ReadTimestamp, err = formatLines(cursor, reply, maxJSONBytes, reserveBytes)
 		}
 		if err != nil && !page.Expired {
 			return nil, err
@@ -81,13 +80,13 @@ func ListChanges(cursor *pb.CutCursor, reply *pb.ReadChangesResponse) []*pb.Chan
 }
 
 // formatLines returns the timestamp up to which lines is complete.
-func formatLines(cursor *pb.CutCursor, reply *pb.ReadChangesResponse, reserveBytes func(int64) error) (lines []json.RawMessage, readTimestamp uint64, err error) {
+func formatLines(cursor *pb.CutCursor, reply *pb.ReadChangesResponse, maxJSONBytes int, reserveBytes func(int64) error) (lines []json.RawMessage, readTimestamp uint64, err error) {
 	if err := reserveBytes(int64(reply.SizeVT())); err != nil {
 		return nil, 0, err
 	}
 	byteCount := 0
 	for _, change := range ListChanges(cursor, reply) {
-		if byteCount > maxPageJSONBytes {
+		if byteCount > maxJSONBytes {
 			return lines, change.Timestamp - 1, nil
 		}
 		line, err := backup.FormatLine(change.Operation)
