@@ -2,7 +2,7 @@
 
 **Found by** measurements of ordered bulk requests. [An earlier remedy](../deferred-edits.md) covered only edits, leaked twice, and was deleted.
 
-**Symptom** Each alternation cost a commit, so a revocation behind 8,000 waited for about 10 s.
+**Symptom** Each alternation cost a commit, so a revocation behind 8,000 waited for about 10 s. It now takes 0.9 s, and 0.7 s behind sorted lines (one run on two shared cores).
 
 **Cause** A membership change is ordered with the lines of every partition of its organization.
 
