@@ -86,7 +86,6 @@ func TestRestoreWarnsOfALostOverride(t *testing.T) {
 
 func TestLossOfTheLatestManifestIsDamage(t *testing.T) {
 	f := newFixture(t)
-	f.updateMap(func(next *pb.ClusterMap) { next.RouteChange = &pb.RouteChange{} })
 	for sequence := range uint64(2) {
 		require.NoError(t, f.newJob().commitBackup(t.Context(), &pb.BackupManifest{Kind: repository.KindBackup, Sequence: sequence + 1}, chainEnd{}))
 	}
@@ -97,4 +96,19 @@ func TestLossOfTheLatestManifestIsDamage(t *testing.T) {
 	end, err := f.newJob().readChainEnd(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, chainEnd{sequence: 2}, end, "the next backup is full, and has a new number")
+}
+
+func TestBackupStartsFromNoBaseThatARecoveryHasOvertaken(t *testing.T) {
+	for recoveryNumber, expectedFirstSequence := range []uint64{2, 1} {
+		f := newFixture(t)
+		f.addBackup(1, 1, 0)
+		f.addManifest(&pb.BackupManifest{Kind: repository.KindBase, Sequence: 2, HistoryId: f.Restores.Watcher.GetMap().FormatHistoryID()})
+		j := f.newJob()
+		end, err := j.readChainEnd(t.Context())
+		require.NoError(t, err)
+		f.updateMap(func(next *pb.ClusterMap) { next.Configuration.RecoveryNumber = uint64(recoveryNumber) })
+		manifest := &pb.BackupManifest{Kind: repository.KindBackup, Sequence: 2, ParentCutId: 1}
+		require.NoError(t, j.commitBackup(t.Context(), manifest, end))
+		require.Equal(t, expectedFirstSequence, manifest.FirstSequence)
+	}
 }

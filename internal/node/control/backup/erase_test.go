@@ -131,3 +131,15 @@ func TestVerificationFindsAChunkThatArrivedAfterTheErasure(t *testing.T) {
 		require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))
 	}
 }
+
+func TestEmptyRepositoryThatANodeLacksIsRefused(t *testing.T) {
+	f := newFixture(t)
+	j := f.newJob()
+	f.nodes[0].Opener = repository.NewOpener(nil)
+	_, err := f.ListBackups(t.Context(), &pb.ListBackupsRequest{Url: f.url})
+	require.ErrorContains(t, err, "outside the backup roots")
+	f.addBackup(1, 1, 0)
+	latest, err := j.findSharedLatestSequence(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, latest)
+}
