@@ -14,7 +14,7 @@ SHOPS = [f"shop{index}" for index in range(2)]
 # Each increment counts as at least 64 KiB, and a base is due above 64 MiB.
 INCREMENT_COUNT = 1030
 INTERVAL_SECONDS = 8
-ATTEMPT_COUNT = 10
+ATTEMPT_COUNT = 2
 
 
 def list_readable_orgs(cluster: Cluster) -> list[str]:

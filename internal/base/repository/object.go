@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"strings"
+	"syscall"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 )
@@ -18,10 +19,13 @@ const (
 	maxDeletionCount = 1000
 )
 
-// missingObjectError is an apierror.Error that also matches fs.ErrNotExist.
-type missingObjectError struct{ error }
+// objectError is an apierror.Error that also matches cause.
+type objectError struct {
+	error
+	cause error
+}
 
-func (e missingObjectError) Unwrap() []error { return []error{e.error, fs.ErrNotExist} }
+func (e objectError) Unwrap() []error { return []error{e.error, e.cause} }
 
 // IsMissing reports whether err says that an object does not exist.
 func IsMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) }
@@ -39,9 +43,11 @@ func (r *Repository) convertError(name string, err error) error {
 		// The caller has stopped, as a controller does at the end of its term, and the storage may be fine.
 		return apierror.New(apierror.Unavailable, "%s: %v", url, err)
 	case IsMissing(err):
-		return missingObjectError{apierror.New(apierror.BackupDamaged, "%s is missing", url)}
+		return objectError{apierror.New(apierror.BackupDamaged, "%s is missing", url), fs.ErrNotExist}
 	case errors.Is(err, errDamaged):
 		return apierror.New(apierror.BackupDamaged, "%s is %v", url, err)
+	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
+		return objectError{apierror.New(apierror.StorageFailed, "%s: %.500v", url, err), syscall.ENOSPC}
 	}
 	return apierror.New(apierror.StorageFailed, "%s: %.500v", url, err)
 }

@@ -154,3 +154,34 @@ func TestDamagedPermanentErasureTakesItsNameFromANumberedRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"shop"}, orgs)
 }
+
+// failingBucket fails every update with failure, until an object has been deleted.
+type failingBucket struct {
+	bucket
+	failure error
+}
+
+func (b *failingBucket) updateObject(ctx context.Context, name string, modify func([]byte) ([]byte, error)) error {
+	if b.failure != nil {
+		return b.failure
+	}
+	return b.bucket.updateObject(ctx, name, modify)
+}
+
+func (b *failingBucket) deleteObjects(ctx context.Context, names []string) error {
+	b.failure = nil
+	return b.bucket.deleteObjects(ctx, names)
+}
+
+func TestPruningDeletesFirstOnlyOnAFullFilesystem(t *testing.T) {
+	for failure, isPruned := range map[error]bool{syscall.ENOSPC: true, syscall.EDQUOT: true, syscall.EIO: false} {
+		r, _ := createTestRepository(t)
+		require.NoError(t, r.CreateManifest(t.Context(), &pb.BackupManifest{Kind: KindBackup, Sequence: 1}))
+		r.bucket = &failingBucket{r.bucket, failure}
+		require.Equal(t, isPruned, r.Prune(t.Context(), 2) == nil)
+		_, err := r.ReadManifest(t.Context(), KindBackup, 1)
+		require.Equal(t, isPruned, IsMissing(err))
+		require.NoError(t, r.readMessage(t.Context(), descriptorName, r.Descriptor))
+		require.Equal(t, isPruned, r.Descriptor.MinSequence == 2)
+	}
+}

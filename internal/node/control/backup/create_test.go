@@ -112,3 +112,11 @@ func TestBackupStartsFromNoBaseThatARecoveryHasOvertaken(t *testing.T) {
 		require.Equal(t, expectedFirstSequence, manifest.FirstSequence)
 	}
 }
+
+func TestLastBackupOfADeletedRepositoryIsForgotten(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.newJob().commitBackup(t.Context(), &pb.BackupManifest{Kind: repository.KindBackup, Sequence: 1}, chainEnd{}))
+	require.NotNil(t, f.getWriterState(f.newJob().repository.URL).lastBackup.Load())
+	require.NoError(t, os.RemoveAll(f.directory))
+	require.Nil(t, f.getWriterState(f.newJob().repository.URL).lastBackup.Load())
+}

@@ -41,7 +41,9 @@ func (p *progress) addChunk(chunk *pb.ChunkInfo) {
 type writerState struct {
 	// backupSlot admits one backup at a time. maintenanceSlot admits one base, erasure or pruning, beside that backup.
 	backupSlot, maintenanceSlot *semaphore.Weighted
-	lastBackup                  atomic.Pointer[pb.BackupSummary]
+	// lastBackup belongs to the repository with repositoryID. Another can replace that at the same URL.
+	lastBackup   atomic.Pointer[pb.BackupSummary]
+	repositoryID atomic.Uint64
 
 	mutex sync.Mutex
 	// failureByStep has the outcome of the last run of each step, which is "" after a success. mutex guards it.
@@ -103,6 +105,11 @@ func (c *Coordinator) openJob(ctx context.Context, url string, createsRepository
 		opened.repository, err = c.Opener.CreateRepository(ctx, url, c.Pool.GetClusterID())
 	} else {
 		opened.repository, err = c.Opener.OpenRepository(ctx, url)
+	}
+	if err == nil && createsRepository {
+		if state, id := c.getWriterState(opened.repository.URL), opened.repository.Descriptor.RepositoryId; state.repositoryID.Swap(id) != id {
+			state.lastBackup.Store(nil)
+		}
 	}
 	return opened, err
 }
