@@ -13,7 +13,7 @@ import time
 
 from local_cluster import log_event, run_case, start_cluster
 
-FILESYSTEM_BYTES = 2 << 20
+FILESYSTEM_BYTES = 2816 << 10
 ORGS = [f"tenant{index}" for index in range(12)]
 
 
