@@ -175,3 +175,25 @@ func TestFailedActivationOpensOnlyANamedBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_ACTIVATING, activated.Phase)
 }
+
+func TestLaterErasuresAddNoWaitForABuild(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0)
+	f.addStandby()
+	f.MirrorGenerations = func(*pb.ClusterMap, *pb.BackupManifest) (bool, error) { return false, nil }
+	f.updateMap(func(next *pb.ClusterMap) {
+		standby := next.Configuration.Restores[0]
+		standby.UploadNumber, standby.Position = 1, cut.FormatPosition(1, f.Pool.GetClusterID())
+		standby.Source = &pb.RestoreSource{Url: f.url, Sequence: 1, Activates: true}
+	})
+	isReady := func(l *loader) bool {
+		l.job, l.restoreID, l.source = f.newJob(), "standby", f.getStandby().Source
+		isCurrent, err := l.loadNextBackups(t.Context(), f.getStandby())
+		require.NoError(t, err)
+		return isCurrent
+	}
+	require.False(t, isReady(&loader{}))
+	require.NoError(t, f.newJob().repository.RecordErasures(t.Context(), 2, []string{"shop"}))
+	require.True(t, isReady(&loader{installedErasures: []string{"shop"}}))
+	require.False(t, isReady(&loader{installedErasures: []string{"shop"}, hasFoundBackupToLoad: true}))
+}
