@@ -47,5 +47,6 @@ Its control makes the same change without the checksum, as a disk would, and not
 | --- | --- |
 | A follower that cannot connect to its leader stays behind, unverified by the gate. | Six nodes, with that link cut in either direction or both, one run each: after a build and a cutover, all replicas had equal applied indexes. [Appends use either link](bugs/one_way_link_stops_partition_after_large_write.md), and [the leader yields](bugs/unreachable_leader_keeps_partitions.md). |
 | Restarts under 30 s apart grow the store. | By reading: each replay writes second copies of texts, and the first collection comes after 30 s. Under twice the reserve, [a start removes them](bugs/log_replay_uses_up_disk_reserve.md), so the growth stops no write. |
+| After an upgrade under the reserve, replicas stay `indexing`. | Reproduced from two earlier releases, with 200 MiB free. Both generations answer, from memory. The state holds until their segments are on disk, so `cluster --check` rightly fails: a restart would index everything again. |
 | Under the reserve, heap segments exceed their plan. | By reading: they are bounded at four times the plan, where rounds stop. |
 | Overlapping drops log errors. | By reading: two deletions meet in one directory, and the failed one is repeated. |

@@ -7,9 +7,9 @@
 **Cause** A query indexes [hot documents](stale_queries_index_same_tickets.md) of up to 2 MiB itself, and the leader paces the edits of larger ones.
 Since [analysis in sections](../analysis-sections.md), a shorter text with many terms also needs a worker, so neither rule covered it.
 
-**Fix** A replica remembers each document whose last attempt in its own process met too many terms. From 128 KiB on, that document counts as large. The longest delay fell to 1.1 s (one run).
+**Fix** A replica remembers each document whose last attempt in its own process met too many terms, or took over 250 ms, half of the time that a query waits. From 128 KiB on, that document counts as large. The longest delay fell to 0.5 s, and at 1.4 MB from 9.0 to 0.5 s (one run each).
 
-**Test** `TestShorterTextWithTooManyTermsForAQueryIsPacedLikeALargeOne`, and the case of this name.
+**Test** `TestShorterTextWithTooManyTermsForAQueryIsPacedLikeALargeOne`, `TestDocumentIsLargeWhileItsAnalysisOutlastsAQuery`, and the case of this name.
 
 **Cost** With two writers, 7 of 23 edits got 429. Pacing every hot text of 128 KiB would need no memory, but would also refuse the edits of ordinary ones.
 

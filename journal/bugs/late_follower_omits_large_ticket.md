@@ -13,4 +13,4 @@
 **Cost** That organization's searches ask a second replica meanwhile.
 
 **Not a bug** The same report had one small ticket that stale answers omitted for 10.4 s. In that run, a quarter to half of the edits got 429, and eight later runs did not repeat it.
-The bound of 5 s excludes overload, and every such answer said `stale`. Its cause remains unknown, and no new run was made.
+The bound of 5 s excludes overload, and every such answer said `stale`. Its cause remains unknown, and no new run was made. Those tickets had 30 KB, so it is not [that of texts with many terms](hot_ticket_under_2_mib_is_never_found.md).

@@ -79,9 +79,6 @@ func TestShorterTextWithTooManyTermsForAQueryIsPacedLikeALargeOne(t *testing.T) 
 	for i := range 200_000 {
 		distinctWords.WriteString(strconv.FormatInt(int64(i), 36) + "q ")
 	}
-	commonWords := strings.Repeat("comment ", distinctWords.Len()/8)
-	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, "common", 1, commonWords, nil)}})
-	n.countIndexedDocuments(r)
 	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, "distinct", 1, distinctWords.String(), nil)}})
 	n.countIndexedDocuments(r)
 	configuration := r.state.Load().configuration.CloneVT()
@@ -89,7 +86,8 @@ func TestShorterTextWithTooManyTermsForAQueryIsPacedLikeALargeOne(t *testing.T) 
 	n.applyRecord(r, &pb.Record{Configuration: configuration})
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	for id, text := range map[string]string{"common": commonWords, "distinct": distinctWords.String()} {
+	text := distinctWords.String()
+	for _, id := range []string{"other", "distinct"} {
 		current := n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, id, 2, text+"2", nil)}}).state
 		err := n.waitForLargeTexts(ctx, current, []*pb.Operation{storetest.NewPut(splitOrg, id, 3, text+"33", nil)})
 		require.Equal(t, id == "distinct", apierror.HasCode(err, apierror.Overloaded), "id=%s, error=%v", id, err)

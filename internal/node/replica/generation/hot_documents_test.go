@@ -173,3 +173,23 @@ func TestLagCountsFromTheFirstLargeTextThatNoSearchHasFound(t *testing.T) {
 	runRound(func() {})
 	require.True(t, o.omittedBacklog.IsEmpty())
 }
+
+func TestDocumentIsLargeWhileItsAnalysisOutlastsAQuery(t *testing.T) {
+	f, o := newBuiltFixture(t)
+	f.occupyClasses(roundClass)
+	for i, maxHotWait := range []time.Duration{0, testTimeout} {
+		holdRound(o)
+		f.indexer.maxHotWait = maxHotWait
+		f.replaceTexts(1, int64(2+i), fmt.Sprint(strings.Repeat(" ", MinSlowTextBytes), i))
+		r, tasks := o.planRound()
+		start := time.Now()
+		r.runTask(tasks[0], r.view)
+		entry := r.view.GetDocument(tasks[0].ordinals[0]).Entry
+		if maxHotWait == 0 {
+			f.waitUntil("the text is no longer new", func() bool { return !f.index.IsNewText(o.org, r.view.GetTextKey(entry)) })
+			require.GreaterOrEqual(t, time.Since(start), minVisibleDuration)
+		}
+		require.Equal(t, maxHotWait == 0, f.index.IsLargeDocument(o.org, entry.DocumentHash, entry.TextBytes))
+		require.False(t, f.index.IsLargeDocument(o.org, entry.DocumentHash, MinSlowTextBytes-1))
+	}
+}

@@ -19,8 +19,8 @@ const slowDocumentInterval = 250 * time.Millisecond
 // that is replaced as soon as it is indexed would never be a hit.
 const minVisibleDuration = time.Second
 
-// MinSectionedBytes keeps a document that has shrunk from counting as large. A shorter edit can also wait in a batch.
-const MinSectionedBytes = 128 << 10
+// MinSlowTextBytes keeps a document that has shrunk from counting as large. A shorter edit can also wait in a batch.
+const MinSlowTextBytes = 128 << 10
 
 // watchLargeDocuments calls cancel once a large document of planned has shrunk. It watches until ctx ends.
 func (o *orgIndex) watchLargeDocuments(ctx context.Context, cancel func(), planned task, source *catalog.View) {
@@ -45,7 +45,7 @@ func (o *orgIndex) watchLargeDocuments(ctx context.Context, cancel func(), plann
 
 // isLargeTextSupersededLocked reports whether another large text has replaced one of output, which has been added to the index.
 func (o *orgIndex) isLargeTextSupersededLocked(output taskOutput) bool {
-	if getTotalCost(output.size) < MinSectionedBytes {
+	if getTotalCost(output.size) < MinSlowTextBytes {
 		return false
 	}
 	view := o.org.GetView()
@@ -60,18 +60,18 @@ func IsLargeText(textBytes uint32) bool {
 	return getCost(catalog.Entry{TextBytes: textBytes}) > maxInlineRoundBytes
 }
 
-// IsLargeDocument is IsLargeText, but also holds for a shorter text of a document that has needed a worker because of its terms.
+// IsLargeDocument is IsLargeText, but also holds for a shorter text of a document that no query could index.
 func (ix *Index) IsLargeDocument(org *catalog.Org, documentHash uint64, textBytes uint32) bool {
 	o := ix.findOrgIndex(org)
 	return o != nil && o.isLargeDocument(documentHash, textBytes)
 }
 
 func (o *orgIndex) isLargeDocument(documentHash uint64, textBytes uint32) bool {
-	if textBytes < MinSectionedBytes {
+	if textBytes < MinSlowTextBytes {
 		return false
 	}
-	_, isSectioned := o.sectionedDocuments.Load(documentHash)
-	return isSectioned || IsLargeText(textBytes)
+	_, isSlow := o.slowDocuments.Load(documentHash)
+	return isSlow || IsLargeText(textBytes)
 }
 
 // IsShrunk reports whether a text of textBytes is worth canceling the indexing of one of previousBytes.
