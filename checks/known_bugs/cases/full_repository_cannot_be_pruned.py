@@ -1,17 +1,16 @@
 """`backup prune` must delete old backups from a directory whose filesystem the schedule has filled, so that backups resume.
 
-The old chain takes over a third of the filesystem. With --control, the pruning precedes the last free block. Needs root, for a mount namespace.
+The old chain takes over a third of the filesystem. With --control, the pruning precedes the last free block.
 """
 import itertools
-import os
 import secrets
 import shutil
 import subprocess
-import sys
 import tempfile
 import time
 
 from local_cluster import log_event, run_case, start_cluster
+from small_disk_support import enter_mount_namespace
 
 FILESYSTEM_BYTES = 2816 << 10
 ORGS = [f"tenant{index}" for index in range(12)]
@@ -51,6 +50,5 @@ def fill_and_prune(mount_point: str, is_control: bool) -> tuple[object, object]:
 
 
 if __name__ == "__main__":
-    if "IS_IN_MOUNT_NAMESPACE" not in os.environ:
-        os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], os.environ | {"IS_IN_MOUNT_NAMESPACE": "1"})
+    enter_mount_namespace()
     run_case(run_scenario)
