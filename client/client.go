@@ -32,6 +32,8 @@ const (
 	maxBackoff         = 2 * time.Second
 	// defaultAttemptTimeout exceeds the 30 s within which a router answers a rollback.
 	defaultAttemptTimeout = 60 * time.Second
+	// attemptTimeoutPerMiB is what a router allows for receiving a bulk body, and for writing it.
+	attemptTimeoutPerMiB = 4 * time.Second
 )
 
 // Client calls one cluster. It is safe for concurrent use.
@@ -67,7 +69,7 @@ func WithoutRetries() Option { return WithMaxAttempts(1) }
 // It needs two URLs, so list the URL of a load balancer twice.
 func WithHedging(isEnabled bool) Option { return func(c *Client) { c.isHedging = &isEnabled } }
 
-// WithAttemptTimeout limits the duration of one HTTP request. The default is 60 s, except that CutOver, VerifyGeneration
+// WithAttemptTimeout limits the duration of one HTTP request. The default is 60 s plus 4 s for each MiB of its body, except that CutOver, VerifyGeneration
 // and SplitOrg wait for up to 2 h while their router is ready. The context of a call limits all its attempts together.
 func WithAttemptTimeout(timeout time.Duration) Option {
 	return func(c *Client) { c.settings.attemptTimeout = timeout }

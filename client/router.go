@@ -86,7 +86,7 @@ func (r *router) checkReadiness() bool {
 // timeout of such a request restarts whenever r passes a probe.
 func (r *router) limitAttempt(ctx context.Context, outgoing request) (context.Context, context.CancelFunc) {
 	if !outgoing.awaitsGate || r.settings.attemptTimeout != 0 {
-		return context.WithTimeout(ctx, cmp.Or(r.settings.attemptTimeout, defaultAttemptTimeout))
+		return context.WithTimeout(ctx, cmp.Or(r.settings.attemptTimeout, defaultAttemptTimeout+attemptTimeoutPerMiB*time.Duration(len(outgoing.body)>>20)))
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(defaultAttemptTimeout, func() { cancel(context.DeadlineExceeded) })
