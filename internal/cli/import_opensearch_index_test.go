@@ -93,6 +93,22 @@ func testDenialOrigins(t *testing.T, source *url.URL) {
 	require.Contains(t, importIndex(t, source.String(), "origins --field lowercase=deny:user", exitRefused), "0 values at lowercase for the deny list, expected 1")
 }
 
+func testComputedDenials(t *testing.T, source *url.URL) {
+	putJSON(t, source.String()+"/computed", `{"mappings": {"derived": {"derived": {"type": "keyword", "script": {"source": "emit(doc['name'].value)"}}}, "properties": {
+		"name": {"type": "keyword"}, "constant": {"type": "constant_keyword", "value": "bo"}, "stemmed": {"type": "text", "analyzer": "english"}}}}`)
+	putJSON(t, source.String()+"/computed/_doc/1", `{"name": "ann", "capitalized": "Cy", "list": "di, ed"}`)
+	for path, expected := range map[string]string{"derived": `"user:ann"`, "capitalized": `"user:Cy","user:cy"`, "list.keyword": `"user:di, ed"`} {
+		getCountByLine := startBulkRecorder(t)
+		importIndex(t, source.String(), "computed --field "+path+"=deny:user", exitSuccess)
+		require.Contains(t, strings.Join(slices.Collect(maps.Keys(getCountByLine())), "\n"), `"deny":[`+expected+`]`)
+	}
+	require.Contains(t, importIndex(t, source.String(), "computed --field list=deny:user", exitRefused), "may deny several principals")
+	putJSON(t, source.String()+"/stemmed", `{"settings": {"analysis.analyzer.default.type": "english"}, "mappings": {"properties": {"text": {"type": "text"}}}}`)
+	for _, flags := range []string{"computed --field constant", "computed --field stemmed", "stemmed --field text"} {
+		require.Contains(t, importIndex(t, source.String(), flags+"=deny:user", exitFailure), "the deny list cannot be read")
+	}
+}
+
 func testRawSources(t *testing.T, source *url.URL) {
 	putJSON(t, source.String()+"/raw", `{"mappings": {"properties": {"denied": {"type": "text", "fields": {"keyword": {"type": "keyword"}}}}}}`)
 	formats := []string{"%s // migrated", "%s\n", "\ufeff%s", "%s /* migrated */", "%s"}

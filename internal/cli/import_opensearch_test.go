@@ -109,7 +109,7 @@ func TestImportFromOpenSearch(t *testing.T) {
 	for name, runTest := range map[string]func(*testing.T, *url.URL){
 		"ResumesWhileTheIndexChanges": testResumeWhileIndexChanges, "KeepsIndexedDenials": testIndexedDenials,
 		"ReadsShrunkIndex": testShrunkIndex, "RefreshesFirst": testUnrefreshedIndex, "FailsIfAliasMoves": testMovedAlias,
-		"ReadsDenialOrigins": testDenialOrigins, "ReadsRawSources": testRawSources,
+		"ReadsDenialOrigins": testDenialOrigins, "ReadsRawSources": testRawSources, "ReadsComputedDenials": testComputedDenials,
 	} {
 		t.Run(name, func(t *testing.T) { runTest(t, source) })
 	}

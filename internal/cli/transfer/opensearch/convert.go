@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -29,8 +28,8 @@ var lenientStrings = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.
 var (
 	// exactInteger captures the digits of an integer. A data frame writes 17 as 17.0, which is exact up to 15 digits.
 	exactInteger = regexp.MustCompile(`^(-?\d+)$|^(-?\d{1,15})\.0+$`)
-	// scientificNumber is the form in which OpenSearch returns 12345678.0, which is 1.2345678E7.
-	scientificNumber = regexp.MustCompile(`^-?\d\.\d{1,16}E\d{1,2}$`)
+	// scientificNumber is the form in which OpenSearch returns 12345678.0, which is 1.2345678E7, and 0.00001.
+	scientificNumber = regexp.MustCompile(`^-?\d\.\d{1,16}E(-[4-9]|[7-9]|1\d)$`)
 )
 
 type hitJSON struct {
@@ -71,7 +70,7 @@ func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray boo
 	}
 	value, err := decoder.ReadValue()
 	if kind != 'n' && isMapped {
-		h.values[path], h.isInArray[path] = append(h.values[path], value.Clone()), h.isInArray[path] || isInArray
+		h.values[path], h.isInArray[path] = append(h.values[path], expandNumber(value.Clone())), h.isInArray[path] || isInArray
 		h.valueCount++
 	} else if isMapped {
 		h.hasNull[path] = true
@@ -195,6 +194,19 @@ func (h *flatHit) listPaths() []string {
 	return paths
 }
 
+// expandNumber returns a scientificNumber without its exponent, and any other value unchanged.
+func expandNumber(value jsontext.Value) jsontext.Value {
+	if value.Kind() != '0' || !scientificNumber.Match(value) {
+		return value
+	}
+	number, _ := strconv.ParseFloat(string(value), 64) // The pattern has validated it.
+	expanded := strconv.AppendFloat(nil, number, 'f', -1, 64)
+	if !bytes.ContainsRune(expanded, '.') {
+		expanded = append(expanded, ".0"...)
+	}
+	return expanded
+}
+
 func formatText(value jsontext.Value) string {
 	if value.Kind() == '"' {
 		// The only possible error is half of a surrogate pair, which becomes U+FFFD.
@@ -207,10 +219,8 @@ func formatText(value jsontext.Value) string {
 func formatPrincipal(path string, value jsontext.Value) (string, error) {
 	if value.Kind() == '"' {
 		return formatText(value), nil
-	} else if match := exactInteger.FindSubmatch(value); match != nil {
+	} else if match := exactInteger.FindSubmatch(expandNumber(value)); match != nil {
 		return string(match[1]) + string(match[2]), nil
-	} else if number, _ := strconv.ParseFloat(string(value), 64); scientificNumber.Match(value) && number == math.Trunc(number) && math.Abs(number) < 1e15 {
-		return strconv.FormatInt(int64(number), 10), nil
 	} else if value.Kind() == 't' || value.Kind() == 'f' {
 		return string(value), nil
 	}

@@ -62,8 +62,15 @@ func TestNumberForPrincipalIsAnExactInteger(t *testing.T) {
 	require.Contains(t, document, `"allow":["group:7"],"body":"","deny":["user:17","user:12345678","user:12345678901234567891","user:1.0"]`)
 	for _, number := range []string{"17.5", "1.23456785E7", "1.0E15", "1.7E+7", "1234567890123456.0"} {
 		_, _, err := convertSource(t, "blocked=deny:user", `{"blocked": `+number+"}")
-		require.ErrorContains(t, err, "blocked has "+number)
+		require.ErrorContains(t, err, "expected a string or an exact integer")
 	}
+}
+
+func TestNumberLosesTheExponentThatOpenSearchAdds(t *testing.T) {
+	document, _, err := convertSource(t, "number=id order=body", `{"number": 1.2345678E7, "order": [1.0E7, -1.0E-5, 1.5E3, "1.0E7"]}`)
+	require.NoError(t, err)
+	require.JSONEq(t, `{"id":12345678.0,"title":"","body":"10000000.0\n\n-0.00001\n\n1.5E3\n\n1.0E7"}`, document)
+	require.Contains(t, document, `"id":12345678.0`)
 }
 
 func TestRuleBelowIgnoredPathApplies(t *testing.T) {

@@ -2,7 +2,10 @@ package opensearch
 
 import (
 	"fmt"
+	"maps"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -62,8 +65,31 @@ func (h *flatHit) addDenials(deny rule, indexedList jsontext.Value) error {
 			added, isListed[principal] = append(added, value), true
 		}
 	}
+	if field.isAnalyzed {
+		terms, err := listLowercaseTerms(path, isListed)
+		if err != nil {
+			return err
+		}
+		added = append(added, terms...)
+	}
 	if len(added) > 0 {
 		h.indexedDenials[path] = added
 	}
 	return nil
+}
+
+// singleID matches a value that is taken for one ID, although the standard analyzer can divide it at its punctuation.
+var singleID = regexp.MustCompile(`^[\pL\pM\pN_.@:-]*$`)
+
+// listLowercaseTerms returns the further terms that the standard analyzer derives from principals. It fails for one that may be a list.
+func listLowercaseTerms(path string, principals map[string]bool) (terms []jsontext.Value, _ error) {
+	for _, principal := range slices.Sorted(maps.Keys(principals)) {
+		if !singleID.MatchString(principal) {
+			return nil, fmt.Errorf("the text field %s has %.80q, which may deny several principals; store them as an array, or map a keyword field such as %[1]s.keyword", path, principal)
+		} else if term := strings.ToLower(principal); !principals[term] {
+			quoted, _ := jsontext.AppendQuote(nil, term) // singleID matches only valid UTF-8.
+			terms = append(terms, quoted)
+		}
+	}
+	return terms, nil
 }

@@ -17,6 +17,9 @@ import (
 // docValueTypes are the types of field whose doc values can be principals.
 var docValueTypes = []string{"keyword", "boolean", "byte", "short", "integer", "long", "unsigned_long", "half_float", "float", "double", "scaled_float"}
 
+// The terms of any further type cannot be read. An object and a runtime field have the empty type.
+var analyzedTypes, verbatimTypes = []string{"text", "match_only_text"}, []string{"", "wildcard", "flat_object", "flattened"}
+
 // denyField says how to read all that an index has at a deny path. The zero value reads only that path of _source.
 type denyField struct {
 	// originPaths are the other paths of _source that fill the field.
@@ -27,6 +30,8 @@ type denyField struct {
 	hasExcludedOrigin bool
 	// needsEachValue is true if the field changes its values, and only the parameter fields returns the results.
 	needsEachValue, hasNullValue bool
+	// isAnalyzed is true if the standard analyzer divides and lowercases the values.
+	isAnalyzed bool
 }
 
 // fieldMapping is the definition of a field in the index.
@@ -38,6 +43,9 @@ type fieldMapping struct {
 	DocValues   *bool                     `json:"doc_values"`
 	Normalizer  string                    `json:"normalizer"`
 	NullValue   any                       `json:"null_value"`
+	Analyzer    string                    `json:"analyzer"`
+	// Only a derived field has Script.
+	Script any `json:"script"`
 	// Only the field _source has Includes and Excludes.
 	Includes []string `json:"includes"`
 	Excludes []string `json:"excludes"`
@@ -63,7 +71,7 @@ func (x *Index) readFieldMappings(ctx context.Context) (map[string]fieldMapping,
 }
 
 // resolveDenyPaths returns mapping with the denyField of each deny path. It fails if the index has no such field, or if its values cannot be read.
-func (x *Index) resolveDenyPaths(ctx context.Context, mapping Mapping) (Mapping, error) {
+func (x *Index) resolveDenyPaths(ctx context.Context, mapping Mapping, settings indexSettings) (Mapping, error) {
 	if len(mapping.ListDenyPaths()) == 0 {
 		return mapping, nil
 	}
@@ -83,8 +91,15 @@ func (x *Index) resolveDenyPaths(ctx context.Context, mapping Mapping) (Mapping,
 			originPaths:       slices.DeleteFunc(slices.Clone(origins), func(origin string) bool { return origin == path }),
 			hasExcludedOrigin: slices.ContainsFunc(origins, mappingByPath["_source"].excludesPath),
 			hasNullValue:      definition.NullValue != nil,
+			isAnalyzed:        slices.Contains(analyzedTypes, definition.Type) && definition.Analyzer != "keyword",
 		}
 		switch isScalar := slices.Contains(docValueTypes, definition.Type); {
+		case !isScalar && !slices.Contains(slices.Concat(analyzedTypes, verbatimTypes), definition.Type):
+			return mapping, fmt.Errorf("the deny list cannot be read from %q of index %q, whose type is %s", path, x.Name, definition.Type)
+		case field.isAnalyzed && cmp.Or(definition.Analyzer, settings.getDefaultAnalyzer()) != standardAnalyzer:
+			return mapping, fmt.Errorf("the deny list cannot be read from %q of index %q, whose analyzer may derive other terms; map a keyword field, such as %[1]s.keyword", path, x.Name)
+		case definition.Script != nil:
+			field.parameter = "fields"
 		case isScalar && !isNested && (definition.DocValues == nil || *definition.DocValues):
 			field.parameter = "docvalue_fields"
 		case field.hasExcludedOrigin:

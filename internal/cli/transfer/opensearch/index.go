@@ -46,6 +46,18 @@ type indexSettings struct {
 	MaxResultWindow int    `json:"index.max_result_window,string"`
 	RefreshInterval string `json:"index.refresh_interval"`
 	ReplicationType string `json:"index.replication.type"`
+	// A custom analyzer can omit its type.
+	DefaultAnalyzerType string `json:"index.analysis.analyzer.default.type"`
+	DefaultTokenizer    string `json:"index.analysis.analyzer.default.tokenizer"`
+}
+
+const standardAnalyzer = "standard"
+
+func (s indexSettings) getDefaultAnalyzer() string {
+	if s.DefaultTokenizer != "" {
+		return "custom"
+	}
+	return cmp.Or(s.DefaultAnalyzerType, standardAnalyzer)
 }
 
 // ReadHits calls visit with the JSON of each hit after cursor, until either fails. It passes the mapping that converts the hits of this index.
@@ -59,7 +71,7 @@ func (x *Index) ReadHits(ctx context.Context, mapping Mapping, cursor Cursor, vi
 	reader := shardReader{Index: x, settings: settings, visit: visit}
 	if err := x.refreshShards(ctx, settings); err != nil {
 		return err
-	} else if reader.mapping, err = x.resolveDenyPaths(ctx, mapping); err != nil {
+	} else if reader.mapping, err = x.resolveDenyPaths(ctx, mapping, settings); err != nil {
 		return err
 	}
 	for cursor.IndexUUID = settings.UUID; cursor.Shard < settings.ShardCount; cursor = (Cursor{IndexUUID: settings.UUID, Shard: cursor.Shard + 1}) {
