@@ -26,7 +26,12 @@ func HashContent(textDigest, attributes []byte) uint64 {
 
 // HashEditJSON is HashContent for the bulk line of an edit, or the body of a put. It ignores the other members, even invalid ones,
 // unless they exceed jsonitems.MaxCount.
-func HashEditJSON(text []byte) uint64 {
+func HashEditJSON(text []byte) uint64 { return hashEditJSON(text, false) }
+
+// HashAttributesJSON is HashEditJSON for an attribute update with the attributes of text, which may be a put.
+func HashAttributesJSON(text []byte) uint64 { return hashEditJSON(text, true) }
+
+func hashEditJSON(text []byte, omitsText bool) uint64 {
 	if _, isTruncated := jsonitems.Truncate(text); isTruncated {
 		return InvalidContentHash
 	}
@@ -49,7 +54,7 @@ func HashEditJSON(text []byte) uint64 {
 	if err != nil {
 		return InvalidContentHash
 	}
-	if edit.Op == "set_attributes" {
+	if omitsText || edit.Op == "set_attributes" {
 		return HashContent(nil, attributes)
 	}
 	return HashContent(DigestText([]byte(edit.Title), []byte(edit.Body), edit.ContentType), attributes)
