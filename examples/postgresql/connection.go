@@ -63,7 +63,8 @@ func openOutbox(ctx context.Context, databaseURL string, readTimeout time.Durati
 	}
 	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
 		// A plan that was cached for an empty outbox would otherwise scan a whole backlog for each entry.
-		_, err := connection.Exec(ctx, "SET enable_seqscan = off; SET jit = off")
+		// A bitmap scan reads all matching entries before a LIMIT applies, and never marks the deleted ones in its index.
+		_, err := connection.Exec(ctx, "SET enable_seqscan = off; SET enable_bitmapscan = off; SET jit = off")
 		return err
 	}
 	pool, err = pgxpool.NewWithConfig(ctx, config)

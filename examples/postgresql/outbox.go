@@ -21,7 +21,9 @@ import (
 const (
 	maxBatchEntries = 500
 	// maxClaimedEntries includes the further entries of a batch's keys. It keeps each statement far below shortReadTimeout.
-	maxClaimedEntries = 20_000
+	maxClaimedEntries = 5000
+	// maxDeletedRevocations is shared by the lines of one request. Each ends the earlier revocations of its key.
+	maxDeletedRevocations = 2 * maxClaimedEntries
 	// firstOrgCursor precedes the hash of every organization.
 	firstOrgCursor int64 = math.MinInt64
 )
@@ -77,7 +79,7 @@ type claimLimits struct {
 	excludedOrgHashes []int64
 }
 
-// claimEntries leases the next due entries of source, with others of their keys up to maxClaimedEntries, and returns the IDs for each key.
+// claimEntries leases the next due entries of source, with the others of their keys among the next maxClaimedEntries, and returns the IDs for each key.
 // They become retries, which are due if they still exist when the lease ends.
 // It starts with the organization after cursor, in round-robin order. Only a claim at firstOrgCursor ends with backfill keys.
 func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64, limits claimLimits) (batch [][]int64, nextCursor int64, hasBackfill bool, err error) {
@@ -103,17 +105,17 @@ func (o outbox) claimEntries(ctx context.Context, source queue, cursor int64, li
 func (o outbox) claimRange(ctx context.Context, source queue, startHash, endHash int64, includesBackfill bool) (batch [][]int64, lastHash int64, hasBackfill bool, err error) {
 	// ForEachRow returns the error.
 	rows, _ := o.Query(ctx, `
-		WITH next AS (
-			SELECT key, is_backfill FROM search_outbox WHERE (is_revocation, attempt_count) = ($1, $2) AND due_time <= now()
+		WITH due AS MATERIALIZED (
+			SELECT id, key, is_backfill, due_time FROM search_outbox WHERE (is_revocation, attempt_count) = ($1, $2) AND due_time <= now()
 				AND (is_backfill, hashtext(key[2])) > (false, $6::bigint) AND (is_backfill, hashtext(key[2])) < ($8, $9::bigint)
-			ORDER BY is_backfill, hashtext(key[2]), due_time, id LIMIT $3
+			ORDER BY is_backfill, hashtext(key[2]), due_time, id LIMIT $10
+		), next AS (
+			SELECT key, is_backfill FROM due ORDER BY is_backfill, hashtext(key[2]), due_time, id LIMIT $3
 		), claimed AS (
 			UPDATE search_outbox SET attempt_count = $5, is_backfill = false, due_time = now() + $4 WHERE id = ANY(ARRAY(
-				SELECT id FROM (SELECT DISTINCT key FROM next) AS keys, LATERAL (
-					SELECT id FROM search_outbox
-					WHERE key = keys.key AND ((is_revocation, attempt_count) = ($1, $2) AND due_time <= now()) IS TRUE -- Selects the index on key.
-					LIMIT $10 / (SELECT greatest(count(DISTINCT key), 1) FROM next) FOR UPDATE SKIP LOCKED
-				) AS entries))
+				SELECT id FROM search_outbox WHERE id = ANY(ARRAY(SELECT id FROM due WHERE (key IN (SELECT key FROM next)) IS TRUE)) -- Selects a hash table.
+					AND ((is_revocation, attempt_count) = ($1, $2) AND due_time <= now()) IS TRUE -- Selects the index on id.
+				FOR UPDATE SKIP LOCKED))
 			RETURNING id, key
 		)
 		SELECT array_agg(id ORDER BY id DESC), (SELECT coalesce(max(hashtext(key[2])), $7::bigint) FROM next WHERE NOT is_backfill),
@@ -223,21 +225,23 @@ func (o outbox) deleteEntries(ctx context.Context, acknowledged []change) (super
 			FROM jsonb_to_recordset($1) AS sent (entry_ids bigint[], version bigint, winning_version bigint),
 				LATERAL (SELECT key, is_revocation FROM search_outbox WHERE id = entry_ids[1] LIMIT 1) AS entry,
 				coalesce((SELECT version FROM search_versions WHERE key = entry.key), 1) AS current_version
+		), completed AS MATERIALIZED (
+			SELECT entry_ids, is_revocation, ARRAY(
+				SELECT id FROM search_outbox WHERE ends_revocations AND key = sent.key AND revoked_version <= sent.version LIMIT $2 FOR UPDATE SKIP LOCKED
+			) AS revocation_ids
+			FROM sent WHERE NOT is_stuck AND (ends_revocations OR NOT is_revocation)
 		), deleted AS (
 			DELETE FROM search_outbox WHERE id = ANY(ARRAY(
 				SELECT id FROM search_outbox WHERE id = ANY(ARRAY(
-					SELECT unnest(entry_ids || ARRAY(
-						SELECT id FROM search_outbox WHERE ends_revocations AND key = sent.key AND revoked_version <= sent.version
-						-- A revocation never gets longReadTimeout. The entries that it leaves end with their own lines, or with the key's put.
-						LIMIT CASE WHEN sent.is_revocation THEN $2::bigint END))
-					FROM sent WHERE NOT is_stuck AND (ends_revocations OR NOT is_revocation)))
-				ORDER BY id FOR UPDATE))
+					-- Only a put ends the revocations of edited text, so it keeps an entry while some may remain.
+					SELECT unnest(revocation_ids || CASE WHEN is_revocation OR cardinality(revocation_ids) < $2 THEN entry_ids ELSE entry_ids[2:] END) FROM completed))
+				FOR UPDATE SKIP LOCKED))
 		), repeated AS (
 			UPDATE search_outbox AS entry SET revoked_version = (SELECT version - 1 FROM search_versions WHERE key = entry.key) WHERE id = ANY(ARRAY(
 				SELECT id FROM search_outbox WHERE id = ANY(ARRAY(
 					SELECT entry_ids[1] FROM sent WHERE is_revocation AND NOT is_stuck AND NOT ends_revocations))
 				FOR UPDATE SKIP LOCKED))
 		)
-		SELECT entry_ids[1] FROM sent WHERE is_stuck`, acknowledged, maxClaimedEntries/len(acknowledged))
+		SELECT entry_ids[1] FROM sent WHERE is_stuck`, acknowledged, maxDeletedRevocations/len(acknowledged))
 	return pgx.CollectRows(rows, pgx.RowTo[int64])
 }

@@ -25,6 +25,7 @@ CREATE TABLE IF NOT EXISTS search_outbox (
 );
 CREATE INDEX IF NOT EXISTS search_outbox_queues ON search_outbox (is_revocation, attempt_count, is_backfill, hashtext(key[2]), due_time, id);
 CREATE INDEX IF NOT EXISTS search_outbox_keys ON search_outbox (key);
+CREATE INDEX IF NOT EXISTS search_outbox_revocations ON search_outbox (key) WHERE revoked_version IS NOT NULL;
 CREATE INDEX IF NOT EXISTS search_outbox_teams ON search_outbox ((key[2]), revoked_team, (key[1] = 'member')) WHERE is_revocation;
 
 -- The upsert locks the key until the commit, so its versions rise in commit order. The clock only

@@ -105,6 +105,19 @@ func TestClaimOfFewKeysIsBounded(t *testing.T) {
 	}
 }
 
+func TestPutDeletesItsRevocationsInBoundedSteps(t *testing.T) {
+	f := startFixture(t)
+	f.executeFile("outbox.sql")
+	f.executeSQL(fmt.Sprintf(`INSERT INTO search_outbox (key) VALUES ('{ticket,acme,1}');
+		INSERT INTO search_outbox (key, revoked_version, due_time) SELECT '{ticket,acme,1}', 1, 'infinity' FROM generate_series(1, %d)`, maxDeletedRevocations+10))
+	database := f.openOutbox()
+	for _, expectedCount := range []int{11, 0} {
+		_, err := database.deleteEntries(t.Context(), []change{{EntryIDs: []int64{1}, Version: 1}})
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, f.countEntries("true"))
+	}
+}
+
 func TestCommentsInChangesFileAreNoStatements(t *testing.T) {
 	f := startFixture(t)
 	f.executeFile("outbox.sql")

@@ -10,4 +10,4 @@
 
 **Test** `TestClaimOfFewKeysIsBounded`.
 
-**Cost** A larger backlog sends a key's line several times. A put still deletes all earlier revocations of its key in one statement, since no other line would end those of edited text; its third attempt has 5 minutes.
+**Cost** A larger backlog sends a key's line several times. A put still deletes all earlier revocations of its key in one statement, since no other line would end those of edited text; its third attempt has 5 minutes. [A later fix](feeder_drains_few_keys_slowly.md) bounds that too.
