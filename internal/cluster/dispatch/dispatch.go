@@ -42,7 +42,9 @@ type Dispatcher struct {
 	// lookups maps a keyspace.PartitionID to its *leaderLookup.
 	lookups sync.Map
 	// budget bounds early hedges, and the retries of reads after Overloaded.
-	budget balance.Budget
+	budget     balance.Budget
+	extraCalls extraCallBudget
+	congestion congestionDetector
 
 	// ctx ends the probes of suspected nodes.
 	ctx    context.Context
@@ -52,7 +54,7 @@ type Dispatcher struct {
 // New returns a Dispatcher that finds replicas in the result of getMap, which may be nil.
 func New(pool *transport.Pool, getMap func() *clustermap.Map) *Dispatcher {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Dispatcher{pool: pool, getMap: getMap, workers: workerpool.New(ctx), ctx: ctx, cancel: cancel}
+	return &Dispatcher{pool: pool, getMap: getMap, workers: workerpool.New(ctx), extraCalls: extraCallBudget{startTime: time.Now()}, ctx: ctx, cancel: cancel}
 }
 
 // Close ends the Dispatcher's background probes. It does not close the pool.

@@ -102,6 +102,7 @@ func (t *Ticket) Release() {
 		return
 	}
 	l.adaptRequestLimit(t)
+	l.adaptCongestionLimit(t)
 	if t.isRefused {
 		org.requestLimit = max(orgDecreaseFactor*min(org.requestLimit, float64(org.used.RequestCount)), minOrgRequestLimit)
 	} else {

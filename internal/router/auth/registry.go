@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -15,9 +19,9 @@ import (
 )
 
 const (
-	// revisionHedgeDelay is the wait before two further partitions are asked. Then the wait and the number double.
+	// revisionHedgeDelay is the wait before a further partition is asked.
 	revisionHedgeDelay = 100 * time.Millisecond
-	// maxAskedPartitionCount bounds one read. Hundreds of routers that each asked all partitions kept a slow cluster overloaded.
+	// maxAskedPartitionCount bounds the extra calls of one read. Hundreds of routers that each asked all partitions kept a slow cluster overloaded.
 	maxAskedPartitionCount = 8
 )
 
@@ -64,63 +68,76 @@ func getRequiredRevision(reply *pb.GetRevisionResponse) uint64 {
 	return reply.ConfigurationRevision
 }
 
-// choosePartitions returns preferredID, if it exists, and then random partitions. Those on other nodes come first, since
-// partitions on the same nodes lose their majority together.
-func choosePartitions(current *clustermap.Map, preferredID keyspace.PartitionID) []keyspace.PartitionID {
-	var chosen, duplicates []keyspace.PartitionID
-	// The key is the sum of a partition's random node IDs.
-	isCovered := map[clustermap.NodeID]bool{}
-	addPartition := func(partition *clustermap.Partition) {
-		var nodeSum clustermap.NodeID
-		for _, node := range partition.Replicas {
-			nodeSum += node.ID
+// choosePartitions yields preferredID, if it exists, and then the others from a random one on. Those on other nodes come first, since
+// partitions on the same nodes lose their majority together. Those that isResponsive rejects when it is their turn come last.
+func choosePartitions(current *clustermap.Map, preferredID keyspace.PartitionID, isResponsive func(*clustermap.Partition) bool) iter.Seq[*clustermap.Partition] {
+	return func(yield func(*clustermap.Partition) bool) {
+		var duplicates, unresponsive []*clustermap.Partition
+		// The key is the sum of a partition's random node IDs.
+		isCovered := map[clustermap.NodeID]bool{}
+		offerPartition := func(partition *clustermap.Partition) (hasMore bool) {
+			var nodeSum clustermap.NodeID
+			for _, node := range partition.Replicas {
+				nodeSum += node.ID
+			}
+			if !isCovered[nodeSum] {
+				if isCovered[nodeSum] = true; isResponsive(partition) {
+					return yield(partition)
+				}
+				unresponsive = append(unresponsive, partition)
+			} else if len(duplicates) < maxAskedPartitionCount {
+				duplicates = append(duplicates, partition)
+			}
+			return true
 		}
-		if !isCovered[nodeSum] {
-			chosen, isCovered[nodeSum] = append(chosen, partition.ID), true
-		} else if len(duplicates) < maxAskedPartitionCount {
-			duplicates = append(duplicates, partition.ID)
+		if preferred := current.GetGroup(preferredID); preferred != nil && preferred != current.Control && !offerPartition(preferred) {
+			return
 		}
-	}
-	if preferred := current.GetGroup(preferredID); preferred != nil && preferred != current.Control {
-		addPartition(preferred)
-	}
-	for i, offset := 0, rand.IntN(len(current.Partitions)); i < len(current.Partitions) && len(chosen) < maxAskedPartitionCount; i++ {
-		if partition := current.Partitions[(offset+i)%len(current.Partitions)]; partition.ID != preferredID {
-			addPartition(partition)
+		for i, offset := 0, rand.IntN(len(current.Partitions)); i < len(current.Partitions); i++ {
+			if partition := current.Partitions[(offset+i)%len(current.Partitions)]; partition.ID != preferredID && !offerPartition(partition) {
+				return
+			}
 		}
+		slices.Values(slices.Concat(unresponsive, duplicates))(yield)
 	}
-	chosen = append(chosen, duplicates...)
-	return chosen[:min(len(chosen), maxAskedPartitionCount)]
 }
 
-// readAnyRevision returns the configuration revision of the first partition to answer.
+// readAnyRevision returns the configuration revision of the first partition to answer. A further one is asked as an
+// extra call, or in place of one whose nodes have failed.
 func (a *Authorizer) readAnyRevision(ctx context.Context, current *clustermap.Map) (*pb.GetRevisionResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	var calls sync.WaitGroup
-	defer calls.Wait()
 	defer cancel()
-	remaining := choosePartitions(current, keyspace.PartitionID(a.answeringPartitionID.Load()))
-	revisions := make(chan *pb.GetRevisionResponse, len(remaining))
-	for batchSize := 1; ; batchSize = min(2*batchSize, maxAskedPartitionCount) {
-		batch := remaining[:min(batchSize, len(remaining))]
-		for _, id := range batch {
-			calls.Go(func() {
-				reply, err := dispatch.CallAnyReplica(ctx, a.dispatcher, id, func(ctx context.Context, client pb.DataClient) (*pb.GetRevisionResponse, error) {
-					return client.GetRevision(ctx, &pb.GetRevisionRequest{PartitionId: uint32(id)})
-				})
-				if err == nil {
-					a.answeringPartitionID.Store(uint32(id))
-					revisions <- reply
-				}
-			})
+	var calls sync.WaitGroup
+	var first atomic.Pointer[pb.GetRevisionResponse]
+	var asked []*clustermap.Partition
+	isResponsive := a.dispatcher.HasResponsiveMajority
+	admitPartition := func(next *clustermap.Partition) bool {
+		return isResponsive(next) && !slices.ContainsFunc(asked, isResponsive) || len(asked) < maxAskedPartitionCount && a.dispatcher.AdmitExtraCall()
+	}
+	for partition := range choosePartitions(current, keyspace.PartitionID(a.answeringPartitionID.Load()), isResponsive) {
+		for len(asked) > 0 && ctx.Err() == nil && !admitPartition(partition) {
+			ctxtime.TrySleep(ctx, revisionHedgeDelay)
 		}
-		remaining = remaining[len(batch):]
-		select {
-		case revision := <-revisions:
-			return revision, nil
-		case <-time.After(time.Duration(batchSize) * revisionHedgeDelay):
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if ctx.Err() != nil {
+			break
+		}
+		asked = append(asked, partition)
+		calls.Go(func() {
+			reply, err := dispatch.CallAnyReplica(ctx, a.dispatcher, partition.ID, func(ctx context.Context, client pb.DataClient) (*pb.GetRevisionResponse, error) {
+				return client.GetRevision(ctx, &pb.GetRevisionRequest{PartitionId: uint32(partition.ID)})
+			})
+			if err == nil && first.CompareAndSwap(nil, reply) {
+				a.answeringPartitionID.Store(uint32(partition.ID))
+				cancel()
+			}
+		})
+		if !ctxtime.TrySleep(ctx, revisionHedgeDelay) {
+			break
 		}
 	}
+	<-ctx.Done()
+	if calls.Wait(); first.Load() == nil {
+		return nil, ctx.Err()
+	}
+	return first.Load(), nil
 }

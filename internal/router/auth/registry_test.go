@@ -19,7 +19,7 @@ func TestMapIsTooOldUnlessItPrecedesTheOriginOfThePartition(t *testing.T) {
 	}
 }
 
-func TestConfirmationAsksFewPartitionsOnDifferentNodes(t *testing.T) {
+func TestConfirmationPrefersResponsivePartitionsOnDifferentNodes(t *testing.T) {
 	const partitionCount, preferredID, isolatedID = 100, 7, 60
 	encoded := &pb.ClusterMap{Nodes: []*pb.NodeInfo{{Id: 1}, {Id: 2}}, Control: &pb.Placement{NodeIds: []uint64{1}}}
 	for i := range uint64(partitionCount) {
@@ -31,8 +31,15 @@ func TestConfirmationAsksFewPartitionsOnDifferentNodes(t *testing.T) {
 	current, err := clustermap.Decode(encoded)
 	require.NoError(t, err)
 
-	chosen := choosePartitions(current, preferredID)
-	require.Len(t, chosen, maxAskedPartitionCount)
+	listChosen := func(preferredID, unresponsiveID keyspace.PartitionID) (ids []keyspace.PartitionID) {
+		for partition := range choosePartitions(current, preferredID, func(partition *clustermap.Partition) bool { return partition.ID != unresponsiveID }) {
+			ids = append(ids, partition.ID)
+		}
+		return ids
+	}
+	chosen := listChosen(preferredID, 0)
+	require.Len(t, chosen, 2+maxAskedPartitionCount)
 	require.Equal(t, []keyspace.PartitionID{preferredID, isolatedID}, chosen[:2])
-	require.NotContains(t, choosePartitions(current, clustermap.ControlGroupID), clustermap.ControlGroupID)
+	require.Equal(t, []keyspace.PartitionID{isolatedID, preferredID}, listChosen(preferredID, preferredID)[:2])
+	require.NotContains(t, listChosen(clustermap.ControlGroupID, 0), clustermap.ControlGroupID)
 }

@@ -1,0 +1,88 @@
+package dispatch
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/balance"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+// sendSlowRequests sends a read or a write of workDuration every 200 ms, each to another partition.
+func (f *fixture) sendSlowRequests(requestCount int, workDuration time.Duration) {
+	var requests sync.WaitGroup
+	for index := range requestCount {
+		time.Sleep(200 * time.Millisecond)
+		requests.Go(func() {
+			id := keyspace.PartitionID(index%partitionCount + 1)
+			call := func(ctx context.Context, client pb.DataClient) (bool, error) {
+				_, err := client.GetRevision(ctx, &pb.GetRevisionRequest{})
+				ctxtime.TrySleep(ctx, workDuration)
+				return true, err
+			}
+			var err error
+			if index%3 == 0 {
+				_, err = CallLeader(f.t.Context(), f.Dispatcher, id, transport.InteractiveTraffic, call)
+			} else {
+				_, err = CallAnyReplica(WithWaitLimit(f.t.Context(), func() bool { return true }), f.Dispatcher, id, call)
+			}
+			if err != nil {
+				f.t.Error(err)
+			}
+		})
+	}
+	requests.Wait()
+}
+
+func TestWaitingForCongestedNodesAddsFewCalls(t *testing.T) {
+	const requestCount = 300
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, node := range f.nodes {
+			node.roundTripDelay.Store(int64(3 * maxPromptRoundTrip))
+		}
+		f.sendSlowRequests(requestCount, 4*time.Second)
+		var callCount int64
+		for _, node := range f.nodes {
+			callCount += node.callCount.Load() + node.describeCount.Load()
+		}
+		require.Less(t, callCount, int64(2*requestCount+balance.MaxRepetitionBurst))
+		require.True(t, f.IsCongested())
+		// The budget is empty, and the leader must still be confirmed.
+		result, err := f.callControl()
+		require.NoError(t, err)
+		require.True(t, result.Passed)
+	})
+}
+
+func TestSlowWorkAndSilentNodesAreNoCongestion(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.sendSlowRequests(50, 4*time.Second)
+		require.False(t, f.IsCongested())
+		for _, node := range f.nodes {
+			node.silent.Store(true)
+		}
+		_, err := f.callWrite()
+		require.Error(t, err)
+		require.False(t, f.IsCongested())
+	})
+}
+
+func TestFailoverDoesNotWaitForProbesOfSilentNodes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.expectReply(f.callWrite, 1)
+		f.nodes[1].silent.Store(true)
+		f.leader.Store(2)
+		for f.extraCalls.takeToken(maxProbeBurst) {
+		}
+		startTime := time.Now()
+		f.expectReply(f.callWrite, 2)
+		require.LessOrEqual(t, time.Since(startTime), 2*lookupInterval)
+	})
+}
