@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +36,8 @@ func attachSocket(ctx context.Context, connection net.Conn) context.Context {
 type clientSocket struct {
 	*shedding.Socket
 	firstByte byte
+	// handshakeLimiter is set while the socket holds one of its slots.
+	handshakeLimiter atomic.Pointer[handshakeLimiter]
 
 	// mutex serializes writes, and guards isFirstByteSent.
 	mutex           sync.Mutex
@@ -61,6 +64,7 @@ func (l clientListener) NewStream(socket *shedding.Socket) shedding.Stream {
 
 // Write omits the byte that sendFirstByte has sent.
 func (s *clientSocket) Write(data []byte) (int, error) {
+	s.endHandshakeWork()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	sentCount := 0

@@ -48,7 +48,10 @@ func openListener(config Config) (net.Listener, error) {
 	if config.CertificateFile == "" {
 		return clientListener{listener, plainFirstByte}, nil
 	}
-	return tls.NewListener(clientListener{listener, tlsFirstByte}, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: source.getCertificate}), nil
+	handshakes := &handshakeLimiter{freeCount: getHandshakeSlotCount()}
+	return tls.NewListener(clientListener{listener, tlsFirstByte}, &tls.Config{
+		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: source.getCertificate, GetConfigForClient: handshakes.admitHandshake,
+	}), nil
 }
 
 // certificateSource rereads its files, so that a renewed certificate needs no restart.

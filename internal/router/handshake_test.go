@@ -1,0 +1,68 @@
+package router
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
+)
+
+func TestNewestHandshakeIsAdmittedFirst(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		l, admitted := &handshakeLimiter{freeCount: 1}, make(chan int, 3)
+		require.True(t, l.acquireSlot())
+		require.False(t, l.acquireSlot())
+		for index := range cap(admitted) {
+			go func() {
+				if l.acquireSlot() {
+					admitted <- index
+				}
+			}()
+			synctest.Wait()
+		}
+		for index := cap(admitted) - 1; index >= 0; index-- {
+			require.Empty(t, admitted)
+			l.releaseSlot()
+			require.Equal(t, index, <-admitted)
+		}
+		l.releaseSlot()
+		require.Equal(t, 1, l.freeCount)
+	})
+}
+
+// stalledClient sends its hello, and stops once the reply has arrived.
+type stalledClient struct{ net.Conn }
+
+func (c stalledClient) Read(data []byte) (int, error) {
+	_, _ = c.Conn.Read(data)
+	return 0, net.ErrClosed
+}
+
+func TestStalledAndFailedHandshakesHoldNoSlot(t *testing.T) {
+	config, clientConfig := createCertificate(t)
+	listener, err := openListener(config)
+	require.NoError(t, err)
+	httpServer := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.NotFoundHandler(), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelWarn)}}
+	httpServer.Start()
+	defer httpServer.Close()
+	unsupportedConfig := clientConfig.Clone()
+	unsupportedConfig.NextProtos = []string{"unsupported"}
+	for range getHandshakeSlotCount() {
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		defer func() { _ = connection.Close() }()
+		require.Error(t, tls.Client(stalledClient{connection}, clientConfig).Handshake())
+		_, err = tls.Dial("tcp", listener.Addr().String(), unsupportedConfig)
+		require.Error(t, err)
+	}
+	connection, err := tls.Dial("tcp", listener.Addr().String(), clientConfig)
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
+}
