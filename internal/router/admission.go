@@ -110,7 +110,9 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 	ctx, bodyBytes := x.request.Context(), max(x.request.ContentLength, 0)
 	x.class = endpoint.class
 	if x.class == classBulk {
-		x.org, x.class = classifyBulk(x)
+		if x.org, x.class = classifyBulk(x); x.hasReadFailed {
+			return apierror.New(apierror.Overloaded, "request body: timeout at its start")
+		}
 		x.org = x.getChargedOrg()
 		bodyBytes, x.prepaidBytes = bulkExpansion*bodyBytes, (bulkExpansion-1)*bodyBytes
 	} else if x.class == classPermission && bodyBytes > maxSmallBodyBytes {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/document"
@@ -25,10 +26,7 @@ func classifyBulk(x *exchange) (org string, class requestClass) {
 	if x.bodyReader == nil {
 		return "", classBulk
 	}
-	buffered := bufio.NewReaderSize(x.bodyReader, peekBytes)
-	x.bodyReader = buffered
-	// A read error recurs in readBody.
-	prefix, _ := buffered.Peek(peekBytes)
+	prefix, _ := x.peekBody(peekBytes)
 	switch first := summarizeLine(bytes.TrimPrefix(prefix, byteOrderMark)); {
 	case !first.isPermissionChange():
 		return first.org, classBulk
@@ -44,10 +42,16 @@ func (x *exchange) isSmallChunkedBody() bool {
 	if x.request.ContentLength >= 0 {
 		return false
 	}
-	buffered := bufio.NewReaderSize(x.bodyReader, maxSmallBodyBytes+1)
-	x.bodyReader = buffered
-	_, err := buffered.Peek(maxSmallBodyBytes + 1)
-	return errors.Is(err, io.EOF)
+	_, hasEnded := x.peekBody(maxSmallBodyBytes + 1)
+	return hasEnded
+}
+
+// peekBody sets x.hasReadFailed after a timeout, since readBody would start a new one. Any other error recurs there.
+func (x *exchange) peekBody(byteCount int) (prefix []byte, hasEnded bool) {
+	buffered := bufio.NewReaderSize(x.bodyReader, byteCount)
+	prefix, err := buffered.Peek(byteCount)
+	x.bodyReader, x.hasReadFailed = buffered, x.hasReadFailed || errors.Is(err, os.ErrDeadlineExceeded)
+	return prefix, errors.Is(err, io.EOF)
 }
 
 // admitEdits moves a request that was admitted for its permission changes to classBulk if it has
