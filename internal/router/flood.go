@@ -78,12 +78,16 @@ func (p *floodPolicy) parkIfFlooding(x *exchange, original *http.Request) error 
 	return p.shedder.ParkConnection(x.controller, socket.Socket)
 }
 
-// refuseRequest is the shedding.RefuseFunc. A request without a valid signature or scope learns nothing about an organization's load.
+// refuseRequest is the shedding.RefuseFunc. A request without a valid signature or scope neither learns nor changes an organization's load.
 func (p *floodPolicy) refuseRequest(request *http.Request, pending *shedding.PendingCounts) []byte {
 	segments, now := splitPath(request.URL), time.Now()
 	endpoint, _ := findEndpoint(request.Method, segments)
 	x := exchange{request: request}
 	if endpoint == nil || endpoint.class != classQuery || x.parseURL(endpoint, segments) != nil {
+		return nil
+	}
+	var err error
+	if x.claims, err = p.authorizer.VerifyHeader(request.Header.Get("Authorization"), now); err != nil || authorizeRequest(&x, endpoint.access) != nil {
 		return nil
 	}
 	isBacklogged := p.limiter.IsBacklogged(x.org, pending.ByOrg[x.org], pending.Total.Load())
@@ -93,9 +97,7 @@ func (p *floodPolicy) refuseRequest(request *http.Request, pending *shedding.Pen
 		pending.ByOrg[x.org]++
 		return nil
 	}
-	var err error
-	x.claims, err = p.authorizer.VerifyHeader(request.Header.Get("Authorization"), now)
-	if err != nil || authorizeRequest(&x, endpoint.access) != nil || !isAbandoned && p.ordinaryRefusals.AllowN(now, 1) {
+	if !isAbandoned && p.ordinaryRefusals.AllowN(now, 1) {
 		return nil
 	}
 	if isBacklogged {

@@ -178,3 +178,12 @@ func TestHalfClosedSearchIsRefusedOnlyAfterABacklog(t *testing.T) {
 	require.True(t, isRefused("other", true))
 	require.False(t, isRefused("other", false))
 }
+
+func TestUnauthenticatedSearchesCauseNoBacklog(t *testing.T) {
+	f, pending := startFloodFixture(t, false), &shedding.PendingCounts{ByOrg: map[string]int64{}}
+	for _, token := range []string{"invalid", "invalid", "invalid", f.token} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/orgs/other/search", nil)
+		request.Header.Set("Authorization", "Bearer "+token)
+		require.Nil(t, f.server.flood.refuseRequest(request, pending))
+	}
+}
