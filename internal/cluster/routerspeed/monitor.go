@@ -56,6 +56,10 @@ func NewMonitor(exchange ExchangeFunc) *Monitor {
 	return &Monitor{exchange: exchange, checks: make(chan struct{}, 1)}
 }
 
+func isSlow(stallShare, medianStallShare float64) bool {
+	return stallShare > max(minSlowShare, slowShareFactor*medianStallShare)
+}
+
 // CheckSpeed fails with Unavailable while the router is slow. It passes without a recent comparison.
 func (m *Monitor) CheckSpeed() error {
 	select {
@@ -63,7 +67,7 @@ func (m *Monitor) CheckSpeed() error {
 	default:
 	}
 	last := m.last.Load()
-	if last == nil || time.Since(last.receiveTime) > reportLifetime || last.stallShare <= max(minSlowShare, slowShareFactor*last.medianStallShare) {
+	if last == nil || time.Since(last.receiveTime) > reportLifetime || !isSlow(last.stallShare, last.medianStallShare) {
 		return nil
 	}
 	return apierror.New(apierror.Unavailable, "the router stalls for %.0f%% of the time, and the median router for %.0f%%", 100*last.stallShare, 100*last.medianStallShare)

@@ -47,3 +47,22 @@ func TestOnlyAMinorityOfStallingRoutersFailsTheCheck(t *testing.T) {
 		}
 	})
 }
+
+func TestRouterThatTakesOverTheLoadPassesUntilTheOtherIsBack(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		registry := NewRegistry()
+		failsCheck := func(routerID uint64, stallShare float64) bool {
+			response, err := registry.ExchangeStallShare(t.Context(), &pb.StallShareRequest{RouterId: routerID, StallShare: stallShare})
+			require.NoError(t, err)
+			return isSlow(stallShare, response.MedianStallShare)
+		}
+		require.False(t, failsCheck(2, 0))
+		require.True(t, failsCheck(1, 0.2))
+		require.False(t, failsCheck(2, 0.9))
+		for elapsed := time.Duration(0); elapsed <= 2*reportLifetime; elapsed += measurementPeriod {
+			require.False(t, failsCheck(1, 0))
+			require.Equal(t, elapsed > reportLifetime, failsCheck(2, 0.9), elapsed)
+			time.Sleep(measurementPeriod)
+		}
+	})
+}

@@ -19,7 +19,14 @@ type Registry struct {
 	pb.UnimplementedRouterSpeedServer
 
 	mutex   sync.Mutex
-	reports map[uint64]report
+	reports map[uint64]registeredReport
+}
+
+type registeredReport struct {
+	report
+	isSlow bool
+	// slowTime is when the router last failed the check. A load balancer needs a few seconds to use it again.
+	slowTime time.Time
 }
 
 type report struct {
@@ -28,22 +35,32 @@ type report struct {
 }
 
 // NewRegistry returns a Registry without reports.
-func NewRegistry() *Registry { return &Registry{reports: map[uint64]report{}} }
+func NewRegistry() *Registry { return &Registry{reports: map[uint64]registeredReport{}} }
 
 // ExchangeStallShare implements pb.RouterSpeedServer.
 func (r *Registry) ExchangeStallShare(_ context.Context, request *pb.StallShareRequest) (*pb.StallShareResponse, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
-	r.reports[request.RouterId] = report{request.StallShare, now}
-	shares := make([]float64, 0, len(r.reports))
+	shares := append(make([]float64, 0, len(r.reports)+1), request.StallShare)
 	for routerID, reported := range r.reports {
-		if now.Sub(reported.receiveTime) > reportLifetime {
+		switch {
+		case routerID == request.RouterId:
+		case now.Sub(reported.receiveTime) > reportLifetime:
 			delete(r.reports, routerID)
-		} else {
+		case now.Sub(reported.slowTime) <= reportLifetime:
+			// A removed router is idle. Its low share would fail the routers that have its load.
+			shares = append(shares, 1)
+		default:
 			shares = append(shares, reported.stallShare)
 		}
 	}
 	slices.Sort(shares)
-	return &pb.StallShareResponse{MedianStallShare: shares[(len(shares)-1)/2]}, nil
+	median, previous := shares[(len(shares)-1)/2], r.reports[request.RouterId]
+	current := registeredReport{report{request.StallShare, now}, isSlow(request.StallShare, median), previous.slowTime}
+	if current.isSlow || previous.isSlow {
+		current.slowTime = now
+	}
+	r.reports[request.RouterId] = current
+	return &pb.StallShareResponse{MedianStallShare: median}, nil
 }
