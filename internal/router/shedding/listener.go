@@ -52,15 +52,22 @@ func (s *Shedder) Addr() net.Addr { return s.listener.Addr() }
 
 // forwardNewConnections passes the listener's connections to Accept, except while parkNewConnections takes them.
 func (s *Shedder) forwardNewConnections() {
+	_, isPlain := s.listener.(PlainListener)
 	for limiter := rate.NewLimiter(maxConnectionsPerSecond, maxConnectionBurst); ; {
-		if !limiter.Allow() {
+		if isPlain && !limiter.Allow() {
+			// Each further connection would start a goroutine that can run before pollConnections sets this.
+			s.parksNewConnections.Store(true)
 			select {
 			case s.connectionBursts <- struct{}{}:
 			default:
 			}
 		}
 		for s.parksNewConnections.Load() {
-			time.Sleep(10 * pollInterval)
+			select {
+			case <-time.After(10 * pollInterval):
+			case <-s.closed:
+				return
+			}
 		}
 		connection, err := s.listener.Accept()
 		select {
