@@ -7,10 +7,13 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -45,6 +48,7 @@ type Authorizer struct {
 	// answeringPartitionID last confirmed the registry, and is asked first.
 	answeringPartitionID atomic.Uint32
 	barrierReads         sharedReads
+	mapWaits             singleflight.Group
 }
 
 // NewAuthorizer returns an Authorizer for the registry in the maps of watcher.
@@ -123,7 +127,8 @@ func (a *Authorizer) checkRegistry(ctx context.Context, claims *pb.TokenClaims, 
 		if !access.IsNewerThanMap(claims, current) {
 			return &pb.TokenCheck{TokenId: claims.Id, Revision: current.Configuration.GetRevision()}, nil
 		}
-		if err := a.waitForMapOfToken(ctx, claims); err != nil {
+		// This precedes admission, so concurrent requests share its calls.
+		if _, err, _ := a.mapWaits.Do(fmt.Sprint(claims.MapVersion, " ", claims.Id), func() (any, error) { return nil, a.waitForMapOfToken(ctx, claims) }); err != nil {
 			return nil, err
 		}
 	}
