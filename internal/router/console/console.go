@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
@@ -41,6 +42,11 @@ func Mount(api http.Handler) http.Handler {
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-store")
+		if !utf8.ValidString(request.URL.Path) {
+			// The file server would answer 500.
+			http.NotFound(writer, request)
+			return
+		}
 		files.ServeHTTP(writer, request)
 	})
 }
