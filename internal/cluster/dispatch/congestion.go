@@ -12,14 +12,14 @@ const (
 	// An extraCallBudget gains a token in each extraCallInterval, and for each requestsPerExtraCall requests.
 	extraCallInterval    = 500 * time.Millisecond
 	requestsPerExtraCall = 4
-	// Calls to suspected nodes, and then late hedges, leave a part of the burst to the lookups that a failover needs.
+	// Calls to suspected nodes, and then late hedges and retries, leave a part of the burst to the lookups that a failover needs.
 	maxExtraCallBurst, maxLateHedgeBurst, maxProbeBurst = 32, 24, 16
 
 	// The nodes are congested while the late round trips lead the prompt ones by minCongestionLead.
 	minCongestionLead, maxCongestionLead = 4, 8
 )
 
-// extraCallBudget is a token bucket for the calls that waiting causes: probes, lookups and late hedges. A limit for
+// extraCallBudget is a token bucket for the calls that waiting causes: probes, lookups, late hedges and retries. A limit for
 // each node or group would not bind a router with a few requests a second, and hundreds of those kept a cluster overloaded.
 type extraCallBudget struct {
 	startTime time.Time
@@ -62,6 +62,11 @@ func (b *extraCallBudget) refundIfPrompt(startTime time.Time) {
 
 // AdmitExtraCall reports whether the caller may make a further call because an earlier one is late.
 func (d *Dispatcher) AdmitExtraCall() bool { return d.extraCalls.takeToken(maxExtraCallBurst) }
+
+// admitRetryRound reports whether a call may try the replicas again that have all failed it.
+func (d *Dispatcher) admitRetryRound() bool {
+	return !d.IsCongested() || d.extraCalls.takeToken(maxLateHedgeBurst)
+}
 
 // congestionDetector counts only answered calls, so silent nodes are no congestion. Racing updates can lose a sample.
 type congestionDetector struct {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/balance"
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -84,5 +85,29 @@ func TestFailoverDoesNotWaitForProbesOfSilentNodes(t *testing.T) {
 		startTime := time.Now()
 		f.expectReply(f.callWrite, 2)
 		require.LessOrEqual(t, time.Since(startTime), 2*lookupInterval)
+	})
+}
+
+func TestCongestedNodesWithoutLeaderGetFewRetries(t *testing.T) {
+	const requestCount = 100
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, node := range f.nodes {
+			node.roundTripDelay.Store(int64(3 * maxPromptRoundTrip))
+			node.refusal.Store(apierror.New(apierror.ReplicaNotReady, "not ready"))
+		}
+		f.leader.Store(0)
+		for range maxCongestionLead {
+			f.congestion.recordRoundTrip(time.Second)
+		}
+		var requests sync.WaitGroup
+		for range requestCount / 2 {
+			requests.Go(func() { f.expectReply(f.callWrite, 2) })
+			requests.Go(func() { _, _ = f.callRead() })
+		}
+		time.Sleep(CallTimeout / 2)
+		require.Less(t, f.nodes[1].callCount.Load(), int64(2*requestCount))
+		f.leader.Store(2)
+		f.nodes[2].refusal.Store(nil)
+		requests.Wait()
 	})
 }

@@ -59,6 +59,8 @@ type leaderCall[Reply any] struct {
 	failed []callPath
 	// unavailablePath is that of the last attempt whose outcome is unknown, as after a failed connection.
 	unavailablePath callPath
+	// isHeldBack limits this round of attempts to the probable leader.
+	isHeldBack bool
 }
 
 // callPath leads to node, through proxy unless that is zero.
@@ -130,8 +132,8 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 			if err := d.checkWaitLimit(ctx, id, true); err != nil {
 				return none, err
 			}
-			c.failed = nil
-			if len(c.running) > 0 {
+			c.failed, c.isHeldBack = nil, len(c.running) == 0 && !d.admitRetryRound()
+			if len(c.running) > 0 || c.isHeldBack {
 				lookupDone = d.startLookup(id, replicas)
 				timer.Reset(lookupInterval)
 			}
@@ -144,6 +146,9 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 // startNextAttempt tries the probable leader, or any replica if no attempt is running.
 func (c *leaderCall[Reply]) startNextAttempt(ctx context.Context, replicas []clustermap.Node) bool {
 	path, found := c.findPathToLeader()
+	if !found && c.isHeldBack {
+		return false
+	}
 	if !found && len(c.running) == 0 && len(c.failed) == 0 {
 		path = callPath{node: replicas[0]} // The preferred leader.
 		found = !c.dispatcher.getPeer(path.node.ID).suspected.Load()

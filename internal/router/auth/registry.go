@@ -21,6 +21,8 @@ import (
 const (
 	// revisionHedgeDelay is the wait before a further partition is asked.
 	revisionHedgeDelay = 100 * time.Millisecond
+	// While the nodes are congested, a further partition is no faster.
+	congestedRevisionHedgeDelay = time.Second
 	// maxAskedPartitionCount bounds the extra calls of one read. Hundreds of routers that each asked all partitions kept a slow cluster overloaded.
 	maxAskedPartitionCount = 8
 )
@@ -131,7 +133,11 @@ func (a *Authorizer) readAnyRevision(ctx context.Context, current *clustermap.Ma
 				cancel()
 			}
 		})
-		if !ctxtime.TrySleep(ctx, revisionHedgeDelay) {
+		delay := revisionHedgeDelay
+		if a.dispatcher.IsCongested() {
+			delay = congestedRevisionHedgeDelay
+		}
+		if !ctxtime.TrySleep(ctx, delay) {
 			break
 		}
 	}
