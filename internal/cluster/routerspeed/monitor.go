@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -28,12 +30,12 @@ const (
 // ExchangeFunc calls pb.RouterSpeedServer on the node that the other routers call.
 type ExchangeFunc func(context.Context, *pb.StallShareRequest) (*pb.StallShareResponse, error)
 
-// NewControlExchange returns an ExchangeFunc for the preferred replica of the control group.
+// NewControlExchange returns an ExchangeFunc for the first replica of the control group. Two registries could each fail half of the routers.
 func NewControlExchange(dispatcher *dispatch.Dispatcher) ExchangeFunc {
 	return func(ctx context.Context, request *pb.StallShareRequest) (*pb.StallShareResponse, error) {
-		return dispatch.CallService(ctx, dispatcher, clustermap.ControlGroupID, pb.NewRouterSpeedClient,
-			func(ctx context.Context, client pb.RouterSpeedClient) (*pb.StallShareResponse, error) {
-				return client.ExchangeStallShare(ctx, request)
+		return dispatch.CallFirstReplica(ctx, dispatcher, clustermap.ControlGroupID,
+			func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.StallShareResponse, error) {
+				return pb.NewRouterSpeedClient(connection).ExchangeStallShare(ctx, request)
 			})
 	}
 }
