@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -8,8 +9,10 @@ import (
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
@@ -65,4 +68,26 @@ func TestStalledAndFailedHandshakesHoldNoSlot(t *testing.T) {
 	connection, err := tls.Dial("tcp", listener.Addr().String(), clientConfig)
 	require.NoError(t, err)
 	require.NoError(t, connection.Close())
+}
+
+// departingClient sends its hello, and closes its side of the connection.
+type departingClient struct{ *net.TCPConn }
+
+func (c departingClient) Read([]byte) (int, error) { return 0, cmp.Or(c.CloseWrite(), net.ErrClosed) }
+
+func TestHandshakeOfADepartedClientIsSkipped(t *testing.T) {
+	config, clientConfig := createCertificate(t)
+	listener, err := openListener(config)
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer func() { _ = connection.Close() }()
+	require.Error(t, tls.Client(departingClient{connection.(*net.TCPConn)}, clientConfig).Handshake())
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer func() { _ = accepted.Close() }()
+	socket := accepted.(*tls.Conn).NetConn().(*clientSocket)
+	require.Eventually(t, func() bool { return socket.readTCPInfo().State == unix.BPF_TCP_CLOSE_WAIT }, time.Minute, time.Millisecond)
+	require.ErrorIs(t, accepted.(*tls.Conn).Handshake(), errHandshakeAbandoned)
 }

@@ -1,0 +1,55 @@
+# What bounds the calls of waiting requests?
+
+## Problem
+
+[With hundreds of routers](many-routers.md), a build or a pause started an overload that never ended. A waiting request caused about 22 messages instead of 1.2.
+Each kind had a limit for one node or one group. A router with five requests a second never has two for the same group, so none of those limits bound.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| One lookup at a time for each node | Kept, since a failover of many groups then needs few tokens. It still allows 7,200 at once among 300 routers and 24 nodes. |
+| A number of concurrent probes for each router | Not built. Four slots at a round trip of 100 ms are 40 calls a second, eight times that router's requests. |
+| Back off exponentially within each request | Not built. An election takes 1 to 2 s, so every failover would take longer. |
+| Exempt nodes that answer within 200 ms | Not built. Free calls would keep the round trips just under that. |
+| **One token bucket for each router,** with a token for 4 requests and two a second | Chosen. A probe or lookup that ends within 50 ms is free, so a healthy cluster with a dead node behaves as before. |
+| Lower the admission limit whenever all requests take over 500 ms | The tester's prototype. By reading, a slow disk or large puts would also lower it to 2. |
+| **Lower it only while round trips are late too** | Chosen. Only answered calls count, so silent nodes do not lower it. |
+
+The bucket has three levels. Probes of suspected nodes may take 16 tokens, late hedges and retries 24, and lookups and lease renewals 32. With one level, the probes of a few silent nodes would take every token that a failover needs.
+
+## What remained after the first version
+
+Counters in the routers of `overload_outlasts_brief_pause` showed this at 80% of the cores, in calls a second of all 100 routers. The load was 600 requests a second.
+
+| Calls | Before the pause | In the overload | Remedy |
+| --- | --- | --- | --- |
+| Writes that a node refused for having no leader | 1 | 260 to 630 | While congested, a further round of retries takes a token. |
+| Lease renewals | 85 | 210 to 500 | While congested, a further partition is asked after 1 s instead of 100 ms. |
+| Polls and offers of the map | 50 | 180 to 470 | None. A recovery relies on those offers, and they end with the first successful poll. |
+
+The first version served 92% of that load 30 s after the pause. With both remedies, a run at 79% served all of it after about 22 s. Those are single runs, and the machine's speed varied.
+The gain of each change by itself was not measured.
+
+## Runs
+
+All are from one virtual machine with 32 cores, of which other work used 20. The benchmark had 12, so it gave **9 to the cluster** and 3 to the load generator.
+
+`overload_outlasts_brief_pause`, with 12 nodes and 100 routers on two cores:
+
+| Version | Utilization before the pause | Requests served 30 s after it |
+| --- | --- | --- |
+| Before | 80% | 8% |
+| The prototype | 63% | All. An earlier step of that run, at 90%, collapsed without a pause. |
+| First version | 83%, and already overloaded | **72%.** It recovered, and was overloaded again, while compilers ran on the neighboring cores. |
+| First version | 71% | All |
+
+`benchmarks/overload_recovery.py`, with 24 nodes, 300 routers and 1.5 million documents. A second is normal with a query p99 of 150 ms, and under 1% of stale, refused or failed requests.
+
+| Version; utilization | Last abnormal second after the pause | After the build | After the rollback | Violations |
+| --- | --- | --- | --- | --- |
+| Before; 49% | **Still overloaded after 64 s,** with 92% of the queries failing. I ended the run. | | | Not checked |
+| First version; 55% | 5 | None | None | 0 |
+
+The last run exited with 1, because the script then counted the first second of the build toward the wait before it.
