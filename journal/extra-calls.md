@@ -15,7 +15,7 @@ Each kind had a limit for one node or one group. A router with five requests a s
 | Exempt nodes that answer within 200 ms | Not built. Free calls would keep the round trips just under that. |
 | **One token bucket for each router,** with a token for 4 requests and two a second | Chosen. A probe or lookup that ends within 50 ms is free, so a healthy cluster with a dead node behaves as before. |
 | Lower the admission limit whenever all requests take over 500 ms | The tester's prototype. By reading, a slow disk or large puts would also lower it to 2. |
-| **Lower it only while round trips are late too** | Chosen. Only answered calls count, so silent nodes do not lower it. |
+| Halve it only while round trips are late too, and all requests take over 1 s | Built, and removed by the commit "Remove the admission limit for congestion". A slow network looks the same, so `slow_links_lose_leaders` got 429. The runs below show no clear gain, and it refused most requests while the cores stayed full. |
 
 The bucket has three levels. Probes of suspected nodes may take 16 tokens, late hedges and retries 24, and lookups and lease renewals 32. With one level, the probes of a few silent nodes would take every token that a failover needs.
 
@@ -44,6 +44,11 @@ All are from one virtual machine with 32 cores, of which other work used 20. The
 | The prototype | 63% | All. An earlier step of that run, at 90%, collapsed without a pause. |
 | First version | 83%, and already overloaded | **72%.** It recovered, and was overloaded again, while compilers ran on the neighboring cores. |
 | First version | 71% | All |
+| With the remedies | 79% | All, from about 22 s |
+| That admission limit only for requests over 4 s | 76% | All, from about 19 s |
+| **Without that limit** | 76%; 74% | All, from about 21 s; 33 s |
+
+Above about 80%, a further tenth of load or a stall of the machine fills the cores within seconds. The routers then starve the nodes, which lose their leaders. That ended each time that the script lowered its load.
 
 `benchmarks/overload_recovery.py`, with 24 nodes, 300 routers and 1.5 million documents. A second is normal with a query p99 of 150 ms, and under 1% of stale, refused or failed requests.
 

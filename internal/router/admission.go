@@ -43,13 +43,13 @@ const (
 // bulkExpansion is the memory of a bulk request of ordinary documents, in multiples of its body.
 const bulkExpansion = 2
 
-// minRequestsPerCore queries, and as many edits, may run however slow they are, unless the nodes are congested.
+// minRequestsPerCore queries, and as many edits, may run however slow they are.
 const minRequestsPerCore = 24
 
 // initialOrgQueriesPerCore bounds the work that the start of a flood can queue.
 const initialOrgQueriesPerCore = 128
 
-func newLimiters(isCongested func() bool) map[requestClass]*admission.Limiter {
+func newLimiters() map[requestClass]*admission.Limiter {
 	limiters := map[requestClass]*admission.Limiter{}
 	add := func(class requestClass, requestCount, byteCount int64, maxWait time.Duration, yieldsTo ...*admission.Limiter) *admission.Limiter {
 		config := admission.Config{
@@ -58,7 +58,7 @@ func newLimiters(isCongested func() bool) map[requestClass]*admission.Limiter {
 		}
 		coreCount := int64(runtime.GOMAXPROCS(0))
 		if class == classQuery || class == classEdit {
-			config.MinRequestCount, config.IsCongested = minRequestsPerCore*coreCount, isCongested
+			config.MinRequestCount = minRequestsPerCore * coreCount
 		}
 		if class == classQuery {
 			config.MaxQueueAge, config.BurstTolerance, config.InitialOrgRequestCount = maxWait/2, 500*time.Millisecond, initialOrgQueriesPerCore*coreCount

@@ -61,7 +61,7 @@ func TestMillionsOfJSONItemsAreRefusedInBoundedMemory(t *testing.T) {
 }
 
 func TestSearchesAreChargedForTheirDecodedBodies(t *testing.T) {
-	limiter, body := newLimiters(nil)[classQuery], []byte(`{"filter":{"id":[`+strings.Repeat("1,", 130_000)+"1]}}")
+	limiter, body := newLimiters()[classQuery], []byte(`{"filter":{"id":[`+strings.Repeat("1,", 130_000)+"1]}}")
 	var err error
 	admittedCount := -1
 	for ; err == nil && admittedCount < 100; admittedCount++ {

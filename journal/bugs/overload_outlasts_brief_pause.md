@@ -5,12 +5,13 @@
 **Symptom.** With 100 routers at 65% of the cores, under 8% of the requests succeeded after a pause of 5 s, until the load stopped. With 300 routers, half of the cores sufficed.
 
 **Cause.** A waiting request caused about 22 messages: hedges to all replicas, probes, leader lookups, retries, and lease renewals at eight partitions. Each had a limit for one node or one group,
-which never binds a router with a few requests a second. Nor did such a router reach its lowest admission limit, 24 a core.
+which never binds a router with a few requests a second.
 
-**Fix.** Those calls share [one budget](../extra-calls.md) that requests pay for, and a node gets one lookup at a time. While round trips are late and all requests are slow, a router halves its
-running searches and puts, as far as two each. Permission changes and rollbacks have no such limit, and lookups of the control group need no token.
+**Fix.** Those calls share [one budget](../extra-calls.md) that requests pay for, and a node gets one lookup at a time. Lookups of the control group need no token, so a rollback keeps its leader confirmed.
+
+**Failed.** A lower admission limit during congestion refused puts over a slow network, and did not clearly shorten the recovery. It was removed.
 
 **Test.** `dispatch.TestWaitingForCongestedNodesAddsFewCalls`, `dispatch.TestCongestedNodesWithoutLeaderGetFewRetries`, `auth.TestRenewalsOfSilentPartitionsAddFewCalls`,
-`admission.TestOnlyCongestionLimitsAFewSlowRequests`, and `benchmarks/overload_recovery.py`.
+and `benchmarks/overload_recovery.py`.
 
 **Cost.** An idle router probes at most two silent nodes a second, so with many it notices a return later. Over a network whose round trips exceed 50 ms, a router sends no hedge before 700 ms.

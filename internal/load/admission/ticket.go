@@ -102,7 +102,6 @@ func (t *Ticket) Release() {
 		return
 	}
 	l.adaptRequestLimit(t)
-	l.adaptCongestionLimit(t)
 	if t.isRefused {
 		org.requestLimit = max(orgDecreaseFactor*min(org.requestLimit, float64(org.used.RequestCount)), minOrgRequestLimit)
 	} else {
