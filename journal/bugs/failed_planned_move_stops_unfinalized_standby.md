@@ -6,7 +6,7 @@
 
 **Cause** At version 1 the request replaces the source by one that does not follow. A controller of 5489277e would open a promoted standby after any error, and a leader of that release refuses a configuration with a new field.
 
-**Fix** `restore activate` refuses a restore whose `--activate` has failed to load a later backup. Naming the loaded one opens it, without the storage, as on a standby. The command also requests the following again after such a failure.
+**Fix** `restore activate` refuses a restore whose `--activate` has failed to load a later backup. Naming the loaded one opens it, [if necessary without the storage](earlier_backup_opens_with_later_route.md). The command also requests the following again after such a failure.
 
 A promotion whenever all nodes support version 2 was rejected, since one of them can still be downgraded.
 

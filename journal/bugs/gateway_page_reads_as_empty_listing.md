@@ -6,7 +6,7 @@
 
 **Cause** The S3 library decodes any well-formed XML as a listing, whatever its root element, and ignores the body of a write's response.
 
-**Fix** A response with status 200 whose body starts like HTML is a failed request, which the library repeats. `Content-Type` does not decide, and neither does the listing's root element, since either could refuse a service that works today.
+**Fix** A response with status 200 whose body starts like HTML is a failed request, which the library repeats. `Content-Type` does not decide, and no root element is required of a listing, since either could refuse a service that works today.
 
 **Test** The HTML cases of `repository.TestBucketsKeepTheirContractOnFaultyStorage`, and the case of this name.
 

@@ -60,16 +60,17 @@ func listS3Storages() map[string]func(*testing.T) faultyStorage {
 		fault                        responseFault
 		isOnce, isHidden, isUnsorted bool
 	}{
-		"one gateway 404":    {fault: sendGatewayPage(http.StatusNotFound), isOnce: true},
-		"gateway 404":        {fault: sendGatewayPage(http.StatusNotFound)},
-		"one gateway 403":    {fault: sendGatewayPage(http.StatusForbidden), isOnce: true},
-		"gateway 502":        {fault: sendGatewayPage(http.StatusBadGateway)},
-		"one HTML page":      {fault: sendSuccessPage("<!DOCTYPE html><html><body>Maintenance</body></html>"), isOnce: true},
-		"XHTML page":         {fault: sendSuccessPage(`<?xml version="1.0"?><html><body>Maintenance</body></html>`)},
-		"one truncated body": {fault: truncateBody, isOnce: true},
-		"truncated body":     {fault: truncateBody},
-		"unsorted listing":   {fault: sendResponse, isHidden: true, isUnsorted: true},
-		"no Content-Length":  {fault: changeResponse(func(response *httptest.ResponseRecorder) { response.Header().Del("Content-Length") }), isHidden: true},
+		"one gateway 404":           {fault: sendGatewayPage(http.StatusNotFound), isOnce: true},
+		"gateway 404":               {fault: sendGatewayPage(http.StatusNotFound)},
+		"one gateway 403":           {fault: sendGatewayPage(http.StatusForbidden), isOnce: true},
+		"gateway 502":               {fault: sendGatewayPage(http.StatusBadGateway)},
+		"one HTML page":             {fault: sendSuccessPage("<!DOCTYPE html><html><body>Maintenance</body></html>"), isOnce: true},
+		"XHTML page":                {fault: sendSuccessPage(`<?xml version="1.0"?><html><body>Maintenance</body></html>`)},
+		"one error with status 200": {fault: sendSuccessPage(`<?xml version="1.0"?><Error><Code>InternalError</Code></Error>`), isOnce: true},
+		"one truncated body":        {fault: truncateBody, isOnce: true},
+		"truncated body":            {fault: truncateBody},
+		"unsorted listing":          {fault: sendResponse, isHidden: true, isUnsorted: true},
+		"no Content-Length":         {fault: changeResponse(func(response *httptest.ResponseRecorder) { response.Header().Del("Content-Length") }), isHidden: true},
 		"404 without a body": {isHidden: true, fault: changeResponse(func(response *httptest.ResponseRecorder) {
 			if response.Code == http.StatusNotFound {
 				response.Body.Reset()

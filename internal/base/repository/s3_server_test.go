@@ -39,7 +39,7 @@ func startS3Server(t *testing.T) (*s3Server, s3Bucket) {
 	server := httptest.NewTLSServer(service)
 	t.Cleanup(server.Close)
 	client, err := minio.NewCore(server.Listener.Addr().String(), &minio.Options{
-		Creds: credentials.NewStaticV4("test-key", "test-secret", ""), Region: "us-east-1", Secure: true, Transport: htmlRejectingTransport{server.Client().Transport}, MaxRetries: 1,
+		Creds: credentials.NewStaticV4("test-key", "test-secret", ""), Region: "us-east-1", Secure: true, Transport: errorPageTransport{server.Client().Transport}, MaxRetries: 1,
 	})
 	require.NoError(t, err)
 	return service, s3Bucket{client, "backups", "search/", requestTimeout}

@@ -117,6 +117,8 @@ func TestLastBackupOfADeletedRepositoryIsForgotten(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.newJob().commitBackup(t.Context(), &pb.BackupManifest{Kind: repository.KindBackup, Sequence: 1}, chainEnd{}))
 	require.NotNil(t, f.getWriterState(f.newJob().repository.URL).lastBackup.Load())
+	<-f.getWriterState(f.url).replaced
 	require.NoError(t, os.RemoveAll(f.directory))
 	require.Nil(t, f.getWriterState(f.newJob().repository.URL).lastBackup.Load())
+	require.Len(t, f.getWriterState(f.url).replaced, 1)
 }

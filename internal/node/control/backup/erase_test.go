@@ -109,23 +109,31 @@ func TestVerificationCountsOnlyBackupsWithTheirErasures(t *testing.T) {
 }
 
 func TestVerificationFindsAChunkThatArrivedAfterTheErasure(t *testing.T) {
-	for problemCount, org := range []string{"shop", "erased"} {
+	for _, test := range []struct {
+		manifestName
+		org          string
+		problemCount int
+	}{
+		{manifestName{repository.KindBackup, 1}, "shop", 0}, {manifestName{repository.KindBackup, 1}, "erased", 1},
+		{manifestName{repository.KindBackup, 2}, "erased", 1}, {manifestName{repository.KindBase, 2}, "erased", 1},
+	} {
 		f := newFixture(t)
-		manifest, j := f.addBackup(1, 1, 0), f.newJob()
+		f.addBackup(1, 1, 0)
+		manifest, j := &pb.BackupManifest{Kind: test.kind, Sequence: test.sequence}, f.newJob()
 		eraseOrg := func() {
 			require.NoError(t, j.repository.RecordErasures(t.Context(), 2, []string{"erased"}))
 			require.NoError(t, j.removeErasedLines(t.Context()))
 		}
-		_, err := j.repository.WriteChunk(t.Context(), j.repository.LocateChunk(manifest, nil), keyspace.FullRange.Encode(), []*pb.Operation{{Org: org}})
+		_, err := j.repository.WriteChunk(t.Context(), j.repository.LocateChunk(manifest, nil), keyspace.FullRange.Encode(), []*pb.Operation{{Org: test.org}})
 		require.NoError(t, err)
-		path, delayedPath := f.findObjects("chunks/backups/*/*")[0], filepath.Join(t.TempDir(), "chunk")
+		path, delayedPath := f.findObjects("chunks/*/*/*")[0], filepath.Join(t.TempDir(), "chunk")
 		require.NoError(t, os.Rename(path, delayedPath))
 		eraseOrg()
 		require.NoError(t, os.Rename(delayedPath, path))
 
 		result := &pb.BackupTask{}
-		require.Equal(t, problemCount == 0, j.verifyBackups(t.Context(), 0, result) == nil)
-		require.Len(t, result.Problems, problemCount)
+		require.Equal(t, test.problemCount == 0, j.verifyBackups(t.Context(), 0, result) == nil)
+		require.Len(t, result.Problems, test.problemCount)
 		require.EqualValues(t, 1, result.BackupCount)
 		eraseOrg()
 		require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))

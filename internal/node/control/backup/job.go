@@ -44,6 +44,8 @@ type writerState struct {
 	// lastBackup belongs to the repository with repositoryID. Another can replace that at the same URL.
 	lastBackup   atomic.Pointer[pb.BackupSummary]
 	repositoryID atomic.Uint64
+	// replaced tells the schedule of such a replacement.
+	replaced chan struct{}
 
 	mutex sync.Mutex
 	// failureByStep has the outcome of the last run of each step, which is "" after a success. mutex guards it.
@@ -51,7 +53,8 @@ type writerState struct {
 }
 
 func (c *Coordinator) getWriterState(url string) *writerState {
-	state, _ := c.writers.LoadOrStore(url, &writerState{backupSlot: semaphore.NewWeighted(1), maintenanceSlot: semaphore.NewWeighted(1), failureByStep: map[string]string{}})
+	state, _ := c.writers.LoadOrStore(url, &writerState{backupSlot: semaphore.NewWeighted(1), maintenanceSlot: semaphore.NewWeighted(1), failureByStep: map[string]string{},
+		replaced: make(chan struct{}, 1)})
 	return state.(*writerState)
 }
 
@@ -109,6 +112,10 @@ func (c *Coordinator) openJob(ctx context.Context, url string, createsRepository
 	if err == nil && createsRepository {
 		if state, id := c.getWriterState(opened.repository.URL), opened.repository.Descriptor.RepositoryId; state.repositoryID.Swap(id) != id {
 			state.lastBackup.Store(nil)
+			select {
+			case state.replaced <- struct{}{}:
+			default:
+			}
 		}
 	}
 	return opened, err

@@ -165,15 +165,19 @@ func TestRenamedCopyTakesNoErasure(t *testing.T) {
 
 func TestFailedActivationOpensOnlyANamedBackup(t *testing.T) {
 	f := newFixture(t)
+	f.addBackup(1, 1, 0)
 	f.addStandby()
-	f.updateMap(func(next *pb.ClusterMap) {
-		next.Configuration.Restores[0].Source = &pb.RestoreSource{Url: f.url, Sequence: 2, Activates: true, Failure: "a chunk is missing"}
-	})
-	require.ErrorContains(t, f.activateStandby(), "has failed to load backup 2")
-	require.NoError(t, os.RemoveAll(f.directory))
-	activated, err := f.activateNamedBackup(1)
-	require.NoError(t, err)
-	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_ACTIVATING, activated.Phase)
+	// While the repository exists, the loader mirrors the generations of backup 1 first.
+	for _, expectedPhase := range []pb.RestorePhase{pb.RestorePhase_RESTORE_PHASE_IDLE, pb.RestorePhase_RESTORE_PHASE_ACTIVATING} {
+		f.updateMap(func(next *pb.ClusterMap) {
+			next.Configuration.Restores[0].Source = &pb.RestoreSource{Url: f.url, Sequence: 2, Activates: true, Failure: "a chunk is missing"}
+		})
+		require.ErrorContains(t, f.activateStandby(), "has failed to load backup 2")
+		activated, err := f.activateNamedBackup(1)
+		require.NoError(t, err)
+		require.Equal(t, expectedPhase, activated.Phase)
+		require.NoError(t, os.RemoveAll(f.directory))
+	}
 }
 
 func TestLaterErasuresAddNoWaitForABuild(t *testing.T) {

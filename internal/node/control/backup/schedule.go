@@ -113,7 +113,11 @@ func (c *Coordinator) runSchedule(ctx context.Context, schedule *pb.BackupSchedu
 			default:
 			}
 		}
-		ctxtime.TrySleep(ctx, delay)
+		select {
+		case <-time.After(delay):
+		case <-c.getWriterState(schedule.Url).replaced:
+		case <-ctx.Done():
+		}
 	}
 }
 

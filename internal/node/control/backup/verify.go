@@ -53,6 +53,11 @@ func (j *job) verifyBackups(ctx context.Context, sequence uint64, result *pb.Bac
 	if err := v.verifyObjects(ctx, first, last); err != nil {
 		return err
 	}
+	if sequence == 0 {
+		if err := v.verifyUnusedDirectories(ctx, last); err != nil {
+			return err
+		}
+	}
 	if v.problemCount > 0 {
 		// A concurrent pruning may have deleted the objects.
 		if j.repository, err = j.Opener.OpenRepository(ctx, j.repository.URL); err != nil {
@@ -176,6 +181,34 @@ func (v *verification) verifyManifest(ctx context.Context, name manifestName) er
 	}
 	v.mutex.Unlock()
 	return cmp.Or(v.verifyChunks(ctx, manifest), v.verifyUnlistedChunks(ctx, manifest))
+}
+
+// verifyUnusedDirectories is verifyUnlistedChunks for the backup after last, and for the bases that no backup starts from.
+func (v *verification) verifyUnusedDirectories(ctx context.Context, last uint64) error {
+	if len(v.completedErasures) == 0 {
+		return nil
+	}
+	bases, err := v.repository.ListBaseDirectories(ctx)
+	if err != nil {
+		return err
+	}
+	names := []manifestName{{repository.KindBackup, last + 1}}
+	for _, sequence := range bases {
+		names = append(names, manifestName{repository.KindBase, sequence})
+	}
+	for _, name := range slices.DeleteFunc(names, func(name manifestName) bool { return v.intact[name] != nil }) {
+		manifest, err := v.repository.ReadManifest(ctx, name.kind, name.sequence)
+		if repository.IsDamaged(err) {
+			manifest, err = v.repository.ReadCheckpoint(ctx, name.kind)
+		}
+		if err == nil {
+			err = v.verifyUnlistedChunks(ctx, &pb.BackupManifest{Kind: name.kind, Sequence: name.sequence, Chunks: manifest.GetChunks()})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // verifyUnlistedChunks finds the erased lines of a write that has reached the storage after the erasure, and whose node has died. No restore reads them.
