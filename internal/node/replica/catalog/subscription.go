@@ -115,15 +115,33 @@ func (s *Subscription) AcknowledgeChanges() {
 }
 
 // ListHotOrdinals returns up to maxCount unacknowledged documents that change faster than their changes are acknowledged.
-func (s *Subscription) ListHotOrdinals(maxCount int) (ordinals []Ordinal) {
+func (s *Subscription) ListHotOrdinals(maxCount int) []Ordinal {
 	s.org.mutex.Lock()
 	defer s.org.mutex.Unlock()
-	if s.hot != nil {
-		for iterator := s.hot.Iterator(); iterator.HasNext() && len(ordinals) < maxCount; {
+	return listOrdinals(s.hot, maxCount)
+}
+
+// ListPendingOrdinals returns up to maxCount documents that have changed since TakeChanges.
+func (s *Subscription) ListPendingOrdinals(maxCount int) []Ordinal {
+	s.org.mutex.Lock()
+	defer s.org.mutex.Unlock()
+	return listOrdinals(&s.pending, maxCount)
+}
+
+func listOrdinals(set *roaring.Bitmap, maxCount int) (ordinals []Ordinal) {
+	if set != nil {
+		for iterator := set.Iterator(); iterator.HasNext() && len(ordinals) < maxCount; {
 			ordinals = append(ordinals, Ordinal(iterator.Next()))
 		}
 	}
 	return ordinals
+}
+
+// SetTakenTimestamp records that the index already has every taken change before timestamp.
+func (s *Subscription) SetTakenTimestamp(timestamp keyspace.Timestamp) {
+	s.org.mutex.Lock()
+	defer s.org.mutex.Unlock()
+	s.taken.Timestamp = timestamp
 }
 
 // GetBacklog returns the changes that are not acknowledged.

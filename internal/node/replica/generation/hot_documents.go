@@ -11,7 +11,8 @@ import (
 
 // A hot document changes more often than its organization's rounds end, as it can during an import. Each round then
 // publishes a text that the catalog already rejects, so the document would never be a hit. A query that is about to
-// answer stale therefore indexes such documents itself, ahead of their round.
+// answer stale therefore indexes such documents itself, ahead of their round. While a round waits for a large
+// text, which can take many seconds, it does so for every other changed document.
 const (
 	// Below this lag, a round may still end in time for other queries, and a change of the index would make it inexact.
 	minLagForHotDocuments = 250 * time.Millisecond
@@ -63,6 +64,11 @@ func (o *orgIndex) runHotPass() (any, error) {
 // indexHotDocuments makes at most one pass over the texts of view. The next call continues where maxDuration has ended it.
 func (o *orgIndex) indexHotDocuments(view *catalog.View, maxDuration time.Duration) error {
 	ordinals := o.subscription.ListHotOrdinals(maxHotDocumentCount)
+	if large := o.largeRound.Load(); large != nil {
+		ordinals = slices.Concat(ordinals, large.missing[:min(len(large.missing), maxHotDocumentCount)], o.subscription.ListPendingOrdinals(maxHotDocumentCount))
+		slices.Sort(ordinals)
+		ordinals = slices.Compact(ordinals)
+	}
 	startIndex, _ := slices.BinarySearch(ordinals, o.nextHotOrdinal)
 	ordinals = slices.Concat(ordinals[startIndex:], ordinals[:startIndex])
 	r := &round{orgIndex: o, view: view}
@@ -110,7 +116,7 @@ func (o *orgIndex) planHotTask(view *catalog.View, ordinals []catalog.Ordinal) (
 			continue
 		}
 		entry := view.GetDocument(ordinal).Entry
-		if entry.TextTimestamp == 0 || getCost(entry) > maxInlineRoundBytes || !o.isMissing(ordinal, entry) {
+		if entry.TextTimestamp == 0 || o.isLargeDocument(entry.DocumentHash, entry.TextBytes) || !o.isMissing(ordinal, entry) {
 			continue
 		}
 		if planned.bytes+int(getCost(entry)) > maxInlineRoundBytes {

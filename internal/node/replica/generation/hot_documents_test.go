@@ -193,3 +193,22 @@ func TestDocumentIsLargeWhileItsAnalysisOutlastsAQuery(t *testing.T) {
 		require.False(t, f.index.IsLargeDocument(o.org, entry.DocumentHash, MinSlowTextBytes-1))
 	}
 }
+
+func TestQueryIndexesOtherEditsOnlyWhileTheRoundWaitsForALargeText(t *testing.T) {
+	for textBytes, isIndexed := range map[int]bool{1000: false, maxInlineRoundBytes: true} {
+		f, o := newBuiltFixture(t)
+		f.occupyClasses(roundClass)
+		holdRound(o)
+		f.applyOperation(storetest.NewPut(org, "before", 1, "ticket", nil))
+		f.applyOperation(storetest.NewPut(org, "attachment", 1, strings.Repeat(" ", textBytes), nil))
+		r, _ := o.planRound()
+		f.applyOperation(storetest.NewPut(org, "after", 1, "ticket", nil))
+		view, ordinals := o.org.GetView(), append(o.subscription.ListPendingOrdinals(10), r.missing...)
+		require.Len(t, ordinals, 3)
+		require.NoError(t, o.indexHotDocuments(view, testTimeout))
+		for _, ordinal := range ordinals {
+			entry := view.GetDocument(ordinal).Entry
+			require.Equal(t, isIndexed && int(entry.TextBytes) < textBytes, !o.isMissing(ordinal, entry), "TextBytes=%d", entry.TextBytes)
+		}
+	}
+}

@@ -66,6 +66,16 @@ func (ix *Index) IsLargeDocument(org *catalog.Org, documentHash uint64, textByte
 	return o != nil && o.isLargeDocument(documentHash, textBytes)
 }
 
+// checkForLargeText sets largeRound if one of ordinals is large in view.
+func (r *round) checkForLargeText(view *catalog.View, ordinals []catalog.Ordinal) {
+	for _, ordinal := range ordinals {
+		if entry := view.GetDocument(ordinal).Entry; r.orgIndex.isLargeDocument(entry.DocumentHash, entry.TextBytes) {
+			r.orgIndex.largeRound.Store(r)
+			return
+		}
+	}
+}
+
 func (o *orgIndex) isLargeDocument(documentHash uint64, textBytes uint32) bool {
 	if textBytes < MinSlowTextBytes {
 		return false

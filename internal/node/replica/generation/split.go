@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -33,6 +34,11 @@ func (ix *Index) OpenChild(partition keyspace.PartitionID, peers Peers, document
 		return nil, nil, err
 	}
 	child.bulk.isBuild.Store(ix.bulk.hasBuildMarker())
+	// They are read before the segments, which then have at least the earlier changes.
+	backlogTimestamps := map[*orgIndex]keyspace.Timestamp{}
+	for _, o := range child.getOrgIndexes() {
+		backlogTimestamps[o] = cmp.Or(ix.getOrgIndex(ix.catalog.GetOrg(o.org.Name)).subscription.GetBacklog().Timestamp, clock)
+	}
 	heapSegments, files, err := ix.linkFiles(child)
 	for attempt := 1; errors.Is(err, fs.ErrNotExist) && attempt < maxLinkAttempts; attempt++ {
 		for _, link := range files {
@@ -43,17 +49,19 @@ func (ix *Index) OpenChild(partition keyspace.PartitionID, peers Peers, document
 	if err != nil {
 		ix.indexer.Logger.Warn("cannot link segment files; their documents are indexed again",
 			"directory", child.files.directory, "error", err)
+		clear(backlogTimestamps)
 	}
 	child.bulk.setBuildMarker(true)
 	child.recordPausedChange(keyspace.Timestamp(ix.pausedBacklog.timestamp.Load()))
 	ix.mutex.RLock()
 	defer ix.mutex.RUnlock()
-	isServing := ix.scan.isStarted && ix.scan.pendingCount == 0 && ix.GetSettings().Ready
-	return child, func() { child.attachInherited(heapSegments, files, isServing) }, nil
+	isServing := ix.scan.isStarted && (ix.scan.pendingCount == 0 || ix.scan.isInherited) && ix.GetSettings().Ready
+	return child, func() { child.attachInherited(heapSegments, files, isServing, backlogTimestamps) }, nil
 }
 
-// attachInherited attaches a child's segments and starts indexing.
-func (ix *Index) attachInherited(heapSegments []ownedSegment, files []*storedFile, isServing bool) {
+// attachInherited attaches a child's segments and starts indexing. backlogTimestamps has the oldest change that the segments of each
+// organization lack. If isServing, an organization that gets all of them answers before its first round has ended.
+func (ix *Index) attachInherited(heapSegments []ownedSegment, files []*storedFile, isServing bool, backlogTimestamps map[*orgIndex]keyspace.Timestamp) {
 	inherited := map[*orgIndex][]*segment.Segment{}
 	for _, owned := range heapSegments {
 		inherited[owned.orgIndex] = append(inherited[owned.orgIndex], owned.segment)
@@ -62,6 +70,7 @@ func (ix *Index) attachInherited(heapSegments []ownedSegment, files []*storedFil
 		var err error
 		if file.entries, err = file.ReadEntries(); err != nil {
 			ix.indexer.Logger.Warn("cannot read a linked segment file; its documents are indexed again", "error", err)
+			clear(backlogTimestamps)
 		}
 		for _, entry := range file.entries {
 			if org := ix.catalog.GetOrg(entry.Org); org != nil {
@@ -71,7 +80,10 @@ func (ix *Index) attachInherited(heapSegments []ownedSegment, files []*storedFil
 		}
 	}
 	for o, segments := range inherited {
-		ix.recordScanProgress(o.attachDenseSegments(segments), 0)
+		attached, isComplete := o.attachDenseSegments(segments)
+		if ix.recordScanProgress(attached, 0); !isComplete {
+			delete(backlogTimestamps, o)
+		}
 	}
 	for _, file := range files {
 		ix.files.addFile(file)
@@ -80,8 +92,14 @@ func (ix *Index) attachInherited(heapSegments []ownedSegment, files []*storedFil
 	if isServing {
 		// Only the parent's backlog is missing, and queries are waiting: the first rounds have the priority of edits.
 		ix.mutex.Lock()
-		ix.scan.isStarted = true
+		ix.scan.isStarted, ix.scan.isInherited = true, true
 		ix.mutex.Unlock()
+		for o, timestamp := range backlogTimestamps {
+			o.mutex.Lock()
+			o.subscription.SetTakenTimestamp(timestamp)
+			o.publishLocked()
+			o.mutex.Unlock()
+		}
 		for _, o := range ix.getOrgIndexes() {
 			ix.submitJob(job{class: roundClass, flow: ix.files.directory, run: o.startBatchedRound})
 		}
@@ -91,7 +109,7 @@ func (ix *Index) attachInherited(heapSegments []ownedSegment, files []*storedFil
 }
 
 // attachDenseSegments attaches segments, except for the sparse ones if they hold too many dead documents.
-func (o *orgIndex) attachDenseSegments(segments []*segment.Segment) (attached catalog.Size) {
+func (o *orgIndex) attachDenseSegments(segments []*segment.Segment) (attached catalog.Size, isComplete bool) {
 	documents, liveCounts, totalCount := make([][]currentDocument, len(segments)), make([]int, len(segments)), 0
 	for i, inherited := range segments {
 		documents[i] = o.findDocuments(inherited, nil)
@@ -101,12 +119,15 @@ func (o *orgIndex) attachDenseSegments(segments []*segment.Segment) (attached ca
 		totalCount += min(liveCounts[i], 1) * len(documents[i])
 	}
 	keepsAll := int64(totalCount) <= maxInheritedFactor*o.org.GetView().Size.DocumentCount+inheritedSlackCount
+	isComplete = true
 	for i, inherited := range segments {
 		if liveCounts[i] > 0 && (keepsAll || len(documents[i]) <= maxInheritedFactor*liveCounts[i]) {
 			attached.Add(o.attachDocuments(inherited, documents[i]))
+		} else if liveCounts[i] > 0 || inherited.GetCorruption() != nil {
+			isComplete = false
 		}
 	}
-	return attached
+	return attached, isComplete
 }
 
 // linkFiles links the files that hold segments of the child's organizations into its directory. It returns their heap segments

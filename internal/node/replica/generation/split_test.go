@@ -2,6 +2,7 @@ package generation
 
 import (
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +23,27 @@ func TestNewFileOfChildReplacesNoInheritedFile(t *testing.T) {
 	created, err := child.files.writeFile(func(output io.Writer) error { return segment.WriteFile(output, nil) })
 	require.NoError(t, err)
 	require.NoFileExists(t, created.path)
+}
+
+func TestDescendantsOfServingIndexAnswerBeforeTheirFirstRounds(t *testing.T) {
+	f, o := newBuiltFixture(t)
+	f.occupyClasses(roundClass)
+	holdRound(o)
+	indexedCount := o.org.GetView().Size.DocumentCount
+	f.applyOperation(storetest.NewPut(org, "attachment", 1, "ticket", nil))
+	backlog, parent := o.subscription.GetBacklog(), f.index
+	for i := range keyspace.PartitionID(2) {
+		child, attach, err := parent.OpenChild(storetest.Partition+1+i, f.peers, parent.catalog.CopySuffix(keyspace.Key{}), keyspace.Timestamp(f.writer.State.Clock+1))
+		require.NoError(t, err)
+		t.Cleanup(child.Close)
+		attach()
+		inherited := child.getOrgIndex(child.catalog.GetOrg(org))
+		view, err := inherited.pinStaleView(inherited.org.GetView())
+		require.NoError(t, err)
+		require.True(t, view.IsStale)
+		require.Len(t, slices.Collect(view.Index.GetDocuments()), int(indexedCount))
+		require.Equal(t, backlog.Timestamp, inherited.subscription.GetBacklog().Timestamp)
+		require.False(t, child.GetBacklog(child.GetSettings().Scope).IsAfter(backlog.Timestamp), "the gate must wait for the first round")
+		parent = child
+	}
 }
