@@ -85,13 +85,15 @@ func copyRevocations(next, source *pb.ClusterMap) {
 // copyRollback repeats a rollback that a recovery has undone because only lost had it, unless the operator has requested a route since.
 func copyRollback(next, lost *pb.ClusterMap) {
 	records := next.Commands.GetRecords()
-	if !lost.RouteChange.GetIsRollback() || lost.RouteChange.Revision <= next.RouteChange.Revision || !clustermap.IsRecoveredFrom(next, lost) ||
+	if lost.RouteChange.GetRevision() <= next.RouteChange.Revision || !clustermap.IsRecoveredFrom(next, lost) ||
 		len(records) == maxCommandCount || slices.ContainsFunc(records, (*pb.CommandRecord).GetIsCutover) {
 		return
 	}
 	lostRoute := lost.Configuration.Route
-	if from := findGenerationByID(next.Configuration, getLastLeftID(lostRoute)); from != nil {
-		if planned, err := planRollback(next.Configuration.Route, from); err == nil && planned.ActiveGenerationId == lostRoute.ActiveGenerationId {
+	for _, from := range next.Configuration.Generations {
+		// A rollout can have followed the rollback.
+		isRejected := lost.RouteChange.IsRollback && from.Id == getLastLeftID(lostRoute) || isTargetRejected(lost) && from.Id == lostRoute.PreviousGenerationId
+		if planned, err := planRollback(next.Configuration.Route, from); isRejected && err == nil && planned.ActiveGenerationId == lostRoute.ActiveGenerationId {
 			switchRoute(next, planned, &pb.RouteChange{IsRollback: true})
 		}
 	}

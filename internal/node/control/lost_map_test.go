@@ -112,13 +112,17 @@ func TestMapThatRecoveryLackedStillRevokesItsTokens(t *testing.T) {
 }
 
 func TestMapThatRecoveryLackedStillRollsBack(t *testing.T) {
-	for scenario, expectedActive := range map[string]string{"unchanged": "g1", "confirmed": "g2", "other history": "g2", "earlier rollback": "g2"} {
+	for scenario, expectedActive := range map[string]string{"unchanged": "g1", "later stage": "g1", "confirmed": "g2", "other history": "g2", "earlier rollback": "g2"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.createReadyGeneration("g2")
 			f.expectCode("")(f.cutOver("g2", nil))
 			lost := f.log.state.getMap().CloneVT()
 			require.NoError(t, applyRollback(lost, &pb.CommandRecord{}, &pb.RollbackRequest{From: "g2"}, false))
 			switch lost.Version += 100; scenario {
+			case "later stage":
+				staged, err := planCutover(lost.Configuration.Route, &pb.Generation{Id: 1 << 60, Name: "g3"}, &pb.Stage{Orgs: []string{"pilot"}})
+				require.NoError(t, err)
+				switchRoute(lost, staged, &pb.RouteChange{})
 			case "other history":
 				f.startNewTerm()
 				f.expectCode("")(f.CreateToken(t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "restored"}}))
