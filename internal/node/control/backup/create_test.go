@@ -122,3 +122,11 @@ func TestLastBackupOfADeletedRepositoryIsForgotten(t *testing.T) {
 	require.Nil(t, f.getWriterState(f.newJob().repository.URL).lastBackup.Load())
 	require.Len(t, f.getWriterState(f.url).replaced, 1)
 }
+
+func TestScheduleCreatesNoRepository(t *testing.T) {
+	f := newFixture(t)
+	require.ErrorContains(t, f.maintainRepository(t.Context(), &pb.BackupSchedule{Url: f.url}), "mount it")
+	f.takeDueBackup(t.Context(), f.url, time.Hour)
+	require.Contains(t, f.getWriterState(f.url).getFailures()[stepBackup], "mount it")
+	require.Empty(t, f.findObjects("*"))
+}

@@ -142,12 +142,11 @@ func TestVerificationFindsAChunkThatArrivedAfterTheErasure(t *testing.T) {
 
 func TestEmptyRepositoryThatANodeLacksIsRefused(t *testing.T) {
 	f := newFixture(t)
-	j := f.newJob()
+	f.newJob()
 	f.nodes[0].Opener = repository.NewOpener(nil)
 	_, err := f.ListBackups(t.Context(), &pb.ListBackupsRequest{Url: f.url})
 	require.ErrorContains(t, err, "outside the backup roots")
 	f.addBackup(1, 1, 0)
-	latest, err := j.findSharedLatestSequence(t.Context())
+	_, err = f.ListBackups(t.Context(), &pb.ListBackupsRequest{Url: f.url})
 	require.NoError(t, err)
-	require.EqualValues(t, 1, latest)
 }

@@ -109,7 +109,7 @@ func (c *Coordinator) openJob(ctx context.Context, url string, createsRepository
 	} else {
 		opened.repository, err = c.Opener.OpenRepository(ctx, url)
 	}
-	if err == nil && createsRepository {
+	if err == nil && opened.repository.CheckOwner(c.Pool.GetClusterID()) == nil {
 		if state, id := c.getWriterState(opened.repository.URL), opened.repository.Descriptor.RepositoryId; state.repositoryID.Swap(id) != id {
 			state.lastBackup.Store(nil)
 			select {

@@ -38,15 +38,6 @@ func (j *job) summarizeBackup(ctx context.Context, sequence uint64) (*pb.BackupS
 	return summarizeManifest(manifest), nil
 }
 
-// findSharedLatestSequence returns 0 only if all nodes have this empty repository. The schedule of a controller without the mount creates one in its local directory.
-func (j *job) findSharedLatestSequence(ctx context.Context) (uint64, error) {
-	latest, err := j.repository.FindLatestSequence(ctx, repository.KindBackup)
-	if err == nil && latest == 0 {
-		err = j.checkNodes(ctx)
-	}
-	return latest, err
-}
-
 func (j *job) findLatestBackup(ctx context.Context) (uint64, error) {
 	latest, err := j.repository.FindLatestSequence(ctx, repository.KindBackup)
 	if err == nil && latest == 0 {
@@ -82,7 +73,11 @@ func (c *Coordinator) ListBackups(ctx context.Context, request *pb.ListBackupsRe
 	if err != nil {
 		return nil, err
 	}
-	last, err := j.findSharedLatestSequence(ctx)
+	last, err := j.repository.FindLatestSequence(ctx, repository.KindBackup)
+	if err == nil && last == 0 {
+		// A failed request can have left an empty repository in the local directory of a controller without the mount.
+		err = j.checkNodes(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -144,6 +144,17 @@ func computeScheduleDelay(now, lastTime time.Time, interval time.Duration, lastR
 	return interval - now.Sub(lastTime)
 }
 
+// openScheduledJob creates no repository, as setSchedule has. A controller without the mount would create one in its local directory.
+func (c *Coordinator) openScheduledJob(ctx context.Context, url string) (*job, error) {
+	j, err := c.openJob(ctx, url, false)
+	if apierror.HasCode(err, apierror.NotFound) {
+		return nil, apierror.New(apierror.NotFound, "%s: mount it on the node that leads the control group, or repeat `genswitch backup schedule` if it has been deleted", describeFailure(err))
+	} else if err != nil {
+		return nil, err
+	}
+	return j, j.repository.CheckOwner(c.Pool.GetClusterID())
+}
+
 // takeDueBackup returns the new manifest or nil, and the time until the next call.
 func (c *Coordinator) takeDueBackup(ctx context.Context, url string, interval time.Duration) (manifest *pb.BackupManifest, delay time.Duration) {
 	state := c.getWriterState(url)
@@ -151,7 +162,7 @@ func (c *Coordinator) takeDueBackup(ctx context.Context, url string, interval ti
 	getDelay := func() time.Duration {
 		return computeScheduleDelay(time.Now(), time.Unix(0, state.lastBackup.Load().GetStartTime()), interval, lastRestore)
 	}
-	j, err := c.openJob(ctx, url, true)
+	j, err := c.openScheduledJob(ctx, url)
 	if err == nil && state.lastBackup.Load() == nil {
 		_, err = j.readChainEnd(ctx)
 	}
@@ -173,7 +184,7 @@ func (c *Coordinator) takeDueBackup(ctx context.Context, url string, interval ti
 }
 
 func (c *Coordinator) maintainRepository(ctx context.Context, schedule *pb.BackupSchedule) error {
-	j, err := c.openJob(ctx, schedule.Url, true)
+	j, err := c.openScheduledJob(ctx, schedule.Url)
 	if err != nil {
 		return err
 	}
