@@ -2,12 +2,18 @@ package search
 
 import (
 	"context"
+	"slices"
 	"sort"
+	"unicode/utf8"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
+
+// The occurrences and the distinct terms that a query may match in one text take these bytes each, and maxExplainedBytes together at most.
+const bytesPerExplainedOccurrence, bytesPerExplainedTerm, maxExplainedBytes = 48, 150, 256 << 20
 
 // Explanation takes the score of one document apart. If Matches, Score is Factor times the sum of
 // Title.Score and Chunk.Score.
@@ -70,27 +76,12 @@ type TermExplanation struct {
 }
 
 // Explain scores one document under statistics. Matches and Score come from the same code as a
-// search, on an index of that document alone. The parts are counted from its tokens. recency is as for Lookup.GetTime.
+// search, on an index of that document alone, which for a long text has only the terms that q may read. The parts are counted from its tokens. recency is as for Lookup.GetTime.
 func (q *Query) Explain(ctx context.Context, text segment.Document, recency float64, statistics Statistics) (*Explanation, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	builder, index := segment.NewBuilder(q.scheme), NewIndex()
-	text.TextTimestamp = 1
-	builder.Add(text)
-	source := builder.Finish()
-	index.Add(source, []Ordinal{0})
-	lookup := index.GetView().NewLookup(q)
-	lookup.GetTime = func(Ordinal) float64 { return recency }
-	hits, err := lookup.Search(ctx, Options{Statistics: statistics, Limit: 1})
-	if err != nil {
-		return nil, err
-	}
-	result := &Explanation{Matches: len(hits) > 0}
-	if result.Matches {
-		result.Score = hits[0].Score
-	}
-
+	result := &Explanation{}
 	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme),
 		frequencies: make([]uint32, q.scoredCount)}
 	titles := fieldStatistics{q, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
@@ -98,6 +89,8 @@ func (q *Query) Explain(ctx context.Context, text segment.Document, recency floa
 		return nil, err
 	}
 	result.Title = titles.explainField(&counter, analysis.Chunk{EndToken: len(counter.field.Terms)})
+	title := counter.field
+	counter.field = analysis.Field{}
 
 	chunks := fieldStatistics{q, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
 	if err := counter.analyzeField(ctx, text.Body, text.ContentType); err != nil {
@@ -118,6 +111,19 @@ func (q *Query) Explain(ctx context.Context, text segment.Document, recency floa
 		}
 	}
 	result.Chunk, result.ChunkCount = chunks.explainField(&counter, bestChunk), len(field.Chunks)
+
+	text.TextTimestamp = 1
+	source, index := segment.BuildAnalyzed(q.scheme, counter.analyzer, text, title, counter.field), NewIndex()
+	index.Add(source, []Ordinal{0})
+	lookup := index.GetView().NewLookup(q)
+	lookup.GetTime = func(Ordinal) float64 { return recency }
+	hits, err := lookup.Search(ctx, Options{Statistics: statistics, Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	if result.Matches = len(hits) > 0; result.Matches {
+		result.Score = hits[0].Score
+	}
 	for i, prefix := range q.prefixes[:q.scoredPrefixCount] {
 		weight := newPrefixWeight(scorer, &statistics)
 		weight.title.factor, weight.chunk.factor = q.prefixWeights[i]*weight.title.factor, q.prefixWeights[i]
@@ -130,6 +136,15 @@ func (q *Query) Explain(ctx context.Context, text segment.Document, recency floa
 		result.Matches, result.Score = true, q.ComputeIDScore(&statistics)
 	}
 	return result, nil
+}
+
+// mayReadTerm reports whether a search for q can depend on the postings of term.
+func (q *Query) mayReadTerm(term []byte) bool {
+	isSearched := func(term []byte) bool {
+		return findTerm(q, term) != noTerm || slices.ContainsFunc(q.prefixes, func(prefix queryPrefix) bool { return prefix.matchesTerm(term) })
+	}
+	marked, isMarker := analysis.CutPartMarker(term)
+	return isSearched(term) || isMarker && (len(marked) == 0 || len(term) > analysis.MaxTermBytes-utf8.UTFMax || isSearched(marked))
 }
 
 // termCounter counts the scored terms of a query in analyzed text.
@@ -146,8 +161,14 @@ type termCounter struct {
 
 func (c *termCounter) analyzeField(ctx context.Context, text []byte, contentType document.ContentType) error {
 	err := c.analyzer.AnalyzeSelected(text, contentType, &c.field, analysis.TermSelector{
-		IsSelected:   func(term []byte) bool { return findTerm(c.query, term) != noTerm },
-		CheckSection: func(_, _, _ int) error { return ctx.Err() },
+		IsSelected: c.query.mayReadTerm,
+		CheckSection: func(_, occurrenceCount, termCount int) error {
+			if occurrenceCount*bytesPerExplainedOccurrence+termCount*bytesPerExplainedTerm > maxExplainedBytes {
+				return apierror.New(apierror.TooLarge, "the document has over %d words and identifiers that the query may match, "+
+					"whose explanation needs over %d MiB", occurrenceCount, maxExplainedBytes>>20)
+			}
+			return ctx.Err()
+		},
 	})
 	for id := len(c.queryTerms); id < c.analyzer.GetTermCount(); id++ {
 		index := findTerm(c.query, c.analyzer.GetTerm(analysis.TermID(id)))

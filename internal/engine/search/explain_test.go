@@ -1,9 +1,11 @@
 package search
 
 import (
+	"encoding/base64"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +57,58 @@ func TestExplanationSumsToScoreOfSearch(t *testing.T) {
 	if matchCount < 100 {
 		t.Errorf("only %d documents matched", matchCount)
 	}
+}
+
+// buildAttachment returns about byteCount bytes of Base64, whose terms are nearly all distinct.
+func buildAttachment(random *rand.Rand, byteCount int) string {
+	var text []byte
+	for len(text) < byteCount {
+		line := make([]byte, 57)
+		for i := range line {
+			line[i] = byte(random.Uint32())
+		}
+		text = append(base64.StdEncoding.AppendEncode(text, line), '\n')
+	}
+	return string(text)
+}
+
+func TestExplanationOfALongTextHasTheScoreOfSearch(t *testing.T) {
+	scheme, random := getPreset(t, "technical"), rand.New(rand.NewPCG(1, 1))
+	text := reference.Document{ID: "d", Title: "vpn getUserName", Body: generateText(random, 300) + buildAttachment(random, 50_000) + " get_companies_by_company isUserInTheGroup"}
+	view, matchCount := buildIndex(scheme, text).GetView(), 0
+	queries := []string{"companies_by*", "UserInThe*", `"user in the group"`, "userGroup", "vpn -comp*", `"company is"`, "get_company", "byCompanies*"}
+	for range 20 {
+		queries = append(queries, generateQuery(random))
+	}
+	for _, queryText := range queries {
+		query := ParseQuery(scheme, queryText, false)
+		statistics, err := view.NewLookup(query).CollectStatistics()
+		require.NoError(t, err)
+		explanation, err := query.Explain(t.Context(), segment.Document{Title: []byte(text.Title), Body: []byte(text.Body)}, 0, statistics)
+		require.NoError(t, err)
+		scores := mapScores(searchView(t, view, query, Options{Limit: 1}))
+		require.Equal(t, len(scores) > 0, explanation.Matches, queryText)
+		require.Equal(t, scores["d"], explanation.Score, queryText)
+		matchCount += len(scores)
+	}
+	require.Greater(t, matchCount, 8)
+}
+
+func TestExplanationIndexesOnlyTheQuerysTermsOfALongText(t *testing.T) {
+	scheme, body := getPreset(t, "technical"), []byte("vpn "+buildAttachment(rand.New(rand.NewPCG(1, 1)), 300_000))
+	query := ParseQuery(scheme, "vpn", false)
+	statistics, err := buildIndex(scheme).GetView().NewLookup(query).CollectStatistics()
+	require.NoError(t, err)
+	measureAllocation := func(run func()) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		run()
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	explainBytes := measureAllocation(func() {
+		_, err = query.Explain(t.Context(), segment.Document{Body: body}, 0, statistics)
+	})
+	require.NoError(t, err)
+	require.Less(t, explainBytes, measureAllocation(func() { buildIndex(scheme, reference.Document{Body: string(body)}) }))
 }

@@ -114,6 +114,14 @@ func (b *Builder) TryAdd(document Document) bool {
 	return true
 }
 
+// BuildAnalyzed returns a segment of one document, whose title and body analyzer has analyzed. It may trim the cache of analyzer.
+func BuildAnalyzed(scheme *analysis.Scheme, analyzer *analysis.Analyzer, document Document, title, body analysis.Field) *Segment {
+	b := NewBuilder(scheme)
+	b.analyzer, b.title, b.body = analyzer, title, body
+	b.addFields(&document)
+	return b.Finish()
+}
+
 // addFields appends document, whose analysis is in b.title and b.body.
 func (b *Builder) addFields(document *Document) {
 	titleStart, bodyStart := b.writer.documents.addDocument(document, &b.title, &b.body)
