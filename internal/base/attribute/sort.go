@@ -131,6 +131,10 @@ func (o *SortOrder) appendTextKey(key, text []byte, validBytes int) []byte {
 	for end < len(o.text) && !utf8.RuneStart(o.text[end]) {
 		end++
 	}
+	if !o.IsVersion1 {
+		// The collator reorders the marks of a letter, however many they are.
+		end = len(o.text) - len(bytes.TrimLeftFunc(o.text[end:], unicode.IsMark))
+	}
 	weights := o.computeWeights(o.text[:end])
 	if end < len(o.text) && len(weights) < validBytes+maxChangedBytes {
 		weights = o.computeWeights(o.text)

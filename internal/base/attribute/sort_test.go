@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -47,7 +48,9 @@ func TestSortKeysFollowValueOrder(t *testing.T) {
 
 func TestKeyPartsOfLongTextsEqualThoseOfTheWholeKey(t *testing.T) {
 	random, order := rand.New(rand.NewPCG(1, 1)), SortOrder{IsDescending: true}
-	pieces := []string{"a", "ß", "й", "и", "\u0306", "\u0323\u0323\u0323", "l·", "เก", "東", "ﷺ", "한", "12", "0", "３", " ", "\u200b\u200b\u200b\u200b"}
+	pieces := []string{"a", "ß", "й", "и", "\u0306", "\u0323\u0323\u0323", "l·", "เก", "東", "ﷺ", "한", "12", "0", "３", " ", "\u200b\u200b\u200b\u200b",
+		// Canonical order moves a later mark of a lower class before these, which have weights.
+		strings.Repeat("\u0f72", 12), "\u0e38", strings.Repeat("\u0301", 17)}
 	for range 2000 {
 		value := []byte{tagString}
 		for range random.IntN(60) {
