@@ -20,6 +20,8 @@ type PassageBuilder struct {
 	prefixWeight fieldWeight
 	prefixScores []float64
 	chunkTokens  []textToken
+	// completed has the indexes of the prefixes that the current chunk completes. The other prefixScores are 0.
+	completed []int
 }
 
 // NewPassageBuilder takes the statistics of the search.
@@ -96,7 +98,7 @@ func (b *PassageBuilder) scoreChunk(a *textAnalyzer, tokens []textToken, length 
 	slices.SortFunc(b.chunkTokens, func(left, right textToken) int {
 		return cmp.Or(cmp.Compare(left.term, right.term), cmp.Compare(left.id, right.id))
 	})
-	clear(b.prefixScores)
+	b.completed = b.completed[:0]
 	frequency := uint32(0)
 	for i, token := range b.chunkTokens {
 		if frequency++; i+1 < len(b.chunkTokens) && b.chunkTokens[i+1].id == token.id {
@@ -106,12 +108,14 @@ func (b *PassageBuilder) scoreChunk(a *textAnalyzer, tokens []textToken, length 
 			score += b.weights[token.term].computeWeight(frequency, length)
 		}
 		for _, j := range a.findPrefixes(q, a.analyzer.GetTerm(token.id)) {
+			b.completed = append(b.completed, j)
 			b.prefixScores[j] = max(b.prefixScores[j], q.prefixWeights[j]*b.prefixWeight.computeWeight(frequency, length))
 		}
 		frequency = 0
 	}
-	for _, prefixScore := range b.prefixScores {
-		score += prefixScore
+	slices.Sort(b.completed)
+	for _, j := range b.completed {
+		score, b.prefixScores[j] = score+b.prefixScores[j], 0
 	}
 	return score
 }
