@@ -130,7 +130,8 @@ type progressSample struct {
 	bytesDone uint64
 }
 
-// estimateSeconds extrapolates the mean rate since this controller first saw the build running.
+// estimateSeconds extrapolates the mean rate since this controller first saw the build running. Until a build that an earlier
+// controller started has advanced under this one, it takes the mean since the build's creation.
 func (c *controller) estimateSeconds(generation *pb.Generation, summary generationSummary) *float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -145,9 +146,13 @@ func (c *controller) estimateSeconds(generation *pb.Generation, summary generati
 	done, total := summary.progress.BytesDone, summary.progress.BytesTotal
 	start, found := c.buildStarts[generation.Id]
 	if !found {
-		c.buildStarts[generation.Id] = progressSample{time.Now(), done}
+		start = progressSample{time.Now(), done}
+		c.buildStarts[generation.Id] = start
 	}
-	if !found || done <= start.bytesDone {
+	if creationTime := time.Unix(0, int64(generation.SnapshotTimestamp)); done <= start.bytesDone && creationTime.Before(c.startTime) {
+		start = progressSample{creationTime, summary.progress.BytesShared}
+	}
+	if done <= start.bytesDone {
 		return nil
 	}
 	return new(time.Since(start.time).Seconds() * float64(total-min(done, total)) / float64(done-start.bytesDone))

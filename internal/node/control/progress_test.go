@@ -91,3 +91,13 @@ func TestLatenessInAnOldGateDoesNotExcuseAMinority(t *testing.T) {
 		f.expectFailedChecks("g2", checkLag)
 	})
 }
+
+func TestNewControllerEstimatesARunningBuildAtOnce(t *testing.T) {
+	c := &controller{startTime: time.Now(), buildStarts: map[uint64]progressSample{}}
+	summary := generationSummary{progress: &pb.GenerationProgress{BytesShared: 100, BytesDone: 110, BytesTotal: 130}}
+	inherited := &pb.Generation{Id: 2, SnapshotTimestamp: uint64(c.startTime.Add(-time.Hour).UnixNano())}
+	seconds := c.estimateSeconds(inherited, summary)
+	require.NotNil(t, seconds)
+	require.InEpsilon(t, 2*time.Hour.Seconds(), *seconds, 0.1)
+	require.Nil(t, c.estimateSeconds(&pb.Generation{Id: 3, SnapshotTimestamp: uint64(c.startTime.UnixNano())}, summary))
+}

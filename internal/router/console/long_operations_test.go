@@ -23,11 +23,10 @@ import (
 )
 
 // TestLongBuildShowsProgressRateAndRemainingTime stalls the scans of two partitions, and releases them in turn.
-// It has one node, because a new control leader would have no estimate until the build advances again.
 func TestLongBuildShowsProgressRateAndRemainingTime(t *testing.T) {
 	testcluster.MarkLongTest(t)
 	const documentCount, documentBytes, elapsedMilliseconds = 40, 1000, 4
-	f := startProxiedConsole(t, localcluster.Config{NodeCount: 1, RouterCount: 1, PartitionCount: 2})
+	f := startProxiedConsole(t, localcluster.Config{NodeCount: 3, RouterCount: 1, PartitionCount: 2})
 	var operations []client.Operation
 	for i := range documentCount {
 		operations = append(operations, client.Operation{Op: client.OpPut, Org: fmt.Sprint("org", i), ID: "t", Version: 1,
@@ -35,8 +34,12 @@ func TestLongBuildShowsProgressRateAndRemainingTime(t *testing.T) {
 	}
 	_, err := f.api.WriteBulk(t.Context(), operations)
 	require.NoError(t, err)
-	node := f.cluster.Nodes[0]
-	require.NoError(t, node.SetFaults(fault.Plan{Bugs: []fault.Bug{fault.StallScan}}))
+	setBugs := func(bugs ...fault.Bug) {
+		for _, node := range f.cluster.Nodes {
+			require.NoError(t, node.SetFaults(fault.Plan{Bugs: bugs}))
+		}
+	}
+	setBugs(fault.StallScan)
 	// The page's clock advances only when the test sets it, so that the rate is exact.
 	f.waitUntil(`Date.now = () => 1e6`)
 	f.createGeneration()
@@ -45,7 +48,7 @@ func TestLongBuildShowsProgressRateAndRemainingTime(t *testing.T) {
 	require.Equal(t, "0%", f.getText(newCard+"figcaption strong"))
 
 	f.failPolls("generations")
-	require.NoError(t, node.SetFaults(fault.Plan{Bugs: []fault.Bug{fault.StallOddPartitionScans}}))
+	setBugs(fault.StallOddPartitionScans)
 	body, progress := f.waitForPartialBuild(documentCount)
 	f.waitUntil(fmt.Sprintf(`Date.now = () => 1e6 + %d`, elapsedMilliseconds))
 	f.answerOnePoll("generations", body)
@@ -75,7 +78,7 @@ func TestLongBuildShowsProgressRateAndRemainingTime(t *testing.T) {
 	f.waitForText(newCard+".state", "paused")
 	require.Regexp(t, `^\d+ of \d+ documents · [\d.]+ MB of index on disk$`, f.getText(newCard+".counts"))
 	f.clickElement(newCard + ".pause")
-	require.NoError(t, node.SetFaults(fault.Plan{}))
+	setBugs()
 	f.waitForText(newCard+".state", "ready")
 	require.Equal(t, "100%", f.getText(newCard+"figcaption strong"))
 	require.Regexp(t, `^[\d.]+ MB of index on disk$`, f.getText(newCard+".counts"))
