@@ -18,7 +18,7 @@ They were compared by reasoning.
 An index is what a generation used to be, plus a *scope* of organizations. A replica derives all else from the configuration: an index is open while a generation uses it, and its scope is the
 union of those uses. A new generation uses an index only for organizations that a ready one uses it for, so scopes only shrink. Builds, copies, splits and erasures needed no change of their protocols.
 
-The cost is fragmentation. Override `acme`, drop the old generation, and remove the override: the first index no longer has `acme`, so it gets an index of its own. At 64 indexes, a full build is required.
+The cost is fragmentation. Override `acme`, drop the old generation, and remove the override: the first index no longer has `acme`, so it gets an index of its own. At 64 indexes, [they are joined](bugs/overrides_require_full_build.md).
 
 ## A wrong guess
 

@@ -23,6 +23,8 @@ type planner struct {
 	sources    []Layout
 	analyses   map[*analysis.Scheme]string
 	newIndexes map[string]*pb.IndexUse
+	// onlySharedIndex, unless nil, is that of otherOrgs. The organizations outside it are then indexed again, which joins their indexes.
+	onlySharedIndex *pb.IndexUse
 }
 
 // PlanIndexes sets the indexes of a new generation, which needs its ID and UUID. Each organization keeps its index in a ready
@@ -52,10 +54,14 @@ func PlanIndexes(generation *pb.Generation, configuration *pb.Configuration) err
 		}
 	}
 	slices.Sort(orgs)
-	uses, listedBytes := p.assignOrgs(slices.Compact(orgs))
-	if len(uses) > maxIndexCount || listedBytes > maxListedBytes {
-		return fmt.Errorf("sharing would give the generation %d indexes and %d bytes of organization names, the limits are %d and %d: set full",
-			len(uses), listedBytes, maxIndexCount, maxListedBytes)
+	orgs = slices.Compact(orgs)
+	uses, listedBytes := p.assignOrgs(orgs)
+	if len(uses) > maxIndexCount {
+		p.onlySharedIndex = uses[0]
+		uses, listedBytes = p.assignOrgs(orgs)
+	}
+	if listedBytes > maxListedBytes {
+		return fmt.Errorf("sharing would give the generation %d bytes of organization names, the limit is %d: set full", listedBytes, maxListedBytes)
 	}
 	if len(uses) > 1 || uses[0].Id != generation.Id {
 		generation.Indexes = uses
@@ -84,8 +90,9 @@ func IsSameIndex(a, b *pb.IndexUse) bool { return a.Id == b.Id && bytes.Equal(a.
 func (p *planner) chooseIndex(org string) *pb.IndexUse {
 	required := p.getAnalysis(p.scheme.ResolveOrg(org))
 	for _, source := range p.sources {
-		if p.getAnalysis(source.Scheme.ResolveOrg(org)) == required {
-			return source.Uses[source.FindUse(org)]
+		use := source.Uses[source.FindUse(org)]
+		if p.getAnalysis(source.Scheme.ResolveOrg(org)) == required && (p.onlySharedIndex == nil || IsSameIndex(use, p.onlySharedIndex)) {
+			return use
 		}
 	}
 	if p.newIndexes[required] == nil {

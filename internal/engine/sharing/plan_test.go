@@ -87,18 +87,35 @@ func TestScopeOperationsEqualThoseOfSets(t *testing.T) {
 	}
 }
 
-func TestAccumulatedIndexesRequireAFullBuild(t *testing.T) {
+func TestAccumulatedIndexesAreJoinedWithoutAFullBuild(t *testing.T) {
 	configuration := &pb.Configuration{}
-	for id := uint64(1); id <= 2*maxIndexCount; id++ {
+	for id := uint64(1); id <= 3*maxIndexCount; id++ {
 		generation := newGeneration(id, 1, map[string]int{fmt.Sprint(id): 2})
+		require.NoError(t, PlanIndexes(generation, configuration))
+		require.LessOrEqual(t, len(generation.Indexes), maxIndexCount)
+		layout, err := ParseLayout(generation)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, layout.Uses[layout.FindUse("unlisted")].Id)
+		for org := uint64(1); org <= id; org++ {
+			position := layout.FindUse(fmt.Sprint(org))
+			require.NotZero(t, position, "the first index has lost the organization %d", org)
+			require.Equal(t, org == id, strings.Contains(string(layout.EncodeIndexScheme(position)), `"size":2`))
+		}
+		generation.Ready, configuration.Generations = true, []*pb.Generation{generation}
+	}
+}
+
+func TestAccumulatedNamesRequireAFullBuild(t *testing.T) {
+	configuration := &pb.Configuration{}
+	for id := uint64(1); id <= maxListedBytes/256+1; id++ {
+		generation := newGeneration(id, 1, map[string]int{fmt.Sprintf("%0256d", id): 2})
 		if err := PlanIndexes(generation, configuration); err != nil {
 			require.ErrorContains(t, err, "set full")
-			require.Len(t, configuration.Generations[0].Indexes, maxIndexCount)
 			require.NoError(t, PlanIndexes(generation, nil))
 			require.Len(t, generation.Indexes, 2)
 			return
 		}
 		generation.Ready, configuration.Generations = true, []*pb.Generation{generation}
 	}
-	t.Fatal("the number of indexes has no limit")
+	t.Fatal("the listed names have no limit")
 }
