@@ -215,7 +215,7 @@ func (f *proxyFixture) checkResultsOfDroppedGeneration() {
 	body, err := json.Marshal(map[string]any{"generations": generations})
 	require.NoError(f.t, err)
 	f.overrideResponse("generations", http.StatusOK, string(body))
-	f.waitUntil(`!results.hasChildNodes()`)
+	f.waitUntil(`results.textContent === "These results were removed, because g2 has been dropped or paused."`)
 }
 
 func (f *proxyFixture) checkExistingName() {

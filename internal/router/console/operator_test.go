@@ -127,8 +127,8 @@ func (f *operatorFixture) checkQueryExpansion() {
 	f.clickElement("#search button")
 	f.waitForText("#results", "Top 10 of 12 · corrected to tunnel token")
 	f.waitForText("#results .passage", "reset the old vpn token")
-	f.clickElement("#results .hit .link:last-child")
-	f.waitForText("#results .similar", "Similar in g1")
+	f.clickElement("#results .hits:last-child .hit .link:last-child")
+	f.waitForText("#results .hits:last-child .similar", "Similar in g1")
 	f.saveScreenshot("query expansion")
 
 	f.clickElement("#edit-synonyms")

@@ -33,6 +33,8 @@ export class ApiError extends Error {
   }
 }
 
+export class RepeatedNameError extends SyntaxError {}
+
 /**
  * @param {string} text
  * @returns {any} A number that a double would round, as in a filter, keeps its digits for JSON.stringify.
@@ -40,6 +42,31 @@ export class ApiError extends Error {
 export function parseJson(text) {
   return JSON.parse(text, (_, value, {source = String(value)} = {}) =>
     typeof value === "number" && source !== String(value) && source !== "-0" ? JSON.rawJSON(source) : value);
+}
+
+/**
+ * @param {string} text
+ * @returns {any} The result of parseJson. Like the API, it refuses a repeated name, of which JSON.parse keeps only the last.
+ */
+export function parseInputJson(text) {
+  const value = parseJson(text);
+  /** @type {Set<string>[]} The names of each open object. */
+  const nameSets = [];
+  for (const [token, string, colon] of text.matchAll(/("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]/g)) {
+    if (token === "{") nameSets.push(new Set());
+    else if (token === "}") nameSets.pop();
+    else if (colon) {
+      const [names, name] = [nameSets[nameSets.length - 1], JSON.parse(string)];
+      if (names.has(name)) throw new RepeatedNameError(`the name ${string} is repeated in one object`);
+      names.add(name);
+    }
+  }
+  return value;
+}
+
+/** @returns {string} */
+export function generateRequestId() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 
 /** @returns {?string} */
@@ -70,11 +97,12 @@ async function abortIfUnresponsive(request) {
  * @param {string} method
  * @param {string[]} segments The path after /v1, without percent-encoding.
  * @param {object} [body]
- * @param {{parameters?: Record<string, string>, signal?: AbortSignal, onResponse?: (response: Response) => void, sequence?: bigint}} [options]
- *   A change needs sequence. It then takes effect at most once, and not after a conflicting change that followed sequence.
+ * @param {{parameters?: Record<string, string>, signal?: AbortSignal, onResponse?: (response: Response) => void, sequence?: bigint,
+ *   requestId?: string}} [options]
+ *   A change needs sequence. It then takes effect at most once for each requestId, and not after a conflicting change that followed sequence.
  * @returns {Promise<any>} The JSON of the response, or null if it has none.
  */
-export async function callApi(method, segments, body, {parameters, signal, onResponse, sequence} = {}) {
+export async function callApi(method, segments, body, {parameters, signal, onResponse, sequence, requestId} = {}) {
   // A browser resolves these segments, even percent-encoded, so the request would reach another resource.
   if (segments.some((segment) => segment === "." || segment === "..")) {
     throw new Error('A browser cannot address the identifiers "." and "..". Use the command line.');
@@ -88,7 +116,7 @@ export async function callApi(method, segments, body, {parameters, signal, onRes
     const headers = new Headers({Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json"});
     if (sequence !== undefined) {
       headers.set("Genswitch-Sequence", `${sequence}`);
-      headers.set("Genswitch-Request-Id", crypto.getRandomValues(new Uint32Array(4)).join("-"));
+      headers.set("Genswitch-Request-Id", requestId ?? generateRequestId());
     }
     const response = await fetch(`../v1/${segments.map(encodeURIComponent).join("/")}${parameters ? `?${new URLSearchParams(parameters)}` : ""}`, {
       method,

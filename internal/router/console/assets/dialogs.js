@@ -1,9 +1,9 @@
 // The changes that need confirmation. Each carries the epoch, the generation ID and the sequence of the view from
 // which its dialog opened. So it is refused if someone else has made a conflicting change since.
 
-import {ApiError, callApi, getViewSequence, parseJson, readSequence} from "./api.js";
+import {ApiError, callApi, generateRequestId, getViewSequence, parseJson, readSequence} from "./api.js";
 import {clearOutput, createBadge, createElement, createNote, findElement, formatDuration, runAction} from "./dom.js";
-import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
+import {clearFieldErrors, readJsonObject, readText, rejectNamedField} from "./fields.js";
 import {trackRequest} from "./interruption.js";
 
 /** @typedef {import("./api.js").Route} Route */
@@ -139,6 +139,8 @@ export function openCreateDialog(existingNames, sequence) {
     runAction(estimateButton, estimate, async () => estimateBuild(readJsonObject(scheme, "scheme"), full.checked));
   };
   preset.oninput = scheme.oninput = full.oninput = () => clearOutput(estimate);
+  /** @type {Map<string, string>} The IDs of the requests whose outcome is unknown, by body. A repetition gets the first one's answer. */
+  const requestIds = new Map();
   openDialog("New generation", "primary", "Start the build", sequence, [
     createElement("label", {}, "Name", name),
     presetError ? createElement("p", {className: "error"}, presetError) : createElement("label", {}, "Preset", preset),
@@ -148,8 +150,17 @@ export function openCreateDialog(existingNames, sequence) {
     createNote("The build runs beside live traffic, and changes no answer until a cutover."),
   ], async (signal, sendChange) => {
     const body = {name: readText(name, "name"), scheme: readJsonObject(scheme, "scheme"), full: full.checked};
+    const key = JSON.stringify(body);
+    const requestId = requestIds.get(key) ?? generateRequestId();
+    requestIds.set(key, requestId);
     let isCreated = false;
-    await sendChange("POST", ["generations"], body, {signal, onResponse: ({status}) => { isCreated = status === 201; }});
+    await sendChange("POST", ["generations"], body, {signal, requestId, onResponse: ({status}) => { isCreated = status === 201; }})
+      .catch((error) => {
+        // A refusal for lack of disk space, say, must not be repeated once there is space.
+        if (error instanceof ApiError && error.status === 409) requestIds.delete(key);
+        rejectNamedField(error, {name: "#generation-name", scheme: "#scheme"});
+      });
+    requestIds.delete(key);
     if (!isCreated) throw new Error(`${body.name} already exists with this scheme, so no build was started. Choose another name.`);
   });
 }
@@ -254,7 +265,7 @@ export async function openSynonymsDialog(org) {
     createNote('A set such as ["sso", "single sign on"] makes each entry find the others. It holds at once, in every generation.'),
   ], async (signal, sendChange) => {
     const body = {...readJsonObject(text, "value of synonyms"), version: parseJson(String(nextVersion))};
-    const {result} = await sendChange("PUT", ["orgs", org, "synonyms"], body, {signal});
+    const {result} = await sendChange("PUT", ["orgs", org, "synonyms"], body, {signal}).catch((error) => rejectNamedField(error, {sets: "#synonyms"}));
     if (result === "superseded") throw new Error("Nothing was saved, because a later version has been written since this dialog opened.");
   });
 }

@@ -57,7 +57,7 @@ export function createWrappingText(text) {
 }
 
 /**
- * @param {string[]} headings
+ * @param {Content[]} headings
  * @param {(Content | number)[][]} rows
  * @returns {HTMLTableElement}
  */

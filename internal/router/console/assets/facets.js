@@ -47,7 +47,7 @@ function formatValue(value) {
 export function createFacetTables({facets = {}, range_facets: rangeFacets = {}}) {
   /** @type {(name: string, rows: [string, number][], note?: string) => HTMLElement} */
   const createFacet = (name, rows, note) => createElement("div", {className: "facet"},
-    createTable([name, "Matches"], rows.map(([label, count]) => [createWrappingText(label), count])), note ? createNote(note) : "");
+    createTable([createWrappingText(name), "Matches"], rows.map(([label, count]) => [createWrappingText(label), count])), note ? createNote(note) : "");
   /** @type {(range: Record<string, unknown>) => string} */
   const formatRange = (range) => Object.entries(range).map(([operator, bound]) => `${BOUND_SYMBOLS[operator]} ${formatValue(bound)}`).join(", ");
   return [

@@ -1,7 +1,7 @@
 // Readers of form fields. Each shows the cause of invalid input beside its field, and throws a FieldError.
 
-import {parseJson} from "./api.js";
-import {createElement, FieldError} from "./dom.js";
+import {ApiError, parseInputJson} from "./api.js";
+import {createElement, FieldError, findElement} from "./dom.js";
 
 /** @typedef {HTMLInputElement | HTMLTextAreaElement} Field */
 
@@ -12,10 +12,24 @@ import {createElement, FieldError} from "./dom.js";
  * @returns {never}
  */
 function rejectField(field, message) {
+  clearFieldErrors(field.form ?? document);
   field.after(createElement("span", {className: "error", role: "alert"}, message));
   field.ariaInvalid = "true";
   field.focus();
   throw new FieldError(message);
+}
+
+/**
+ * The API starts the message of an invalid request with the name of its member.
+ * @param {unknown} error
+ * @param {Record<string, string>} selectorByMember
+ * @returns {never} It rejects the field of that member, or else throws error.
+ */
+export function rejectNamedField(error, selectorByMember) {
+  if (!(error instanceof ApiError) || error.status !== 400 && error.status !== 413) throw error;
+  const member = error.message.split(/\W/)[0];
+  if (!Object.hasOwn(selectorByMember, member)) throw error;
+  return rejectField(findElement(selectorByMember[member]), error.message);
 }
 
 /** @param {ParentNode} form */
@@ -49,7 +63,7 @@ export function readJsonObject(field, subject) {
   const text = readText(field, subject);
   if (!text.startsWith("{")) rejectField(field, `The ${subject} must be a JSON object, of the form {"name": "value"}.`);
   try {
-    return parseJson(text);
+    return parseInputJson(text);
   } catch (error) {
     const hint = /[“”„]/.test(text) ? ' It has typographic quotes, but only " delimits a string.' : "";
     return rejectField(field, `The ${subject} is not valid JSON: ${/** @type {Error} */ (error).message}.${hint}`);

@@ -1,16 +1,17 @@
 // One query, or the router's recent queries, on two generations.
 
-import {callApi, parseJson} from "./api.js";
+import {ApiError, callApi, parseInputJson, RepeatedNameError} from "./api.js";
 import {openSynonymsDialog} from "./dialogs.js";
 import {clearOutput, createBadge, createElement, createErrorReport, createNote, createTable, createWrappingText, findElement, formatShare, runAction} from "./dom.js";
 import {createFacetTables, readListOptions, showListOptions} from "./facets.js";
-import {clearFieldErrors, readJsonObject, readText} from "./fields.js";
+import {clearFieldErrors, readJsonObject, readText, rejectNamedField} from "./fields.js";
 
 /**
  * @typedef {{org: string, user: string, query: string, syntax?: string, operator?: string, typos?: string, passages?: number,
  *   filter?: object, min_matching_words?: number} & import("./facets.js").ListOptions} Query
  * @typedef {{text: string, start: number, end: number, score: number}} Passage
- * @typedef {{id: string, version: unknown, score: number, title: string, snippet: string, highlights: [number, number][], passages?: Passage[]}} Hit
+ * @typedef {{id: string, version: unknown, score: number, title: string, snippet: string, highlights: [number, number][], passages?: Passage[],
+ *   attributes?: Record<string, unknown>}} Hit
  * @typedef {{generation: string, stale: boolean, corrected_query?: string, total: number, total_is_estimate?: boolean,
  *   hits: Hit[]} & import("./facets.js").Counts} Answer
  * @typedef {{term: string, tf: number, df: number, idf: number, score: number}} TermScore
@@ -21,36 +22,61 @@ const MAX_QUERY_FILE_BYTES = 16 << 20;
 /** Half of the last digit that is shown. */
 const SCORE_TOLERANCE = 0.0005;
 
-/** The IDs of the generations in the two lists. A name can be used again. */
-let offeredIds = "";
+const FIELD_BY_MEMBER = {
+  org: "#org", user: "#user", query: "#query", filter: "#filter", sort: "#sort", group_by: "#group-by", facets: "#facets", range_facets: "#range-facets",
+};
+
+/** @type {Map<string, string>} The identity of each generation in the two lists, by its name, which can be used again. */
+let offeredIds = new Map();
+/** @type {Map<string, string[]>} The generations of what each output shows or waits for, by its selector. */
+const shownNames = new Map();
+/** @type {(string | undefined)[]} The generations that answer queries which name none. */
+let routedNames = [];
 
 function checkGenerationsAreKnown() {
-  if (offeredIds === "") throw new Error("The generations are unknown, because the control group has not answered since this page was loaded.");
-}
-
-/** @returns {string[]} The names of the baseline and the candidate. */
-function getSelectedGenerations() {
-  return [findElement("#baseline").value, findElement("#candidate").value];
+  if (offeredIds.size === 0) throw new Error("The generations are unknown, because the control group has not answered since this page was loaded.");
 }
 
 /**
- * Offers the generations that answer queries. When that set changes, it selects the active one and its counterpart,
+ * @param {string} selector The output that is to show their answers.
+ * @returns {string[]} The names of the baseline and the candidate.
+ */
+function takeSelectedGenerations(selector) {
+  const names = [findElement("#baseline").value, findElement("#candidate").value];
+  shownNames.set(selector, names.filter(Boolean));
+  return names;
+}
+
+/**
+ * Offers the generations that answer queries. Unless two of them are selected, it selects the active one and its counterpart,
  * with the older as the baseline, so that a cutover does not swap them.
  * @param {import("./api.js").Generation[]} generations
  * @param {import("./api.js").Route} route
  */
 export function updateGenerationChoices(generations, route) {
+  routedNames = [route.active, route.rollout?.generation];
   const offered = generations.toSorted((left, right) => left.id - right.id).filter(({state}) => state === "ready" || state === "active");
-  const [names, ids] = [offered.map(({name}) => name), offered.map(({id, snapshot_position: position}) => [id, position]).join()];
-  if (ids === offeredIds) return;
-  offeredIds = ids;
-  const [baseline, candidate] = [findElement("#baseline"), findElement("#candidate")];
+  const earlierIds = offeredIds;
+  offeredIds = new Map(offered.map(({name, id, snapshot_position: position}) => [name, [id, position].join()]));
+  if (JSON.stringify([...offeredIds]) === JSON.stringify([...earlierIds])) return;
+  /** @type {(name: string) => boolean} */
+  const isGone = (name) => !offeredIds.has(name) || offeredIds.get(name) !== earlierIds.get(name);
+  const [baseline, candidate, names] = [findElement("#baseline"), findElement("#candidate"), [...offeredIds.keys()]];
+  let pair = [baseline.value, candidate.value];
+  if (pair[0] === pair[1] || pair.some(isGone)) {
+    const otherNames = names.filter((name) => name !== route.active);
+    const otherName = route.rollout?.generation ?? (names.at(-1) === route.active ? route.rollback_target : undefined) ?? otherNames.at(-1);
+    pair = names.filter((name) => name === route.active || name === otherName);
+  }
   for (const select of [baseline, candidate]) select.replaceChildren(...names.map((name) => new Option(name, name)));
-  const otherNames = names.filter((name) => name !== route.active);
-  const otherName = route.rollout?.generation ?? (names.at(-1) === route.active ? route.rollback_target : undefined) ?? otherNames.at(-1);
-  const pair = names.filter((name) => name === route.active || name === otherName);
   [baseline.value, candidate.value] = [pair[0], pair.at(-1)];
-  for (const selector of ["#comparison", "#results"]) clearOutput(findElement(selector));
+  for (const [selector, shown] of shownNames) {
+    const [output, goneName] = [findElement(selector), shown.find(isGone)];
+    if (goneName === undefined || !output.hasChildNodes()) continue;
+    shownNames.delete(selector);
+    clearOutput(output);
+    output.append(createNote(`These results were removed, because ${goneName} has been dropped or paused.`));
+  }
 }
 
 function clearComparison() {
@@ -63,9 +89,10 @@ export function registerSearchHandlers() {
     showResults(readQueryForm);
   };
   findElement("#syntax").onchange = () => { findElement("#operator").value = findElement("#syntax").value === "plain" ? "or" : "and"; };
-  findElement("#edit-synonyms").onclick = () => runAction(findElement("#edit-synonyms"), findElement("#results"), async () => {
+  findElement("#edit-synonyms").onclick = () => runAction(findElement("#edit-synonyms"), findElement("#synonyms-error"), async () => {
     clearFieldErrors(findElement("#search"));
-    if (findElement("#org").reportValidity()) await openSynonymsDialog(readText(findElement("#org"), "organization"));
+    if (!findElement("#org").reportValidity()) return [];
+    await openSynonymsDialog(readText(findElement("#org"), "organization")).catch((error) => rejectNamedField(error, FIELD_BY_MEMBER));
     return [];
   });
   findElement("#baseline").onchange = findElement("#candidate").onchange = clearComparison;
@@ -75,7 +102,7 @@ export function registerSearchHandlers() {
   fileInput.onchange = () => {
     const [file] = fileInput.files;
     fileInput.value = ""; // Choosing the same file again is then a change.
-    runAction(findElement("#compare-file"), findElement("#comparison"), async () => compareQueries(getSelectedGenerations(), await readQueryFile(file)));
+    runAction(findElement("#compare-file"), findElement("#comparison"), () => compareQueryFile(file));
   };
 }
 
@@ -96,10 +123,14 @@ function readQueryForm() {
 function showResults(getQuery) {
   return runAction(findElement("#search button"), findElement("#results"), async () => {
     checkGenerationsAreKnown();
-    const query = getQuery();
+    findElement("#synonyms-error").replaceChildren();
+    const [names, query] = [takeSelectedGenerations("#results"), getQuery()];
     const {org, user, query: text, syntax, operator, typos, passages, filter, sort, group_by, facets, range_facets, min_matching_words} = query;
     const body = {user, query: text, syntax, operator, typos, passages, filter, sort, group_by, facets, range_facets, min_matching_words, total: true};
-    const outcomes = await Promise.allSettled(getSelectedGenerations().map((generation) => callApi("POST", ["orgs", org, "search"], {...body, generation})));
+    const attributes = group_by ? [group_by] : undefined;
+    const outcomes = await Promise.allSettled(names.map((generation) => callApi("POST", ["orgs", org, "search"], {...body, attributes, generation})));
+    const errors = outcomes.flatMap((outcome) => outcome.status === "rejected" ? [outcome.reason] : []);
+    if (errors.length === 2 && errors[0].message === errors[1].message) rejectNamedField(errors[0], FIELD_BY_MEMBER);
     const baseline = outcomes[0].status === "fulfilled" ? outcomes[0].value : undefined;
     const candidate = outcomes[1].status === "fulfilled" ? outcomes[1].value : undefined;
     return outcomes.map((outcome, side) => outcome.status === "rejected"
@@ -125,10 +156,11 @@ function createHitList(query, answer, otherAnswer) {
     const explanation = createElement("div", {className: "explanation"});
     const score = createToggle(hit.score.toFixed(3), "Explain this score", explanation, () => explainHit(query, generation, hit));
     const similarHits = createElement("div", {className: "similar"});
-    const similar = createToggle("similar", "List similar documents", similarHits, () => listSimilarHits(query, hit));
+    // The API lists similar documents only from the generation that answers the organization.
+    const similar = routedNames.includes(generation) ? createToggle("similar", "List similar documents", similarHits, () => listSimilarHits(query, generation, hit)) : "";
     const title = createElement("strong", {title: hit.id}, `${rank + 1}. `, createElement("bdi", {}, hit.title || hit.id));
     return createElement("div", {className: "hit"},
-      createElement("div", {className: "heading"}, title, describeOtherRank(hit.id, rank, otherAnswer), score, similar),
+      createElement("div", {className: "heading"}, title, describeOtherRank(hit, rank, query.group_by, otherAnswer), score, similar),
       createSnippet(hit), ...(hit.passages ?? []).map(createPassage), explanation, similarHits);
   }));
 }
@@ -156,26 +188,44 @@ function createPassage({text, start, end, score}) {
 
 /**
  * @param {Query} query
+ * @param {string} expectedGeneration
  * @param {Hit} hit
  * @returns {Promise<Node[]>}
  */
-async function listSimilarHits({org, user, filter}, hit) {
+async function listSimilarHits({org, user, filter}, expectedGeneration, hit) {
   /** @type {Answer} */
   const {generation, hits} = await callApi("POST", ["orgs", org, "documents", hit.id, "similar"], {user, filter, snippets: false});
-  return [hits.length === 0 ? createNote(`No similar document in ${generation}.`) : createTable([`Similar in ${generation}`, "Title", "Score"],
+  if (generation !== expectedGeneration) return [createNote(`Only ${generation}, which answers this organization, lists similar documents.`)];
+  return [hits.length === 0 ? createNote(`No similar document in ${generation}.`) : createTable([createWrappingText(`Similar in ${generation}`), "Title", "Score"],
     hits.map(({id, title, score}) => [createWrappingText(id), createWrappingText(title), score.toFixed(3)]))];
 }
 
 /**
- * @param {string} id
+ * @param {Hit} hit
+ * @param {string} [groupBy]
+ * @returns {string} A text that is equal for the hits of one group, whichever way they write its number or its timestamp.
+ */
+function getGroupKey({id, attributes = {}}, groupBy) {
+  const values = (groupBy && Object.hasOwn(attributes, groupBy) ? [attributes[groupBy]].flat() : []).filter((value) => value !== null);
+  return values.length === 0 ? `id ${id}` : `values ${values.map((value) => {
+    const text = JSON.stringify(value);
+    if (typeof value === "object" && /[.e]/i.test(text)) return Number(text);
+    const match = /^"(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d)(?:\.(\d*?)0*)?(Z|[+-]\d\d:\d\d)"$/.exec(text);
+    return match ? `time ${Date.parse(match[1] + match[3])} ${match[2] ?? ""}` : text;
+  })}`;
+}
+
+/**
+ * @param {Hit} hit
  * @param {number} rank
+ * @param {string | undefined} groupBy
  * @param {Answer} [otherAnswer]
  * @returns {HTMLElement | string}
  */
-function describeOtherRank(id, rank, otherAnswer) {
+function describeOtherRank(hit, rank, groupBy, otherAnswer) {
   if (!otherAnswer) return "";
   const {generation, total, hits} = otherAnswer;
-  const otherRank = hits.findIndex((hit) => hit.id === id);
+  const otherRank = hits.findIndex((other) => getGroupKey(other, groupBy) === getGroupKey(hit, groupBy));
   if (otherRank >= 0) return otherRank === rank ? "" : createBadge(`#${otherRank + 1} in ${generation}`, "");
   return createBadge(total > hits.length ? `not in ${generation}'s top ${hits.length}` : "only here", "warning");
 }
@@ -236,7 +286,7 @@ function createQueryLink(query) {
 
 /** @returns {Promise<Node[]>} */
 async function compareRecentQueries() {
-  const names = getSelectedGenerations();
+  const names = takeSelectedGenerations("#comparison");
   const {queries} = await callApi("GET", ["queries", "recent"]);
   if (queries.length === 0) return [createNote("This router has answered no query in the last hour. Use the search box, or a file of queries.")];
   return compareQueries(names, queries);
@@ -244,16 +294,24 @@ async function compareRecentQueries() {
 
 /**
  * @param {File} file
- * @returns {Promise<Query[]>}
+ * @returns {Promise<Node[]>}
  */
-async function readQueryFile(file) {
+async function compareQueryFile(file) {
+  const names = takeSelectedGenerations("#comparison");
   if (file.size > MAX_QUERY_FILE_BYTES) throw new Error(`${file.name} exceeds the limit of ${MAX_QUERY_FILE_BYTES >> 20} MiB.`);
-  return (await file.text()).split(/\r\n?|\n/).flatMap((line, index) => {
+  const lines = (await file.text()).split(/\r\n?|\n/).map((text, index) => ({text, label: `Line ${index + 1} of ${file.name}`})).filter(({text}) => text.trim());
+  const queries = lines.map(({text, label}) => {
     try {
-      return line.trim() ? [parseJson(line)] : [];
-    } catch {
-      throw new Error(`Line ${index + 1} of ${file.name} is not JSON in UTF-8. The command "generation compare" also reads text and TREC qrels.`);
+      return parseInputJson(text);
+    } catch (error) {
+      throw new Error(error instanceof RepeatedNameError ? `${label}: ${error.message}`
+        : `${label} is not JSON in UTF-8. The command "generation compare" also reads text and TREC qrels.`);
     }
+  });
+  return compareQueries(names, queries).catch((error) => {
+    // The API names a query as queries[3] or queries.3.
+    const match = error instanceof ApiError && /\bqueries[[.](\d+)(?:\]: |[. ])?/.exec(error.message);
+    throw match && lines[Number(match[1])] ? new Error(`${lines[Number(match[1])].label}: ${error.message.replace(match[0], "")}`) : error;
   });
 }
 
