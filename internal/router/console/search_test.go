@@ -126,13 +126,13 @@ func (f *proxyFixture) checkSimilarDocuments() {
 func (f *proxyFixture) checkOtherGenerations() {
 	f.submitSearch("printers", "")
 	f.waitForText("#results .hits:last-child", "1 hit")
-	release, router := make(chan struct{}), f.newRouterProxy()
+	release, router, ctx := make(chan struct{}), f.newRouterProxy(), f.t.Context()
 	f.overrideResponse("recent", http.StatusOK, `{"queries": [{"org": "acme", "user": "u", "query": "printers"}]}`)
 	f.overrides.Store("compare", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		select {
 		case <-release:
 			router.ServeHTTP(writer, request)
-		case <-f.ctx.Done():
+		case <-ctx.Done():
 		}
 	}))
 	f.clickElement("#compare")
