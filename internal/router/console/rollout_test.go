@@ -51,7 +51,7 @@ func TestRolloutInBrowser(t *testing.T) {
 	b.clickElement("#create")
 	b.setValue("#scheme", `{"analyzer": {"tokenizer": "none"}}`)
 	b.clickElement("#dialog-confirm")
-	b.waitForText("#dialog-error", "scheme.analyzer.tokenizer")
+	b.waitForFieldError("#scheme", "scheme.analyzer.tokenizer")
 	b.setValue("#preset", "technical")
 	b.clickElement("#run-estimate")
 	b.waitForText("#estimate", "MB of disk in all")
