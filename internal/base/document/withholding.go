@@ -44,8 +44,16 @@ func RestrictOperation(operation *pb.Operation, number int, failures *withholdin
 		restricted.RequiresStoredValue, restricted.IsWithheld = failure.IsDocument, !failure.IsDocument
 		return restricted
 	default:
-		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: operation.Org, Id: operation.Id, Acl: operation.Acl, IsWithheld: true}
+		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: operation.Org, Id: operation.Id, Acl: operation.Acl, Epoch: GetACLEpoch(operation), IsWithheld: true}
 	}
+}
+
+// GetACLEpoch returns the epoch that a put or a set_acl names for its ACL.
+func GetACLEpoch(operation *pb.Operation) uint64 {
+	if operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ACL {
+		return operation.Epoch
+	}
+	return operation.AclEpoch
 }
 
 // NarrowsLists reports whether stored, which may be nil, has readers, and incoming drops one of its allow list or adds to its deny list.

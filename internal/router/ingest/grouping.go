@@ -1,7 +1,7 @@
 package ingest
 
 import (
-	"slices"
+	"context"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -11,26 +11,30 @@ import (
 // maxOrderedAlternations is the number of alternations in one organization that are written in their order, with a commit each.
 const maxOrderedAlternations = 16
 
-// groupMemberships bounds the stages of each organization that has over maxAlternations. First each membership change is written if it
-// repeats the stored value, and otherwise closes its register. The documents follow, and then the changes that remain. A closed membership
-// grants only what both of its values do, and opens with its last line. So every state grants only what a prefix of the lines does.
-func groupMemberships(current *clustermap.Map, steps []step, maxAlternations int) []step {
-	isGrouped := findAlternatingOrgs(current, steps, maxAlternations)
+// groupMemberships returns steps in an order with fewer stages for each organization that has over maxAlternations. It first closes the
+// memberships that change, and moves only those behind the documents. A closed membership grants only what both of its values do, and
+// opens with its last line, whichever older writes arrive meanwhile. An open one would admit those, so its line keeps its position.
+func (r *Request) groupMemberships(ctx context.Context, current *clustermap.Map, steps []step) []step {
+	isGrouped := findAlternatingOrgs(current, steps, r.writer.maxAlternations)
 	if len(isGrouped) == 0 {
 		return steps
 	}
-	var closures, others, memberships []step
+	var closures, ordered, moved []step
 	for _, s := range steps {
-		if !isMembership(s.operation) || !isGrouped[s.key.OrgHash] {
-			others = append(others, s)
-			continue
+		if isMembership(s.operation) && isGrouped[s.key.OrgHash] {
+			s.operation, s.isClosure = s.operation.CloneVT(), true
+			s.operation.IsWithheld, closures = true, append(closures, s)
 		}
-		closure := s
-		closure.operation, closure.isClosure = s.operation.CloneVT(), true
-		closure.operation.RequiresStoredValue, s.followsClosure = true, true
-		closures, memberships = append(closures, closure), append(memberships, s)
 	}
-	return slices.Concat(closures, others, memberships)
+	r.writeSteps(ctx, closures)
+	for _, s := range steps {
+		if s.mayBeApplied = s.line.isRepeated; s.line.Result.Closed {
+			moved = append(moved, s)
+		} else {
+			ordered = append(ordered, s)
+		}
+	}
+	return append(ordered, moved...)
 }
 
 // findAlternatingOrgs returns the hashes of the organizations in which over maxAlternations steps of other partitions follow a membership change.

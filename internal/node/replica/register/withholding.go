@@ -29,7 +29,7 @@ func (s *State) withholdOperation(operation *pb.Operation, outcome pb.Outcome, t
 	if operation.Principal != "" {
 		target, value = &s.Membership, newMembershipValue(operation)
 	}
-	target.closeUntilReplaced(&write{Value: value, timestamp: timestamp})
+	target.closeUntilReplaced(&write{Value: value, epoch: operation.Epoch, timestamp: timestamp})
 	return &pb.WriteResult{Outcome: outcome, IsClosed: target.IsClosed()}
 }
 

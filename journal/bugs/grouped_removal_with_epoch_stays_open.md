@@ -1,0 +1,13 @@
+# A removal with the current epoch closed nothing
+
+**Found by** an independent model-run test of [the grouping](alternating_lines_delay_revocation.md).
+
+**Symptom** After a repair, a correct removal had the mistake's version and named the epoch. The member read the puts behind it. A withheld line had the same defect.
+
+**Cause** A closure ignored the epoch, and took the line for the repeated mistake.
+
+**Fix** A write that names the epoch closes its register. A grouped line also moves only if its register has closed.
+
+**Test** `TestWithheldRevocationWithTheCurrentEpochClosesItsRegister`.
+
+**Cost** None. Record format 4 keeps its results.
