@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -46,14 +45,15 @@ func TestWaitingForCongestedNodesAddsFewCalls(t *testing.T) {
 	const requestCount = 300
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for _, node := range f.nodes {
-			node.roundTripDelay.Store(int64(3 * maxPromptRoundTrip))
+			node.roundTripDelay.Store(int64(2 * maxPromptDelay))
+			node.roundTripStep.Store(int64(2 * maxPromptDelay))
 		}
 		f.sendSlowRequests(requestCount, 4*time.Second)
 		var callCount int64
 		for _, node := range f.nodes {
 			callCount += node.callCount.Load() + node.describeCount.Load()
 		}
-		require.Less(t, callCount, int64(2*requestCount+balance.MaxRepetitionBurst))
+		require.Less(t, callCount, int64(4*requestCount))
 		require.True(t, f.IsCongested())
 		// The budget is empty, and the leader must still be confirmed.
 		result, err := f.callControl()
@@ -62,8 +62,11 @@ func TestWaitingForCongestedNodesAddsFewCalls(t *testing.T) {
 	})
 }
 
-func TestSlowWorkAndSilentNodesAreNoCongestion(t *testing.T) {
+func TestSlowWorkSlowNetworksAndSilentNodesAreNoCongestion(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, node := range f.nodes {
+			node.roundTripDelay.Store(int64(3 * maxPromptDelay))
+		}
 		f.sendSlowRequests(50, 4*time.Second)
 		require.False(t, f.IsCongested())
 		for _, node := range f.nodes {
@@ -75,12 +78,12 @@ func TestSlowWorkAndSilentNodesAreNoCongestion(t *testing.T) {
 	})
 }
 
-func TestFailoverDoesNotWaitForProbesOfSilentNodes(t *testing.T) {
+func TestFailoverDoesNotWaitForProbesOrHedges(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.expectReply(f.callWrite, 1)
 		f.nodes[1].silent.Store(true)
 		f.leader.Store(2)
-		for f.extraCalls.takeToken(maxProbeBurst) {
+		for f.suspectCalls.takeToken(maxCallBurst) || f.extraCalls.takeToken(maxRepetitionBurst) {
 		}
 		startTime := time.Now()
 		f.expectReply(f.callWrite, 2)
@@ -92,12 +95,13 @@ func TestCongestedNodesWithoutLeaderGetFewRetries(t *testing.T) {
 	const requestCount = 100
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for _, node := range f.nodes {
-			node.roundTripDelay.Store(int64(3 * maxPromptRoundTrip))
+			node.roundTripDelay.Store(int64(2 * maxPromptDelay))
+			node.roundTripStep.Store(int64(2 * maxPromptDelay))
 			node.refusal.Store(apierror.New(apierror.ReplicaNotReady, "not ready"))
 		}
 		f.leader.Store(0)
-		for range maxCongestionLead {
-			f.congestion.recordRoundTrip(time.Second)
+		for i := range time.Duration(maxCongestionLead) {
+			f.congestion.recordRoundTrip(i * time.Second)
 		}
 		var requests sync.WaitGroup
 		for range requestCount / 2 {
@@ -108,6 +112,18 @@ func TestCongestedNodesWithoutLeaderGetFewRetries(t *testing.T) {
 		require.Less(t, f.nodes[1].callCount.Load(), int64(2*requestCount))
 		f.leader.Store(2)
 		f.nodes[2].refusal.Store(nil)
+		requests.Wait()
+	})
+}
+
+func TestLateHedgesDoNotKeepANodeSuspected(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var requests sync.WaitGroup
+		requests.Go(func() { f.sendSlowRequests(200, 4*time.Second) })
+		time.Sleep(30 * time.Second)
+		f.suspectNode(f.getMap().Nodes[0])
+		time.Sleep(2 * probeInterval)
+		require.False(t, f.getPeer(1).suspected.Load())
 		requests.Wait()
 	})
 }

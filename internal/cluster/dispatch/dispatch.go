@@ -43,9 +43,11 @@ type Dispatcher struct {
 	// lookups maps a keyspace.PartitionID to its *leaderLookup.
 	lookups sync.Map
 	// budget bounds early hedges, and the retries of reads after Overloaded.
-	budget     balance.Budget
-	extraCalls extraCallBudget
-	congestion congestionDetector
+	budget balance.Budget
+	// suspectCalls bounds the probes and lookups at suspected nodes. extraCalls bounds those at other nodes, late hedges and
+	// retries. With one budget, either kind could take every token.
+	suspectCalls, extraCalls callBudget
+	congestion               congestionDetector
 
 	// ctx ends the probes of suspected nodes.
 	ctx    context.Context
@@ -55,7 +57,10 @@ type Dispatcher struct {
 // New returns a Dispatcher that finds replicas in the result of getMap, which may be nil.
 func New(pool *transport.Pool, getMap func() *clustermap.Map) *Dispatcher {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Dispatcher{pool: pool, getMap: getMap, workers: workerpool.New(ctx), extraCalls: extraCallBudget{startTime: time.Now()}, ctx: ctx, cancel: cancel}
+	return &Dispatcher{
+		pool: pool, getMap: getMap, workers: workerpool.New(ctx), ctx: ctx, cancel: cancel,
+		suspectCalls: callBudget{startTime: time.Now(), tokenInterval: suspectCallInterval}, extraCalls: callBudget{startTime: time.Now(), tokenInterval: extraCallInterval},
+	}
 }
 
 // Close ends the Dispatcher's background probes. It does not close the pool.

@@ -83,7 +83,7 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 		startTime      = time.Now()
 		lookupDone     <-chan struct{}
 	)
-	d.extraCalls.recordRequests(1)
+	d.recordRequests(1)
 	timer := time.NewTimer(lookupInterval)
 	defer timer.Stop()
 	for ctx.Err() == nil {
