@@ -13,11 +13,15 @@ Each kind had a limit for one node or one group. A router with five requests a s
 | A number of concurrent probes for each router | Not built. Four slots at a round trip of 100 ms are 40 calls a second, eight times that router's requests. |
 | Back off exponentially within each request | Not built. An election takes 1 to 2 s, so every failover would take longer. |
 | Exempt nodes that answer within 200 ms | Not built. Free calls would keep the round trips just under that. |
-| **One token bucket for each router,** with a token for 4 requests and two a second | Chosen. A probe or lookup that ends within 50 ms is free, so a healthy cluster with a dead node behaves as before. |
+| **A token bucket for each router,** with a token for 4 requests and two a second | Chosen. A probe or lookup that is not late is free, so a healthy cluster with a dead node behaves as before. |
 | Lower the admission limit whenever all requests take over 500 ms | The tester's prototype. By reading, a slow disk or large puts would also lower it to 2. |
 | Halve it only while round trips are late too, and all requests take over 1 s | Built, and removed by the commit "Remove the admission limit for congestion". A slow network looks the same, so `slow_links_lose_leaders` got 429. The runs below show no clear gain, and it refused most requests while the cores stayed full. |
 
-The bucket has three levels. Probes of suspected nodes may take 16 tokens, late hedges and retries 24, and lookups and lease renewals 32. With one level, the probes of a few silent nodes would take every token that a failover needs.
+Two parts of the first version were wrong:
+
+- It had one bucket with three levels, the lowest for suspected nodes. In a test, late hedges held the bucket below that level, so no node was probed again. Suspected nodes now have their own bucket.
+- It called every round trip of over 50 ms late. Over links of 400 ms nothing was free, and `slow_links_lose_leaders` failed 11 of 16 runs, against 4 of 12 before. Compared with the last eight round trips, it failed 3 of 8.
+  Those runs had one core for each cluster. The remaining failures are changes of leaders, as before.
 
 ## What remained after the first version
 
@@ -56,5 +60,6 @@ Above about 80%, a further tenth of load or a stall of the machine fills the cor
 | --- | --- | --- | --- | --- |
 | Before; 49% | **Still overloaded after 64 s,** with 92% of the queries failing. I ended the run. | | | Not checked |
 | First version; 55% | 5 | None | None | 0 |
+| Without the admission limit, and with relative round trips; 63% | 7 | None | None | 0 |
 
-The last run exited with 1, because the script then counted the first second of the build toward the wait before it.
+The first version's run exited with 1, because the script then counted the first second of the build toward the wait before it.

@@ -15,7 +15,7 @@
 | Polls of a generation | Clients × nodes | Concurrent polls share one survey. |
 | Splits in one round | Nothing: 8, even on 1,000 nodes | A quarter of the nodes, and at least 8 |
 
-The lease's bound has a price. A router that reaches only one of 33 copysets finds it with a chance of about a quarter in each attempt of 3 s, and then keeps it.
+The lease's bound had a price, [until renewals left failed nodes](bugs/lease_renewal_misses_live_partition.md). A router that reached only one of 33 copysets found it with a chance of about a quarter in each attempt of 3 s.
 
 ## Overload that outlasts its cause
 
@@ -44,7 +44,7 @@ Later runs had all 40,000 organizations, on 12 cores of which the live load take
 | The same; 500,000 | 0.4 s | It recovered. |
 | The same; 2 million | 3.0 s | It was recovering after 7 s. |
 
-So fewer offers showed no gain, and **the cause of the collapse is unknown:** that run has no profile. At the start of a build, the nodes scan their stores and plan their units at the priority of requests, which fills the cores.
+So fewer offers showed no gain. That run has no profile, and [the cause was found later](extra-calls.md). At the start of a build, the nodes scan their stores and plan their units at the priority of requests, which fills the cores.
 Routers then add leader lookups and probes. Those are bounded for each group and each node, which is no bound for a router with a few requests a second.
 
 ## The controller with 1,000 nodes
