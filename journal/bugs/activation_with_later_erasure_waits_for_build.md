@@ -6,8 +6,9 @@
 
 **Cause** A regression of [the fix that installs later erasures](activation_ignores_recorded_erasure.md). It passes the activation to the loader, where a restore that does not follow waits for its generations.
 
-**Fix** A loader that has had only erasures to install waits for no build. A field in the request's source would be exact, but needs cluster version 2, and 5489277e does not wait.
+**Fix** The controller remembers the requests that would have opened at once, and their loader waits for no build. A field in the source would need cluster version 2, and 5489277e does not wait.
+The first attempt inferred that from the loader having only erasures to install, and [opened with a wrong route](later_erasure_keeps_route_of_failed_backup.md).
 
 **Test** `backup.TestLaterErasuresAddNoWaitForABuild`, and the case of this name.
 
-**Cost** A restore that has moved on to a backup with another generation can also open with the previous one, if its activation is requested or resumed after the load and there are later erasures.
+**Cost** If the controller changes during such an activation, it waits for the build until `restore activate` is run.

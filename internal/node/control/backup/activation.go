@@ -68,6 +68,15 @@ func describeUnknownErasures(loaded *pb.Restore, cause string) string {
 	return fmt.Sprintf("erasures after backup %d may be missing, so repeat them here: %s", loaded.LastBackup.Sequence, cause)
 }
 
+type loadedBackupKey struct {
+	restoreID string
+	sequence  uint64
+}
+
+func getLoadedBackupKey(running *pb.Restore) loadedBackupKey {
+	return loadedBackupKey{running.Id, running.LastBackup.GetSequence()}
+}
+
 // hasFailedActivation reports whether running was to open with a later backup than its last complete one, and could not load that.
 // At cluster version 1, it can be a standby after a planned move.
 func hasFailedActivation(running *pb.Restore) bool {
@@ -88,6 +97,7 @@ func (c *Coordinator) activateLoadedBackup(ctx context.Context, loaded *pb.Resto
 	} else if loaded.Source.Sequence > goal.Sequence {
 		warning = joinWarnings(fmt.Sprintf("the target opens with backup %d, before it has loaded backup %d", goal.Sequence, loaded.Source.Sequence), warning)
 	}
+	c.immediateActivations.Store(getLoadedBackupKey(loaded), true)
 	updated, err := c.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error {
 		running := findRestore(next, loaded.Id)
 		if running == nil || !hasSameGoal(running.Source, loaded.Source) || running.LastBackup.Sequence != goal.Sequence || restore.CheckTakesUploads(running) != nil {

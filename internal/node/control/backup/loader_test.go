@@ -181,23 +181,26 @@ func TestFailedActivationOpensOnlyANamedBackup(t *testing.T) {
 }
 
 func TestLaterErasuresAddNoWaitForABuild(t *testing.T) {
-	f := newFixture(t)
-	f.addBackup(1, 1, 0)
-	f.addStandby()
-	f.MirrorGenerations = func(*pb.ClusterMap, *pb.BackupManifest) (bool, error) { return false, nil }
-	f.updateMap(func(next *pb.ClusterMap) {
-		standby := next.Configuration.Restores[0]
-		standby.UploadNumber, standby.Position = 1, cut.FormatPosition(1, f.Pool.GetClusterID())
-		standby.Source = &pb.RestoreSource{Url: f.url, Sequence: 1, Activates: true}
-	})
-	isReady := func(l *loader) bool {
-		l.job, l.restoreID, l.source = f.newJob(), "standby", f.getStandby().Source
-		isCurrent, err := l.loadNextBackups(t.Context(), f.getStandby())
+	for _, follows := range []bool{true, false} {
+		f := newFixture(t)
+		f.addBackup(1, 1, 0)
+		f.addStandby()
+		f.MirrorGenerations = func(*pb.ClusterMap, *pb.BackupManifest) (bool, error) { return false, nil }
+		f.updateMap(func(next *pb.ClusterMap) {
+			standby := next.Configuration.Restores[0]
+			standby.UploadNumber, standby.Position, standby.Source.Follows = 1, cut.FormatPosition(1, f.Pool.GetClusterID()), follows
+		})
+		isReady := func() bool {
+			l := &loader{job: f.newJob(), restoreID: "standby", source: f.getStandby().Source, installedErasures: []string{"shop"}}
+			isCurrent, err := l.loadNextBackups(t.Context(), f.getStandby())
+			require.NoError(t, err)
+			return isCurrent
+		}
+		require.NoError(t, f.newJob().repository.RecordErasures(t.Context(), 2, []string{"shop"}))
+		_, err := f.activateNamedBackup(1)
 		require.NoError(t, err)
-		return isCurrent
+		require.Equal(t, follows, isReady(), "only a standby opens without the backup's generations")
+		require.NoError(t, f.activateStandby())
+		require.True(t, isReady())
 	}
-	require.False(t, isReady(&loader{}))
-	require.NoError(t, f.newJob().repository.RecordErasures(t.Context(), 2, []string{"shop"}))
-	require.True(t, isReady(&loader{installedErasures: []string{"shop"}}))
-	require.False(t, isReady(&loader{installedErasures: []string{"shop"}, hasFoundBackupToLoad: true}))
 }
