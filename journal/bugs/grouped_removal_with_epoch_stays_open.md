@@ -2,7 +2,7 @@
 
 **Found by** an independent model-run test of [the grouping](alternating_lines_delay_revocation.md).
 
-**Symptom** After a repair, a correct removal had the mistake's version and named the epoch. The member read the puts behind it. A withheld line had the same defect.
+**Symptom** After a repair, a correct removal had the mistake's version and named the epoch. The member read the puts behind it. A withheld line had the same defect (`withheld_removal_with_epoch_stays_open`).
 
 **Cause** A closure ignored the epoch, and took the line for the repeated mistake.
 

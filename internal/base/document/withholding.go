@@ -44,7 +44,10 @@ func RestrictOperation(operation *pb.Operation, number int, failures *withholdin
 		restricted.RequiresStoredValue, restricted.IsWithheld = failure.IsDocument, !failure.IsDocument
 		return restricted
 	default:
-		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: operation.Org, Id: operation.Id, Acl: operation.Acl, Epoch: GetACLEpoch(operation), IsWithheld: true}
+		return &pb.Operation{
+			Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: operation.Org, Id: operation.Id, Acl: operation.Acl, Epoch: GetACLEpoch(operation),
+			AwaitedVersion: operation.AwaitedVersion, IsWithheld: true,
+		}
 	}
 }
 

@@ -340,13 +340,16 @@ func TestEveryPutPrecedesALaterMembership(t *testing.T) {
 	require.NotContains(t, writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...)), "unavailable")
 }
 
-func TestWithheldRevocationOfARefusedGrantFailsTheRequest(t *testing.T) {
+func TestRetriedPutPassesNoWithheldRevocation(t *testing.T) {
 	for firstWindowCount := range 3 {
-		request := startUnlimitedBulk(newSimulatedCluster(t).newWriter())
+		cluster, put := newSimulatedCluster(t), newPut(wholeOrg, "d", 2, &pb.ACL{Version: 2, Allow: []string{testUser}})
+		request := startUnlimitedBulk(cluster.newWriter())
 		request.RefuseEdits(errOverloaded)
-		lines := newLines(setInvalid(newPut(wholeOrg, "d", 1, nil)), newPut(wholeOrg, "d", 2, &pb.ACL{Version: 2, Allow: []string{testUser}}), newSetACL(wholeOrg, "d", 3))
+		lines := newLines(setInvalid(newPut(wholeOrg, "d", 1, nil)), put, newSetACL(wholeOrg, "d", 3))
 		codes := append(writeLines(t, request, lines[:firstWindowCount]), writeLines(t, request, lines[firstWindowCount:])...)
 		require.Equal(t, []string{"invalid_request", "overloaded", "withheld"}, codes)
-		require.ErrorContains(t, request.GetError(), "repeat the whole request")
+		require.NoError(t, request.GetError())
+		cluster.registers.applyOperation(t, put)
+		require.False(t, cluster.registers.canRead(getRowID(put)))
 	}
 }

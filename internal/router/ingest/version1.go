@@ -80,7 +80,7 @@ func (w *Writer) readRevocation(ctx context.Context, partition keyspace.Partitio
 			if err != nil {
 				return true, err
 			}
-			mayRevoke = operation.Acl.Version > stored.Acl.GetVersion() && document.NarrowsLists(stored.Acl, operation.Acl)
+			mayRevoke = operation.Acl.Version > stored.Acl.GetVersion() && (operation.AwaitedVersion != 0 || document.NarrowsLists(stored.Acl, operation.Acl))
 		}
 		status, err := client.GetRegister(ctx, &pb.GetRegisterRequest{PartitionId: uint32(partition), Org: operation.Org, Name: name})
 		return mayRevoke || status.GetIsClosed(), err

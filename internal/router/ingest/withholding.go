@@ -4,7 +4,6 @@ import (
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/withholding"
 )
@@ -66,23 +65,6 @@ func (r *Request) setWithheldError(line *Line) {
 	case r.err == nil:
 		r.err = apierror.New(apierror.Unavailable, "line %d must apply after the failed line %d, and its revocation was not written, so repeat the whole request: %s",
 			line.Number, failure.Number, apierror.Convert(line.Err).Detail)
-	}
-	if line.Operation.Acl != nil && !isDecided(line.Err) && line.Result.ACLResult == "" && !line.Result.Closed {
-		r.checkUnwrittenACL(line)
-	}
-}
-
-// checkUnwrittenACL fails the request if line has 424, but may revoke what the retry of an earlier line will grant. Its partition has
-// compared it only with the stored lists.
-func (r *Request) checkUnwrittenACL(line *Line) {
-	key := keyspace.GetOperationKey(line.Operation)
-	if !apierror.HasCode(line.Err, apierror.Withheld) {
-		if r.retriedACLLines == nil {
-			r.retriedACLLines = map[keyspace.Key]int{}
-		}
-		r.retriedACLLines[key] = line.Number
-	} else if number := r.retriedACLLines[key]; number != 0 && r.err == nil {
-		r.err = apierror.New(apierror.Unavailable, "the withheld line %d may revoke what the refused line %d grants, so repeat the whole request", line.Number, number)
 	}
 }
 

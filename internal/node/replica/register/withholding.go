@@ -6,12 +6,14 @@ import (
 )
 
 // MayRevoke reports whether the ACL or the membership of operation may take access away. A closed register's value is unknown, and
-// a new member loses access where the group is denied.
+// a new member loses access where the group is denied. The ACL of a refused put counts if it changes the lists at all: the put's retry
+// will write it, so a later ACL cannot be compared with the stored one.
 func (s *State) MayRevoke(operation *pb.Operation) bool {
 	if operation.Principal != "" {
 		return s.Membership.IsClosed() || s.Membership.IsPresent != (operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER)
 	}
-	return operation.Acl.GetVersion() > s.ACL.Version && (s.ACL.IsClosed() || removesAccess(s.ACL.ACL, operation.Acl))
+	replacesLists := operation.AwaitedVersion != 0 && !HaveEqualLists(s.ACL.ACL, operation.Acl)
+	return operation.Acl.GetVersion() > s.ACL.Version && (s.ACL.IsClosed() || replacesLists || removesAccess(s.ACL.ACL, operation.Acl))
 }
 
 // removesAccess is true for different lists of which one is a digest.
