@@ -189,14 +189,22 @@ func (m orgModel) mayRevoke(line client.Operation) bool {
 	case isMembership(line):
 		return register.isClosed() || register.isPresent != incoming.isPresent
 	default:
+		// The line of a put is here only if its edit was refused.
+		awaitsOtherLists := (line.ACL != nil || line.AwaitedVersion != 0) && !register.hasEqualLists(incoming)
 		return incoming.version > register.version &&
-			(register.isClosed() || register.allow != "" && (hasOther(register.allow, incoming.allow) || hasOther(incoming.deny, register.deny)))
+			(register.isClosed() || awaitsOtherLists || register.allow != "" && (hasOther(register.allow, incoming.allow) || hasOther(incoming.deny, register.deny)))
 	}
 }
 
 func (m orgModel) withholdLine(line client.Operation) {
 	if register, incoming := m.getPermission(line); m.mayRevoke(line) && compareValues(register.value, incoming) == applied {
-		register.closeUntilReplaced(incoming)
+		epoch := line.Epoch
+		if line.ACL != nil {
+			epoch = line.ACL.Epoch
+		}
+		if register.closeUntilReplaced(incoming); epoch == register.epoch {
+			register.refusedVersion = max(register.refusedVersion, incoming.version)
+		}
 	}
 }
 
