@@ -192,3 +192,13 @@ func TestConditionChangesNoHitOrScoreOfTheWords(t *testing.T) {
 		}
 	})
 }
+
+func TestLaterPageFindsATypedWordThatNoDocumentHadAtTheFirst(t *testing.T) {
+	scheme, documents := getPreset(t, "english"), []reference.Document{{ID: "corrected", Body: "upgrade support team"}, {ID: "typed", Body: "upgarde supportteam"}}
+	for _, text := range []string{"upgarde", "upgard*", "supportteam"} {
+		request := newRequest(text, false, true)
+		query := parseCorrected(t, buildIndex(scheme, documents[0]).GetView(), scheme, request, Environment{})
+		require.NotEmpty(t, FormatCorrectedQuery(request, query.GetExpansion()), text)
+		require.Len(t, searchView(t, buildIndex(scheme, documents...).GetView(), query, Options{Limit: 2}), 2, text)
+	}
+}

@@ -130,7 +130,7 @@ func (w *word) applyCorrection(scheme *analysis.Scheme) {
 		}
 		w.QueryText, w.weight = typed, 1-typed.RespelledShare
 		w.IsOptional = correction.wordIndex > 0
-	case len(typed.Alternatives) > 1 || correction.typedText != correction.Word:
+	default:
 		w.addSpellings(typed.Alternatives, 1)
 	}
 	for rank, candidate := range correction.Candidates {
