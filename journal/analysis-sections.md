@@ -34,4 +34,4 @@ One run each of `segment.Builder` on 8.1 MB under `technical`, with `GOGC=20`, o
 | One token of the ligature U+FDFA, which folds to 10 times its bytes | 4.1 s | 1,005 MiB | |
 
 The last one has no token at which a section could end. So `fold_unicode` now keeps only the first 256 KiB of a term, and the classes of the rest, if no later filter
-reads more than that. This holds for every preset. A scheme that splits or rewrites terms after `fold_unicode` still takes that memory.
+reads more than that. This holds for every preset. A scheme that splits or rewrites terms after `fold_unicode` keeps the whole term, and [allocates it at once](bugs/huge_token_exceeds_worker_memory.md).

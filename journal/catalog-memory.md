@@ -105,3 +105,8 @@ After the load, the heap had 57 bytes a document for the catalog and 11 for the 
 
 `bench rebuild --profile small --documents 1000000 --organizations 800 --mean-bytes 130 --traffic-cores 1`, on the same busy machine, ended the main job with 70 bytes a document replica in `catalog` and 22 in `search`: 92, in one run.
 Segments that were not yet written held another 75 MB a node. In a second run, with `--restart`, a killed node was healthy and current after 4.3 s.
+
+## Distinct principals
+
+A report had them at over four times their size, which counted the node's fixed memory too. With 8 cores and no memory limit, 1,600 ACLs of 10,000 distinct principals, 610 MiB as JSON, took a node to 2,094 MiB in one run.
+The manual plans 2,245 MiB for that, and the node stayed below the plan after every batch. Shorter principals have more overhead for their size, and were not measured.

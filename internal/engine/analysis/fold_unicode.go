@@ -3,6 +3,7 @@ package analysis
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"unicode"
@@ -79,9 +80,21 @@ func (p *pipeline) composeCharacter(character []byte) []byte {
 	return composed
 }
 
+// reserveFoldedBytes allocates the folded form of a long term at once. Growing to it would take over twice the memory.
+func (p *pipeline) reserveFoldedBytes(term []byte) {
+	byteCount := sectionBytes // for its variants
+	for _, r := range string(term) {
+		byteCount += len(getFoldedRune(r))
+	}
+	p.termBytes, p.sourceOffsets = slices.Grow(p.termBytes, byteCount), slices.Grow(p.sourceOffsets, byteCount)
+}
+
 // foldPrefix returns t with the first byteCount bytes of its term, folded, at the end of p.termBytes.
 func (p *pipeline) foldPrefix(t pendingToken, byteCount, maxBytes int) pendingToken {
 	term, termStart := p.getTerm(t)[:byteCount], len(p.termBytes)
+	if len(term) > sectionBytes && maxBytes == math.MaxInt {
+		p.reserveFoldedBytes(term)
+	}
 	var omittedClasses runeClass
 	for start := 0; start < len(term); {
 		size, _ := measureCharacter(term[start:])

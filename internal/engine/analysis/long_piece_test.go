@@ -3,6 +3,7 @@ package analysis
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -33,4 +34,15 @@ func TestPipelineHoldsOneSectionOfALongPiece(t *testing.T) {
 		require.GreaterOrEqual(t, len(field.Terms), count, unit)
 		require.LessOrEqual(t, int(analyzer.scratch.pipeline.textBytes), 2*sectionBytes+1, unit)
 	}
+}
+
+func TestFoldingAllocatesALongTermOnce(t *testing.T) {
+	const bytesPerFoldedByte = 5 // with its source offset
+	var p pipeline
+	p.tokenizeText(tokenizeWords, []byte(strings.Repeat("\ufdfa", 50_000)))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	filters[filterFoldUnicode].apply(&p)
+	runtime.ReadMemStats(&after)
+	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), 3*bytesPerFoldedByte*len(p.getTerm(p.tokens[0])))
 }
