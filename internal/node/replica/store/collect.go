@@ -146,8 +146,15 @@ func (s *Store) scanLocations(ctx context.Context, span pebble.KeyRange, visit f
 // measureFiles is approximate for a file that is being appended to. Safety does not depend on it.
 func (s *Store) measureFiles(ctx context.Context) (usages []fileUsage, err error) {
 	files, liveBytes := s.texts.ListFiles(), map[textfile.Number]int64{}
+	infos := map[textfile.Number]textfile.FileInfo{}
+	for _, file := range files {
+		infos[file.Number] = file
+	}
 	err = s.scanLocations(ctx, getRangeSpan(tableTexts, keyspace.FullRange), func(_ []byte, location textfile.Location) error {
-		liveBytes[location.File] += int64(location.Length)
+		// A record beyond the end of a truncated file would otherwise hide as much garbage.
+		if file, isListed := infos[location.File]; !isListed || file.ContainsLocation(location) {
+			liveBytes[location.File] += int64(location.Length)
+		}
 		return nil
 	})
 	if err != nil {

@@ -65,7 +65,12 @@ func (s *Store) readOrRepairRecord(encodedKey []byte, location textfile.Location
 	if record, err = s.config.FetchText(key, bytes.Clone(encodedKey)); errors.Is(err, ErrNoOtherReplica) {
 		return nil, damage
 	} else if err != nil {
-		s.config.Logger.Error("no other replica has supplied an unreadable text", "cause", damage, "error", err)
+		var org, id string
+		scanErr := s.ScanDocuments(keyspace.Range{First: key.Key, Last: key.Key}, func(document Document) error {
+			org, id = document.Org, document.ID
+			return nil
+		})
+		s.config.Logger.Error("no other replica has supplied an unreadable text", "org", org, "id", id, "cause", damage, "error", errors.Join(err, scanErr))
 		return nil, fmt.Errorf("%w: %s", ErrTextUnreadable, damage.Error())
 	}
 	pending := relocation{records: textfile.NewBuffer()}

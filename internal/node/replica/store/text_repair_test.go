@@ -180,3 +180,28 @@ func TestUnreadableTextBlocksNeitherCollectionOfOtherFilesNorScrub(t *testing.T)
 	writer.ApplyOperation(newLongPut(1, 2))
 	require.NoError(t, readAllTexts(writer))
 }
+
+func TestTextsBeyondTheEndOfATruncatedFileHideNoErasedText(t *testing.T) {
+	filesystem, kept := vfs.NewMem(), newLongPut(1, 1)
+	writer := openIdleWriter(t, filesystem)
+	writer.ApplyOperation(storetest.NewPut("erased", "d", 1, erasedMarker, nil))
+	writer.ApplyOperation(kept)
+	require.NoError(t, writer.Sync())
+	content, names := readTextFiles(t, filesystem)
+	truncated := vfs.NewMem()
+	_, err := vfs.Clone(filesystem, truncated, "store", "store")
+	require.NoError(t, err)
+	file, err := truncated.Create(truncated.PathJoin(textDirectory, names[0]), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(content[:len(content)-300])
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	damaged := openIdleWriter(t, truncated)
+	damaged.SetFetchText(func(_ store.TextKey, key []byte) ([]byte, error) { return writer.ReadLocalRecord(key) })
+	require.NotEmpty(t, findFilesWithMarker(t, truncated))
+	eraseAndSweep(t, damaged, "erased")
+	require.NoError(t, damaged.ScrubFiles(t.Context()))
+	require.Empty(t, findFilesWithMarker(t, truncated))
+	damaged.SetFetchText(failFetch)
+	require.NoError(t, readAllTexts(damaged))
+}

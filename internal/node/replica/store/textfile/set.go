@@ -241,6 +241,11 @@ type FileInfo struct {
 	CreatedAt   time.Time
 }
 
+// ContainsLocation reports whether location ends within the file.
+func (f FileInfo) ContainsLocation(location Location) bool {
+	return int64(location.Offset)+int64(location.Length) <= int64(len(fileHeader))+f.RecordBytes
+}
+
 // ListFiles returns the files that are not retired, in no particular order.
 func (s *Set) ListFiles() (infos []FileInfo) {
 	s.mutex.RLock()
