@@ -6,7 +6,7 @@
 
 **Cause** A router allows more time for a large body than the client did.
 
-**Fix** The default timeout of an attempt grows by 4 s for each MiB. Such lines [are also far faster now](alternating_lines_delay_revocation.md), so the script alone no longer shows this fix.
+**Fix** The default timeout of an attempt grows by 4 s for each MiB.
 
 **Test** `TestAttemptOutlastsTheRoutersTimeoutsForALargeBody`.
 

@@ -10,12 +10,12 @@ from local_cluster import log_event, run_case, start_cluster
 PAIR_COUNT = 8000
 
 
-def run_scenario(is_control: bool, repeats_members: bool = False) -> tuple[bool, bool]:
+def run_scenario(is_control: bool) -> tuple[bool, bool]:
     with start_cluster("--nodes", "3", "--routers", "1", "--split-org", "acme=4") as cluster:
         def measure_request(version: int, is_alternating: bool) -> float:
             assert send_lines(cluster, "acme", [build_put(version, "ticket", acl=build_acl(version, "user:eve"))]) == [200]
             acls = [{"op": "set_acl", "id": f"{version}-{number}"} | build_acl(1, "group:agents") for number in range(PAIR_COUNT)]
-            additions = [build_addition(f"{0 if repeats_members else version}-{number}") for number in range(PAIR_COUNT)]
+            additions = [build_addition(f"{version}-{number}") for number in range(PAIR_COUNT)]
             lines = [line for pair in zip(acls, additions) for line in pair] if is_alternating else acls + additions
             start_time = time.monotonic()
             statuses = send_lines(cluster, "acme", [*lines, {"op": "set_acl", "id": "t-17"} | build_acl(version + 1)])

@@ -153,14 +153,10 @@ func (s *sourceSystem) sendUntilApplied(writer *Writer, changes []*pb.Operation)
 }
 
 // runSeeds calls run with a cluster that has the initial state of its source. Every fourth one is at cluster version 1.
-// The second half groups the memberships from the first alternation on.
 func runSeeds(t *testing.T, faultLimit recordFault, run func(*sourceSystem, *simulatedCluster)) {
 	t.Parallel()
-	for seed := range uint64(2 * seedCount) {
+	for seed := range uint64(seedCount) {
 		source, cluster := newSourceSystem(t, seed), newSimulatedCluster(t)
-		if seed >= seedCount {
-			cluster.maxAlternations = 0
-		}
 		cluster.registers = maps.Clone(source.registers)
 		if seed%4 == 0 {
 			cluster.configuration.ClusterVersion = 1

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -135,14 +134,7 @@ func TestPermissionChangesOutlastTheDeadlineOfEdits(t *testing.T) {
 }
 
 func TestUnavailablePartitionGetsOneRecordAndBlocksNoOtherOrg(t *testing.T) {
-	checkUnavailablePartition(t, math.MaxInt, "unavailable")
-	// The last ACL is in the available partition, and passes the closed membership.
-	checkUnavailablePartition(t, maxOrderedAlternations, "applied")
-}
-
-func checkUnavailablePartition(t *testing.T, maxAlternations int, lastACLCode string) {
 	cluster := newSimulatedCluster(t)
-	cluster.maxAlternations = maxAlternations
 	failedCount, healthyID := 0, cluster.known.FindPartition(keyspace.GetHomeKey(wholeOrg)).ID
 	cluster.drawFault = func(request *pb.WriteRequest) recordFault {
 		if request.PartitionId == uint32(healthyID) {
@@ -156,7 +148,7 @@ func checkUnavailablePartition(t *testing.T, maxAlternations int, lastACLCode st
 		operations = append(operations, newSetACL(splitOrg, fmt.Sprint(version), 1), newAddition(splitOrg, version), newAddition(wholeOrg, version))
 	}
 	codes := writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...))
-	require.Equal(t, []string{lastACLCode, "unavailable", "applied"}, codes[len(codes)-3:])
+	require.Equal(t, []string{"unavailable", "unavailable", "applied"}, codes[len(codes)-3:])
 	require.Equal(t, 1, failedCount)
 }
 
@@ -351,5 +343,70 @@ func TestRetriedPutPassesNoWithheldRevocation(t *testing.T) {
 		require.NoError(t, request.GetError())
 		cluster.registers.applyOperation(t, put)
 		require.False(t, cluster.registers.canRead(getRowID(put)))
+	}
+}
+
+func TestWithheldRevocationWithTheCurrentEpochClosesItsRegister(t *testing.T) {
+	removal := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, Org: wholeOrg, Id: "g", Principal: testUser, Version: 5}
+	for epoch := range uint64(2) {
+		cluster, put := newSimulatedCluster(t), newPut(wholeOrg, "d", 1, &pb.ACL{Version: 5})
+		completions := []*pb.Operation{newAddition(wholeOrg, 2), newSetACL(wholeOrg, "d", 2, testUser)}
+		completions[0].RepairToken, completions[1].RepairToken = 1, 1
+		for _, operation := range append([]*pb.Operation{
+			removal, {Kind: pb.OperationKind_OPERATION_KIND_BEGIN_MEMBER_REPAIR, Org: wholeOrg, Id: "g", Principal: testUser, StuckVersion: 5},
+			put, {Kind: pb.OperationKind_OPERATION_KIND_BEGIN_ACL_REPAIR, Org: wholeOrg, Id: "d", StuckVersion: 5},
+		}, completions...) {
+			cluster.registers.applyOperation(t, operation)
+		}
+		lines := newLines(setInvalid(newAddition(wholeOrg, 3)), removal.CloneVT(), put.CloneVT())
+		lines[1].Operation.Epoch, lines[2].Operation.AclEpoch = epoch, epoch
+		require.Equal(t, []string{"invalid_request", "withheld", "withheld"}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines))
+		require.Equal(t, []bool{epoch == 1, epoch == 1}, []bool{lines[1].Result.Closed, lines[2].Result.Closed}, "without the epoch, it repeats the mistake")
+	}
+}
+
+func (c *simulatedCluster) findRemoteID() string {
+	for number := 0; ; number++ {
+		if id := fmt.Sprint(number); c.known.FindPartition(keyspace.GetDocumentKey(splitOrg, id)).ID != 1 {
+			return id
+		}
+	}
+}
+
+// The other sender's lines are older, and arrive in their order after any operation of the request.
+func TestMembershipsOfASplitOrgExposeNoLateText(t *testing.T) {
+	newRemoval := func(version int64) *pb.Operation {
+		removal := newAddition(splitOrg, version)
+		removal.Kind = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
+		return removal
+	}
+	id := rowID{org: splitOrg, id: newSimulatedCluster(t).findRemoteID()}
+	newText := func(version int64) *pb.Operation {
+		return newPut(id.org, id.id, version, &pb.ACL{Version: 1, Allow: []string{"group:g"}})
+	}
+	const secretVersion = 2
+	for name, test := range map[string]struct {
+		stored        *pb.Operation
+		late, request []*pb.Operation
+	}{
+		"repeated addition": {newAddition(splitOrg, 1), []*pb.Operation{newRemoval(2), newText(secretVersion)}, []*pb.Operation{newText(3), newAddition(splitOrg, 3)}},
+		"repeated removal":  {newRemoval(1), []*pb.Operation{newAddition(splitOrg, 2)}, []*pb.Operation{newRemoval(3), newText(secretVersion)}},
+		"removal":           {newAddition(splitOrg, 1), []*pb.Operation{newAddition(splitOrg, 2)}, []*pb.Operation{newRemoval(3), newText(secretVersion)}},
+	} {
+		for lateIndex := range 8 {
+			cluster, operationCount := newSimulatedCluster(t), 0
+			cluster.registers.applyOperation(t, test.stored)
+			cluster.afterOperation = func() {
+				if operationCount++; operationCount == lateIndex+1 {
+					for _, operation := range test.late {
+						cluster.registers.applyOperation(t, operation)
+					}
+				}
+				assert.False(t, cluster.registers.canRead(id) && cluster.registers[id].Content.Version == secretVersion, "%s, operation %d", name, lateIndex)
+			}
+			otherMember := newAddition(splitOrg, 1)
+			otherMember.Principal = "user:other"
+			writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(append([]*pb.Operation{otherMember}, test.request...)...))
+		}
 	}
 }

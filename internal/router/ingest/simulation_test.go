@@ -102,8 +102,7 @@ type simulatedCluster struct {
 	drawFault      func(*pb.WriteRequest) recordFault
 	afterOperation func()
 	// configuration is shared by all maps.
-	configuration   *pb.Configuration
-	maxAlternations int
+	configuration *pb.Configuration
 
 	mutex       sync.Mutex
 	registers   registerTable
@@ -116,7 +115,6 @@ type simulatedCluster struct {
 func newSimulatedCluster(t *testing.T) *simulatedCluster {
 	c := &simulatedCluster{t: t, registers: registerTable{}, drawFault: func(*pb.WriteRequest) recordFault { return noFault }, afterOperation: func() {}}
 	c.configuration = &pb.Configuration{ClusterVersion: uint32(version.Version2)}
-	c.maxAlternations = maxOrderedAlternations
 	c.splitAt(math.MaxUint64 / 2)
 	c.known = c.actual
 	return c
@@ -138,7 +136,7 @@ func (c *simulatedCluster) splitAt(boundary uint64) {
 }
 
 func (c *simulatedCluster) newWriter() *Writer {
-	return &Writer{maxAlternations: c.maxAlternations, sendRecord: c.handleRecord, checkRevocation: c.checkRevocation, config: Config{
+	return &Writer{sendRecord: c.handleRecord, checkRevocation: c.checkRevocation, config: Config{
 		WaitForMap: func(context.Context) (*clustermap.Map, error) { return c.known, nil },
 		LearnSplits: func(context.Context, []*clustermap.Partition) (hasLearned bool) {
 			hasLearned, c.known = c.known != c.actual, c.actual
