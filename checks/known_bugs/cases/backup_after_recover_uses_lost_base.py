@@ -14,7 +14,7 @@ SHOPS = [f"shop{index}" for index in range(2)]
 # Each increment counts as at least 64 KiB, and a base is due above 64 MiB.
 INCREMENT_COUNT = 1030
 INTERVAL_SECONDS = 8
-ATTEMPT_COUNT = 2
+ATTEMPT_COUNT = 10
 
 
 def list_readable_orgs(cluster: Cluster) -> list[str]:
@@ -58,7 +58,7 @@ def run_attempt(is_control: bool) -> tuple[list[str], list[str]]:
 
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
-    for _ in range(ATTEMPT_COUNT):
+    for _ in range(3 if is_control else ATTEMPT_COUNT):
         expected, actual = run_attempt(is_control)
         if expected != actual:
             break

@@ -4,10 +4,9 @@ The node that leads the control group has restarted without the repository's mou
 --control restarts the node with the mount. Needs root, for a mount namespace.
 """
 import tempfile
-import time
 
 from controller_without_mount_stops_standby import restart_as_controller
-from local_cluster import log_event, run_case, start_cluster
+from local_cluster import log_event, poll_until, run_case, start_cluster
 
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
@@ -17,8 +16,10 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         assert cluster.run_command("backup", "create", repository)[0] == 0
         assert cluster.run_command("backup", "schedule", repository, "--every", "1h")[0] == 0
         restart_as_controller(cluster, cluster.nodes[0], None if is_control else mount_point)
-        time.sleep(3)
-        log_event(cluster.run_command("backup", "schedule")[1])
+        if not is_control:
+            assert poll_until(lambda: "mount" in cluster.run_command("backup", "schedule")[1], 30)
+            # This leaves an empty repository in the controller's local directory.
+            assert "not the same storage" in cluster.run_command("backup", "create", repository)[1]
         cluster.require_success("DELETE", "/v1/orgs/shop")
         exit_code, output = cluster.run_command("backup", "erase", repository, "--org", "shop")
         log_event("backup erase:", exit_code, output)
