@@ -10,4 +10,4 @@
 
 **Test** `TestAuditOfDamagedSegmentIsVoidAndRepairsIt`, and the case of this name.
 
-**Cost** That replica's other organizations are not compared in this gate. With one replica, the gate still fails once, and names the damage.
+**Cost** That replica's result for its other organizations is void too. With one replica, the gate still fails once, and names the damage.

@@ -37,6 +37,8 @@ type audit struct {
 	documentCount          uint64
 	isCatalogDamaged       bool
 	yielder                pressure.Yielder
+	// segmentDamage voids the result. The comparison continues, so that one audit finds all damaged segments.
+	segmentDamage error
 }
 
 type mismatchList struct {
@@ -81,7 +83,7 @@ func (a *audit) compareAll(ctx context.Context) error {
 			err = a.compareOrg(ctx, name, enforced[name], *expected)
 		}
 	}
-	return cmp.Or(err, ctx.Err())
+	return cmp.Or(err, ctx.Err(), a.segmentDamage)
 }
 
 // compareOrg takes the digests of an organization in the catalog and in the store.
@@ -99,11 +101,10 @@ func (a *audit) compareOrg(ctx context.Context, name string, actual, expected ca
 			}
 			pinned := index.PinIndex(org)
 			mismatched := a.compareGeneration(ctx, index.GetSettings().Name, pinned.Index, org, view)
-			err := reportDamagedSegments(index, org, pinned.Index)
-			if pinned.Release(); err != nil {
-				return err
-			}
-			if len(mismatched) > 0 {
+			damage := reportDamagedSegments(index, org, pinned.Index)
+			if pinned.Release(); damage != nil {
+				a.segmentDamage = damage
+			} else if len(mismatched) > 0 {
 				index.ReindexDocuments(org, mismatched)
 			}
 		}

@@ -117,12 +117,14 @@ func TestCanceledAuditEndsWithinMembershipsAndWithinAGeneration(t *testing.T) {
 }
 
 func TestAuditOfDamagedSegmentIsVoidAndRepairsIt(t *testing.T) {
-	directory, idPrefix := t.TempDir(), strings.Repeat("x", 200)
+	directory, idPrefix, orgs := t.TempDir(), strings.Repeat("x", 200), []string{splitOrg, "other"}
 	n := openSplitNode(t, directory)
 	r := n.loadParent(1)
 	record := &pb.Record{}
 	for i := range 1000 {
-		record.Operations = append(record.Operations, storetest.NewPut(splitOrg, fmt.Sprint(idPrefix, i, "."), 1, strings.Repeat("ticket ", 20), nil))
+		for _, org := range orgs {
+			record.Operations = append(record.Operations, storetest.NewPut(org, fmt.Sprint(org, idPrefix, i, "."), 1, strings.Repeat("ticket ", 20), nil))
+		}
 	}
 	n.applyRecord(r, record)
 	configuration := r.state.Load().configuration.CloneVT()
@@ -148,7 +150,9 @@ func TestAuditOfDamagedSegmentIsVoidAndRepairsIt(t *testing.T) {
 	require.Len(t, paths, 1)
 	content, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
-	content[bytes.Index(content, []byte(idPrefix+"500."))] ^= 1
+	for _, org := range orgs {
+		content[bytes.Index(content, []byte(org+idPrefix+"500."))] ^= 1
+	}
 	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
 
 	n = openSplitNode(t, directory)
