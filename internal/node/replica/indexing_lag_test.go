@@ -93,3 +93,30 @@ func TestShorterTextWithTooManyTermsForAQueryIsPacedLikeALargeOne(t *testing.T) 
 		require.Equal(t, id == "distinct", apierror.HasCode(err, apierror.Overloaded), "id=%s, error=%v", id, err)
 	}
 }
+
+func TestWaitForLargeTextContinuesInTheChildOfASplit(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	parent, id := n.loadParent(10), "attachment"
+	for !childKeys.Contains(keyspace.GetDocumentKey(splitOrg, id)) {
+		id += "0"
+	}
+	configuration := parent.state.Load().configuration.CloneVT()
+	configuration.Revision, configuration.Generations[0].Paused = 2, true
+	n.applyRecord(parent, &pb.Record{Configuration: configuration})
+	put := storetest.NewPut(splitOrg, id, 1, "ticket", nil)
+	applied := n.applyRecord(parent, &pb.Record{Operations: []*pb.Operation{put}}).state
+	n.splitParent(parent)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	parent.waitForTextAfterSplits(ctx, applied, put)
+	require.Error(t, ctx.Err(), "the wait has ended while the child is paused")
+
+	configuration = configuration.CloneVT()
+	configuration.Revision, configuration.Generations[0].Paused = 3, false
+	n.applyRecord(n.openReplica(splitChildID), &pb.Record{Configuration: configuration})
+	ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	parent.waitForTextAfterSplits(ctx, applied, put)
+	require.NoError(t, ctx.Err())
+}
