@@ -99,7 +99,7 @@ def print_steps(result: dict[str, Any]) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to `genswitch bench`.")
-    parser.add_argument("--load-cores", type=int, default=15, help="send the live load of this many cores")
+    parser.add_argument("--load-cores", type=int, default=14, help="send the live load of this many cores")
     parser.add_argument("--limit-gib", type=float, default=55)
     parser.add_argument("--rebuild", action="store_true", help="run `bench rebuild` under the memory limit instead")
     arguments, bench_flags = parser.parse_known_args()

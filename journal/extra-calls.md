@@ -11,7 +11,7 @@ Each kind had a limit for one node or one group. A router with five requests a s
 | --- | --- |
 | One lookup at a time for each node | Kept, since a failover of many groups then needs few tokens. It still allows 7,200 at once among 300 routers and 24 nodes. |
 | A number of concurrent probes for each router | Not built. Four slots at a round trip of 100 ms are 40 calls a second, eight times that router's requests. |
-| Back off exponentially within each request | Not built. An election takes 1 to 2 s, so every failover would take longer. |
+| Back off within each request | At first rejected, since every failover would take longer. [Added later](#a-few-starved-nodes), with a quarter of the time waited. |
 | Exempt nodes that answer within 200 ms | Not built. Free calls would keep the round trips just under that. |
 | **A token bucket for each router,** with a token for 4 requests and two a second | Chosen. A probe or lookup that is not late is free, so a healthy cluster with a dead node behaves as before. |
 | Lower the admission limit whenever all requests take over 500 ms | The tester's prototype. By reading, a slow disk or large puts would also lower it to 2. |
@@ -35,6 +35,13 @@ Counters in the routers of `overload_outlasts_brief_pause` showed this at 80% of
 
 The first version served 92% of that load 30 s after the pause. With both remedies, a run at 79% served all of it after about 22 s. Those are single runs, and the machine's speed varied.
 The gain of each change by itself was not measured.
+
+## A few starved nodes
+
+I had assumed that an overload makes all nodes late. At 67% of the cores, a build did not: the median query took 15 to 60 ms, and the slowest 30 s. Apparently the busiest nodes got no more CPU time than each of 300 routers.
+So no router saw congestion, and its calls to the prompt nodes were free. At a fifth more load, the routers made about 3,000 lookups and probes a second, and 2,000 writes that found no leader, beside 560 new ones.
+
+A call now spaces its lookups and retries by a quarter of its age, and every further round of a write without a known leader takes a token.
 
 ## Runs
 
@@ -61,5 +68,6 @@ Above about 80%, a further tenth of load or a stall of the machine fills the cor
 | Before; 49% | **Still overloaded after 64 s,** with 92% of the queries failing. I ended the run. | | | Not checked |
 | First version; 55% | 5 | None | None | 0 |
 | Without the admission limit, and with relative round trips; 63% | 7 | None | None | 0 |
+| With two buckets; 67% | 10 | None, but **the build was overloaded for all of its 54 s** | **43 and 44,** with a p99 of 2.7 s. The cause is unknown, and the run failed. | 0 |
 
 The first version's run exited with 1, because the script then counted the first second of the build toward the wait before it.

@@ -3,6 +3,9 @@ package dispatch
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 const (
@@ -16,6 +19,9 @@ const (
 	requestsPerToken                       = 4
 	// Late hedges and retries leave a part of the burst to the lookups that a failover needs.
 	maxCallBurst, maxRepetitionBurst = 24, 16
+
+	// maxExtendedDelay is below leaderlessTimeout.
+	waitTimePerDelay, maxExtendedDelay = 4, 750 * time.Millisecond
 
 	// The nodes are congested while the late round trips lead the prompt ones by minCongestionLead.
 	minCongestionLead, maxCongestionLead = 4, 8
@@ -68,9 +74,13 @@ func (d *Dispatcher) refundIfPrompt(budget *callBudget, startTime time.Time) {
 // AdmitExtraCall reports whether the caller may make a further call because an earlier one is late.
 func (d *Dispatcher) AdmitExtraCall() bool { return d.extraCalls.takeToken(maxCallBurst) }
 
-// admitRetryRound reports whether a call may try the replicas again that have all failed it.
-func (d *Dispatcher) admitRetryRound() bool {
-	return !d.IsCongested() || d.extraCalls.takeToken(maxRepetitionBurst)
+// extendDelay spaces the lookups and retries of a call that has waited since startTime. Those are free at prompt nodes, even if another
+// one is overloaded. The control group is exempt, since its leader needs a confirmation within confirmationTimeout.
+func extendDelay(delay time.Duration, id keyspace.PartitionID, startTime time.Time) time.Duration {
+	if id == clustermap.ControlGroupID {
+		return delay
+	}
+	return max(delay, min(time.Since(startTime)/waitTimePerDelay, maxExtendedDelay))
 }
 
 // congestionDetector counts only answered calls, so silent nodes are no congestion. Racing updates can lose a sample.

@@ -127,3 +127,20 @@ func TestLateHedgesDoNotKeepANodeSuspected(t *testing.T) {
 		requests.Wait()
 	})
 }
+
+func TestCallsThatWaitForPromptNodesBackOff(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.leader.Store(0)
+			for _, node := range f.nodes {
+				node.refusal.Store(apierror.New(apierror.ReplicaNotReady, "not ready"))
+			}
+			call := f.callWrite
+			if isRead {
+				call = f.callRead
+			}
+			f.expectCode(call, apierror.Unavailable)
+			require.Less(t, f.nodes[1].callCount.Load(), int64(CallTimeout/maxRetryDelay/2))
+		})
+	}
+}

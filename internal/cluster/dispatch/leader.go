@@ -59,7 +59,7 @@ type leaderCall[Reply any] struct {
 	failed []callPath
 	// unavailablePath is that of the last attempt whose outcome is unknown, as after a failed connection.
 	unavailablePath callPath
-	// isHeldBack limits this round of attempts to the probable leader.
+	// isHeldBack limits this round of attempts to the probable leader, which a lookup finds more cheaply.
 	isHeldBack bool
 }
 
@@ -96,9 +96,9 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 			return none, err
 		}
 		if c.startNextAttempt(ctx, replicas) {
-			timer.Reset(lookupInterval)
+			timer.Reset(extendDelay(lookupInterval, id, startTime))
 		} else if len(c.running) == 0 {
-			timer.Reset(retryDelay)
+			timer.Reset(extendDelay(retryDelay, id, startTime))
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 		select {
@@ -132,10 +132,10 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 			if err := d.checkWaitLimit(ctx, id, true); err != nil {
 				return none, err
 			}
-			c.failed, c.isHeldBack = nil, len(c.running) == 0 && !d.admitRetryRound()
+			c.failed, c.isHeldBack = nil, len(c.running) == 0 && !d.extraCalls.takeToken(maxRepetitionBurst)
 			if len(c.running) > 0 || c.isHeldBack {
 				lookupDone = d.startLookup(id, replicas)
-				timer.Reset(lookupInterval)
+				timer.Reset(extendDelay(lookupInterval, id, startTime))
 			}
 		case <-ctx.Done():
 		}
