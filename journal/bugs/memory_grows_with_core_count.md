@@ -28,5 +28,5 @@ A heap profile shows about 490 MiB of live heap, half of it heap segments, which
 None was kept. Only the last always met the limit, and missed it again with `GOMAXPROCS=64` (1,077 MiB). It takes five times as many collections, whose cost to queries was not measured.
 `docs/sizing.md` plans 48 MiB for each core beyond 8, which covers all of these peaks.
 
-**Still open without a limit.** The case's bound of 1,066 MiB cannot be met while 32 cores build: their workers alone take about 27 MiB each, and the attempts above cover the node's own share.
+**Still open without a limit.** The case now measures 1,799 MiB against its 1,066. The settings above that met that bound cost five times the collections, for memory that such a machine has, so none was tried again.
 `memory_limit_bounds_node_with_many_cores` checks what can be bounded. Under a limit of 1 GiB, the same load and rebuild with `GOMAXPROCS=32` peaked at 741 MiB, the index cache and the workers included, in one run.
