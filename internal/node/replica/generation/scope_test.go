@@ -36,3 +36,15 @@ func TestIndexKeepsNothingForOrganizationsOutsideItsScope(t *testing.T) {
 	require.Len(t, f.index.getOrgIndexes(), 1)
 	f.requireIndexEqualsStore()
 }
+
+func TestRunningIndexHasNoLagForAScopeWithoutItsBacklog(t *testing.T) {
+	f, o := newBuiltFixture(t)
+	holdRound(o)
+	f.applyOperation(storetest.NewPut(org, "new", 1, "ticket", nil))
+	layout := sharing.Layout{Uses: []*pb.IndexUse{{}, {Orgs: []string{org}}}}
+	f.index.mutex.Lock()
+	f.index.busy[o] = struct{}{}
+	f.index.mutex.Unlock()
+	require.Zero(t, f.index.GetStatusForScope(layout.GetScope(0)).LagSeconds)
+	require.Positive(t, f.index.GetStatusForScope(layout.GetScope(1)).LagSeconds)
+}
