@@ -226,15 +226,18 @@ func (o outbox) deleteEntries(ctx context.Context, acknowledged []change) (super
 				LATERAL (SELECT key, is_revocation FROM search_outbox WHERE id = entry_ids[1] LIMIT 1) AS entry,
 				coalesce((SELECT version FROM search_versions WHERE key = entry.key), 1) AS current_version
 		), completed AS MATERIALIZED (
-			SELECT entry_ids, is_revocation, ARRAY(
+			SELECT entry_ids, is_revocation, key, version, ends_revocations, ARRAY(
 				SELECT id FROM search_outbox WHERE ends_revocations AND key = sent.key AND revoked_version <= sent.version LIMIT $2 FOR UPDATE SKIP LOCKED
 			) AS revocation_ids
 			FROM sent WHERE NOT is_stuck AND (ends_revocations OR NOT is_revocation)
 		), deleted AS (
 			DELETE FROM search_outbox WHERE id = ANY(ARRAY(
 				SELECT id FROM search_outbox WHERE id = ANY(ARRAY(
-					-- Only a put ends the revocations of edited text, so it keeps an entry while some may remain.
-					SELECT unnest(revocation_ids || CASE WHEN is_revocation OR cardinality(revocation_ids) < $2 THEN entry_ids ELSE entry_ids[2:] END) FROM completed))
+					-- Only a put ends the revocations of edited text, so it keeps an entry while some may remain, beyond the limit or locked.
+					SELECT unnest(revocation_ids || CASE WHEN is_revocation OR cardinality(revocation_ids) < $2 AND NOT EXISTS (
+						SELECT FROM search_outbox WHERE ends_revocations AND key = completed.key AND revoked_version <= completed.version
+							AND (due_time = 'infinity' AND id <> ALL(revocation_ids)) IS TRUE OFFSET 0 -- Selects the index on key.
+					) THEN entry_ids ELSE entry_ids[2:] END) FROM completed))
 				FOR UPDATE SKIP LOCKED))
 		), repeated AS (
 			UPDATE search_outbox AS entry SET revoked_version = (SELECT version - 1 FROM search_versions WHERE key = entry.key) WHERE id = ANY(ARRAY(

@@ -118,6 +118,23 @@ func TestPutDeletesItsRevocationsInBoundedSteps(t *testing.T) {
 	}
 }
 
+func TestPutOutlastsALockedRevocationOfItsEdit(t *testing.T) {
+	f := startFixture(t)
+	f.executeFile("outbox.sql")
+	f.executeSQL("INSERT INTO search_outbox (key, revoked_version, due_time) VALUES ('{ticket,acme,1}', NULL, '-infinity'), ('{ticket,acme,1}', 1, 'infinity')")
+	database := f.openOutbox()
+	deletion, err := f.database.Begin(t.Context())
+	require.NoError(t, err)
+	_, err = deletion.Exec(t.Context(), "DELETE FROM search_outbox WHERE id = 2")
+	require.NoError(t, err)
+	for _, expectedCount := range []int{2, 0} {
+		_, err := database.deleteEntries(t.Context(), []change{{EntryIDs: []int64{1}, Version: 1}})
+		_ = deletion.Rollback(t.Context()) // The second call fails.
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, f.countEntries("true"))
+	}
+}
+
 func TestCommentsInChangesFileAreNoStatements(t *testing.T) {
 	f := startFixture(t)
 	f.executeFile("outbox.sql")

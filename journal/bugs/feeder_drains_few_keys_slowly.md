@@ -6,7 +6,7 @@
 
 **Cause** Each statement changed a bounded number of rows, but read the whole backlog: the claim through a bitmap scan and through every entry of its keys, the deletion likewise. Deletions also waited for each other's locks. Leases then expired, which added claims.
 
-**Fix** A claim takes its keys' entries from the next 5,000 of its queue. A deletion ends at most 10,000 further revocations through their own index, and skips locked rows. A put keeps an entry while some may remain. Bitmap scans are off.
+**Fix** A claim takes its keys' entries from the next 5,000 of its queue. A deletion ends at most 10,000 further revocations through their own index, and skips locked rows. A put keeps an entry while some may remain, also in a locked row, whose deletion may abort. Bitmap scans are off.
 
 | Step, one run each | Result |
 | --- | --- |

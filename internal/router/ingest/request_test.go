@@ -410,3 +410,26 @@ func TestMembershipsOfASplitOrgExposeNoLateText(t *testing.T) {
 		}
 	}
 }
+
+func TestWithheldMembershipWithTheCurrentEpochClosesAtClusterVersion1(t *testing.T) {
+	newChange := func(isAddition bool, version int64) *pb.Operation {
+		change := newAddition(wholeOrg, version)
+		if !isAddition {
+			change.Kind = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
+		}
+		return change
+	}
+	for variant := range 8 {
+		isAddition, wasAddition, storedVersion := variant&1 != 0, variant&2 != 0, []int64{2, 4}[variant/4]
+		cluster, completion, change := newSimulatedCluster(t), newChange(!isAddition, storedVersion), newChange(isAddition, 5)
+		cluster.configuration.ClusterVersion, completion.RepairToken, change.Epoch = 1, 1, 1
+		cluster.registers.applyOperation(t, newChange(wasAddition, 5))
+		cluster.registers.applyOperation(t, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_BEGIN_MEMBER_REPAIR, Org: wholeOrg, Id: "g", Principal: testUser, StuckVersion: 5})
+		cluster.registers.applyOperation(t, completion)
+		lines := newLines(setInvalid(newPut(wholeOrg, "other", 1, nil)), change)
+		require.Equal(t, []string{"invalid_request", "withheld"}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines))
+		require.True(t, cluster.registers[getRowID(change)].Membership.IsClosed(), "variant %d", variant)
+		require.Equal(t, []string{"applied"}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(change)))
+		require.False(t, cluster.registers[getRowID(change)].Membership.IsClosed(), "variant %d", variant)
+	}
+}

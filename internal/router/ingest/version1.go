@@ -61,6 +61,22 @@ func (r *Request) omitHarmlessClosures(ctx context.Context, partition keyspace.P
 	return kept
 }
 
+// addEpochClosures adds a second closure behind each withheld membership change that names an epoch. Record format 4 ignores that
+// epoch, and closes nothing for the version and value of a repaired mistake. The second closure differs in one of those.
+func addEpochClosures(record []step) (extended []step) {
+	for _, s := range record {
+		extended = append(extended, s)
+		if original := s.operation; isMembership(original) && original.Epoch != 0 && (original.IsWithheld || original.RequiresStoredValue) {
+			s.operation = original.CloneVT()
+			if s.operation.Kind, s.operation.Epoch = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, 0; s.operation.Kind == original.Kind {
+				s.operation.Version--
+			}
+			extended = append(extended, s)
+		}
+	}
+	return extended
+}
+
 // readRevocation reports whether operation may revoke access, as register.State.MayRevoke does. It uses only calls of cluster version 1.
 func (w *Writer) readRevocation(ctx context.Context, partition keyspace.PartitionID, operation *pb.Operation) (mayRevoke bool, _ error) {
 	return dispatch.CallAnyReplica(ctx, w.config.Dispatcher, partition, func(ctx context.Context, client pb.DataClient) (mayRevoke bool, _ error) {

@@ -105,11 +105,16 @@ func TestWithheldLinesOfClusterVersion1CloseOnlyWhatTheyRevoke(t *testing.T) {
 
 func TestEarlierImportCanRepeatAnACLAfterAConflict(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
-	org := f.newOrganization("acme")
+	checkACLAfterConflict(f, f.newOrganization("direct"), earlierClientTransport{})
+	checkACLAfterConflict(f, f.newOrganization("proxied"), earlierClientTransport{isProxied: true})
+}
+
+func checkACLAfterConflict(f *fixture, org *organization, transport earlierClientTransport) {
+	t := f.t
 	org.writeOrgLines(secretFields)
 	const grant = allowEveFields + `,"refused_edits":[{"version":1,"content_hash":"99"}]`
 	require.Equal(t, []int{http.StatusFailedDependency}, org.writeOrgLines(grant))
-	earlierClient := client.New(f.GetRouterURLs(), f.Token, client.WithHTTPClient(&http.Client{Transport: earlierClientTransport{}}))
+	earlierClient := client.New(f.GetRouterURLs(), f.Token, client.WithHTTPClient(&http.Client{Transport: transport}))
 	response, err := earlierClient.WriteBulkLines(f.ctx, []byte(org.formatOrgLines(grant)))
 	require.NoError(t, err)
 	require.False(t, response.Errors, "%+v", response.Items)
@@ -118,14 +123,16 @@ func TestEarlierImportCanRepeatAnACLAfterAConflict(t *testing.T) {
 	org.requireReaders("t-1", "eve")
 }
 
-// earlierClientTransport sends the headers of the Go client of 5489277e behind a proxy that replaces User-Agent.
-type earlierClientTransport struct{}
+// earlierClientTransport sends the headers of the Go client of 5489277e. With isProxied, they are a proxy's.
+type earlierClientTransport struct{ isProxied bool }
 
-func (earlierClientTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (e earlierClientTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
-	request.Header.Set("User-Agent", "proxy")
+	if request.Header.Del("User-Agent"); e.isProxied {
+		request.Header.Set("User-Agent", "proxy")
+	}
 	request.Header.Del(api.WithholdingHeader)
-	return (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	return (&http.Transport{DisableCompression: !e.isProxied, DisableKeepAlives: true}).RoundTrip(request)
 }
 
 func TestNoRepeatedMistakeUndoesARepair(t *testing.T) {

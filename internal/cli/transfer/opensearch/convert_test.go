@@ -60,9 +60,11 @@ func TestNumberForPrincipalIsAnExactInteger(t *testing.T) {
 	document, _, err := convertSource(t, "teams=allow:group blocked=deny:user", `{"teams": 7.00, "blocked": [17.0, 1.2345678E7, 12345678901234567891, "1.0"]}`)
 	require.NoError(t, err)
 	require.Contains(t, document, `"allow":["group:7"],"body":"","deny":["user:17","user:12345678","user:12345678901234567891","user:1.0"]`)
-	for _, number := range []string{"17.5", "1.23456785E7", "1.0E15", "1.7E+7", "1234567890123456.0"} {
+	for number, spelling := range map[string]string{
+		"17.5": "17.5", "1.23456785E7": "12345678.5", "1.0E15": "1000000000000000.0", "1.7E+7": "1.7E+7", "1234567890123456.0": "1234567890123456.0",
+	} {
 		_, _, err := convertSource(t, "blocked=deny:user", `{"blocked": `+number+"}")
-		require.ErrorContains(t, err, "expected a string or an exact integer")
+		require.ErrorContains(t, err, "blocked has "+spelling+",")
 	}
 }
 
