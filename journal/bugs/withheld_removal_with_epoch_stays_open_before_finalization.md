@@ -6,11 +6,9 @@
 
 **Cause** Record format 4 ignores the epoch of such a line, and its results cannot change.
 
-**Fix** The router adds a second closure that cannot equal that mistake: a removal of the previous version for a removal, and one of the same version for an addition.
+**Fix** The router adds a second closure that cannot equal that mistake: a removal of the previous version for a removal, one of the same version for an addition, and lists with an invalid principal for an ACL.
 
 **Wrong at first** Withholding the organization's later lines left the member her earlier access, and did not reach later requests.
-
-**Limit** At cluster version 1, a withheld ACL that equals its repaired mistake and names the epoch still closes nothing. Its document's later edits are withheld.
 
 **Test** `TestWithheldMembershipWithTheCurrentEpochClosesAtClusterVersion1`.
 

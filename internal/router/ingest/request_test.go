@@ -348,8 +348,9 @@ func TestRetriedPutPassesNoWithheldRevocation(t *testing.T) {
 
 func TestWithheldRevocationWithTheCurrentEpochClosesItsRegister(t *testing.T) {
 	removal := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, Org: wholeOrg, Id: "g", Principal: testUser, Version: 5}
-	for epoch := range uint64(2) {
-		cluster, put := newSimulatedCluster(t), newPut(wholeOrg, "d", 1, &pb.ACL{Version: 5})
+	for variant := range uint32(4) {
+		epoch, cluster, put := uint64(variant%2), newSimulatedCluster(t), newPut(wholeOrg, "d", 1, &pb.ACL{Version: 5})
+		cluster.configuration.ClusterVersion = 1 + variant/2
 		completions := []*pb.Operation{newAddition(wholeOrg, 2), newSetACL(wholeOrg, "d", 2, testUser)}
 		completions[0].RepairToken, completions[1].RepairToken = 1, 1
 		for _, operation := range append([]*pb.Operation{
@@ -361,7 +362,7 @@ func TestWithheldRevocationWithTheCurrentEpochClosesItsRegister(t *testing.T) {
 		lines := newLines(setInvalid(newAddition(wholeOrg, 3)), removal.CloneVT(), put.CloneVT())
 		lines[1].Operation.Epoch, lines[2].Operation.AclEpoch = epoch, epoch
 		require.Equal(t, []string{"invalid_request", "withheld", "withheld"}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines))
-		require.Equal(t, []bool{epoch == 1, epoch == 1}, []bool{lines[1].Result.Closed, lines[2].Result.Closed}, "without the epoch, it repeats the mistake")
+		require.Equal(t, []bool{epoch == 1, epoch == 1}, []bool{cluster.registers[getRowID(removal)].Membership.IsClosed(), cluster.registers[getRowID(put)].ACL.IsClosed()}, "without the epoch, it repeats the mistake")
 	}
 }
 

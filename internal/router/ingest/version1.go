@@ -61,14 +61,19 @@ func (r *Request) omitHarmlessClosures(ctx context.Context, partition keyspace.P
 	return kept
 }
 
-// addEpochClosures adds a second closure behind each withheld membership change that names an epoch. Record format 4 ignores that
+// addEpochClosures adds a second closure behind each withheld step that names an epoch. Record format 4 ignores that
 // epoch, and closes nothing for the version and value of a repaired mistake. The second closure differs in one of those.
 func addEpochClosures(record []step) (extended []step) {
 	for _, s := range record {
 		extended = append(extended, s)
-		if original := s.operation; isMembership(original) && original.Epoch != 0 && (original.IsWithheld || original.RequiresStoredValue) {
+		if original := s.operation; original.Epoch != 0 && (original.IsWithheld || original.RequiresStoredValue) {
 			s.operation = original.CloneVT()
-			if s.operation.Kind, s.operation.Epoch = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, 0; s.operation.Kind == original.Kind {
+			switch s.operation.Epoch = 0; original.Kind {
+			case kindSetACL:
+				s.operation.Acl = &pb.ACL{Version: original.Acl.Version, Deny: []string{"invalid"}}
+			case pb.OperationKind_OPERATION_KIND_ADD_MEMBER:
+				s.operation.Kind = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
+			default:
 				s.operation.Version--
 			}
 			extended = append(extended, s)
