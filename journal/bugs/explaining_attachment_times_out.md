@@ -10,4 +10,4 @@
 
 **Test** `search.TestExplanationIndexesOnlyTheQuerysTermsOfALongText` and `search.TestExplanationOfALongTextHasTheScoreOfSearch`.
 
-**Cost** If the query matches over five million words of one text, or over 1.7 million distinct ones, the answer is 413.
+**Cost** If the query matches millions of words of one text, that analysis is abandoned, and the explanation takes the earlier two after it.

@@ -2,18 +2,19 @@ package search
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"sort"
 	"unicode/utf8"
 
-	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// The occurrences and the distinct terms that a query may match in one text take these bytes each, and maxExplainedBytes together at most.
-const bytesPerExplainedOccurrence, bytesPerExplainedTerm, maxExplainedBytes = 48, 150, 256 << 20
+// The occurrences and the distinct terms that a query may match in one text take these bytes each in a shared analysis, which ends at maxExplainedBytes.
+const bytesPerExplainedOccurrence, bytesPerExplainedTerm, maxExplainedBytes = 48, 150, 128 << 20
+
+var errTooManyMatches = errors.New("the matches in one text exceed maxExplainedBytes")
 
 // Explanation takes the score of one document apart. If Matches, Score is Factor times the sum of
 // Title.Score and Chunk.Score.
@@ -76,44 +77,20 @@ type TermExplanation struct {
 }
 
 // Explain scores one document under statistics. Matches and Score come from the same code as a
-// search, on an index of that document alone, which for a long text has only the terms that q may read. The parts are counted from its tokens. recency is as for Lookup.GetTime.
+// search, on an index of that document alone, which for a long text may have only the terms that q may read. The parts are counted from its tokens. recency is as for Lookup.GetTime.
 func (q *Query) Explain(ctx context.Context, text segment.Document, recency float64, statistics Statistics) (*Explanation, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	result := &Explanation{}
-	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme),
-		frequencies: make([]uint32, q.scoredCount)}
-	titles := fieldStatistics{q, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
-	if err := counter.analyzeField(ctx, text.Title, analysis.GetTitleType(text.ContentType)); err != nil {
-		return nil, err
-	}
-	result.Title = titles.explainField(&counter, analysis.Chunk{EndToken: len(counter.field.Terms)})
-	title := counter.field
-	counter.field = analysis.Field{}
-
-	chunks := fieldStatistics{q, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
-	if err := counter.analyzeField(ctx, text.Body, text.ContentType); err != nil {
-		return nil, err
-	}
-	field := &counter.field
-	var bestChunk analysis.Chunk
-	bestScore := -1.0
-	for i, chunk := range field.Chunks {
-		score := 0.0
-		counter.countTerms(chunk)
-		for _, term := range counter.presentTerms {
-			score += chunks.computeScore(term, counter.frequencies[term], chunk.EndToken-chunk.StartToken)
-		}
-		if score > bestScore {
-			bestScore, bestChunk = score, chunk
-			result.ChunkIndex, result.ChunkStart, result.ChunkEnd = i, field.Starts[chunk.StartToken], field.Ends[chunk.EndToken-1]
-		}
-	}
-	result.Chunk, result.ChunkCount = chunks.explainField(&counter, bestChunk), len(field.Chunks)
-
 	text.TextTimestamp = 1
-	source, index := segment.BuildAnalyzed(q.scheme, counter.analyzer, text, title, counter.field), NewIndex()
+	result, source, err := q.explainFields(ctx, text, &statistics, true)
+	if errors.Is(err, errTooManyMatches) {
+		result, source, err = q.explainFields(ctx, text, &statistics, false)
+	}
+	if err != nil {
+		return nil, err
+	}
+	scorer, index := &q.scheme.Scorer, NewIndex()
 	index.Add(source, []Ordinal{0})
 	lookup := index.GetView().NewLookup(q)
 	lookup.GetTime = func(Ordinal) float64 { return recency }
@@ -138,13 +115,68 @@ func (q *Query) Explain(ctx context.Context, text segment.Document, recency floa
 	return result, nil
 }
 
-// mayReadTerm reports whether a search for q can depend on the postings of term.
-func (q *Query) mayReadTerm(term []byte) bool {
-	isSearched := func(term []byte) bool {
-		return findTerm(q, term) != noTerm || slices.ContainsFunc(q.prefixes, func(prefix queryPrefix) bool { return prefix.matchesTerm(term) })
+// explainFields returns the parts of the terms, and a segment of text. If sharesAnalysis, one analysis serves both, unless it
+// returns errTooManyMatches. Otherwise the segment has all terms, which takes longer but less memory for each.
+func (q *Query) explainFields(ctx context.Context, text segment.Document, statistics *Statistics, sharesAnalysis bool) (*Explanation, *segment.Segment, error) {
+	result := &Explanation{}
+	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme),
+		frequencies: make([]uint32, q.scoredCount)}
+	if sharesAnalysis {
+		counter.mayReadTerm = q.newTermSelector()
 	}
-	marked, isMarker := analysis.CutPartMarker(term)
-	return isSearched(term) || isMarker && (len(marked) == 0 || len(term) > analysis.MaxTermBytes-utf8.UTFMax || isSearched(marked))
+	titles := fieldStatistics{q, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
+	if err := counter.analyzeField(ctx, text.Title, analysis.GetTitleType(text.ContentType)); err != nil {
+		return nil, nil, err
+	}
+	result.Title = titles.explainField(&counter, analysis.Chunk{EndToken: len(counter.field.Terms)})
+	title := counter.field
+	counter.field = analysis.Field{}
+
+	chunks := fieldStatistics{q, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
+	if err := counter.analyzeField(ctx, text.Body, text.ContentType); err != nil {
+		return nil, nil, err
+	}
+	field := &counter.field
+	var bestChunk analysis.Chunk
+	bestScore := -1.0
+	for i, chunk := range field.Chunks {
+		score := 0.0
+		counter.countTerms(chunk)
+		for _, term := range counter.presentTerms {
+			score += chunks.computeScore(term, counter.frequencies[term], chunk.EndToken-chunk.StartToken)
+		}
+		if score > bestScore {
+			bestScore, bestChunk = score, chunk
+			result.ChunkIndex, result.ChunkStart, result.ChunkEnd = i, field.Starts[chunk.StartToken], field.Ends[chunk.EndToken-1]
+		}
+	}
+	result.Chunk, result.ChunkCount = chunks.explainField(&counter, bestChunk), len(field.Chunks)
+	if sharesAnalysis {
+		return result, segment.BuildAnalyzed(q.scheme, counter.analyzer, text, title, counter.field), nil
+	}
+	builder := segment.NewBuilder(q.scheme)
+	builder.Add(text)
+	return result, builder.Finish(), nil
+}
+
+// newTermSelector returns a function that is true for each term on whose postings a search for q can depend.
+func (q *Query) newTermSelector() func(term []byte) bool {
+	isPrefix, isStem, maxPrefixBytes := map[string]bool{}, map[string]bool{}, 0
+	for _, prefix := range q.prefixes {
+		isPrefix[prefix.text], isStem[prefix.stem], maxPrefixBytes = true, true, max(maxPrefixBytes, len(prefix.text))
+	}
+	isSearched := func(term []byte) bool {
+		for end := min(len(term), maxPrefixBytes); end > 0; end-- {
+			if isPrefix[string(term[:end])] {
+				return true
+			}
+		}
+		return findTerm(q, term) != noTerm || isStem[string(term)]
+	}
+	return func(term []byte) bool {
+		marked, isMarker := analysis.CutPartMarker(term)
+		return isSearched(term) || isMarker && (len(marked) == 0 || len(term) > analysis.MaxTermBytes-utf8.UTFMax || isSearched(marked))
+	}
 }
 
 // termCounter counts the scored terms of a query in analyzed text.
@@ -152,6 +184,8 @@ type termCounter struct {
 	query    *Query
 	analyzer *analysis.Analyzer
 	field    analysis.Field
+	// mayReadTerm, unless nil, selects the terms of a long text in place of the query's own.
+	mayReadTerm func(term []byte) bool
 	// queryTerms has, for each TermID, the index of its scored term or -1.
 	queryTerms []int
 	// frequencies has an element for each scored term, which is 0 unless presentTerms lists it.
@@ -161,11 +195,15 @@ type termCounter struct {
 
 func (c *termCounter) analyzeField(ctx context.Context, text []byte, contentType document.ContentType) error {
 	err := c.analyzer.AnalyzeSelected(text, contentType, &c.field, analysis.TermSelector{
-		IsSelected: c.query.mayReadTerm,
+		IsSelected: func(term []byte) bool {
+			if c.mayReadTerm != nil {
+				return c.mayReadTerm(term)
+			}
+			return findTerm(c.query, term) != noTerm
+		},
 		CheckSection: func(_, occurrenceCount, termCount int) error {
-			if occurrenceCount*bytesPerExplainedOccurrence+termCount*bytesPerExplainedTerm > maxExplainedBytes {
-				return apierror.New(apierror.TooLarge, "the document has over %d words and identifiers that the query may match, "+
-					"whose explanation needs over %d MiB", occurrenceCount, maxExplainedBytes>>20)
+			if c.mayReadTerm != nil && occurrenceCount*bytesPerExplainedOccurrence+termCount*bytesPerExplainedTerm > maxExplainedBytes {
+				return errTooManyMatches
 			}
 			return ctx.Err()
 		},

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"bytes"
 	"encoding/base64"
 	"fmt"
 	"math"
@@ -111,4 +112,17 @@ func TestExplanationIndexesOnlyTheQuerysTermsOfALongText(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Less(t, explainBytes, measureAllocation(func() { buildIndex(scheme, reference.Document{Body: string(body)}) }))
+}
+
+func TestExplanationOfMillionsOfMatchesIsNotRefused(t *testing.T) {
+	const matchCount = maxExplainedBytes/bytesPerExplainedOccurrence + 1
+	scheme := getPreset(t, "simple")
+	query := ParseQuery(scheme, "a", false)
+	statistics, err := buildIndex(scheme).GetView().NewLookup(query).CollectStatistics()
+	require.NoError(t, err)
+	explanation, err := query.Explain(t.Context(), segment.Document{Body: bytes.Repeat([]byte("a "), matchCount)}, 0, statistics)
+	require.NoError(t, err)
+	require.True(t, explanation.Matches)
+	require.EqualValues(t, matchCount, explanation.Chunk.Terms[0].Frequency)
+	require.Equal(t, explanation.Chunk.Score, explanation.Score)
 }
