@@ -10,4 +10,4 @@
 
 **Test** `TestSearchAndComparisonShowWhatTheAPIAnswers`, steps "shared group" and "similar documents". An earlier test clicked the button in the wrong column and expected the other generation, and now uses the right one.
 
-**Cost** The page equates arrays of one element, numbers, and timestamps of RFC 3339 with their other spellings. A group whose two documents write one instant in a rarer form, such as `2027-01-09 08:00 UTC`, can still be marked.
+**Cost** The page repeats the API's rules for equal arrays, numbers and timestamps. At first it knew only RFC 3339, and an independent model-run test showed a group of `2027-01-09` and `2027-01-09T00:00:00Z` still marked.

@@ -94,7 +94,10 @@ func (f *proxyFixture) checkCanceledSynonyms() {
 func (f *proxyFixture) checkSharedGroup() {
 	// Only g2 has stems, and it prefers the shorter document of each ticket.
 	var operations []client.Operation
-	for i, values := range [][2]any{{"t1", []string{"t1"}}, {"2027-01-09T09:00:00+01:00", "2027-01-09T08:00:00.0Z"}, {nil, nil}} {
+	for i, values := range [][2]any{
+		{"t1", []string{"t1"}}, {"2027-01-09T09:00:00+01:00", "2027-01-09T08:00:00.0Z"}, {nil, nil},
+		{"2027-01-10", "2027-01-10 01:00:00+01"}, {"2027-01-11 08:00 UTC", "2027-01-11T09:30:00.000+0130"},
+	} {
 		for j, body := range []string{"scanner" + strings.Repeat(" filler", 20*(i+1)), "scanners" + strings.Repeat(" filler", i)} {
 			operations = append(operations, client.Operation{Op: client.OpPut, Org: "acme", ID: fmt.Sprint("s", i, j), Version: 1, Body: body,
 				Attributes: client.Attributes{"ticket": values[j]}, ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}}})
@@ -104,7 +107,7 @@ func (f *proxyFixture) checkSharedGroup() {
 	require.NoError(f.t, err)
 	f.setValue("#group-by", "ticket")
 	f.submitSearch("scanner", "")
-	f.waitForText("#results .hits:last-child", "4 hits")
+	f.waitForText("#results .hits:last-child", "6 hits")
 	require.Equal(f.t, []string{"s2 1"}, runAction(f.browser, chromedp.Evaluate[[]string](
 		`[...results.querySelectorAll(".hit")].filter((hit) => hit.textContent.includes("only here")).map((hit) => hit.querySelector("strong").title)`)))
 }

@@ -22,6 +22,8 @@ const MAX_QUERY_FILE_BYTES = 16 << 20;
 /** Half of the last digit that is shown. */
 const SCORE_TOLERANCE = 0.0005;
 
+/** The forms of a timestamp that the API reads, as JSON. The fraction is captured without its final zeros. */
+const TIMESTAMP_PATTERN = /^"(\d{4}-\d\d-\d\d)(?:[Tt ](\d\d:\d\d)(?::(\d\d)(?:\.(\d*?)0*)?)?(?:[Zz]| UTC| ?([+-]\d\d)(?::?(\d\d))?)?)?"$/;
 const FIELD_BY_MEMBER = {
   org: "#org", user: "#user", query: "#query", filter: "#filter", sort: "#sort", group_by: "#group-by", facets: "#facets", range_facets: "#range-facets",
 };
@@ -210,8 +212,9 @@ function getGroupKey({id, attributes = {}}, groupBy) {
   return values.length === 0 ? `id ${id}` : `values ${values.map((value) => {
     const text = JSON.stringify(value);
     if (typeof value === "object" && /[.e]/i.test(text)) return Number(text);
-    const match = /^"(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d)(?:\.(\d*?)0*)?(Z|[+-]\d\d:\d\d)"$/.exec(text);
-    return match ? `time ${Date.parse(match[1] + match[3])} ${match[2] ?? ""}` : text;
+    const [, date, minute = "00:00", second = "00", fraction = "", hours = "+00", minutes = "00"] = TIMESTAMP_PATTERN.exec(text) ?? [];
+    const time = date ? Date.parse(`${date}T${minute}:${second}${hours}:${minutes}`) : NaN;
+    return Number.isNaN(time) ? text : `time ${time} ${fraction}`;
   })}`;
 }
 
