@@ -16,7 +16,7 @@ func newUpgradeCommand() *cobra.Command {
 	finalize := &cobra.Command{
 		Use:   "finalize",
 		Short: "Start using the formats and features of the new release",
-		Long: `Raise the cluster version to the latest that the nodes support, once every node and router runs the
+		Long: `Raise the cluster version to the latest that any node or router supports, once all of them run the
 new release. This cannot be undone: the previous release then no longer starts.`,
 		Args: cobra.NoArgs,
 	}
@@ -36,7 +36,12 @@ func finalizeUpgrade(ctx context.Context, call clientCall) error {
 	if err != nil {
 		return err
 	}
-	if status, err = call.client.FinalizeUpgrade(ctx, status.LatestVersion); err != nil {
+	// A router can be upgraded before any node. The controller then names the nodes that lack its version.
+	targetVersion := status.LatestVersion
+	for _, router := range status.Routers {
+		targetVersion = max(targetVersion, router.MaxVersion)
+	}
+	if status, err = call.client.FinalizeUpgrade(ctx, targetVersion); err != nil {
 		return err
 	}
 	if err := call.printResult(status, formatUpgradeStatus(status)); err != nil || len(status.PendingPartitions) == 0 {

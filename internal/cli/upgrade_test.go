@@ -35,3 +35,15 @@ func TestFinalizeReportsEachOutcome(t *testing.T) {
 		require.Contains(t, output+errorOutput, test.expectedText)
 	}
 }
+
+func TestFinalizeAsksForTheVersionOfUpgradedRouters(t *testing.T) {
+	startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			body, _ := io.ReadAll(request.Body)
+			assert.JSONEq(t, `{"version": 2}`, string(body))
+		}
+		_, _ = io.WriteString(writer, `{"version": 1, "latest_version": 1, "routers": [{"max_version": 1}, {"max_version": 2}]}`)
+	})
+	code, _, errorOutput := runArguments(t, "upgrade finalize", "")
+	require.Equal(t, exitSuccess, code, errorOutput)
+}
