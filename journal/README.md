@@ -58,6 +58,8 @@ are those of the commit and machine that an entry describes.
 | [The engine's worst cases](engine-gaps.md) | What fixed them, and what failed to lower the mean? |
 | [Analysis in sections](analysis-sections.md) | How is a large text indexed in bounded memory, with the same terms? |
 | [Query rules](query-rules.md) | How do typos, synonyms and conditions agree, also during an upgrade? |
+| [Limits of analysis](analysis-limits.md) | Which reports about prefixes and HTML need no change? |
+| [Leads in search](search-leads.md) | What became of three suspected defects? |
 
 ## Serving requests
 
@@ -87,6 +89,10 @@ are those of the commit and machine that an entry describes.
 | [Pacing bulk work](bulk-pacing.md) | How do imports and returning nodes leave the cores to searches? |
 | [Search load on nine machines](search-load.md) | What delays searches during a build? |
 | [Withheld lines](withheld-lines.md) | What happens to the lines after an invalid or conflicting one? |
+| [Calls of waiting requests](extra-calls.md) | Why did an overload outlast its cause, and what bounds it now? |
+| [Limits under overload](overload-left-open.md) | Which reports of overload need no fix in the router? |
+| [Grouped memberships](grouped-memberships.md) | Can a split organization's alternating lines avoid a commit each? |
+| [Limits of writes](write-limits.md) | Which suspected defects of writes and the feed stay, and why? |
 
 ## Storage and replication
 
@@ -147,6 +153,7 @@ are those of the commit and machine that an entry describes.
 | [Promotion](promotion.md) | When does a standby open? |
 | [Earlier exports](earlier-exports.md) | What can a restore of an earlier release's export not guarantee? |
 | [Copyset exchanges](copyset-exchanges.md) | Why do an upgraded cluster's replicas stay outside copysets? |
+| [Limits of recoveries](recovery-limits.md) | Which defects of recoveries, tokens and the audit log stay, and why? |
 
 ## Testing and reviews
 
