@@ -13,7 +13,7 @@ its own entry. In the others, the general statement omitted an exception that an
 | A score does not depend on the user, but whether `name:value` is a condition does. | Deciding it from unreadable documents would leak attribute names. schemes.md lists the dependency. |
 | Only a cutover returns to a rejected generation, but the API's rollback can. | The first is the console's rule, and says so. |
 | No cutover refuses a rollback, but `if_epoch` does. | The caller asked for that precondition. |
-| A 503 comes within 10 s, but bulk requests, gates and splits take longer. | The time runs from a fault. `running_gate_fails_after_ten_seconds` and `feed_page_fails_after_ten_seconds` are the cases that break it. |
+| A 503 comes within 10 s, but bulk requests, gates and splits take longer. | The time runs from a fault. `running_gate_fails_after_ten_seconds` breaks it, as [a page of the feed](bugs/feed_page_fails_after_ten_seconds.md) did. |
 | The root token may do everything, but issues no user token. | A user token is revoked with its issuer, and the root token cannot be revoked. |
 | Stemmers go before `fold_accents`, but not in `german`. | `stem_german` removes umlauts itself. |
 | A drained node exits, or joins as a new one. | It exits. Only one that was retired after the timeout joins again. |

@@ -41,6 +41,40 @@ func TestWaitLimitEndsOnlyCallsToLeaderlessGroup(t *testing.T) {
 	}
 }
 
+func TestLeaderlessDeadlineEndsOnlyCallsToGroupThatReportsNoLeader(t *testing.T) {
+	const deadlineDelay = 3 * time.Second
+	call := func(ctx context.Context, client pb.DataClient) (*pb.AppendResponse, error) {
+		return client.Append(ctx, &pb.AppendRequest{})
+	}
+	for _, test := range []struct {
+		hasLeader        bool
+		silentCount      uint64
+		expectedDuration time.Duration
+	}{{false, 0, deadlineDelay}, {false, 2, deadlineDelay}, {false, 3, CallTimeout}, {true, 0, CallTimeout}} {
+		for _, isRead := range []bool{false, true} {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				if !test.hasLeader {
+					f.leader.Store(0)
+				}
+				for id, node := range f.nodes {
+					node.silent.Store(id <= test.silentCount)
+					node.refusal.Store(apierror.New(apierror.ReplicaNotReady, "not ready"))
+				}
+				startTime := time.Now()
+				ctx := WithLeaderlessDeadline(t.Context(), startTime.Add(deadlineDelay))
+				var err error
+				if isRead {
+					_, err = CallAnyReplica(ctx, f.Dispatcher, 1, call)
+				} else {
+					_, err = CallLeader(ctx, f.Dispatcher, 1, transport.BulkTraffic, call)
+				}
+				require.True(t, apierror.HasCode(err, apierror.Unavailable), err)
+				require.WithinRange(t, time.Now(), startTime.Add(test.expectedDuration), startTime.Add(test.expectedDuration+time.Second), "%+v, isRead=%t: %v", test, isRead, err)
+			})
+		}
+	}
+}
+
 // Hedges overlap these attempts, so no single round over the replicas has three refusals.
 func TestSlowRefusalsOfAllReplicasAreOverloaded(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {

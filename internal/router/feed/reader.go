@@ -5,11 +5,13 @@ import (
 	"context"
 	"math"
 	"strings"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/load/admission"
 )
 
@@ -59,7 +61,7 @@ func (r *Reader) ReadPage(ctx context.Context, request Request, ticket *admissio
 	if empty.keys, err = request.getKeys(); err != nil {
 		return page, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(dispatch.WithLeaderlessDeadline(ctx, time.Now().Add(dispatch.CallTimeout)), requestTimeout)
 	defer cancel()
 	err = r.FollowSplits(ctx, empty.keys, func(current *clustermap.Map) (err error) {
 		if historyID := current.FormatHistoryID(); hasHistoryID && afterHistoryID != historyID {
