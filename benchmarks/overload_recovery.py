@@ -22,6 +22,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "checks/known_bugs/cas
 from local_cluster import log_event  # noqa: E402
 
 PAUSE_SECONDS, MAX_RECOVERY_SECONDS, OBSERVATION_SECONDS, SAMPLE_SECONDS = 5, 30, 45, 5
+INITIAL_LOAD_CORE_COUNT, CALIBRATION_COUNT = 8, 4
 # Service is normal in a second with this query p99, and this share of stale, refused or failed requests.
 MAX_P99_NS, MAX_DEGRADED_SHARE = 150_000_000, 0.01
 
@@ -63,7 +64,7 @@ def monitor_resources(bench: subprocess.Popen, limit_gib: float) -> None:
             send_signals(list(processes), signal.SIGKILL)
 
 
-def run_steps(bench: subprocess.Popen, traffic_core_count: int) -> None:
+def run_steps(bench: subprocess.Popen, target_utilization: float) -> None:
     def run_step(line: str) -> None:
         print(line, file=bench.stdin, flush=True)
         for output in bench.stdout:
@@ -71,10 +72,22 @@ def run_steps(bench: subprocess.Popen, traffic_core_count: int) -> None:
             if f'Finished "{line}"' in output:
                 return
 
-    # The routers open their connections under half of the load.
-    for line in (f"traffic {traffic_core_count // 2}", "wait 10s warm-up", f"traffic {traffic_core_count}", "wait 20s baseline"):
+    def measure_utilization(line: str) -> float:
+        before, start_time = read_descendants(bench.pid), time.monotonic()
+        run_step(line)
+        cpu_seconds = sum(process[1] - before[process_id][1] for process_id, process in read_descendants(bench.pid).items() if process_id in before and process_id != bench.pid)
+        utilization = cpu_seconds / (time.monotonic() - start_time) / len(os.sched_getaffinity(node_ids[0]))
+        log_event(f"utilization={utilization:.2f} with traffic {load_core_count}")
+        return utilization
+
+    load_core_count = INITIAL_LOAD_CORE_COUNT
+    for line in (f"traffic {load_core_count}", "wait 5s warm-up"):
         run_step(line)
     node_ids = [process_id for process_id, process in read_descendants(bench.pid).items() if process[0] == "node"]
+    for _ in range(CALIBRATION_COUNT):
+        load_core_count = round(load_core_count * target_utilization / measure_utilization("wait 5s calibration"))
+        run_step(f"traffic {load_core_count}")
+    measure_utilization("wait 15s baseline")
     send_signals(node_ids, signal.SIGSTOP)
     run_step(f"fault {PAUSE_SECONDS}s pause")
     send_signals(node_ids, signal.SIGCONT)
@@ -99,7 +112,7 @@ def print_steps(result: dict[str, Any]) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to `genswitch bench`.")
-    parser.add_argument("--load-cores", type=int, default=14, help="send the live load of this many cores")
+    parser.add_argument("--utilization", type=float, default=0.65, help="share of the cluster's cores that the load takes before the pause")
     parser.add_argument("--limit-gib", type=float, default=55)
     parser.add_argument("--rebuild", action="store_true", help="run `bench rebuild` under the memory limit instead")
     arguments, bench_flags = parser.parse_known_args()
@@ -110,7 +123,7 @@ def main() -> int:
             threading.Thread(target=monitor_resources, args=(bench, arguments.limit_gib), daemon=True).start()
             try:
                 if not arguments.rebuild:
-                    run_steps(bench, arguments.load_cores)
+                    run_steps(bench, arguments.utilization)
                 bench.stdin.close()
                 for output in bench.stdout:
                     log_event(output.rstrip())

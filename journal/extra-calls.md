@@ -13,7 +13,7 @@ Each kind had a limit for one node or one group. A router with five requests a s
 | A number of concurrent probes for each router | Not built. Four slots at a round trip of 100 ms are 40 calls a second, eight times that router's requests. |
 | Back off within each request | At first rejected, since every failover would take longer. [Added later](#a-few-starved-nodes), with a quarter of the time waited. |
 | Exempt nodes that answer within 200 ms | Not built. Free calls would keep the round trips just under that. |
-| **A token bucket for each router,** with a token for 4 requests and two a second | Chosen. A probe or lookup that is not late is free, so a healthy cluster with a dead node behaves as before. |
+| **A token bucket for each router,** with a token for 4 requests and two a second | Chosen. A probe or lookup that is not late is free. That did not suffice [with many silent nodes](bugs/silent_nodes_take_lookup_tokens_of_live_nodes.md). |
 | Lower the admission limit whenever all requests take over 500 ms | The tester's prototype. By reading, a slow disk or large puts would also lower it to 2. |
 | Halve it only while round trips are late too, and all requests take over 1 s | Built, and removed by the commit "Remove the admission limit for congestion". A slow network looks the same, so `slow_links_lose_leaders` got 429. The runs below show no clear gain, and it refused most requests while the cores stayed full. |
 
@@ -69,5 +69,13 @@ Above about 80%, a further tenth of load or a stall of the machine fills the cor
 | First version; 55% | 5 | None | None | 0 |
 | Without the admission limit, and with relative round trips; 63% | 7 | None | None | 0 |
 | With two buckets; 67% | 10 | None, but **the build was overloaded for all of its 54 s** | **43 and 44,** with a p99 of 2.7 s. The cause is unknown, and the run failed. | 0 |
+
+In the next three runs, the load was fixed and the machine's speed varied, so the script now calibrates it.
+
+| With the spacing by age; utilization | After the pause | After the build | After the rollback | Violations |
+| --- | --- | --- | --- | --- |
+| 67% | 10 | None; the build took 20 s, with a p99 of up to 6.1 s | None | 0 |
+| 67%, and later down to 40% | 4 | None | None | 0 |
+| 42% | 4 | None | None | 0 |
 
 The first version's run exited with 1, because the script then counted the first second of the build toward the wait before it.

@@ -17,20 +17,24 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
-func TestNewestHandshakeIsAdmittedFirst(t *testing.T) {
+func TestNewestHandshakesAreAdmittedFirstAndInBatchesOnABusyRouter(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
-		l, admitted := &handshakeLimiter{freeCount: 1}, make(chan int, 3)
-		require.True(t, l.acquireSlot())
-		require.False(t, l.acquireSlot())
+		l, admitted := &handshakeLimiter{freeCount: 1}, make(chan int, 5)
+		hasSlot, err := l.waitForAdmission()
+		require.True(t, hasSlot && err == nil)
+		_, err = l.waitForAdmission()
+		require.ErrorIs(t, err, errHandshakeTimeout)
 		for index := range cap(admitted) {
 			go func() {
-				if l.acquireSlot() {
+				if hasSlot, err := l.waitForAdmission(); err == nil && hasSlot == (index < 3) {
 					admitted <- index
 				}
 			}()
 			synctest.Wait()
 		}
-		for index := cap(admitted) - 1; index >= 0; index-- {
+		l.admitBatch(2 * handshakeInterval)
+		require.ElementsMatch(t, []int{3, 4}, []int{<-admitted, <-admitted})
+		for index := 2; index >= 0; index-- {
 			require.Empty(t, admitted)
 			l.releaseSlot()
 			require.Equal(t, index, <-admitted)

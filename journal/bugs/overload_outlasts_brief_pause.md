@@ -14,4 +14,4 @@ which never binds a router with a few requests a second.
 **Test.** `dispatch.TestWaitingForCongestedNodesAddsFewCalls`, `dispatch.TestCongestedNodesWithoutLeaderGetFewRetries`, `dispatch.TestCallsThatWaitForPromptNodesBackOff`, `auth.TestRenewalsOfSilentPartitionsAddFewCalls`,
 and `benchmarks/overload_recovery.py`.
 
-**Cost.** A waiting request notices a new leader up to a quarter of its wait later. An idle router probes one silent node a second, so with many it notices a return later. While most round trips vary by over 50 ms, it sends no hedge before 700 ms.
+**Cost.** A waiting request notices a new leader up to a quarter of its wait later. A router that no node answers probes one a second, so it notices the first return later. While most round trips vary by over 50 ms, it sends no hedge before 700 ms.

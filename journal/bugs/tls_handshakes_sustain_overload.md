@@ -14,6 +14,6 @@ One whose client has closed is skipped. In the script, no request fails any more
 **Rejected.** Accepting 150 connections a second for each core would also limit cheap handshakes on an idle router, and a revocation on a new connection would wait behind 4,096 others.
 Nodes need no limit, since each peer dials one connection of a kind at a time.
 
-**Test.** `router.TestNewestHandshakeIsAdmittedFirst`, `router.TestStalledAndFailedHandshakesHoldNoSlot`, `router.TestHandshakeOfADepartedClientIsSkipped`. Only the script shows the overload.
+**Test.** `router.TestNewestHandshakesAreAdmittedFirstAndInBatchesOnABusyRouter`, `router.TestStalledAndFailedHandshakesHoldNoSlot`, `router.TestHandshakeOfADepartedClientIsSkipped`. Only the script shows the overload.
 
-**Cost.** Handshakes use at most half of a router's cores, or one. One that has waited for 10 s fails.
+**Cost.** A busy router completes [about 200 handshakes a second](searches_starve_tls_handshakes_of_revocations.md) for every two cores. One that has waited for 10 s fails.

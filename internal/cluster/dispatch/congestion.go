@@ -13,11 +13,13 @@ const (
 	// of an overload, the round trips of a slow network are about equal.
 	maxPromptDelay       = 50 * time.Millisecond
 	recentRoundTripCount = 8
+	// A prompt round trip shows for promptAnswerLifetime that not all nodes are overloaded.
+	promptAnswerLifetime, promptTimeResolution = 1500 * time.Millisecond, 100 * time.Millisecond
 
 	// A callBudget gains a token in each of its intervals, and for each requestsPerToken requests.
 	extraCallInterval, suspectCallInterval = 500 * time.Millisecond, time.Second
 	requestsPerToken                       = 4
-	// Late hedges and retries leave a part of the burst to the lookups that a failover needs.
+	// Late hedges, retries and the probes of suspected nodes leave a part of the burst to the lookups that a failover needs.
 	maxCallBurst, maxRepetitionBurst = 24, 16
 
 	// maxExtendedDelay is below leaderlessTimeout.
@@ -72,7 +74,13 @@ func (d *Dispatcher) refundIfPrompt(budget *callBudget, startTime time.Time) {
 }
 
 // AdmitExtraCall reports whether the caller may make a further call because an earlier one is late.
-func (d *Dispatcher) AdmitExtraCall() bool { return d.extraCalls.takeToken(maxCallBurst) }
+func (d *Dispatcher) AdmitExtraCall() bool { return d.admitCall(&d.extraCalls, maxCallBurst) }
+
+// admitCall takes no token while nodes answer promptly. The calls to silent nodes would otherwise leave none for the live ones.
+func (d *Dispatcher) admitCall(budget *callBudget, burstCount int) bool {
+	promptTime := d.congestion.promptTime.Load()
+	return promptTime != nil && time.Since(*promptTime) < promptAnswerLifetime && !d.IsCongested() || budget.takeToken(burstCount)
+}
 
 // extendDelay spaces the lookups and retries of a call that has waited since startTime. Those are free at prompt nodes, even if another
 // one is overloaded. The control group is exempt, since its leader needs a confirmation within confirmationTimeout.
@@ -88,7 +96,8 @@ type congestionDetector struct {
 	recentRoundTrips [recentRoundTripCount]atomic.Int64
 	sampleCount      atomic.Uint32
 	lateLead         atomic.Int32
-	lateTime         atomic.Pointer[time.Time]
+	// promptTime is up to promptTimeResolution before the last prompt round trip.
+	lateTime, promptTime atomic.Pointer[time.Time]
 }
 
 func (c *congestionDetector) isLate(roundTrip time.Duration) bool {
@@ -102,11 +111,17 @@ func (c *congestionDetector) isLate(roundTrip time.Duration) bool {
 
 func (c *congestionDetector) recordRoundTrip(roundTrip time.Duration) {
 	c.recentRoundTrips[c.sampleCount.Add(1)%recentRoundTripCount].Store(int64(roundTrip))
-	if lead := c.lateLead.Load(); c.isLate(roundTrip) {
+	lead := c.lateLead.Load()
+	if c.isLate(roundTrip) {
 		c.lateTime.Store(new(time.Now()))
 		c.lateLead.Store(min(lead+1, maxCongestionLead))
-	} else if lead > 0 {
+		return
+	}
+	if lead > 0 {
 		c.lateLead.Store(lead - 1)
+	}
+	if last := c.promptTime.Load(); last == nil || time.Since(*last) > promptTimeResolution {
+		c.promptTime.Store(new(time.Now()))
 	}
 }
 

@@ -144,3 +144,22 @@ func TestCallsThatWaitForPromptNodesBackOff(t *testing.T) {
 		})
 	}
 }
+
+func TestPromptAnswerAdmitsCallsWithoutTokens(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.expectReply(f.callWrite, 1)
+		f.nodes[1].silent.Store(true)
+		f.leader.Store(2)
+		// As after an outage, every node is suspected, and the calls to silent nodes have taken all tokens.
+		f.suspectCalls.fullTime.Store(int64(time.Hour))
+		f.extraCalls.fullTime.Store(int64(time.Hour))
+		for _, node := range f.getMap().Nodes {
+			f.suspectNode(node)
+		}
+		require.False(t, f.AdmitExtraCall())
+		f.congestion.recordRoundTrip(time.Millisecond)
+		require.True(t, f.AdmitExtraCall())
+		f.expectReply(f.callWrite, 2)
+		require.False(t, f.getPeer(3).suspected.Load())
+	})
+}
