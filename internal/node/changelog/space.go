@@ -89,10 +89,15 @@ func (s *spaceLimiter) checkDiskSpace(class Class) error {
 func (g *Group) CheckPermissionSpace() error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isLeader() || g.space.hasMajorityWithin(diskspace.LevelExhausted) && g.host.space.getSpaceLevel() != diskspace.LevelErasures {
-		return nil
+	switch {
+	case !g.isLeader():
+	case !g.space.hasMajorityWithin(diskspace.LevelExhausted):
+		return g.space.checkSpaceLevels(diskspace.LevelExhausted)
+	case g.host.space.getSpaceLevel() == diskspace.LevelErasures:
+		// This leader yields to that majority, and the router retries until then.
+		return apierror.New(apierror.ReplicaNotReady, "the disk of node %d, which leads group %d, is full", g.memberID.GetNodeID(), g.id)
 	}
-	return g.space.checkSpaceLevels(diskspace.LevelExhausted)
+	return nil
 }
 
 // checkSpaceLevels returns an error if an active member is above maxLevel.

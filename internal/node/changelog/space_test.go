@@ -160,3 +160,20 @@ func TestLeaderWithSpaceOnlyForErasuresRefusesPermissionChangesAndYields(t *test
 		return c.waitForLeader(1) != fullIndex
 	})
 }
+
+func TestFullLeaderAsksForRetryOfPermissionChangesWhileMajorityHasSpace(t *testing.T) {
+	const reservedBytes = 32 << 20
+	c, availableBytes := startSizedCluster(t)
+	c.dropMessages(func(_ link, body *pb.RaftProtocolMessage) bool { return body.GetType() == int32(raftpb.MsgTimeoutNow) })
+	c.waitUntil("the full leader returns ReplicaNotReady", func() bool {
+		leaderIndex := c.waitForLeader(1)
+		for nodeIndex := range availableBytes {
+			availableBytes[nodeIndex].Store(5 << 30)
+		}
+		availableBytes[leaderIndex].Store(reservedBytes)
+		leader := c.getHost(leaderIndex).GetGroup(1)
+		leader.host.ReserveSpaceForErasures(reservedBytes)
+		leader.WakeReplicas()
+		return apierror.HasCode(leader.CheckPermissionSpace(), apierror.ReplicaNotReady)
+	})
+}
