@@ -32,14 +32,16 @@ Its control makes the same change without the checksum, as a disk would, and not
 
 ## Outages that stay
 
+Each has a script on the real programs, as an expected failure whose control passes.
+
 | Failure | Why |
 | --- | --- |
-| A replica that missed a split does not catch up while no replica of a descendant runs. | It is then the last copy of those keys, and the parent's snapshot would delete them. It does [learn of erasures](bugs/last_copy_keeps_erased_data.md) now. |
-| Reads wait for a stalled leader, or an election, if one follower lacks a committed entry. | No answer may reflect an entry before a majority has applied it, and none may omit it, since the leader may have acknowledged it. The election, after 0.8 to 1.6 s, is how the other follower becomes able to send it. |
-| Two nodes return to their volumes together. | [That is the loss of two disks](bugs/volumes_return_after_replacement.md). |
-| Table damage beyond the parity, while another node is down. | One disk has lost data and one is absent, so the third may lack an acknowledged write. More parity only moves the limit. |
-| With five voters, a member whose token holder was removed waits for its replacement. | A majority without both could have committed anything, and a copy of the disk may have used the token. Its leader replaces it after 10 s, so this stops a group only if two more voters are down. |
-| A freed ballast is taken by another program, or a user quota is exceeded. | A node cannot reserve space against other programs once it has to write, and `statfs` does not report user quotas. Not attempted. |
+| A replica that missed a split does not catch up while no replica of the other half runs (`missed_split_waits_for_descendant`). | It is then the last copy of those keys, and the parent's snapshot would delete them. It does [learn of erasures](bugs/last_copy_keeps_erased_data.md) now. |
+| Reads wait for a stalled leader, or an election, if one follower lacks a committed entry (`read_waits_for_election`: 0.9 to 1.3 s). | No answer may reflect an entry before a majority has applied it, and none may omit it, since the leader may have acknowledged it. The election, after 0.8 to 1.6 s, is how the other follower becomes able to send it. A follower that only lags delays nothing: the leader must stall before the other one learns that a majority has applied the entry. |
+| Two nodes return to their volumes together (`two_volumes_return_together`). | [That is the loss of two disks](bugs/volumes_return_after_replacement.md). |
+| Table damage beyond the parity, while another node is down (`large_table_damage_stops_partition`). | One disk has lost data and one is absent, so the third may lack an acknowledged write. More parity only moves the limit. |
+| With five voters, a member whose token holder was removed waits for its replacement (`removed_token_holder_stops_control_group`). | A majority without both could have committed anything, and a copy of the disk may have used the token. Its leader replaces it after 10 s, so this stops a group only if two more voters are down. |
+| A freed ballast is taken by another program (`taken_ballast_delays_erasure`), or a user quota is exceeded (not run). | A node cannot reserve space against other programs once it has to write, and `statfs` does not report user quotas. No fix was attempted. A ballast that is too small was not tried either. |
 
 ## Leads that did not hold
 
