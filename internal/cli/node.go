@@ -53,7 +53,7 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.runServer(command, func(environment serverEnvironment) error {
+			return flags.runServer(command, 0, func(environment serverEnvironment) error {
 				reserveHugeHeap(getNodeHeapBytes())
 				go limitHeapGrowth(command.Context())
 				go keepHeapInHugePages(command.Context())

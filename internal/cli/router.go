@@ -22,7 +22,7 @@ func newRouterCommand() *cobra.Command {
 			if config.SlowSearchThreshold < 0 {
 				return newUsageError("--slow-search %s must not be negative", config.SlowSearchThreshold)
 			}
-			return flags.runServer(command, func(environment serverEnvironment) error {
+			return flags.runServer(command, urgentLogReserveBytes, func(environment serverEnvironment) error {
 				// A router keeps only a few MiB alive, so the collector would run dozens of times a second.
 				// This raises its target, and is never touched, so it takes no physical memory itself.
 				defer runtime.KeepAlive(make([]byte, routerBallastBytes))

@@ -29,7 +29,9 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         router.start_process()
         path = f"/v1/tokens/{cluster.require_success('POST', '/v1/tokens', {'role': 'search'})['id']}"
         fill_disk(f"{directory}/filler")
-        fill_disk(router.log_path)
+        with open(router.log_path, "ab") as log_file:  # The log's last page has no space either.
+            log_file.write(b"\n" * (-log_file.tell() % os.sysconf("SC_PAGE_SIZE")))
+        assert cluster.send_request("POST", "/v1/tokens", {"role": "search"})[0] == 503
         cluster.require_success("DELETE", path)
         if not is_control:
             router.stop_process(signal.SIGTERM)
