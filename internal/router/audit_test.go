@@ -110,3 +110,14 @@ func TestAdminLinesAreLoggedWithTheirStatus(t *testing.T) {
 		assert.Regexp(t, c.expected, readLog()[offset:])
 	}
 }
+
+func TestAuditLogOmitsTokenInPlaceOfName(t *testing.T) {
+	f := startFixture(t, &fakeNode{})
+	readLog, rootToken := f.captureAuditLog(), f.token
+	f.useClaims(&pb.TokenClaims{Role: pb.Role_ROLE_SEARCH})
+	for name, expected := range map[string]string{rootToken: "invalid", f.token: "invalid", "gs1_name": "gs1_name"} {
+		offset := len(readLog())
+		f.sendRequest("POST /v1/generations/"+name+"/pause", nil)
+		assert.Contains(t, readLog()[offset:], "path=/v1/generations/"+expected+"/pause ")
+	}
+}

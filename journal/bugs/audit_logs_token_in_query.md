@@ -8,6 +8,8 @@
 
 **Fix** It has `invalid` for a value that starts like a token, and for a `descendants` that is no Boolean.
 
-**Test** `TestAuditLogOmitsMisplacedSecrets`.
+A segment of the path is replaced only if it is the root token or has the cluster's signature, so that no name can hide from the log.
 
-**Cost** None. A token in place of a name in the path, or the root token in another parameter, is still logged: both are valid names.
+**Test** `TestAuditLogOmitsMisplacedSecrets` and `TestAuditLogOmitsTokenInPlaceOfName`.
+
+**Cost** One digest for each segment of an audited path. Another cluster's token in the path, or the root token in another parameter, is still logged: both are valid names.

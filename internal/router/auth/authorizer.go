@@ -86,6 +86,11 @@ func (a *Authorizer) VerifyHeader(header string, now time.Time) (claims *pb.Toke
 	return claims, nil
 }
 
+// IsToken reports whether text is the root token or has the cluster's signature, even if it is expired or revoked.
+func (a *Authorizer) IsToken(text string) bool {
+	return a.Signer.VerifyToken(text) != nil || a.isRootToken(text)
+}
+
 // isRootToken compares digests, so that its duration reveals neither the token nor its length.
 func (a *Authorizer) isRootToken(token string) bool {
 	digest := sha256.Sum256([]byte(token))
