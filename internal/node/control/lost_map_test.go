@@ -144,6 +144,23 @@ func TestMapThatRecoveryLackedStillRollsBack(t *testing.T) {
 	}
 }
 
+// The recovery has rejected the route of lost, which a router reports again afterward.
+func TestRollbackOfAdoptedMapIsNotRepeated(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createReadyGeneration("g2")
+		f.expectCode("")(f.cutOver("g2", nil))
+		lost := f.log.state.getMap().CloneVT()
+		require.NoError(t, applyRollback(lost, &pb.CommandRecord{}, &pb.RollbackRequest{From: "g2"}, false))
+		lost.Version += 100
+		f.startNewTerm()
+		f.expectCode("")(f.CreateToken(t.Context(), &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "restored"}}))
+		f.expectCode("")(f.RemoveNodes(t.Context(), &pb.RemoveNodesRequest{NewestMap: lost, RecoveryNumber: 1e12}))
+		next, err := f.SupersedeMap(t.Context(), lost)
+		require.NoError(t, err)
+		require.Equal(t, f.getGenerationID("g2"), next.Configuration.Route.ActiveGenerationId)
+	})
+}
+
 func TestLostMapDoesNotConfirmDeliveryOfRevocation(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		lost := f.buildLostMap()
