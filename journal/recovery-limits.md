@@ -4,9 +4,8 @@ Each was examined again after the last fixes to `recover`. All are from a model'
 
 | Limit | Why it stays |
 | --- | --- |
-| A router that exits while its log's disk is full loses the queued audit entries (`full_log_disk_loses_urgent_audit_entry`). | It must either refuse a revocation and a rollback, or store the entry elsewhere. Space that is preallocated behind the log would go to ordinary lines. A call that logs on a node would send each refused request to the controller, whose log is often on the same disk. Neither was built. Under the supplied units and chart the log is a socket or a pipe, for which the router waits. |
-| After `recover`, `restore cancel` can empty the partition with a split organization's memberships, while its documents stay open in others. A denied group then has no members. | Any recovery of that partition can lose memberships, and reports that. Emptying the open partitions too would delete their later writes. |
-| A second `recover` can put a partition with a part of a backup under the first one's undecided restore, which `restore activate` then opens. | The partition gives that restore a new state, so the part is no longer visible. Keeping it would make replicas of 5489277e diverge, and refusing every such activation would empty complete partitions. |
+| A router that exits while its log's disk is full loses the queued audit entries of reads and refused requests. | They would use up the [space that is reserved for urgent actions](bugs/full_log_disk_loses_urgent_audit_entry.md). Under the supplied units and chart the log is a socket or a pipe, for which the router waits. |
+| After `recover`, `restore activate` can open the partition with a split organization's memberships with an earlier backup, or none. | Any recovery of that partition can lose memberships, and reports that. A survivor that has missed the whole restore is open and empty at once. |
 | Two histories that never meet stay undetected. | No message passes between them, so each has exactly the inputs of a cluster whose other disks are lost. That cluster must serve. |
 | `backup verify` does not notice a missing record of `backup erase`. | No manifest names that record, and the erasing cluster may write none. The lines of the earlier backups are gone already. A former primary's later backups would restore the organization, so stop its schedule. |
 | Before the finalization, a controller of 5489277e runs a pending cutover after a refused rollback. | That is [its own code](bugs/previous_controller_runs_canceled_cutover.md), and the refusal promises no cancellation. |

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/node/control/restore"
 )
 
 const (
@@ -67,7 +69,10 @@ func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 	if newest := request.NewestMap; newest.GetClusterId() == next.ClusterId && newest.Version >= next.Version {
 		adoptLostMap(next, newest)
 	}
-	skipLostCounters(next, request.RecoveryNumber)
+	isNewRecovery := next.Configuration.RecoveryNumber < request.RecoveryNumber
+	if skipLostCounters(next, request.RecoveryNumber); isNewRecovery {
+		restore.ReleaseClosedScopes(next)
+	}
 	// A partition that still needs such an end stays closed, until FinishRecovery gives it a new restore.
 	next.Configuration.EndedRestoreIds = slices.DeleteFunc(slices.Clone(next.Configuration.EndedRestoreIds), func(id string) bool {
 		return clustermap.IsUnconditionalEnd(next.Configuration, id)
@@ -111,6 +116,7 @@ func placeRecoveredGroup(next *pb.ClusterMap, group *pb.RecoveredGroup) {
 			return // recordMissingSplits adds it.
 		}
 		if placement = next.Partitions[index].Placement; group.NeedsNewId {
+			restore.FailRestoresOfRecreatedPartition(next, keyspace.DecodeRange(next.Partitions[index].Range))
 			next.RetiredPartitionIds = append(next.RetiredPartitionIds, group.Id)
 			next.LastPartitionId++
 			next.Partitions[index].Id = next.LastPartitionId

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/control/restore"
 )
 
 func TestRecoverySkipsCountersOfEarlierRecoveryFromSameMap(t *testing.T) {
@@ -43,4 +44,28 @@ func TestRecoveryOmitsUnconditionalEndsOfRestores(t *testing.T) {
 	m.Configuration.EndedRestoreIds, m.Configuration.RestoreEnds = []string{"version1", "version2"}, []*pb.RestoreEnd{{RestoreId: "version2"}}
 	require.NoError(t, applyRecovery(m, &pb.RemoveNodesRequest{RecoveryNumber: 1e12}))
 	require.Equal(t, []string{"version2"}, m.Configuration.EndedRestoreIds)
+}
+
+func TestOnlyANewRecoveryReleasesARepeatedActivation(t *testing.T) {
+	m, err := BuildFirstMap([]*pb.NodeInfo{{Id: 1}}, Layout{PartitionCount: 1})
+	require.NoError(t, err)
+	require.NoError(t, applyRecovery(m, &pb.RemoveNodesRequest{RecoveryNumber: 1e12}))
+	m.Configuration.Restores = []*pb.Restore{{Id: "adopted", Org: "a", BackupCount: 1}, {Id: "standby", Org: "b", BackupCount: 1, UploadNumber: 1}}
+	require.NoError(t, applyRecovery(m, &pb.RemoveNodesRequest{RecoveryNumber: 1e12}))
+	require.Len(t, m.Configuration.Restores, 2)
+	require.NoError(t, applyRecovery(m, &pb.RemoveNodesRequest{RecoveryNumber: 2e12}))
+	require.Len(t, m.Configuration.Restores, 1)
+	require.Equal(t, "adopted", m.EndedRestores[0].Id)
+	require.Empty(t, m.Configuration.EndedRestoreIds)
+}
+
+func TestRestoreOfARecreatedPartitionCannotBeActivated(t *testing.T) {
+	for _, isRecreated := range []bool{false, true} {
+		m, err := BuildFirstMap([]*pb.NodeInfo{{Id: 1}}, Layout{PartitionCount: 1})
+		require.NoError(t, err)
+		m.Configuration.Restores = []*pb.Restore{{Id: "standby", BackupCount: 1, UploadNumber: 1}}
+		groups := []*pb.RecoveredGroup{{Id: m.Partitions[0].Id, NodeIds: []uint64{1}, NeedsNewId: isRecreated}}
+		require.NoError(t, applyRecovery(m, &pb.RemoveNodesRequest{RecoveryNumber: 1e12, Groups: groups}))
+		require.Equal(t, isRecreated, restore.RequestActivation(m.Configuration.Restores[0]) != nil)
+	}
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -12,6 +14,10 @@ func checkAppendAfterRecovery(request *pb.AppendRequest, current *state, recover
 	// A draft omits a register that has changed since its marker. If that change is lost, no later marker has the register either.
 	if request.Cut != nil && current != nil && current.configuration.GetRecoveryNumber() < recoveryNumber {
 		return apierror.New(apierror.Unavailable, "recovery %d of the partition is unfinished, so it takes part in no backup", recoveryNumber)
+	}
+	// That restore would replace the state which shows that the partition has only a part of a backup.
+	if request.Configuration.GetRecoveryNumber() < recoveryNumber && slices.ContainsFunc(request.Configuration.GetRestores(), clustermap.RepeatsActivation) {
+		return apierror.New(apierror.Unavailable, "a restore of an earlier recovery precedes recovery %d of the partition, which is unfinished", recoveryNumber)
 	}
 	// The end could open a canceled or partial restore. The recovery's own configuration has no such end.
 	for _, id := range request.Configuration.GetEndedRestoreIds() {

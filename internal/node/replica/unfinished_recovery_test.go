@@ -22,3 +22,11 @@ func TestRecoveredPartitionRefusesCutsUntilItsConfigurationArrives(t *testing.T)
 	require.ErrorContains(t, checkAppendAfterRecovery(request, current, 2), "recovery 2")
 	require.NoError(t, checkAppendAfterRecovery(&pb.AppendRequest{}, current, 2))
 }
+
+func TestRecoveredPartitionRefusesRestoreOfEarlierRecovery(t *testing.T) {
+	request := &pb.AppendRequest{Configuration: &pb.Configuration{RecoveryNumber: 1, Restores: []*pb.Restore{{BackupCount: 1}}}}
+	require.NoError(t, checkAppendAfterRecovery(request, nil, 1))
+	require.ErrorContains(t, checkAppendAfterRecovery(request, nil, 2), "precedes recovery 2")
+	request.Configuration.Restores[0].UploadNumber = 1
+	require.NoError(t, checkAppendAfterRecovery(request, nil, 2))
+}

@@ -100,7 +100,7 @@ func (c *Coordinator) activateLoadedBackup(ctx context.Context, loaded *pb.Resto
 	c.immediateActivations.Store(getLoadedBackupKey(loaded), true)
 	updated, err := c.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error {
 		running := findRestore(next, loaded.Id)
-		if running == nil || !hasSameGoal(running.Source, loaded.Source) || running.LastBackup.Sequence != goal.Sequence || restore.CheckTakesUploads(running) != nil {
+		if running == nil || !hasSameGoal(running.Source, loaded.Source) || running.LastBackup.GetSequence() != goal.Sequence || restore.CheckTakesUploads(running) != nil {
 			return errSourceReplaced
 		} else if running.Source = goal; hasErasures {
 			return nil

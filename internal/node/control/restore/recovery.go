@@ -6,8 +6,65 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
+
+// ReleaseClosedScopes lists each undecided repetition of an activation as active, without opening its scope. AdoptClosedScopes then inspects that
+// scope again, to which a new recovery can have added a partition with a part of a backup. A running restore would erase that state.
+func ReleaseClosedScopes(next *pb.ClusterMap) {
+	for _, running := range slices.Clone(next.Configuration.Restores) {
+		if clustermap.RepeatsActivation(running) {
+			running.Failure = ""
+			moveToEndedRestores(next, running, phaseActive)
+		}
+	}
+}
+
+// FailRestoresOfRecreatedPartition leaves only the cancellation to each restore with an upload into keys. The copy from which a recovery
+// recreates that partition can lack lines that its parent has counted before the split.
+func FailRestoresOfRecreatedPartition(next *pb.ClusterMap, keys keyspace.Range) {
+	for i, running := range next.Configuration.Restores {
+		if running.UploadNumber > 0 && !isCanceled(running) && keyspace.GetScopeRange(running.Org).Overlaps(keys) {
+			next.Configuration.Restores[i] = &pb.Restore{Id: running.Id, Org: running.Org, Source: running.Source, Phase: phaseIdle,
+				Failure: "`recover` has recreated a partition from a copy that can lack lines of the restore: run `genswitch restore cancel`, and repeat the restore"}
+		}
+	}
+}
+
+// checkCancellation refuses to delete the memberships of an organization whose documents a recovery has left open in another partition.
+func (c *Coordinator) checkCancellation(ctx context.Context, id string) error {
+	current, err := c.ReadMap(ctx)
+	if err != nil {
+		return err
+	}
+	running, err := findRestore(current, id)
+	if err != nil || current.Configuration.RecoveryNumber == 0 || isCanceled(running) || running.Phase == phaseActive {
+		return err
+	}
+	replies, err := c.inspectScope(ctx, running.Org)
+	if err != nil {
+		return err
+	}
+	return checkMembershipsOutliveDocuments(id, replies)
+}
+
+func checkMembershipsOutliveDocuments(id string, replies []*pb.InspectRestoreResponse) error {
+	for _, open := range replies {
+		// Only the first organization of a partition can have its memberships in another one.
+		keys := keyspace.DecodeRange(open.Range)
+		homeKey := keyspace.Key{OrgHash: keys.First.OrgHash}
+		isErased := slices.ContainsFunc(open.ErasedOrgs, func(org string) bool { return keyspace.GetHomeKey(org) == homeKey })
+		if open.HasRegisters && !isErased && slices.ContainsFunc(replies, func(home *pb.InspectRestoreResponse) bool {
+			return home.Progress != nil && keyspace.DecodeRange(home.Range).Contains(homeKey)
+		}) {
+			return newConflict("canceling restore %q would delete the memberships of a split organization whose documents stay open in the range %s, "+
+				"so their denials would not hold: activate the restore, or erase that organization first", id, keys)
+		}
+	}
+	return nil
+}
 
 // AdoptClosedScopes gives a new restore to each scope that a recovery has left closed without one. All partitions must have the recovery's configuration.
 func (c *Coordinator) AdoptClosedScopes(ctx context.Context) error {
@@ -21,8 +78,8 @@ func (c *Coordinator) AdoptClosedScopes(ctx context.Context) error {
 		orphans = append(orphans, reply.Orphans...)
 	}
 	_, err = c.UpdateMap(ctx, func(next *pb.ClusterMap) error {
-		if getLastEndRevision(next) != getLastEndRevision(current) {
-			return nil // The restore that has ended may have opened a scope of replies. runAdoptions repeats the inspection.
+		if getLastEndRevision(next) != getLastEndRevision(current) || next.Configuration.RecoveryNumber != current.Configuration.RecoveryNumber {
+			return nil // An end or a recovery may have changed a scope of replies. runAdoptions or that recovery repeats the inspection.
 		}
 		for _, orphan := range orphans {
 			adoptClosedScope(next, orphan, orphans)
@@ -63,7 +120,7 @@ func getLastEndRevision(m *pb.ClusterMap) uint64 {
 	return m.EndedRestores[len(m.EndedRestores)-1].EndRevision
 }
 
-// isAdopted reports whether running is from adoptClosedScope. No other has a backup or a failure without an upload.
+// isAdopted reports whether running is from adoptClosedScope or FailRestoresOfRecreatedPartition. No other has a backup or a failure without an upload.
 // A field for that would be unknown to the partitions of cluster version 1.
 func isAdopted(running *pb.Restore) bool {
 	return running.UploadNumber == 0 && (running.BackupCount > 0 || running.Failure != "")
@@ -79,8 +136,16 @@ func adoptClosedScope(next *pb.ClusterMap, orphan *pb.RestoreProgress, orphans [
 	isPartial := slices.ContainsFunc(orphans, func(other *pb.RestoreProgress) bool {
 		return other.Org == orphan.Org && len(other.Streams) > 0 && !other.IsStaging
 	})
+	// Successive recoveries can leave the partitions of a scope in different restores.
+	ended, _ := findRestore(next, orphan.RestoreId) // It is nil if the map lacks the restore.
+	hasOtherEnd := slices.ContainsFunc(orphans, func(other *pb.RestoreProgress) bool {
+		otherEnded, _ := findRestore(next, other.RestoreId)
+		return other.Org == orphan.Org && otherEnded.GetPhase() != ended.GetPhase()
+	})
 	const remedy = "`genswitch restore cancel` empties the closed partitions"
-	switch ended, _ := findRestore(next, orphan.RestoreId); { // It is nil if the map lacks the restore.
+	switch {
+	case hasOtherEnd:
+		adopted.Failure = "`recover` has taken partitions back to different restores: " + remedy
 	case ended.GetPhase() == phaseCanceled:
 		adopted.Phase = phaseCanceling
 	case ended.GetPhase() != phaseActive:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/version"
 )
@@ -59,4 +60,34 @@ func TestEndOfARestoreRepeatsTheAdoptionAfterARecovery(t *testing.T) {
 	require.False(t, needsAdoption(m, restore.EndRevision))
 	m.Configuration.RecoveryNumber++
 	require.False(t, needsAdoption(m, 0))
+}
+
+func TestCancellationKeepsTheMembershipsOfOpenDocuments(t *testing.T) {
+	homeKey := keyspace.GetHomeKey("acme")
+	home := &pb.InspectRestoreResponse{Range: keyspace.Range{Last: homeKey}.Encode(), Progress: &pb.RestoreProgress{}}
+	documents := &pb.InspectRestoreResponse{Range: keyspace.Range{First: homeKey.GetNext(), Last: keyspace.FullRange.Last}.Encode(), HasRegisters: true}
+	checkReplies := func() error {
+		return checkMembershipsOutliveDocuments("first", []*pb.InspectRestoreResponse{home, documents})
+	}
+	documents.ErasedOrgs = []string{"other"}
+	require.ErrorContains(t, checkReplies(), "denials would not hold")
+	documents.ErasedOrgs = []string{"acme"}
+	require.NoError(t, checkReplies())
+	// Only the documents are closed.
+	home.Progress, home.HasRegisters, documents.Progress, documents.HasRegisters, documents.ErasedOrgs = nil, true, home.Progress, false, nil
+	require.NoError(t, checkReplies())
+}
+
+func TestSecondRecoveryInspectsAnUndecidedScopeAgain(t *testing.T) {
+	for name, added := range map[string]*pb.RestoreProgress{
+		"complete": {RestoreId: "active"}, "partial": {RestoreId: "active", Streams: []*pb.RestoreStream{{}}}, "canceled": {RestoreId: "canceled"},
+	} {
+		m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "canceled", Phase: phaseCanceled}, {Id: "active", Phase: phaseActive}}}
+		adoptClosedScope(m, &pb.RestoreProgress{RestoreId: "active"}, nil)
+		orphans := []*pb.RestoreProgress{{RestoreId: m.Configuration.Restores[0].Id}, added}
+		ReleaseClosedScopes(m)
+		m.Version++
+		adoptClosedScope(m, orphans[0], orphans)
+		require.Equal(t, name == "complete", RequestActivation(m.Configuration.Restores[0]) == nil, name)
+	}
 }

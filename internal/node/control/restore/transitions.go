@@ -269,13 +269,17 @@ func finishPhase(next *pb.ClusterMap, restore *pb.Restore, worked *pb.Configurat
 
 // endRestore is the decision that opens the scope in every partition.
 func endRestore(next *pb.ClusterMap, restore *pb.Restore, worked *pb.Configuration, phase pb.RestorePhase) {
-	restore.Phase, restore.IsActivationRequested, restore.EndRevision = phase, false, next.Configuration.Revision+1
-	next.Configuration.Restores = slices.DeleteFunc(next.Configuration.Restores, func(other *pb.Restore) bool { return other == restore })
+	moveToEndedRestores(next, restore, phase)
 	isDelivered := func(id string) bool { return slices.Contains(next.DeliveredConfiguration.GetEndedRestoreIds(), id) }
 	next.Configuration.EndedRestoreIds = append(slices.DeleteFunc(next.Configuration.EndedRestoreIds, isDelivered), restore.Id)
 	next.Configuration.RestoreEnds = slices.DeleteFunc(next.Configuration.RestoreEnds, func(end *pb.RestoreEnd) bool { return isDelivered(end.RestoreId) })
 	if version.GetVersion(worked) >= version.Version2 {
 		next.Configuration.RestoreEnds = append(next.Configuration.RestoreEnds, &pb.RestoreEnd{RestoreId: restore.Id, WorkRevision: worked.Revision})
 	}
+}
+
+func moveToEndedRestores(next *pb.ClusterMap, restore *pb.Restore, phase pb.RestorePhase) {
+	restore.Phase, restore.IsActivationRequested, restore.EndRevision = phase, false, next.Configuration.Revision+1
+	next.Configuration.Restores = slices.DeleteFunc(next.Configuration.Restores, func(other *pb.Restore) bool { return other == restore })
 	next.EndedRestores = append(next.EndedRestores[max(0, len(next.EndedRestores)+1-maxEndedCount):], restore)
 }
