@@ -7,7 +7,6 @@ Each was examined again after the last fixes to `recover`. All are from a model'
 | A router that exits while its log's disk is full loses the queued audit entries of reads and refused requests. | They would use up the [space that is reserved for urgent actions](bugs/full_log_disk_loses_urgent_audit_entry.md). Under the supplied units and chart the log is a socket or a pipe, for which the router waits. |
 | After `recover`, `restore activate` can open the partition with a split organization's memberships with an earlier backup, or none. | Any recovery of that partition can lose memberships, and reports that. A survivor that has missed the whole restore is open and empty at once. |
 | Two histories that never meet stay undetected. | No message passes between them, so each has exactly the inputs of a cluster whose other disks are lost. That cluster must serve. |
-| `backup verify` does not notice a missing record of `backup erase`. | No manifest names that record, and the erasing cluster may write none. The lines of the earlier backups are gone already. A former primary's later backups would restore the organization, so stop its schedule. |
 | Before the finalization, a controller of 5489277e runs a pending cutover after a refused rollback. | That is [its own code](bugs/previous_controller_runs_canceled_cutover.md), and the refusal promises no cancellation. |
 | A planned move that names a backup is refused once the standby has a later one. | Accepting later backups without lines would race the schedule, and the command of 5489277e would report the promotion as failed. The refusal changes nothing, and names the backup to use. |
 | Without a control majority, routers refuse everything if lost maps revoked over 128 tokens. | The partition no longer lists those tokens, so serving could accept one. Listing all 1,000 would put them into every configuration record and every renewal of a lease. |

@@ -108,6 +108,20 @@ func TestVerificationCountsOnlyBackupsWithTheirErasures(t *testing.T) {
 	}
 }
 
+func TestVerificationFindsAMissingPermanentErasure(t *testing.T) {
+	f, result := newFixture(t), &pb.BackupTask{}
+	f.addBackup(1, 1, 0)
+	j := f.newJob()
+	require.NoError(t, j.repository.RecordPermanentErasure(t.Context(), "erased"))
+	require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))
+	require.NoError(t, os.Remove(f.findObjects("erasures/*")[0]))
+	require.True(t, repository.IsDamaged(j.verifyBackups(t.Context(), 0, result)))
+	require.Len(t, result.Problems, 1)
+	isPermanent, err := j.repository.HasPermanentErasure(t.Context(), "erased")
+	require.NoError(t, err)
+	require.True(t, isPermanent)
+}
+
 func TestVerificationFindsAChunkThatArrivedAfterTheErasure(t *testing.T) {
 	for _, test := range []struct {
 		manifestName
