@@ -160,6 +160,7 @@ func TestPromptAnswerAdmitsCallsWithoutTokens(t *testing.T) {
 		f.congestion.recordRoundTrip(time.Millisecond)
 		require.True(t, f.AdmitExtraCall())
 		f.expectReply(f.callWrite, 2)
+		time.Sleep(probeInterval)
 		require.False(t, f.getPeer(3).suspected.Load())
 	})
 }
