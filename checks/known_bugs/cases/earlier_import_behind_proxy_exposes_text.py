@@ -3,31 +3,42 @@
 In acme, the redaction is withheld behind a put without an ID. In globex, it is invalid and reuses the stored version.
 --control connects to the router directly.
 """
+import contextlib
 import os
 import subprocess
 import threading
+from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from json import dumps
 
 from bulk_line_support import SINGLE_NODE_FLAGS, build_acl, build_addition, build_put, encode_lines, search_snippets, send_lines
-from local_cluster import log_event, run_case, start_cluster
+from local_cluster import Cluster, log_event, run_case, start_cluster
 
 FILLER_COUNT = 12_000
 
 
-def run_scenario(is_control: bool) -> tuple[object, object]:
+@contextlib.contextmanager
+def start_proxy(cluster: Cluster) -> Iterator[str]:
+    """Yield the URL of a proxy that replaces the request headers."""
+    class ProxyHandler(BaseHTTPRequestHandler):
+        def forward_request(self) -> None:
+            status, response = cluster.send_request(self.command, self.path, self.rfile.read(int(self.headers.get("Content-Length", 0))) or None)
+            self.send_response_only(status)
+            self.send_header("Content-Type", "application/json")
+            self.end_headers()
+            self.wfile.write(dumps(response).encode())
+
+        do_GET = do_POST = forward_request
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{proxy.server_port}"
+        proxy.shutdown()
+
+
+def run_scenario(is_control: bool, withheld_version: int = 8) -> tuple[object, object]:
     with start_cluster(*SINGLE_NODE_FLAGS) as cluster:
-        class ProxyHandler(BaseHTTPRequestHandler):
-            def forward_request(self) -> None:
-                status, response = cluster.send_request(self.command, self.path, self.rfile.read(int(self.headers.get("Content-Length", 0))) or None)
-                self.send_response_only(status)
-                self.send_header("Content-Type", "application/json")
-                self.end_headers()
-                self.wfile.write(dumps(response).encode())
-
-            do_GET = do_POST = forward_request
-
-        failed_lines = {"acme": [build_put(1, "ticket", id=""), build_put(8, "ticket redacted")], "globex": [build_put(7, "ticket redacted", unknown=1)]}
+        failed_lines = {"acme": [build_put(1, "ticket", id=""), build_put(withheld_version, "ticket redacted")], "globex": [build_put(7, "ticket redacted", unknown=1)]}
         filler = encode_lines("other", [{"op": "put", "id": f"filler-{index}", "version": 1, "body": "text"} for index in range(FILLER_COUNT)])
         for org in failed_lines:
             assert send_lines(cluster, org, [build_put(7, "ticket password", acl=build_acl(1, "group:agents"))]) == [200]
@@ -36,12 +47,10 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
             parts += [filler, *(encode_lines(org, [build_addition(user)]) for org in failed_lines)]
         with open(f"{cluster.directory}/input.ndjson", "wb") as input_file:
             input_file.write(b"\n".join(parts))
-        with ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as proxy:
-            threading.Thread(target=proxy.serve_forever, daemon=True).start()
-            flags = [] if is_control else ["--url", f"http://127.0.0.1:{proxy.server_port}", "--token", cluster.token]
+        with start_proxy(cluster) as proxy_url:
+            flags = [] if is_control else ["--url", proxy_url, "--token", cluster.token]
             result = subprocess.run([os.environ["GENSWITCH_5489277E_BINARY"], "import", "input.ndjson", "--data-dir", cluster.directory, *flags],
                                     cwd=cluster.directory, capture_output=True, text=True)
-            proxy.shutdown()
         log_event(result.stdout[-300:], result.stderr[-300:])
         assert result.returncode == 5, result.returncode
         for org in failed_lines:

@@ -12,7 +12,7 @@ from local_cluster import log_event, run_case, start_cluster
 CLUSTER_FLAGS = ("--nodes", "1", "--routers", "1", "--partitions", "1")
 
 
-def run_scenario(is_control: bool) -> tuple[object, object]:
+def run_scenario(is_control: bool, follows_advice: bool = True) -> tuple[object, object]:
     with tempfile.TemporaryDirectory() as directory, start_cluster(*CLUSTER_FLAGS) as primary, start_cluster(*CLUSTER_FLAGS) as standby:
         url = f"file://{directory}"
         assert primary.run_command("backup", "create", url)[0] == 0
@@ -27,7 +27,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         time.sleep(4)
         exit_code, output = standby.run_command("restore", url, "--backup", backup_number, "--activate")
         log_event(f"restore --backup {backup_number} --activate:", exit_code, output)
-        if not is_control and exit_code == 3 and (advice := re.search(r"name backup (\d+)", output)):
+        if follows_advice and not is_control and exit_code == 3 and (advice := re.search(r"name backup (\d+)", output)):
             assert primary.run_command("backup", "schedule", url, "--stop")[0] == 0
             time.sleep(2)
             # A further backup may have followed the first refusal.

@@ -12,7 +12,7 @@ from local_cluster import log_event, run_case, start_cluster
 from upgrade_support import upgrade_cluster
 
 
-def run_scenario(is_control: bool) -> tuple[str, str]:
+def run_scenario(is_control: bool, requires_promise: bool = True) -> tuple[str, str]:
     previous_binary = os.environ["GENSWITCH_5489277E_BINARY"]
     with start_cluster("--nodes", "1", "--routers", "1", "--partitions", "1", binary=previous_binary) as cluster:
         cluster.put_document("t-1", 1, "ticket")
@@ -29,7 +29,7 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
             exit_code, output = cluster.run_command("rollback", "--from", "g2")
             log_event(f"rollback: {exit_code=}", output)
             assert exit_code == 3
-            if "canceled" not in output:
+            if requires_promise and "canceled" not in output:
                 return "no promise", "no promise"
             node = cluster.nodes[0]
             node.stop_process(signal.SIGTERM)

@@ -2,15 +2,18 @@
 
 The storage holds the first write of a chunk until its node has been killed and the erasure has ended. With --control, it discards that write.
 """
+import contextlib
 import threading
+from collections.abc import Iterator
 
-from local_cluster import log_event, poll_until, run_case
+from local_cluster import Cluster, log_event, poll_until, run_case
 from s3_service_support import BUCKET_URL, Handler, start_s3_cluster, start_service
 
 REPOSITORY = f"{BUCKET_URL}/search"
 
 
-def run_scenario(is_control: bool) -> tuple[object, object]:
+@contextlib.contextmanager
+def start_cluster_with_late_chunk(is_control: bool) -> Iterator[Cluster]:
     held_keys: list[str] = []
     is_released = threading.Event()
 
@@ -34,6 +37,11 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         assert cluster.run_command("backup", "create", REPOSITORY)[0] == 0
         is_released.set()
         assert is_control or poll_until(lambda: held_keys[0] in service.objects, 10)
+        yield cluster
+
+
+def run_scenario(is_control: bool) -> tuple[object, object]:
+    with start_cluster_with_late_chunk(is_control) as cluster:
         exit_code, output = cluster.run_command("backup", "verify", REPOSITORY)
         log_event("backup verify:", exit_code, output)
         assert cluster.run_command("backup", "erase", REPOSITORY, "--org", "acme")[0] == 0
