@@ -4,12 +4,12 @@ Each was examined again after the last fixes to `recover`. All are from a model'
 
 | Limit | Why it stays |
 | --- | --- |
-| A router that exits while its log's disk is full loses the queued audit entries of reads and refused requests. | They would use up the [space that is reserved for urgent actions](bugs/full_log_disk_loses_urgent_audit_entry.md). Under the supplied units and chart the log is a socket or a pipe, for which the router waits. |
-| After `recover`, `restore activate` can open the partition with a split organization's memberships with an earlier backup, or none. | Any recovery of that partition can lose memberships, and reports that. A survivor that has missed the whole restore is open and empty at once. |
-| Two histories that never meet stay undetected. | No message passes between them, so each has exactly the inputs of a cluster whose other disks are lost. That cluster must serve. |
-| Before the finalization, a controller of 5489277e runs a pending cutover after a refused rollback. | That is [its own code](bugs/previous_controller_runs_canceled_cutover.md), and the refusal promises no cancellation. |
-| A planned move that names a backup is refused once the standby has a later one. | Accepting later backups without lines would race the schedule, and the command of 5489277e would report the promotion as failed. The refusal changes nothing, and names the backup to use. |
-| Without a control majority, routers refuse everything if lost maps revoked over 128 tokens. | The partition no longer lists those tokens, so serving could accept one. Listing all 1,000 would put them into every configuration record and every renewal of a lease. |
-| A node that returns with a map from before a restore of disks causes 503 until `recover`. | Its replicas hold a second history. Choosing one loses acknowledged writes, which needs the operator. |
-| A generation's ID can repeat, or a creation can remove a valid token, if clocks are wrong. | The clock is the only input that separates the two cases: see [IDs](bugs/restored_disks_repeat_generation_id.md) and [tokens](bugs/controller_clock_prunes_valid_tokens.md). |
-| The printed `recover` command lists a moved survivor that has reached nobody as lost. | No running process has its address. If it is in `--join` by then, `recover` refuses. |
+| A router that exits while its log's disk is full loses the queued audit entries of reads and refused requests (`full_log_disk_loses_audit_entry_of_read`). | They would use up the [space that is reserved for urgent actions](bugs/full_log_disk_loses_urgent_audit_entry.md). Under the supplied units and chart the log is a socket or a pipe, for which the router waits. |
+| After `recover`, `restore activate` can open the partition with a split organization's memberships with an earlier backup, or none (`activation_after_recover_lacks_memberships`). | Any recovery of that partition can lose memberships, and reports that. A survivor that has missed the whole restore is open and empty at once. |
+| Two histories that never meet stay undetected (`second_history_stays_undetected`). | No message passes between them, so each has exactly the inputs of a cluster whose other disks are lost. That cluster must serve. |
+| Before the finalization, a controller of 5489277e runs a pending cutover after a refused rollback (`previous_controller_runs_cutover_after_refused_rollback`). | That is [its own code](bugs/previous_controller_runs_canceled_cutover.md), and the refusal promises no cancellation. |
+| A planned move that names a backup is refused once the standby has a later one (`planned_move_is_refused_beside_schedule`). | Accepting later backups without lines would race the schedule, and the command of 5489277e would report the promotion as failed. The refusal changes nothing, and names the backup to use. |
+| Without a control majority, routers refuse everything if lost maps revoked over 128 tokens (`lost_revocations_stop_routers`). | The partition no longer lists those tokens, so serving could accept one. Listing all 1,000 would put them into every configuration record and every renewal of a lease. |
+| A node that returns with a map from before a restore of disks causes 503 until `recover` (`node_with_lost_map_stops_routers`). | Its replicas hold a second history. Choosing one loses acknowledged writes, which needs the operator. |
+| A generation's ID can repeat, or a creation can remove a valid token, if clocks are wrong (`late_clock_repeats_generation_id`, `wrong_clocks_remove_valid_token`). | The clock is the only input that separates the two cases: see [IDs](bugs/restored_disks_repeat_generation_id.md) and [tokens](bugs/controller_clock_prunes_valid_tokens.md). |
+| The printed `recover` command lists a moved survivor that has reached nobody as lost (`recovery_command_lists_isolated_survivor`). | No running process has its address. If it is in `--join` by then, `recover` refuses. |
