@@ -119,6 +119,7 @@ are those of the commit and machine that an entry describes.
 | [Adopted memberships](adopted-memberships.md) | Whose replies count in a membership that is ahead of the log? |
 | [Limits of replication](replication-limits.md) | Which suspected losses are no bugs, and which have no fix? |
 | [Interrupted transfers](interrupted-transfers.md) | Why does a slow snapshot never complete beside erasures? |
+| [Interrupted transfers](interrupted-transfers.md) | Can a slow snapshot transfer complete while organizations are erased? |
 
 ## Cluster and operations
 
