@@ -11,4 +11,4 @@ The first attempt inferred that from the loader having only erasures to install,
 
 **Test** `backup.TestLaterErasuresAddNoWaitForABuild`, and the case of this name.
 
-**Cost** If the controller changes during such an activation, it waits for the build until `restore activate` is run.
+**Cost** If the controller changes during such an activation, it waits for the build.

@@ -7,6 +7,7 @@
 **Cause** A regression of [the fix for planned moves](failed_planned_move_stops_unfinalized_standby.md). It opened a named backup at once, so no loader mirrored that backup's generations.
 
 **Fix** It does so only if the backup cannot be looked up within 3 s, and then warns of the route.
+[The fix of the cause](activation_keeps_route_of_failed_backup.md) has replaced that.
 
 **Test** `backup.TestFailedActivationOpensOnlyANamedBackup`, and the case of this name.
 

@@ -32,19 +32,25 @@ func (c *Coordinator) checkLaterErasures(ctx context.Context, loaded *pb.Restore
 // isRenamed reports whether loaded is a copy under another name, to which an erasure after its last backup does not apply.
 func isRenamed(loaded *pb.Restore) bool { return loaded.Org != loaded.Source.Org }
 
-// checkLoadedBackup fails if the repository shows that the number of the last complete backup of loaded now stands for another.
-func (c *Coordinator) checkLoadedBackup(ctx context.Context, loaded *pb.Restore) error {
+// readLoadedManifest returns the manifest of the last complete backup of loaded, or nil if it cannot be read.
+// It fails if the number of that backup now stands for another.
+func (c *Coordinator) readLoadedManifest(ctx context.Context, loaded *pb.Restore) (manifest *pb.BackupManifest, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
 	defer cancel()
-	var manifest *pb.BackupManifest
 	j, err := c.openJob(ctx, loaded.Source.Url, false)
 	if err == nil {
 		manifest, err = j.repository.ReadManifest(ctx, repository.KindBackup, loaded.LastBackup.Sequence)
 	}
 	if err == nil {
-		return j.checkLastBackup(loaded, manifest)
+		return manifest, j.checkLastBackup(loaded, manifest)
 	}
-	return nil
+	return nil, nil
+}
+
+// checkLoadedBackup fails if the repository shows that the number of the last complete backup of loaded now stands for another.
+func (c *Coordinator) checkLoadedBackup(ctx context.Context, loaded *pb.Restore) error {
+	_, err := c.readLoadedManifest(ctx, loaded)
+	return err
 }
 
 // checkLatestSequence fails if the repository can be read, and its latest backup is earlier than the last complete backup of loaded.
@@ -84,7 +90,8 @@ func hasFailedActivation(running *pb.Restore) bool {
 	return source.GetActivates() && source.Failure != "" && running.LastBackup != nil && source.Sequence > running.LastBackup.Sequence
 }
 
-// activateLoadedBackup opens a restore that does not follow. The loader first installs later erasures, unless it has just failed at that.
+// activateLoadedBackup opens a restore that does not follow. The loader first installs later erasures, unless it has just failed at that,
+// and waits until the generations of the backup's route have been built.
 func (c *Coordinator) activateLoadedBackup(ctx context.Context, loaded *pb.Restore) (*pb.Restore, error) {
 	if hasFailedActivation(loaded) {
 		return nil, apierror.New(apierror.RestoreConflict, "restore %q has backup %d, and has failed to load backup %d: repeat `genswitch restore %s` with --follow, "+
@@ -97,12 +104,12 @@ func (c *Coordinator) activateLoadedBackup(ctx context.Context, loaded *pb.Resto
 	} else if loaded.Source.Sequence > goal.Sequence {
 		warning = joinWarnings(fmt.Sprintf("the target opens with backup %d, before it has loaded backup %d", goal.Sequence, loaded.Source.Sequence), warning)
 	}
-	c.immediateActivations.Store(getLoadedBackupKey(loaded), true)
+	needsBuild := c.mirrorLoadedBackup(ctx, loaded)
 	updated, err := c.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error {
 		running := findRestore(next, loaded.Id)
 		if running == nil || !hasSameGoal(running.Source, loaded.Source) || running.LastBackup.GetSequence() != goal.Sequence || restore.CheckTakesUploads(running) != nil {
 			return errSourceReplaced
-		} else if running.Source = goal; hasErasures {
+		} else if running.Source = goal; hasErasures || needsBuild {
 			return nil
 		}
 		return restore.RequestActivation(running)

@@ -163,33 +163,61 @@ func TestRenamedCopyTakesNoErasure(t *testing.T) {
 	require.ErrorContains(t, err, "takes no further backup")
 }
 
-func TestFailedActivationOpensOnlyANamedBackup(t *testing.T) {
-	f := newFixture(t)
+// addLoadedRestore adds a restore with source that has loaded backup 1, and returns the sequences of the manifests that are mirrored from now on.
+func (f *fixture) addLoadedRestore(source *pb.RestoreSource, isBuilt bool) (mirroredSequences *[]uint64) {
 	f.addBackup(1, 1, 0)
 	f.addStandby()
-	// While the repository exists, the loader mirrors the generations of backup 1 first.
-	for _, expectedPhase := range []pb.RestorePhase{pb.RestorePhase_RESTORE_PHASE_IDLE, pb.RestorePhase_RESTORE_PHASE_ACTIVATING} {
-		f.updateMap(func(next *pb.ClusterMap) {
-			next.Configuration.Restores[0].Source = &pb.RestoreSource{Url: f.url, Sequence: 2, Activates: true, Failure: "a chunk is missing"}
-		})
+	f.updateMap(func(next *pb.ClusterMap) {
+		loaded := next.Configuration.Restores[0]
+		loaded.UploadNumber, loaded.Position, loaded.Source = 1, cut.FormatPosition(1, f.Pool.GetClusterID()), source
+	})
+	mirroredSequences = new([]uint64)
+	f.MirrorGenerations = func(_ *pb.ClusterMap, manifest *pb.BackupManifest) (bool, error) {
+		*mirroredSequences = append(*mirroredSequences, manifest.Sequence)
+		return isBuilt, nil
+	}
+	return mirroredSequences
+}
+
+func TestFailedActivationOpensOnlyANamedBackup(t *testing.T) {
+	for _, test := range []struct{ isBuilt, hasRepository bool }{{true, true}, {false, true}, {false, false}} {
+		f := newFixture(t)
+		f.addLoadedRestore(&pb.RestoreSource{Url: f.url, Sequence: 2, Activates: true, Failure: "a chunk is missing"}, test.isBuilt)
 		require.ErrorContains(t, f.activateStandby(), "has failed to load backup 2")
+		if !test.hasRepository {
+			require.NoError(t, os.RemoveAll(f.directory))
+		}
 		activated, err := f.activateNamedBackup(1)
 		require.NoError(t, err)
-		require.Equal(t, expectedPhase, activated.Phase)
-		require.NoError(t, os.RemoveAll(f.directory))
+		require.Equal(t, test.isBuilt || !test.hasRepository, activated.Phase == pb.RestorePhase_RESTORE_PHASE_ACTIVATING, "%+v", test)
+	}
+}
+
+func TestBackupThatFailsToLoadIsNotMirrored(t *testing.T) {
+	f := newFixture(t)
+	mirroredSequences := f.addLoadedRestore(&pb.RestoreSource{Url: f.url, Sequence: 3}, true)
+	f.addBackup(3, 1, 0)
+	l := &loader{job: f.newJob(), restoreID: "standby", source: f.getStandby().Source}
+	_, err := l.loadNextBackups(t.Context(), f.getStandby())
+	require.True(t, repository.IsDamaged(err), "backup 2 is missing, but the error is %v", err)
+	require.NoError(t, f.activateStandby())
+	require.Equal(t, []uint64{1}, *mirroredSequences)
+}
+
+func TestActivationWaitsForTheBuildOfItsBackup(t *testing.T) {
+	f := newFixture(t)
+	f.addLoadedRestore(&pb.RestoreSource{Url: f.url, Sequence: 1}, false)
+	for range 2 {
+		require.NoError(t, f.activateStandby())
+		require.True(t, f.getStandby().Source.Activates)
+		require.Equal(t, pb.RestorePhase_RESTORE_PHASE_IDLE, f.getStandby().Phase)
 	}
 }
 
 func TestLaterErasuresAddNoWaitForABuild(t *testing.T) {
 	for _, follows := range []bool{true, false} {
 		f := newFixture(t)
-		f.addBackup(1, 1, 0)
-		f.addStandby()
-		f.MirrorGenerations = func(*pb.ClusterMap, *pb.BackupManifest) (bool, error) { return false, nil }
-		f.updateMap(func(next *pb.ClusterMap) {
-			standby := next.Configuration.Restores[0]
-			standby.UploadNumber, standby.Position, standby.Source.Follows = 1, cut.FormatPosition(1, f.Pool.GetClusterID()), follows
-		})
+		f.addLoadedRestore(&pb.RestoreSource{Url: f.url, Follows: follows}, false)
 		isReady := func() bool {
 			l := &loader{job: f.newJob(), restoreID: "standby", source: f.getStandby().Source, installedErasures: []string{"shop"}}
 			isCurrent, err := l.loadNextBackups(t.Context(), f.getStandby())
@@ -200,7 +228,7 @@ func TestLaterErasuresAddNoWaitForABuild(t *testing.T) {
 		_, err := f.activateNamedBackup(1)
 		require.NoError(t, err)
 		require.Equal(t, follows, isReady(), "only a standby opens without the backup's generations")
-		require.NoError(t, f.activateStandby())
+		f.MirrorGenerations = func(*pb.ClusterMap, *pb.BackupManifest) (bool, error) { return true, nil }
 		require.True(t, isReady())
 	}
 }

@@ -27,8 +27,10 @@ const (
 
 // uploadPlan joins consecutive manifests into one upload, in which the later line of a register wins.
 type uploadPlan struct {
-	upload        *pb.RestoreUpload
-	position      string
+	upload   *pb.RestoreUpload
+	position string
+	// manifest is that of the last backup. It is nil in an upload of erasures only.
+	manifest      *pb.BackupManifest
 	firstSequence uint64
 	streams       []chunkStream
 	erasedOrgs    []string
@@ -58,6 +60,7 @@ func (j *job) planUpload(ctx context.Context, current *pb.Restore, target *pb.Ba
 	}
 	last, scope := manifests[len(manifests)-1], keyspace.GetScopeRange(current.Source.Org)
 	plan := j.newPlan(current, last.Sequence, last.StartTime, cut.FormatPosition(last.CutId, j.repository.Descriptor.ClusterId), manifests[0].Sequence)
+	plan.manifest = last
 	var chunks []*pb.ChunkLocation
 	for _, manifest := range manifests {
 		plan.erasedOrgs = mergeNames(plan.erasedOrgs, manifest.ErasedOrgs)
@@ -106,7 +109,9 @@ func (j *job) readChain(ctx context.Context, current *pb.Restore, target *pb.Bac
 			} else if errs[i] != nil {
 				return nil, errs[i]
 			}
-			manifest.Configuration = nil
+			if len(manifests) > 0 {
+				manifests[len(manifests)-1].Configuration = nil
+			}
 			manifests, chunkCount = append(manifests, manifest), chunkCount+len(manifest.Chunks)
 			position = cut.FormatPosition(manifest.CutId, j.repository.Descriptor.ClusterId)
 		}

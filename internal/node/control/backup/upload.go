@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
@@ -57,7 +58,14 @@ func (l *loader) runUpload(ctx context.Context, current *pb.Restore, plan *uploa
 	}
 	commit := &pb.RestoreCommit{UploadNumber: current.UploadNumber, LineCount: received.LineCount, Position: plan.position}
 	err = retryTransientErrors(ctx, func() error {
-		return l.changeRestore(ctx, &pb.ChangeRestoreRequest{Change: &pb.ChangeRestoreRequest_Commit{Commit: commit}})
+		// The generations and the route change in the same map as the last complete backup, so no activation finds those of another.
+		_, err := l.Restores.ChangeRestore(ctx, &pb.ChangeRestoreRequest{Id: l.restoreID, Change: &pb.ChangeRestoreRequest_Commit{Commit: commit}}, func(next *pb.ClusterMap) (err error) {
+			if err = l.checkSource(next); err == nil && current.Org == "" && plan.manifest != nil {
+				_, err = l.MirrorGenerations(next, plan.manifest)
+			}
+			return err
+		})
+		return err
 	})
 	if err == nil {
 		l.installedErasures = erasedOrgs
@@ -66,6 +74,16 @@ func (l *loader) runUpload(ctx context.Context, current *pb.Restore, plan *uploa
 }
 
 func (l *loader) startUpload(ctx context.Context, current *pb.Restore, plan *uploadPlan) (*pb.Restore, error) {
+	// A cluster without a backup builds the generations first, and then indexes each document only once.
+	for current.LastBackup == nil {
+		if isMirrored, err := l.mirrorGenerations(ctx, current, plan.manifest); err != nil {
+			return nil, err
+		} else if isMirrored {
+			break
+		} else if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
+			return nil, err
+		}
+	}
 	start := &pb.RestoreUploadStart{UploadNumber: current.UploadNumber + 1, Upload: plan.upload}
 	if err := l.changeRestore(ctx, &pb.ChangeRestoreRequest{Change: &pb.ChangeRestoreRequest_UploadStart{UploadStart: start}}); err != nil {
 		return nil, err

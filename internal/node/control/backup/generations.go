@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// mirrorGenerations takes the cluster a step toward the generations and the route of manifest, which must be that of the last complete backup of current.
+// Only a restore without such a backup, which cannot be activated, may mirror the one that it is about to load.
+func (c *Coordinator) mirrorGenerations(ctx context.Context, current *pb.Restore, manifest *pb.BackupManifest) (isComplete bool, err error) {
+	if current.Org != "" {
+		return true, nil
+	}
+	_, err = c.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) (err error) {
+		// Without the restore, the cluster serves, and only a gate may change its route.
+		if running := findRestore(next, current.Id); running == nil || !hasSameGoal(running.Source, current.Source) || running.Position != current.Position {
+			return errSourceReplaced
+		}
+		isComplete, err = c.MirrorGenerations(next, manifest)
+		return err
+	})
+	return isComplete, err
+}
+
+// mirrorLoadedBackup reports whether the route of the last complete backup of loaded waits for a build. It returns false if the manifest cannot be read.
+func (c *Coordinator) mirrorLoadedBackup(ctx context.Context, loaded *pb.Restore) (needsBuild bool) {
+	if loaded.Org != "" || loaded.LastBackup == nil {
+		return false
+	}
+	manifest, err := c.readLoadedManifest(ctx, loaded)
+	if manifest == nil || err != nil {
+		return false
+	}
+	isComplete, err := c.mirrorGenerations(ctx, loaded, manifest)
+	return err == nil && !isComplete
+}
