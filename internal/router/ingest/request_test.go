@@ -434,3 +434,22 @@ func TestWithheldMembershipWithTheCurrentEpochClosesAtClusterVersion1(t *testing
 		require.False(t, cluster.registers[getRowID(change)].Membership.IsClosed(), "variant %d", variant)
 	}
 }
+
+func TestGrantPassesNoRefusedUpdateWithTheVersionOfARefusedPut(t *testing.T) {
+	for variant := range 8 {
+		cluster, isConflict := newSimulatedCluster(t), variant&1 != 0
+		cluster.configuration.ClusterVersion = uint32(1 + variant/4)
+		grant := []*pb.Operation{newSetACL(wholeOrg, "d", 2, "group:g", testUser), newAddition(wholeOrg, 1)}[variant/2%2]
+		cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 1, &pb.ACL{Version: 1, Allow: []string{"group:g"}}))
+		put := newPut(wholeOrg, "d", 2, nil)
+		update := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, Org: wholeOrg, Id: "d", Version: 2, Content: &pb.Content{}}
+		if isConflict {
+			put.Content.Attributes = []byte("secret")
+		}
+		request := startUnlimitedBulk(cluster.newWriter())
+		request.RefuseEdits(errOverloaded)
+		require.Equal(t, []string{"overloaded", "overloaded", "overloaded"}, writeLines(t, request, newLines(put, update, grant)), "variant %d", variant)
+		writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(put, update, grant))
+		require.Equal(t, !isConflict, cluster.registers.canRead(getRowID(put)), "variant %d", variant)
+	}
+}

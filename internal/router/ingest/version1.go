@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // This file adapts records to cluster version 1, whose partitions withhold nothing themselves.
@@ -26,6 +27,18 @@ func (r *Request) ServeEarlierClient() { r.failures.isFromEarlierClient = true }
 func (f *failureTracker) promoteConflict(line *Line) {
 	if failure, mustFollow := f.protectedConflicts.FindFailure(document.DescribeLine(line.Operation, line.Number)); mustFollow && !isMembership(line.Operation) {
 		f.failedLines.AddFailure(failure)
+	}
+}
+
+// detectConflictBetweenKinds withholds the lines that depend on s if its refused edit has the version of a refused one of the other kind.
+// Record format 4 awaits that version for both, so the put would satisfy a grant although the attribute update conflicts. It requires mutex.
+func (f *failureTracker) detectConflictBetweenKinds(s *step, edit document.RefusedEdit) {
+	mayConflict := func(other document.RefusedEdit) bool {
+		return other.Version == edit.Version && other.IsAttributeUpdate != edit.IsAttributeUpdate
+	}
+	if f.clusterVersion < version.Version2 && slices.ContainsFunc(f.refusedEdits[s.key], mayConflict) {
+		failure, _ := document.DescribeFailure(s.operation, s.line.Number, nil)
+		f.conflictingRefusals.AddFailure(failure)
 	}
 }
 
