@@ -87,16 +87,17 @@ func (x *Index) resolveDenyPaths(ctx context.Context, mapping Mapping, settings 
 			return mapping, err
 		}
 		origins, definition := listOrigins(mappingByPath, target), mappingByPath[target]
+		analyzer := settings.resolveAnalyzer(definition.Analyzer)
 		field := denyField{
 			originPaths:       slices.DeleteFunc(slices.Clone(origins), func(origin string) bool { return origin == path }),
 			hasExcludedOrigin: slices.ContainsFunc(origins, mappingByPath["_source"].excludesPath),
 			hasNullValue:      definition.NullValue != nil,
-			isAnalyzed:        slices.Contains(analyzedTypes, definition.Type) && definition.Analyzer != "keyword",
+			isAnalyzed:        slices.Contains(analyzedTypes, definition.Type) && analyzer != keywordAnalyzer,
 		}
 		switch isScalar := slices.Contains(docValueTypes, definition.Type); {
 		case !isScalar && !slices.Contains(slices.Concat(analyzedTypes, verbatimTypes), definition.Type):
 			return mapping, fmt.Errorf("the deny list cannot be read from %q of index %q, whose type is %s", path, x.Name, definition.Type)
-		case field.isAnalyzed && cmp.Or(definition.Analyzer, settings.getDefaultAnalyzer()) != standardAnalyzer:
+		case field.isAnalyzed && analyzer != standardAnalyzer:
 			return mapping, fmt.Errorf("the deny list cannot be read from %q of index %q, whose analyzer may derive other terms; map a keyword field, such as %[1]s.keyword", path, x.Name)
 		case definition.Script != nil:
 			field.parameter = "fields"

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -46,18 +47,32 @@ type indexSettings struct {
 	MaxResultWindow int    `json:"index.max_result_window,string"`
 	RefreshInterval string `json:"index.refresh_interval"`
 	ReplicationType string `json:"index.replication.type"`
-	// A custom analyzer can omit its type.
-	DefaultAnalyzerType string `json:"index.analysis.analyzer.default.type"`
-	DefaultTokenizer    string `json:"index.analysis.analyzer.default.tokenizer"`
+	// Others has the remaining settings by their dotted names.
+	Others map[string]any `json:",embed"`
 }
 
-const standardAnalyzer = "standard"
+const standardAnalyzer, keywordAnalyzer = "standard", "keyword"
 
-func (s indexSettings) getDefaultAnalyzer() string {
-	if s.DefaultTokenizer != "" {
-		return "custom"
+// resolveAnalyzer returns the built-in analyzer that a field's analyzer name stands for, or "custom". An index can redefine any name.
+func (s indexSettings) resolveAnalyzer(name string) string {
+	if name = cmp.Or(name, "default"); name == "default" {
+		return cmp.Or(s.findAnalyzerType(name), standardAnalyzer)
 	}
-	return cmp.Or(s.DefaultAnalyzerType, standardAnalyzer)
+	return cmp.Or(s.findAnalyzerType(name), name)
+}
+
+// findAnalyzerType returns "" if the index defines no analyzer of that name, and "custom" if a parameter may change its terms.
+func (s indexSettings) findAnalyzerType(name string) (analyzerType string) {
+	for key, value := range s.Others {
+		switch parameter, isDefined := strings.CutPrefix(key, "index.analysis.analyzer."+name+"."); {
+		case !isDefined || strings.HasPrefix(parameter, "stopwords"): // Stop words only remove terms.
+		case parameter == "type":
+			analyzerType = fmt.Sprint(value)
+		default:
+			return "custom"
+		}
+	}
+	return analyzerType
 }
 
 // ReadHits calls visit with the JSON of each hit after cursor, until either fails. It passes the mapping that converts the hits of this index.

@@ -74,3 +74,36 @@ func TestUserWithoutPermissionWaitsForRefresh(t *testing.T) {
 		}
 	})
 }
+
+func TestDenyFieldAnalyzerIsResolvedByItsDefinition(t *testing.T) {
+	for _, test := range []struct {
+		analyzer, setting     string
+		isRefused, isAnalyzed bool
+	}{
+		{analyzer: "standard", setting: `standard.tokenizer": "standard"`, isRefused: true},
+		{analyzer: "standard", setting: `standard.type": "english"`, isRefused: true},
+		{analyzer: "keyword", setting: `keyword.filter": ["lowercase"]`, isRefused: true},
+		{analyzer: "keyword", setting: `keyword.type": "standard"`, isAnalyzed: true},
+		{analyzer: "standard", setting: `standard_folding.type": "english"`, isAnalyzed: true},
+		{setting: `default.type": "standard", "index.analysis.analyzer.default.max_token_length": "3"`, isRefused: true},
+		{setting: `default.type": "standard", "index.analysis.analyzer.default.stopwords": "_english_"`, isAnalyzed: true},
+		{setting: `default.type": "keyword"`},
+	} {
+		index := newMockIndex(t, func(request *http.Request) (int, io.Reader) {
+			return http.StatusOK, strings.NewReader(map[string]string{
+				"_settings":   `{"tickets": {"settings": {"index.number_of_shards": "1", "index.analysis.analyzer.` + test.setting + `}}}`,
+				"*":           fmt.Sprintf(`{"tickets": {"mappings": {"blocked": {"mapping": {"blocked": {"type": "text", "analyzer": %q}}}}}}`, test.analyzer),
+				"_field_caps": `{"fields": {"blocked": {"text": {}}}}`,
+			}[path.Base(request.URL.Path)])
+		})
+		settings, err := index.readSettings(t.Context())
+		require.NoError(t, err)
+		mapping, err := index.resolveDenyPaths(t.Context(), Mapping{rules: []rule{{path: "blocked", field: fieldDeny}}}, settings)
+		if test.isRefused {
+			require.ErrorContains(t, err, "whose analyzer may derive other terms", test.setting)
+		} else {
+			require.NoError(t, err, test.setting)
+			require.Equal(t, test.isAnalyzed, mapping.denyFields["blocked"].isAnalyzed, test.setting)
+		}
+	}
+}
