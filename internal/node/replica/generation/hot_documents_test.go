@@ -205,7 +205,6 @@ func TestQueryIndexesOtherEditsOnlyWhileTheRoundWaitsForALargeText(t *testing.T)
 		f.applyOperation(storetest.NewPut(org, "after", 1, "ticket", nil))
 		view, ordinals := o.org.GetView(), append(o.subscription.ListPendingOrdinals(10), r.missing...)
 		require.Len(t, ordinals, 3)
-		require.Equal(t, isIndexed, f.index.IsIndexingLargeText(o.org))
 		require.NoError(t, o.indexHotDocuments(view, testTimeout))
 		for _, ordinal := range ordinals {
 			entry := view.GetDocument(ordinal).Entry

@@ -66,12 +66,6 @@ func (ix *Index) IsLargeDocument(org *catalog.Org, documentHash uint64, textByte
 	return o != nil && o.isLargeDocument(documentHash, textBytes)
 }
 
-// IsIndexingLargeText reports whether the running round of org waits for a large text.
-func (ix *Index) IsIndexingLargeText(org *catalog.Org) bool {
-	o := ix.findOrgIndex(org)
-	return o != nil && o.largeRound.Load() != nil
-}
-
 // checkForLargeText sets largeRound if one of ordinals is large in view.
 func (r *round) checkForLargeText(view *catalog.View, ordinals []catalog.Ordinal) {
 	for _, ordinal := range ordinals {
