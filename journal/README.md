@@ -93,6 +93,7 @@ are those of the commit and machine that an entry describes.
 | [Limits under overload](overload-left-open.md) | Which reports of overload need no fix in the router? |
 | [Grouped memberships](grouped-memberships.md) | Can a split organization's alternating lines avoid a commit each? |
 | [Limits of writes](write-limits.md) | Which suspected defects of writes and the feed stay, and why? |
+| [Acknowledgment behind a large text](acknowledgment-behind-large-text.md) | Should a put wait for the indexing of another client's attachment? |
 
 ## Storage and replication
 
