@@ -28,7 +28,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         assert target.summarize_search() == (503, "restoring")
         exit_code, output = target.run_command("restore", "activate")
         log_event("restore activate:", exit_code, output)
-        assert exit_code == 3 or poll_until(lambda: count_readable_documents(target, "ann") > 0, 10)
+        assert exit_code == 3 and not is_control or poll_until(lambda: count_readable_documents(target, "ann") > 0, 10)
         return {"denied_user_reads": False}, {"denied_user_reads": count_readable_documents(target, "eve") > 0}
 
 

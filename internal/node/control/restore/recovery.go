@@ -52,18 +52,43 @@ func (c *Coordinator) checkCancellation(ctx context.Context, id string) error {
 
 func checkMembershipsOutliveDocuments(id string, replies []*pb.InspectRestoreResponse) error {
 	for _, open := range replies {
-		// Only the first organization of a partition can have its memberships in another one.
-		keys := keyspace.DecodeRange(open.Range)
-		homeKey := keyspace.Key{OrgHash: keys.First.OrgHash}
-		isErased := slices.ContainsFunc(open.ErasedOrgs, func(org string) bool { return keyspace.GetHomeKey(org) == homeKey })
-		if open.HasRegisters && !isErased && slices.ContainsFunc(replies, func(home *pb.InspectRestoreResponse) bool {
-			return home.Progress != nil && keyspace.DecodeRange(home.Range).Contains(homeKey)
-		}) {
+		if open.HasRegisters && findHomePartition(open, replies).GetProgress() != nil {
 			return newConflict("canceling restore %q would delete the memberships of a split organization whose documents stay open in the range %s, "+
-				"so their denials would not hold: activate the restore, or erase that organization first", id, keys)
+				"so their denials would not hold: activate the restore, or erase that organization first", id, keyspace.DecodeRange(open.Range))
 		}
 	}
 	return nil
+}
+
+// findHomePartition returns the reply with the memberships of the first organization of documents, or nil if documents has erased
+// that organization. Only the first organization of a partition can have its memberships in another one.
+func findHomePartition(documents *pb.InspectRestoreResponse, replies []*pb.InspectRestoreResponse) *pb.InspectRestoreResponse {
+	homeKey := keyspace.Key{OrgHash: keyspace.DecodeRange(documents.Range).First.OrgHash}
+	index := slices.IndexFunc(replies, func(home *pb.InspectRestoreResponse) bool { return keyspace.DecodeRange(home.Range).Contains(homeKey) })
+	if index < 0 || slices.ContainsFunc(documents.ErasedOrgs, func(org string) bool { return keyspace.GetHomeKey(org) == homeKey }) {
+		return nil
+	}
+	return replies[index]
+}
+
+// hasOutdatedMemberships reports whether a split organization in the scope of org has its memberships from an earlier upload than some of its documents.
+func hasOutdatedMemberships(m *pb.ClusterMap, org string, replies []*pb.InspectRestoreResponse) bool {
+	return slices.ContainsFunc(replies, func(documents *pb.InspectRestoreResponse) bool {
+		return keyspace.GetScopeRange(org).Contains(keyspace.DecodeRange(documents.Range).First) && (documents.HasRegisters || documents.Progress != nil) &&
+			countMissedUploads(m, org, findHomePartition(documents, replies)) > countMissedUploads(m, org, documents)
+	})
+}
+
+// countMissedUploads returns how many of the last uploads into the scope of org the partition of reply has not applied, including abandoned ones.
+// It returns 0 if that scope is open, or if reply is nil.
+func countMissedUploads(m *pb.ClusterMap, org string, reply *pb.InspectRestoreResponse) int64 {
+	for _, orphan := range reply.GetOrphans() {
+		if orphan.Org == org {
+			ended, _ := findRestore(m, orphan.RestoreId) // It is nil if the map lacks the restore.
+			return int64(ended.GetUploadNumber()) - int64(orphan.UploadNumber) + int64(min(len(orphan.Streams), 1))
+		}
+	}
+	return 0
 }
 
 // AdoptClosedScopes gives a new restore to each scope that a recovery has left closed without one. All partitions must have the recovery's configuration.
@@ -82,7 +107,7 @@ func (c *Coordinator) AdoptClosedScopes(ctx context.Context) error {
 			return nil // An end or a recovery may have changed a scope of replies. runAdoptions or that recovery repeats the inspection.
 		}
 		for _, orphan := range orphans {
-			adoptClosedScope(next, orphan, orphans)
+			adoptClosedScope(next, orphan, orphans, replies)
 		}
 		return nil
 	})
@@ -127,8 +152,8 @@ func isAdopted(running *pb.Restore) bool {
 }
 
 // adoptClosedScope repeats a cancellation, and allows the repetition of an activation unless one of orphans has only a part
-// of a backup. It skips a scope that a running restore overlaps.
-func adoptClosedScope(next *pb.ClusterMap, orphan *pb.RestoreProgress, orphans []*pb.RestoreProgress) {
+// of a backup, or outdated memberships. It skips a scope that a running restore overlaps. replies cover the cluster.
+func adoptClosedScope(next *pb.ClusterMap, orphan *pb.RestoreProgress, orphans []*pb.RestoreProgress, replies []*pb.InspectRestoreResponse) {
 	if checkScopeIsFree(next, orphan.Org) != nil {
 		return
 	}
@@ -152,6 +177,9 @@ func adoptClosedScope(next *pb.ClusterMap, orphan *pb.RestoreProgress, orphans [
 		adopted.Failure = fmt.Sprintf("`recover` has lost restore %q: %s", orphan.RestoreId, remedy)
 	case isPartial:
 		adopted.Failure = fmt.Sprintf("`recover` has taken a partition back to an unfinished upload of restore %q, whose grants may lack their denials: %s", ended.Id, remedy)
+	case hasOutdatedMemberships(next, orphan.Org, replies):
+		adopted.Failure = fmt.Sprintf("`recover` has taken the memberships of a split organization back to before the backup that its documents have from restore %q, "+
+			"so their denials would not hold: %s", ended.Id, remedy)
 	default:
 		adopted.BackupCount, adopted.CommitTime = 1, ended.CommitTime
 		adopted.Failure = fmt.Sprintf("`recover` has taken partitions back to before the activation of restore %q, so they may have an earlier backup, or none: "+

@@ -14,7 +14,7 @@ func TestScopeThatARecoveryLeavesClosedGetsARestore(t *testing.T) {
 	m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "canceled", Phase: phaseCanceled}, {Id: "active", Phase: phaseActive}}}
 	// Each has two closed partitions.
 	for _, id := range []string{"canceled", "canceled", "active", "active", "lost", "lost"} {
-		adoptClosedScope(m, &pb.RestoreProgress{RestoreId: id, Org: id}, nil)
+		adoptClosedScope(m, &pb.RestoreProgress{RestoreId: id, Org: id}, nil, nil)
 	}
 	require.Len(t, m.Configuration.Restores, 3)
 	canceled, active, lost := m.Configuration.Restores[0], m.Configuration.Restores[1], m.Configuration.Restores[2]
@@ -32,7 +32,7 @@ func TestPartOfABackupCannotBeActivatedAfterARecovery(t *testing.T) {
 	for _, isStaging := range []bool{false, true} {
 		m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "active", Phase: phaseActive}}}
 		orphans := []*pb.RestoreProgress{{RestoreId: "active"}, {RestoreId: "active", Streams: []*pb.RestoreStream{{}}, IsStaging: isStaging}}
-		adoptClosedScope(m, orphans[0], orphans)
+		adoptClosedScope(m, orphans[0], orphans, nil)
 		adopted := m.Configuration.Restores[0]
 		require.ErrorContains(t, startUpload(adopted, newUpload(1, "", "")), "restore cancel")
 		require.Equal(t, isStaging, RequestActivation(adopted) == nil)
@@ -83,11 +83,49 @@ func TestSecondRecoveryInspectsAnUndecidedScopeAgain(t *testing.T) {
 		"complete": {RestoreId: "active"}, "partial": {RestoreId: "active", Streams: []*pb.RestoreStream{{}}}, "canceled": {RestoreId: "canceled"},
 	} {
 		m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "canceled", Phase: phaseCanceled}, {Id: "active", Phase: phaseActive}}}
-		adoptClosedScope(m, &pb.RestoreProgress{RestoreId: "active"}, nil)
+		adoptClosedScope(m, &pb.RestoreProgress{RestoreId: "active"}, nil, nil)
 		orphans := []*pb.RestoreProgress{{RestoreId: m.Configuration.Restores[0].Id}, added}
 		ReleaseClosedScopes(m)
 		m.Version++
-		adoptClosedScope(m, orphans[0], orphans)
+		adoptClosedScope(m, orphans[0], orphans, nil)
 		require.Equal(t, name == "complete", RequestActivation(m.Configuration.Restores[0]) == nil, name)
+	}
+}
+
+func TestOutdatedMembershipsCannotBeActivatedAfterARecovery(t *testing.T) {
+	buildProgress := func(uploadNumber uint64, streams ...*pb.RestoreStream) *pb.RestoreProgress {
+		return &pb.RestoreProgress{RestoreId: "active", UploadNumber: uploadNumber, Streams: streams, IsStaging: len(streams) > 0}
+	}
+	for name, test := range map[string]struct {
+		// A partition without progress is open.
+		home, documents *pb.RestoreProgress
+		isRefused       bool
+	}{
+		"no backup":               {buildProgress(0), nil, true},
+		"earlier backup":          {buildProgress(1), nil, true},
+		"unapplied increment":     {buildProgress(2, &pb.RestoreStream{}), nil, true},
+		"later closed documents":  {buildProgress(1), buildProgress(2), true},
+		"last backup":             {buildProgress(2), nil, false},
+		"same earlier backup":     {buildProgress(1), buildProgress(2, &pb.RestoreStream{}), false},
+		"only documents outdated": {nil, buildProgress(1), false},
+	} {
+		for _, org := range []string{"", "acme"} {
+			homeKey := keyspace.GetHomeKey("acme")
+			replies := []*pb.InspectRestoreResponse{
+				{Range: keyspace.Range{Last: homeKey}.Encode()}, {Range: keyspace.Range{First: homeKey.GetNext(), Last: keyspace.FullRange.Last}.Encode()},
+			}
+			var orphans []*pb.RestoreProgress
+			for i, progress := range []*pb.RestoreProgress{test.home.CloneVT(), test.documents.CloneVT()} {
+				if replies[i].HasRegisters = progress == nil || org != ""; !replies[i].HasRegisters {
+					replies[i].Progress = progress
+				}
+				if progress != nil {
+					progress.Org, replies[i].Orphans, orphans = org, []*pb.RestoreProgress{progress}, append(orphans, progress)
+				}
+			}
+			m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "active", Org: org, Phase: phaseActive, UploadNumber: 2}}}
+			adoptClosedScope(m, orphans[0], orphans, replies)
+			require.Equal(t, test.isRefused, RequestActivation(m.Configuration.Restores[0]) != nil, "%s in scope %q", name, org)
+		}
 	}
 }
