@@ -11,4 +11,4 @@
 **Test** `backup.TestScheduleCreatesNoRepository`, and the case of this name.
 
 **Cost** A schedule whose repository has been deleted fails until `backup schedule` or `backup create` is repeated. `backup erase` refuses while any node lacks the mount, as `create` does.
-A `backup create` during such an outage can still write to the local directory.
+`backup create` during such an outage needed [another fix](backup_during_outage_goes_to_unmounted_directory.md).

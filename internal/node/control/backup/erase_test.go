@@ -122,6 +122,28 @@ func TestVerificationFindsAMissingPermanentErasure(t *testing.T) {
 	require.True(t, isPermanent)
 }
 
+func TestVerificationFindsADamagedCopyOfAPermanentErasure(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0)
+	j := f.newJob()
+	listProblems := func() []string {
+		result := &pb.BackupTask{}
+		require.True(t, repository.IsDamaged(j.verifyBackups(t.Context(), 0, result)))
+		return result.Problems
+	}
+	require.NoError(t, j.repository.RecordPermanentErasure(t.Context(), "erased"))
+	require.NoError(t, j.repository.RecordErasures(t.Context(), 2, []string{"erased"}))
+	require.NoError(t, os.WriteFile(f.findObjects("erasure-copies/*")[0], []byte("damaged"), 0o600))
+	require.Len(t, listProblems(), 1)
+	require.NoError(t, os.Remove(f.findObjects("erasures/*")[0]))
+	require.Len(t, listProblems(), 2)
+	isPermanent, err := j.repository.HasPermanentErasure(t.Context(), "erased")
+	require.NoError(t, err)
+	require.True(t, isPermanent)
+	require.NoError(t, j.repository.RecordPermanentErasure(t.Context(), "erased"))
+	require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))
+}
+
 func TestVerificationFindsAChunkThatArrivedAfterTheErasure(t *testing.T) {
 	for _, test := range []struct {
 		manifestName
@@ -152,6 +174,17 @@ func TestVerificationFindsAChunkThatArrivedAfterTheErasure(t *testing.T) {
 		eraseOrg()
 		require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))
 	}
+}
+
+func TestEmptyRepositoryNeedsASecondReader(t *testing.T) {
+	f := newFixture(t)
+	j := f.newJob()
+	f.nodes[1].hasStorageFailure.Store(true)
+	require.NoError(t, j.checkNodes(t.Context()))
+	f.nodes[2].hasStorageFailure.Store(true)
+	require.ErrorContains(t, j.checkNodes(t.Context()), "only 1 of 3 nodes")
+	f.addBackup(1, 1, 0)
+	require.NoError(t, j.checkNodes(t.Context()))
 }
 
 func TestEmptyRepositoryThatANodeLacksIsRefused(t *testing.T) {

@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
@@ -27,6 +29,15 @@ import (
 type testNode struct {
 	*chunks.Service
 	loadChunk func(*pb.LoadChunkRequest) *pb.LoadChunkResponse
+	// hasStorageFailure makes ScanChunk fail.
+	hasStorageFailure atomic.Bool
+}
+
+func (n *testNode) ScanChunk(ctx context.Context, request *pb.ScanChunkRequest) (*pb.ScanChunkResponse, error) {
+	if n.hasStorageFailure.Load() {
+		return nil, apierror.New(apierror.StorageFailed, "the storage does not answer")
+	}
+	return n.Service.ScanChunk(ctx, request)
 }
 
 func (n *testNode) LoadChunk(_ context.Context, request *pb.LoadChunkRequest) (*pb.LoadChunkResponse, error) {

@@ -115,13 +115,12 @@ func (v *verification) verifyObjects(ctx context.Context, first, last uint64) er
 func (v *verification) verifyErasures(ctx context.Context, first uint64) error {
 	records, err := v.repository.ListErasures(ctx, first)
 	pending, pendingErr := v.repository.ListPendingErasures(ctx)
-	lostOrgs, lostErr := v.repository.ListLostPermanentErasures(ctx)
-	if err := cmp.Or(err, pendingErr, lostErr); err != nil {
+	problems, permanentErr := v.repository.VerifyPermanentErasures(ctx)
+	if err := cmp.Or(err, pendingErr, permanentErr); err != nil {
 		return err
 	}
-	for _, org := range lostOrgs {
-		v.addProblem(apierror.New(apierror.BackupDamaged, "%s/erasures/ is missing the record of `genswitch backup erase`, so later backups would reopen organization %q: repeat that command",
-			v.repository.URL, org))
+	for _, problem := range problems {
+		v.addProblem(problem)
 	}
 	lastSequenceByOrg := map[string]uint64{}
 	for _, record := range records {
