@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -18,7 +19,15 @@ func TestLogFileKeepsAReserveForUrgentEntries(t *testing.T) {
 		require.ErrorIs(t, err, unix.EOPNOTSUPP)
 		t.Skip("the filesystem has no preallocation")
 	}
-	queue, urgentQueue := newLogQueues(file, urgentLogReserveBytes)
+	queue, urgentQueue := newLogQueues(t.Context(), file, urgentLogReserveBytes)
+	hasReserve := func() bool {
+		var status unix.Stat_t
+		return unix.Stat(file.Name(), &status) == nil && status.Blocks*512 >= urgentLogReserveBytes
+	}
+	require.True(t, hasReserve(), "before the first entry")
+	require.NoError(t, file.Truncate(0))
+	require.Eventually(t, hasReserve, time.Minute, 10*time.Millisecond, "after a truncation")
+	require.NoError(t, file.Truncate(0))
 	require.NotSame(t, queue, urgentQueue)
 	for _, output := range []io.Writer{queue.output, urgentQueue.output} {
 		_, err = io.WriteString(output, "entry\n")
