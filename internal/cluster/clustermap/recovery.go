@@ -105,8 +105,8 @@ func IsUnconditionalEnd(configuration *pb.Configuration, id string) bool {
 	return !slices.ContainsFunc(configuration.RestoreEnds, func(end *pb.RestoreEnd) bool { return end.RestoreId == id })
 }
 
-// RepeatsActivation reports whether running lets the operator open partitions that a recovery has taken back to before an activation.
-// No other restore has a backup without an upload.
-func RepeatsActivation(running *pb.Restore) bool {
-	return running.UploadNumber == 0 && running.BackupCount > 0 && running.Phase != pb.RestorePhase_RESTORE_PHASE_CANCELING
+// DependsOnInspection reports whether running can open or empty partitions that have no upload of it, such as those that a recovery has taken
+// back to before an activation. The inspection that allowed that does not hold after another recovery.
+func DependsOnInspection(running *pb.Restore) bool {
+	return running.UploadNumber == 0 && (running.BackupCount > 0 || running.Phase == pb.RestorePhase_RESTORE_PHASE_CANCELING)
 }

@@ -15,8 +15,8 @@ func checkAppendAfterRecovery(request *pb.AppendRequest, current *state, recover
 	if request.Cut != nil && current != nil && current.configuration.GetRecoveryNumber() < recoveryNumber {
 		return apierror.New(apierror.Unavailable, "recovery %d of the partition is unfinished, so it takes part in no backup", recoveryNumber)
 	}
-	// That restore would replace the state which shows that the partition has only a part of a backup.
-	if request.Configuration.GetRecoveryNumber() < recoveryNumber && slices.ContainsFunc(request.Configuration.GetRestores(), clustermap.RepeatsActivation) {
+	// That restore would replace the state which shows that the partition has only a part of a backup, or delete the memberships of open documents.
+	if request.Configuration.GetRecoveryNumber() < recoveryNumber && slices.ContainsFunc(request.Configuration.GetRestores(), clustermap.DependsOnInspection) {
 		return apierror.New(apierror.Unavailable, "a restore of an earlier recovery precedes recovery %d of the partition, which is unfinished", recoveryNumber)
 	}
 	// The end could open a canceled or partial restore. The recovery's own configuration has no such end.

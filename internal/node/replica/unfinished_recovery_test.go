@@ -27,6 +27,8 @@ func TestRecoveredPartitionRefusesRestoreOfEarlierRecovery(t *testing.T) {
 	request := &pb.AppendRequest{Configuration: &pb.Configuration{RecoveryNumber: 1, Restores: []*pb.Restore{{BackupCount: 1}}}}
 	require.NoError(t, checkAppendAfterRecovery(request, nil, 1))
 	require.ErrorContains(t, checkAppendAfterRecovery(request, nil, 2), "precedes recovery 2")
+	request.Configuration.Restores[0] = &pb.Restore{Phase: pb.RestorePhase_RESTORE_PHASE_CANCELING}
+	require.ErrorContains(t, checkAppendAfterRecovery(request, nil, 2), "precedes recovery 2")
 	request.Configuration.Restores[0].UploadNumber = 1
 	require.NoError(t, checkAppendAfterRecovery(request, nil, 2))
 }

@@ -11,11 +11,15 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
-// ReleaseClosedScopes lists each undecided repetition of an activation as active, without opening its scope. AdoptClosedScopes then inspects that
-// scope again, to which a new recovery can have added a partition with a part of a backup. A running restore would erase that state.
+// ReleaseClosedScopes lists each restore that depends on an inspection as ended, without opening its scope. AdoptClosedScopes then inspects that scope
+// again, to which a new recovery can have added a part of a backup, or the memberships of open documents. A running restore would erase that state.
 func ReleaseClosedScopes(next *pb.ClusterMap) {
 	for _, running := range slices.Clone(next.Configuration.Restores) {
-		if clustermap.RepeatsActivation(running) {
+		switch {
+		case !clustermap.DependsOnInspection(running):
+		case isCanceled(running):
+			moveToEndedRestores(next, running, phaseCanceled)
+		default:
 			running.Failure = ""
 			moveToEndedRestores(next, running, phaseActive)
 		}

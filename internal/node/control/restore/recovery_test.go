@@ -92,6 +92,23 @@ func TestSecondRecoveryInspectsAnUndecidedScopeAgain(t *testing.T) {
 	}
 }
 
+func TestSecondRecoveryRepeatsACancellationOnlyForItsOwnPartitions(t *testing.T) {
+	for _, addsPartition := range []bool{false, true} {
+		m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "active", Phase: phaseActive}}}
+		adoptClosedScope(m, &pb.RestoreProgress{RestoreId: "active"}, nil, nil)
+		require.NoError(t, requestCancellation(m.Configuration, m.Configuration.Restores[0]))
+		orphans := []*pb.RestoreProgress{{RestoreId: m.Configuration.Restores[0].Id}}
+		if addsPartition {
+			orphans = append(orphans, &pb.RestoreProgress{RestoreId: "active"})
+		}
+		ReleaseClosedScopes(m)
+		m.Version++
+		adoptClosedScope(m, orphans[0], orphans, nil)
+		require.Equal(t, !addsPartition, isCanceled(m.Configuration.Restores[0]))
+		require.Error(t, RequestActivation(m.Configuration.Restores[0]))
+	}
+}
+
 func TestOutdatedMembershipsCannotBeActivatedAfterARecovery(t *testing.T) {
 	buildProgress := func(uploadNumber uint64, streams ...*pb.RestoreStream) *pb.RestoreProgress {
 		return &pb.RestoreProgress{RestoreId: "active", UploadNumber: uploadNumber, Streams: streams, IsStaging: len(streams) > 0}
