@@ -78,8 +78,7 @@ func findHomePartition(documents *pb.InspectRestoreResponse, replies []*pb.Inspe
 // hasOutdatedMemberships reports whether a split organization in the scope of org has its memberships from an earlier upload than some of its documents.
 func hasOutdatedMemberships(m *pb.ClusterMap, org string, replies []*pb.InspectRestoreResponse) bool {
 	return slices.ContainsFunc(replies, func(documents *pb.InspectRestoreResponse) bool {
-		return keyspace.GetScopeRange(org).Contains(keyspace.DecodeRange(documents.Range).First) && (documents.HasRegisters || documents.Progress != nil) &&
-			countMissedUploads(m, org, findHomePartition(documents, replies)) > countMissedUploads(m, org, documents)
+		return (documents.HasRegisters || documents.Progress != nil) && countMissedUploads(m, org, findHomePartition(documents, replies)) > countMissedUploads(m, org, documents)
 	})
 }
 
@@ -106,12 +105,20 @@ func (c *Coordinator) AdoptClosedScopes(ctx context.Context) error {
 	for _, reply := range replies {
 		orphans = append(orphans, reply.Orphans...)
 	}
+	repliesByOrg := map[string][]*pb.InspectRestoreResponse{"": replies}
+	for _, orphan := range orphans {
+		if repliesByOrg[orphan.Org] == nil {
+			if repliesByOrg[orphan.Org], err = c.inspectScope(ctx, orphan.Org); err != nil {
+				return err
+			}
+		}
+	}
 	_, err = c.UpdateMap(ctx, func(next *pb.ClusterMap) error {
 		if getLastEndRevision(next) != getLastEndRevision(current) || next.Configuration.RecoveryNumber != current.Configuration.RecoveryNumber {
 			return nil // An end or a recovery may have changed a scope of replies. runAdoptions or that recovery repeats the inspection.
 		}
 		for _, orphan := range orphans {
-			adoptClosedScope(next, orphan, orphans, replies)
+			adoptClosedScope(next, orphan, orphans, repliesByOrg[orphan.Org])
 		}
 		return nil
 	})
@@ -155,8 +162,8 @@ func isAdopted(running *pb.Restore) bool {
 	return running.UploadNumber == 0 && (running.BackupCount > 0 || running.Failure != "")
 }
 
-// adoptClosedScope repeats a cancellation, and allows the repetition of an activation unless one of orphans has only a part
-// of a backup, or outdated memberships. It skips a scope that a running restore overlaps. replies cover the cluster.
+// adoptClosedScope repeats a cancellation unless that deletes the memberships of open documents, and allows the repetition of an activation unless one of
+// orphans has only a part of a backup, or outdated memberships. It skips a scope that a running restore overlaps. replies describe the scope of orphan.
 func adoptClosedScope(next *pb.ClusterMap, orphan *pb.RestoreProgress, orphans []*pb.RestoreProgress, replies []*pb.InspectRestoreResponse) {
 	if checkScopeIsFree(next, orphan.Org) != nil {
 		return
@@ -175,6 +182,8 @@ func adoptClosedScope(next *pb.ClusterMap, orphan *pb.RestoreProgress, orphans [
 	switch {
 	case hasOtherEnd:
 		adopted.Failure = "`recover` has taken partitions back to different restores: " + remedy
+	case ended.GetPhase() == phaseCanceled && checkMembershipsOutliveDocuments(ended.Id, replies) != nil:
+		adopted.Failure = fmt.Sprintf("`recover` has taken the memberships of a split organization back to the canceled restore %q, and its later documents are open: %s", ended.Id, remedy)
 	case ended.GetPhase() == phaseCanceled:
 		adopted.Phase = phaseCanceling
 	case ended.GetPhase() != phaseActive:

@@ -109,6 +109,19 @@ func TestSecondRecoveryRepeatsACancellationOnlyForItsOwnPartitions(t *testing.T)
 	}
 }
 
+func TestRepeatedCancellationKeepsTheMembershipsOfOpenDocuments(t *testing.T) {
+	for _, hasDocuments := range []bool{false, true} {
+		m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "canceled", Phase: phaseCanceled}}}
+		homeKey, orphan := keyspace.GetHomeKey("acme"), &pb.RestoreProgress{RestoreId: "canceled"}
+		adoptClosedScope(m, orphan, nil, []*pb.InspectRestoreResponse{
+			{Range: keyspace.Range{Last: homeKey}.Encode(), Progress: orphan},
+			{Range: keyspace.Range{First: homeKey.GetNext(), Last: keyspace.FullRange.Last}.Encode(), HasRegisters: hasDocuments},
+		})
+		require.Equal(t, !hasDocuments, isCanceled(m.Configuration.Restores[0]))
+		require.Error(t, RequestActivation(m.Configuration.Restores[0]))
+	}
+}
+
 func TestOutdatedMembershipsCannotBeActivatedAfterARecovery(t *testing.T) {
 	buildProgress := func(uploadNumber uint64, streams ...*pb.RestoreStream) *pb.RestoreProgress {
 		return &pb.RestoreProgress{RestoreId: "active", UploadNumber: uploadNumber, Streams: streams, IsStaging: len(streams) > 0}
@@ -133,10 +146,7 @@ func TestOutdatedMembershipsCannotBeActivatedAfterARecovery(t *testing.T) {
 			}
 			var orphans []*pb.RestoreProgress
 			for i, progress := range []*pb.RestoreProgress{test.home.CloneVT(), test.documents.CloneVT()} {
-				if replies[i].HasRegisters = progress == nil || org != ""; !replies[i].HasRegisters {
-					replies[i].Progress = progress
-				}
-				if progress != nil {
+				if replies[i].HasRegisters, replies[i].Progress = progress == nil, progress; progress != nil {
 					progress.Org, replies[i].Orphans, orphans = org, []*pb.RestoreProgress{progress}, append(orphans, progress)
 				}
 			}
