@@ -8,6 +8,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/control/restore"
 )
 
@@ -32,25 +33,28 @@ func (c *Coordinator) checkLaterErasures(ctx context.Context, loaded *pb.Restore
 // isRenamed reports whether loaded is a copy under another name, to which an erasure after its last backup does not apply.
 func isRenamed(loaded *pb.Restore) bool { return loaded.Org != loaded.Source.Org }
 
-// readLoadedManifest returns the manifest of the last complete backup of loaded, or nil if it cannot be read.
-// It fails if the number of that backup now stands for another.
-func (c *Coordinator) readLoadedManifest(ctx context.Context, loaded *pb.Restore) (manifest *pb.BackupManifest, _ error) {
+// readLoadedManifest returns the manifest of the last complete backup of loaded.
+// It fails with isReplaced if the number of that backup now stands for another.
+func (c *Coordinator) readLoadedManifest(ctx context.Context, loaded *pb.Restore) (manifest *pb.BackupManifest, isReplaced bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
 	defer cancel()
 	j, err := c.openJob(ctx, loaded.Source.Url, false)
 	if err == nil {
 		manifest, err = j.repository.ReadManifest(ctx, repository.KindBackup, loaded.LastBackup.Sequence)
 	}
-	if err == nil {
-		return manifest, j.checkLastBackup(loaded, manifest)
+	if err != nil {
+		return nil, false, err
 	}
-	return nil, nil
+	err = j.checkLastBackup(loaded, manifest)
+	return manifest, err != nil, err
 }
 
 // checkLoadedBackup fails if the repository shows that the number of the last complete backup of loaded now stands for another.
 func (c *Coordinator) checkLoadedBackup(ctx context.Context, loaded *pb.Restore) error {
-	_, err := c.readLoadedManifest(ctx, loaded)
-	return err
+	if _, isReplaced, err := c.readLoadedManifest(ctx, loaded); isReplaced {
+		return err
+	}
+	return nil
 }
 
 // checkLatestSequence fails if the repository can be read, and its latest backup is earlier than the last complete backup of loaded.
@@ -72,6 +76,10 @@ func joinWarnings(first, second string) string { return strings.Trim(first+"; "+
 
 func describeUnknownErasures(loaded *pb.Restore, cause string) string {
 	return fmt.Sprintf("erasures after backup %d may be missing, so repeat them here: %s", loaded.LastBackup.Sequence, cause)
+}
+
+func describeEarlierRoute(loaded *pb.Restore, cause string) string {
+	return fmt.Sprintf("the route may be older than that of backup %d, so check the active generation: %s", loaded.LastBackup.Sequence, cause)
 }
 
 type loadedBackupKey struct {
@@ -99,12 +107,24 @@ func (c *Coordinator) activateLoadedBackup(ctx context.Context, loaded *pb.Resto
 	}
 	goal := &pb.RestoreSource{Url: loaded.Source.Url, Org: loaded.Source.Org, Sequence: loaded.LastBackup.Sequence, Activates: true}
 	hasErasures, warning := c.checkLaterErasures(ctx, loaded)
-	if failure := loaded.Source.Failure; hasErasures && hasSameGoal(loaded.Source, goal) && failure != "" {
-		hasErasures, warning = false, describeUnknownErasures(loaded, failure)
+	isRepositoryReadable, hasLoaderFailed := warning == "", hasSameGoal(loaded.Source, goal) && loaded.Source.Failure != ""
+	if hasErasures && hasLoaderFailed {
+		hasErasures, warning = false, describeUnknownErasures(loaded, loaded.Source.Failure)
 	} else if loaded.Source.Sequence > goal.Sequence {
 		warning = joinWarnings(fmt.Sprintf("the target opens with backup %d, before it has loaded backup %d", goal.Sequence, loaded.Source.Sequence), warning)
 	}
-	needsBuild := c.mirrorLoadedBackup(ctx, loaded)
+	needsBuild, err := c.mirrorLoadedBackup(ctx, loaded)
+	switch {
+	case err != nil && isRepositoryReadable && !hasLoaderFailed && !repository.IsDamaged(err) && !apierror.HasCode(err, apierror.RestoreConflict):
+		// The loader reads the manifest again.
+		needsBuild = true
+	case err != nil:
+		warning = joinWarnings(warning, describeEarlierRoute(loaded, describeFailure(err)))
+	case needsBuild && loaded.Source.Activates && version.GetVersion(c.Restores.Watcher.GetMap().Configuration) < version.Version2:
+		// At cluster version 1, a standby has such a source during a planned move, which waits for no build.
+		c.immediateActivations.Store(getLoadedBackupKey(loaded), true)
+		needsBuild, warning = false, joinWarnings(warning, describeEarlierRoute(loaded, "a build is unfinished"))
+	}
 	updated, err := c.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error {
 		running := findRestore(next, loaded.Id)
 		if running == nil || !hasSameGoal(running.Source, loaded.Source) || running.LastBackup.GetSequence() != goal.Sequence || restore.CheckTakesUploads(running) != nil {

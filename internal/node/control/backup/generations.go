@@ -23,15 +23,15 @@ func (c *Coordinator) mirrorGenerations(ctx context.Context, current *pb.Restore
 	return isComplete, err
 }
 
-// mirrorLoadedBackup reports whether the route of the last complete backup of loaded waits for a build. It returns false if the manifest cannot be read.
-func (c *Coordinator) mirrorLoadedBackup(ctx context.Context, loaded *pb.Restore) (needsBuild bool) {
+// mirrorLoadedBackup reports whether the route of the last complete backup of loaded waits for a build. After an error, that is unknown and needsBuild is false.
+func (c *Coordinator) mirrorLoadedBackup(ctx context.Context, loaded *pb.Restore) (needsBuild bool, _ error) {
 	if loaded.Org != "" || loaded.LastBackup == nil {
-		return false
+		return false, nil
 	}
-	manifest, err := c.readLoadedManifest(ctx, loaded)
-	if manifest == nil || err != nil {
-		return false
+	manifest, _, err := c.readLoadedManifest(ctx, loaded)
+	if err != nil {
+		return false, err
 	}
 	isComplete, err := c.mirrorGenerations(ctx, loaded, manifest)
-	return err == nil && !isComplete
+	return err == nil && !isComplete, err
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -28,8 +31,12 @@ func (f *fixture) getStandby() *pb.Restore {
 	return findRestore(f.Restores.Watcher.GetMap().Encoded, "standby")
 }
 
+func (f *fixture) requestActivation() (*pb.Restore, error) {
+	return f.ChangeRestore(f.t.Context(), &pb.ChangeRestoreRequest{Id: "standby", Change: &pb.ChangeRestoreRequest_Activation{Activation: true}})
+}
+
 func (f *fixture) activateStandby() error {
-	_, err := f.ChangeRestore(f.t.Context(), &pb.ChangeRestoreRequest{Id: "standby", Change: &pb.ChangeRestoreRequest_Activation{Activation: true}})
+	_, err := f.requestActivation()
 	return err
 }
 
@@ -190,6 +197,7 @@ func TestFailedActivationOpensOnlyANamedBackup(t *testing.T) {
 		activated, err := f.activateNamedBackup(1)
 		require.NoError(t, err)
 		require.Equal(t, test.isBuilt || !test.hasRepository, activated.Phase == pb.RestorePhase_RESTORE_PHASE_ACTIVATING, "%+v", test)
+		require.Equal(t, !test.hasRepository, strings.Contains(activated.Warning, "the route may be older"), "%+v", test)
 	}
 }
 
@@ -231,4 +239,51 @@ func TestLaterErasuresAddNoWaitForABuild(t *testing.T) {
 		f.MirrorGenerations = func(*pb.ClusterMap, *pb.BackupManifest) (bool, error) { return true, nil }
 		require.True(t, isReady())
 	}
+}
+
+func TestPlannedMoveWaitsForNoBuildAtClusterVersion1(t *testing.T) {
+	f := newFixture(t)
+	f.addLoadedRestore(&pb.RestoreSource{Url: f.url, Follows: true}, false)
+	f.addBackup(2, 1, 0)
+	f.updateMap(func(next *pb.ClusterMap) { next.Configuration.ClusterVersion = 1 })
+	_, err := f.activateNamedBackup(2)
+	require.NoError(t, err)
+	f.updateMap(func(next *pb.ClusterMap) {
+		loaded := next.Configuration.Restores[0]
+		loaded.LastBackup.Sequence, loaded.Position = 2, cut.FormatPosition(2, f.Pool.GetClusterID())
+	})
+	l := &loader{job: f.newJob(), restoreID: "standby", source: f.getStandby().Source}
+	isCurrent, err := l.loadNextBackups(t.Context(), f.getStandby())
+	require.NoError(t, err)
+	assert.True(t, isCurrent, "the loader waits for the build")
+
+	f.immediateActivations.Clear() // The controller has changed.
+	activated, err := f.requestActivation()
+	require.NoError(t, err)
+	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_ACTIVATING, activated.Phase)
+	require.Contains(t, activated.Warning, "the route may be older")
+}
+
+func TestActivationWarnsOfAPrunedManifest(t *testing.T) {
+	f := newFixture(t)
+	f.addLoadedRestore(&pb.RestoreSource{Url: f.url, Sequence: 1}, false)
+	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "backups")))
+	activated, err := f.requestActivation()
+	require.NoError(t, err)
+	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_ACTIVATING, activated.Phase)
+	require.Contains(t, activated.Warning, "the route may be older")
+}
+
+func TestActivationLeavesATransientErrorToTheLoader(t *testing.T) {
+	f := newFixture(t)
+	f.addLoadedRestore(&pb.RestoreSource{Url: f.url, Sequence: 1}, false)
+	f.MirrorGenerations = func(*pb.ClusterMap, *pb.BackupManifest) (bool, error) { return false, context.DeadlineExceeded }
+	require.NoError(t, f.activateStandby())
+	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_IDLE, f.getStandby().Phase)
+
+	f.updateMap(func(next *pb.ClusterMap) { next.Configuration.Restores[0].Source.Failure = "timeout" })
+	activated, err := f.requestActivation()
+	require.NoError(t, err)
+	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_ACTIVATING, activated.Phase)
+	require.Contains(t, activated.Warning, "the route may be older")
 }
