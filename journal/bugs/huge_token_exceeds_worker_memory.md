@@ -11,3 +11,6 @@
 **Test** `analysis.TestFoldingAllocatesALongTermOnce`.
 
 **Cost** One more pass over such a term. The node and its worker still peak at about 750 MiB, since a later filter may split the term anywhere.
+
+**Still open** The fix passed its script on two cores. On more, five of six runs killed the node instead of a worker. By reading, each of the script's overlapping searches folds
+the token again for its snippet, and `checkSection` reserves only for tokens and terms. The unchanged script is therefore an expected failure.
