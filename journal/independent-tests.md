@@ -15,8 +15,19 @@ The scripts are in `checks/known_bugs`. Ranks: 1 loses data or leaks; 2 is a wro
 | Access and connectors | 36a7da20 | 20 | 1 and 7: kills, pauses, table locks, a full log disk | 3, 0, 2, 3 | Four probes had usage errors. |
 | Search, generations and repairs | 20e9e089 | 19 | 1 to 5: kills, pauses, a wipe, splits, an upgrade and a downgrade; 13,277 queries | 0, 3, 0, 3 | Errors of the harness only. |
 | Memory and disks | 971eb2e0 | 17 | 1, 2, 3, 5, 7: a kill, a pause, table damage, exhausted inodes | 0, 2, 1, 1 | Two scripts had mistakes. |
+| Core, with a recorded history | 3ab4a7eb | 47 | 101 to 118, 930,000 requests: kills, pauses, cuts, power losses, full disks, torn logs, corrupt files, rotations, time namespaces, four finalizations | 0, 4, 1, 1 | No loss or leak, except beside 5489277e's known bugs in seed 107. Six seeds showed the finds, and 108 had an error of the harness. Two 503s under a rotation and one request of 13 s were not traced. The checker detected six planted bugs and 29 changed records; a seventh planted bug blocked `init`. |
+| Clients and connectors | 3ab4a7eb | 42 | 1 to 3, 5 to 8, 11, 12: up to 100,000 lines under kills, pauses, splits, erasures and low disks; 122 file variants | 2, 1, 1, 1 | Some final states on a low disk differed from a reference run. Those that were inspected came from repeated conflicts. |
+| Operator's tools | 3ab4a7eb | 36 | 1 to 9: kills, pauses, wipes, drains, mixed releases; 39 recoveries | 0, 4, 2, 0 | Searches differed in seeds 4 and 5, probably since the harness compared different schemes. |
+| Recoveries and backups | 474d2224 to 4945ae12 | 26 | 178 runs: lost majorities, kills, pauses | 0, 5, 0, 2 | Five opened an outdated restore while a survivor ran 5489277e. Fourteen were one error of the harness. |
+| Bulk requests and the feed | 7201f40a, 9e742fd0 | 15 | 1 to 5, a million lines: kills, pauses, splits, an upgrade | 5, 0, 0, 2 | Four scripts first missed their setup. |
+| Nodes, with a recorded history | 318ff5f4, 4945ae12 | 22 | 901 to 903: kills, pauses, cuts, wipes, reboots, torn logs, corruption | 0, 3, 1, 1 | All three failed on [grouped memberships](grouped-memberships.md), which were then removed. |
+| Search and the console | 9e742fd0, 923ff764 | 14 | 1 to 3, 5: 12,300 queries; routers upgraded before nodes | 0, 0, 0, 3 | Two errors of the harness. |
+| Overload | 21ca8022, 72eb106e | 21 | Up to 48 nodes paused, slow links, TLS | 0, 1, 1, 1 | Seed 41 of an outdated checker failed 23 rules, 21 of them also without faults. |
+| Later fixes of writes, imports and nodes | a49a8eed to 09fd9f92 | 20 | 101, 102, 115, 117: full disks, cuts, corruption, a finalization; 5,500 sequences of refused lines | 2, 2, 0, 0 | None. |
+| Restores after a recovery, the audit log | 09fd9f92 | 11 | Kills, pauses, old disks, full tmpfs and ext4 | 2, 0, 0, 1 | Three variants probably missed their trigger. |
+| A restore's route, with a recorded history | a53d36e8 | 13 | 102, 201, 203, 204: controller faults, lost majorities, rotations, a finalization; 28 restores | 0, 0, 1, 2 | No loss or leak. Seed 204 had seven late 503s of the feed. |
 
-Every test of a fix found regressions, and the second test of restores found three more. So the fixes that answered these finds need a test of their own, which only those of backups have had.
+Every test of a fix found a regression or a gap in it.
 
 ## Replaced tests
 
@@ -25,12 +36,14 @@ The testers compared each changed script and test with its original, except the 
 | Judged weaker | What followed |
 | --- | --- |
 | `feed_omits_awaited_version`, `runWithEachSender` | Restored. |
-| `replica_metric_counts_unhealthy_as_healthy` | The original is an expected failure again. |
+| `replica_metric_counts_unhealthy_as_healthy` | Restored, and fixed later. |
 | `repair_by_6ac343d_has_no_fence` | It runs the upgrade step, since the mistaken version is stored nowhere. The known issues name the time before that step. |
 | `planned_move_refuses_its_backup` | It follows the corrected runbook. The known issues name the refusal. |
-
-`TestRefusedEditsHideNothingWhilePermissionsAreUnchanged` no longer injects unknown outcomes, because a written ACL now awaits its edit whatever its lists.
+| `TestRefusedEditsHideNothingWhilePermissionsAreUnchanged` | Restored. It had hidden [a bug](bugs/failover_hides_document_of_refused_put.md). |
+| `backup_after_recover_uses_lost_base`, `erase_succeeds_in_unmounted_directory`, a lag assertion of shared indexes | Restored. |
+| `TestUnavailablePartitionGetsOneRecordAndBlocksNoOtherOrg`, two cases of deferred edits | Restored with the strict order. |
+| `full_log_disk_loses_urgent_audit_entry` | It no longer fills the disk by appending to the router's own log, which takes the reserve. The original still fails. |
 
 ## Not covered
 
-Clock steps and torn writes under load, imports and the Go client in a recorded history, read rounds and term jumps with targeted faults, Amazon S3, NFS and Kubernetes.
+Steps of the wall clock on an unchanged binary, imports and the Go client in a recorded history, read rounds and term jumps with targeted faults, Amazon S3, NFS and Kubernetes.

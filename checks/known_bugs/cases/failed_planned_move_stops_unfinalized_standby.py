@@ -11,7 +11,7 @@ import time
 from local_cluster import log_event, run_case, start_cluster
 from upgrade_support import upgrade_cluster
 
-PREVIOUS_BINARY = os.environ.get("GENSWITCH_5489277E_BINARY", "/work/bin/genswitch-5489277e")
+PREVIOUS_BINARY = os.environ["GENSWITCH_5489277E_BINARY"]
 CLUSTER_FLAGS = ("--nodes", "1", "--routers", "1", "--partitions", "1")
 
 

@@ -10,14 +10,14 @@ from s3_service_support import BUCKET_URL, Handler, start_s3_cluster, start_serv
 REPOSITORY = f"{BUCKET_URL}/search"
 
 
-def run_scenario(is_control: bool) -> tuple[object, object]:
+def run_scenario(is_control: bool, page: bytes = b"<html><body>Maintenance</body></html>", content_type: str = "text/html") -> tuple[object, object]:
     has_answered = threading.Event()
 
     def send_one_page(handler: Handler) -> bool:
         if is_control or has_answered.is_set() or handler.query.get("prefix") != ["search/pending-erasures/"]:
             return False
         has_answered.set()
-        handler.send_content(200, b"<html><body>Maintenance</body></html>", {"Content-Type": "text/html"})
+        handler.send_content(200, page, {"Content-Type": content_type})
         return True
 
     with start_service() as service, start_s3_cluster(service) as cluster:

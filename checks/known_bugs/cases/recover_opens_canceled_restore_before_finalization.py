@@ -10,7 +10,7 @@ import time
 from local_cluster import log_event, run_case, start_cluster
 from upgrade_support import upgrade_cluster
 
-PREVIOUS_BINARY = os.environ.get("GENSWITCH_5489277E_BINARY", "/work/bin/genswitch-5489277e")
+PREVIOUS_BINARY = os.environ["GENSWITCH_5489277E_BINARY"]
 
 
 def run_scenario(is_control: bool) -> tuple[object, object]:

@@ -2,35 +2,10 @@
 
 It answers the first listing of the pending erasures, so the erased organization's chunk would stay. With --control, it answers none.
 """
-import threading
+from gateway_page_reads_as_empty_listing import run_scenario
+from local_cluster import run_case
 
-from local_cluster import log_event, run_case
-from s3_service_support import BUCKET_URL, Handler, start_s3_cluster, start_service
-
-REPOSITORY = f"{BUCKET_URL}/search"
-
-
-def run_scenario(is_control: bool) -> tuple[object, object]:
-    has_answered = threading.Event()
-
-    def send_one_page(handler: Handler) -> bool:
-        if is_control or has_answered.is_set() or handler.query.get("prefix") != ["search/pending-erasures/"]:
-            return False
-        has_answered.set()
-        handler.send_content(200, b"<?xml version=\"1.0\"?><Error><Code>InternalError</Code><Message>Try again</Message></Error>", {"Content-Type": "application/xml"})
-        return True
-
-    with start_service() as service, start_s3_cluster(service) as cluster:
-        cluster.put_document("t-1", 1, "ticket")
-        assert cluster.run_command("backup", "create", REPOSITORY)[0] == 0
-        (key, content), = ((key, content) for key, content in service.objects.items() if key.startswith("search/chunks/"))
-        cluster.require_success("DELETE", "/v1/orgs/acme")
-        service.intercept_request = send_one_page
-        exit_code, output = cluster.run_command("backup", "create", REPOSITORY)
-        log_event("backup create:", exit_code, output)
-        assert is_control or has_answered.is_set()
-        return "succeeds with the erased data: False", f"succeeds with the erased data: {exit_code == 0 and service.objects[key] == content}"
-
+ERROR_DOCUMENT = b'<?xml version="1.0"?><Error><Code>InternalError</Code><Message>Try again</Message></Error>'
 
 if __name__ == "__main__":
-    run_case(run_scenario)
+    run_case(lambda is_control: run_scenario(is_control, ERROR_DOCUMENT, "application/xml"))
