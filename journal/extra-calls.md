@@ -3,6 +3,7 @@
 ## Problem
 
 [With hundreds of routers](many-routers.md), a build or a pause started an overload that never ended. A waiting request caused about 22 messages instead of 1.2.
+An independent model-run test of overload found that, as `overload_outlasts_brief_pause`. **That case still fails in [3 of 5 runs](#the-final-version).**
 Each kind had a limit for one node or one group. A router with five requests a second never has two for the same group, so none of those limits bound.
 
 ## Options
@@ -79,3 +80,32 @@ In the next three runs, the load was fixed and the machine's speed varied, so th
 | 42% | 4 | None | None | 0 |
 
 The first version's run exited with 1, because the script then counted the first second of the build toward the wait before it.
+
+## The final version
+
+It also makes probes and lookups free [after a prompt round trip](bugs/silent_nodes_take_lookup_tokens_of_live_nodes.md). The project's CI ran on the other cores. No run had a violation.
+
+| `overload_recovery.py`: utilization before the pause; at the end | Last abnormal second after the pause | The build; its worst p99 | After the build | After the rollback | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 63%; 70% | 8 | 10 s; 0.5 s | None | 0 | Passed |
+| 67%; 77% | 13 | 14 s; 1.5 s | None | 5 to 13, with a p99 of 4.7 s. Then 24, 29, 30 and **34,** with about 0.2 s | **Failed** |
+| 66%; 68% | 18 | 23 s; 8.6 s | 9 | 0 and **39,** with at most 254 ms | **Failed** |
+
+Every overload ended. The two failures are single slow seconds, and the last run also had two before the pause. Revocations waited as long as searches, up to 21 s with the workload's retries. The rollbacks took 0.3 to 0.5 s.
+
+`bench rebuild --profile wide --documents 1500000 --cores 12` reached its end in three of three runs, with no violation and no stale, refused or failed request. It scaled its load to the 9 cores.
+The worst query p99 of 10 s was 135, 147 and 84 ms. A run with two buckets also ended, with 181 ms.
+
+| `overload_outlasts_brief_pause`, three or four clusters at once | Utilization; requests a second | Served 30 s after the pause |
+| --- | --- | --- |
+| Final | 58%; 750 | All |
+| Final | 66%; 900 | All |
+| Final | 60%; 900 | **54%** |
+| Final | 68%; 900 | **59%** |
+| Final | 73%; 750 | **61%** |
+| Free calls only while no round trip leads as late; not kept | 72%; 900 | 98% |
+| The same | 65%; 900 | **67%** |
+
+So the collapse is smaller, since 8% were served before, but it remains. The machine was faster in these runs, so the same utilization meant up to twice the requests of those that had passed.
+I do not know what sustains it. Untested suspects are the free calls, whose samples the timeouts of probes bias toward prompt ones, and the removed admission limit: 2,000 to 4,000 requests were running.
+The limit for requests over 4 s had one good run, and was never tried at 900 requests a second or over slow links.
