@@ -26,6 +26,7 @@ The scripts are in `checks/known_bugs`. Ranks: 1 loses data or leaks; 2 is a wro
 | Later fixes of writes, imports and nodes | a49a8eed to 09fd9f92 | 20 | 101, 102, 115, 117: full disks, cuts, corruption, a finalization; 5,500 sequences of refused lines | 2, 2, 0, 0 | None. |
 | Restores after a recovery, the audit log | 09fd9f92 | 11 | Kills, pauses, old disks, full tmpfs and ext4 | 2, 0, 0, 1 | Three variants probably missed their trigger. |
 | A restore's route, with a recorded history | a53d36e8 | 13 | 102, 201, 203, 204: controller faults, lost majorities, rotations, a finalization; 28 restores | 0, 0, 1, 2 | No loss or leak. Seed 204 had seven late 503s of the feed. |
+| The last fixes of restores | 4be6b5f9 | 8 | 39 runs: killed or paused nodes, mixed releases, recoveries | 0, 0, 1, 0 | Nine runs sent an invalid parameter. |
 
 Every test of a fix found a regression or a gap in it.
 

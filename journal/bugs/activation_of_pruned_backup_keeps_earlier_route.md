@@ -6,7 +6,7 @@
 
 **Cause** A manifest that could not be read counted as one that needs no build.
 
-**Fix** The activation warns that the route may be older. It cannot wait, since only the manifest has the route.
+**Still open** The activation now warns that the route may be older, which is no fix, so the script accepts no warning. To wait, the restore would have to store the route, which only the manifest has.
 
 **Test** `backup.TestActivationWarnsOfAPrunedManifest`, and the case of this name.
 

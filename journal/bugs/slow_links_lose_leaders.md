@@ -41,3 +41,6 @@ Writing the test showed a second cause: a leader that woke from quiescence faile
 **Test** `TestEquallySlowLinksCauseNoElectionAndFailNoRequest`, with round trips of 1 and 1.25 election timeouts.
 
 **Limit** Followers need about 2 s to measure a new delay, so a leader that serves a read just as it begins still resigns once.
+
+**Still open** With twelve copies at once, two cores each, the script failed 8 of 11 runs at 3ab4a7eb and 9 of 12 at 14d7e7c5. It had passed in five runs of CI.
+Most failed writes began with the delay, directly after the restarts, and found no leader for 7.5 s. Probably a transfer of leadership was in flight. The unchanged script is an expected failure again.

@@ -1,4 +1,4 @@
-"""`restore activate` must wait for the generations of its backup, or warn, while it can read the repository.
+"""`restore activate` must wait for the generations of its backup while it can read the repository.
 
 Backup 2 has a cutover to g2. A low disk pauses the target's build, which would otherwise take hours. The primary then prunes backup 2,
 which the target has loaded. --control omits the pruning.
@@ -42,7 +42,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         removal.join()
         log_event("restore activate:", exit_code, output)
         assert exit_code == 0 and poll_until(lambda: target.require_success("GET", "/v1/generations/g2")["state"] in ("ready", "active"), 30)
-        return expected, expected if "route" in output else target.summarize_search("printer")
+        return expected, target.summarize_search("printer")
 
 
 if __name__ == "__main__":
