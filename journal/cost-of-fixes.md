@@ -48,3 +48,19 @@ With `--warm-up 20s --serve 6s`. The rate is the rebuilt text over the time to t
 | CPU time of the whole run, s | 2,408; 2,268; 2,139 | 2,248; 2,207; 2,143 |
 
 No run had a violation. The median live load takes 5% more cores, and the median query p99 is 7 ms higher. The ranges overlap, so three runs establish neither.
+
+## At a90d8bd3
+
+With the same flags.
+
+| Figure | 3ab4a7eb | a90d8bd3 |
+| --- | --- | --- |
+| Time that the virtual CPUs waited for their host, s | 11; 3; 4 | 6; 4; 18 |
+| Rebuild rate, MB/s per core | 31.7; 38.1; none (raw 33.3) | 33.5; 39.0; 33.8 |
+| Bulk load, MB/s | 106; 109; 100 | 104; 108; 98 |
+| Cores for the live load, one generation | 6.2; 6.3; 6.3 | 6.3; 6.4; 6.8 |
+| Query p99 in the worst 10 s, ms | 36; 25; 20 | 20; 45; 18 |
+| Revocation p99, ms | 65; 64; 76 | 17; 89; 81 |
+| Revocation p99 during the load, ms | 132; 134; 1,376 | 299; 163; 137 |
+
+No run had a violation. The last run of 3ab4a7eb broke the guard for revocations during the load. The live load took 2 to 9% more cores in each pair.

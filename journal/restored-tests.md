@@ -15,3 +15,9 @@ A model-run review of the tests' history listed tests that had been weakened, or
 
 The two missed bugs were injected again. With the lines that meet a split reversed, seeds 1, 3, 4 and 6 of the first six failed. With a restore that keeps a discarded
 attribute update, seeds 2, 3 and 4 of the first four failed. Without a bug, those four passed.
+
+## An intermittent drill
+
+`TestDrillS3ThrottlingInterruptionsAndDamage` failed once in CI, with an increment of 0 lines instead of 60. The logs show that the restarted, preferred controller took over after
+the manifest's commit, while throttling delayed the marker of the latest backup. The command repeated its task, as the API asks after a change of the controller, and reported a further, empty backup.
+The drill assumed no such change, so it now waits for the preferred controller first. Its assertions are the same.

@@ -186,6 +186,15 @@ func TestDrillS3ThrottlingInterruptionsAndDamage(t *testing.T) {
 		require.Positive(t, s.countRequests("GET "+strings.TrimPrefix(key, "search/")), "the manifest lacks %s", key)
 	}
 
+	// The preferred controller returns after its restart. A task that spans that change is repeated, and can take a further, empty backup.
+	waitUntil(t, "the preferred node leads the control group", func() error {
+		cluster, err := source.api.GetCluster(source.ctx)
+		if err == nil && cluster.ControlLeader != cluster.Control.Replicas[0].Address {
+			err = fmt.Errorf("the leader is %s", cluster.ControlLeader)
+		}
+		return err
+	})
+
 	// Two cuts are sealed without a manifest, and the next one still continues backup 1.
 	shop.writeRange(0, 60, shop.newChange)
 	s.refuseRequests("PUT backups/", http.StatusForbidden)
