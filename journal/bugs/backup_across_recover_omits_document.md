@@ -14,3 +14,5 @@ The first reading found no bug: no page has a change after its marker, and a los
 **Test** `replica.TestRecoveredPartitionRefusesCutsUntilItsConfigurationArrives`, and the case of this name.
 
 **Cost** No cut of that partition starts or ends during an unfinished recovery.
+
+**Still open** With this fix, the script failed in one of three full runs of the cases. The cause is unknown, and the unchanged script is an expected failure.

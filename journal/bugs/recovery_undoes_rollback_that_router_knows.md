@@ -13,3 +13,5 @@ A cutover that only the router knew stays undone, since it needs a gate.
 **Test** `control.TestMapThatRecoveryLackedStillRollsBack`, and the case of this name.
 
 **Cost** The rejected generation is active until that router has reached the cluster. The route can then change without a command.
+
+**Still open** With this fix, the script failed in one of three full runs of the cases. The cause is unknown, and the unchanged script is an expected failure.
