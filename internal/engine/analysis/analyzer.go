@@ -56,6 +56,8 @@ type Analyzer struct {
 	visible   VisibleText
 	respeller fieldRespeller
 	section   sectionState
+	// reservePipeline, unless nil, is TermSelector.ReservePipeline. If it returns false, the rest of the text is skipped.
+	reservePipeline func(byteCount int) bool
 }
 
 // expansionEntry is an element of an expansion, the cached analysis of a piece. Offsets are relative to the piece.

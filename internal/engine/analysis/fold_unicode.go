@@ -34,7 +34,7 @@ const (
 	// maxComposedCharacterCount bounds pipeline.composedCharacters.
 	maxComposedCharacterCount = 4096
 	// maxFoldedBytes bounds a term that no later filter splits or rewrites, and that is therefore cut to MaxTermBytes. A ligature
-	// folds to ten times its bytes, each of which has a source offset. No term of a query reaches this length.
+	// folds to ten times its bytes. No term of a query reaches this length.
 	maxFoldedBytes = 256 << 10
 )
 
@@ -82,11 +82,15 @@ func (p *pipeline) composeCharacter(character []byte) []byte {
 
 // reserveFoldedBytes allocates the folded form of a long term at once. Growing to it would take over twice the memory.
 func (p *pipeline) reserveFoldedBytes(term []byte) {
-	byteCount := sectionBytes // for its variants
-	for _, r := range string(term) {
+	const variantBytes = sectionBytes
+	p.termBytes = slices.Grow(p.termBytes, measureFoldedBytes(term)+variantBytes)
+}
+
+func measureFoldedBytes(text []byte) (byteCount int) {
+	for _, r := range string(text) {
 		byteCount += len(getFoldedRune(r))
 	}
-	p.termBytes, p.sourceOffsets = slices.Grow(p.termBytes, byteCount), slices.Grow(p.sourceOffsets, byteCount)
+	return byteCount
 }
 
 // foldPrefix returns t with the first byteCount bytes of its term, folded, at the end of p.termBytes.

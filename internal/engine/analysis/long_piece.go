@@ -12,12 +12,19 @@ const (
 	repeatedBytes, repeatedTokenCount = 1 << 10, 4
 	// maxCutAttempts bounds the search for a cut in one section.
 	maxCutAttempts = 8
+	// A longer section has few tokens. The pipeline then allocates up to about longSectionExpansion times its size, and
+	// foldedExpansion times the size of an unbounded result of fold_unicode.
+	maxUncheckedSectionBytes              = 4 * sectionBytes
+	longSectionExpansion, foldedExpansion = 12, 2
 )
 
 // appendUncachedPiece appends the tokens of piece, which is at offset in the text.
 func (a *Analyzer) appendUncachedPiece(piece []byte, offset uint32, field *Field) {
 	p := &a.scratch.pipeline
 	for byteCount := sectionBytes; byteCount < len(piece)/2; {
+		if !a.checkLongSection(piece[:byteCount]) {
+			return
+		}
 		a.runPipeline(p, piece[:byteCount])
 		index, found := a.findCut(piece[:byteCount])
 		if !found {
@@ -31,8 +38,23 @@ func (a *Analyzer) appendUncachedPiece(piece []byte, offset uint32, field *Field
 			return
 		}
 	}
-	a.runPipeline(p, piece)
-	a.appendPipelineTokens(offset, field, false)
+	if a.checkLongSection(piece) {
+		a.runPipeline(p, piece)
+		a.appendPipelineTokens(offset, field, false)
+	}
+}
+
+// checkLongSection passes the memory that the pipeline needs for section to a.reservePipeline, and reports whether the analysis continues.
+func (a *Analyzer) checkLongSection(section []byte) bool {
+	if len(section) <= maxUncheckedSectionBytes || a.reservePipeline == nil {
+		return true
+	}
+	byteCount, names := longSectionExpansion*len(section), a.scheme.Analyzer.Filters
+	if index := slices.Index(names, filterFoldUnicode); index >= 0 && slices.ContainsFunc(names[index+1:], readsWholeTerm) {
+		byteCount += foldedExpansion * measureFoldedBytes(section)
+	}
+	a.section.isStopped = a.section.isStopped || !a.reservePipeline(byteCount)
+	return !a.section.isStopped
 }
 
 // findCut returns the index of a late token of a.scratch.pipeline, which has analyzed section, from which on the

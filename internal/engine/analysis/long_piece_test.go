@@ -37,12 +37,11 @@ func TestPipelineHoldsOneSectionOfALongPiece(t *testing.T) {
 }
 
 func TestFoldingAllocatesALongTermOnce(t *testing.T) {
-	const bytesPerFoldedByte = 5 // with its source offset
 	var p pipeline
 	p.tokenizeText(tokenizeWords, []byte(strings.Repeat("\ufdfa", 50_000)))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	filters[filterFoldUnicode].apply(&p)
 	runtime.ReadMemStats(&after)
-	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), 3*bytesPerFoldedByte*len(p.getTerm(p.tokens[0])))
+	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), 3*len(p.getTerm(p.tokens[0])))
 }

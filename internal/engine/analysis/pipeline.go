@@ -133,9 +133,8 @@ type pipeline struct {
 	// termBytes is the text, followed by every term that a filter rewrote.
 	termBytes []byte
 	textBytes uint32
-	// sourceOffsets[i] is the text offset of the character that produced termBytes[textBytes+i]. It keeps offsets
-	// exact when a filter splits a term whose length an earlier filter changed.
-	sourceOffsets []uint32
+	// sourceOffsets keeps offsets exact when a filter splits a term whose length an earlier filter changed.
+	sourceOffsets sourceOffsets
 
 	composedCharacters map[string][]byte // The cache of composeCharacter.
 	stemmerEnvironment snowballstem.Env
@@ -143,7 +142,7 @@ type pipeline struct {
 
 // loadText replaces the content of p with a copy of text and no tokens.
 func (p *pipeline) loadText(text []byte) {
-	p.tokens, p.sourceOffsets = p.tokens[:0], p.sourceOffsets[:0]
+	p.tokens, p.sourceOffsets = p.tokens[:0], sourceOffsets{p.sourceOffsets.runs[:0], uint32(len(text))}
 	p.termBytes, p.textBytes = append(p.termBytes[:0], text...), uint32(len(text))
 }
 
@@ -222,7 +221,7 @@ func (p *pipeline) getSourceOffset(t pendingToken, index int) uint32 {
 	case offset < p.textBytes:
 		return offset
 	default:
-		return p.sourceOffsets[offset-p.textBytes]
+		return p.sourceOffsets.getOffset(offset)
 	}
 }
 
@@ -239,18 +238,14 @@ func (p *pipeline) sliceToken(t pendingToken, start, end int, classes runeClass)
 
 // attributeBytes records that all bytes appended to termBytes since the last call come from index in the term of t.
 func (p *pipeline) attributeBytes(t pendingToken, index int) {
-	offset := p.getSourceOffset(t, index)
-	for len(p.sourceOffsets) < len(p.termBytes)-int(p.textBytes) {
-		p.sourceOffsets = append(p.sourceOffsets, offset)
-	}
+	p.sourceOffsets.extendTo(uint32(len(p.termBytes)), p.getSourceOffset(t, index))
 }
 
 // copyTermPrefix appends the first byteCount bytes of the term of t to termBytes.
 func (p *pipeline) copyTermPrefix(t pendingToken, byteCount int) {
 	p.termBytes = append(p.termBytes, p.getTerm(t)[:byteCount]...)
-	p.sourceOffsets = reserveSlice(p.sourceOffsets, byteCount)
 	for i := range byteCount {
-		p.sourceOffsets = append(p.sourceOffsets, p.getSourceOffset(t, i))
+		p.sourceOffsets.extendTo(p.sourceOffsets.end+1, p.getSourceOffset(t, i))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
+	"unsafe"
 )
 
 // runeClass is a set of the Unicode properties that tokenizers and filters test.
@@ -122,7 +123,8 @@ func isMark(r rune) bool { return unicode.IsMark(r) || r == '\uff9e' || r == '\u
 // combineClasses returns the union of the classes of the runes of text.
 func combineClasses(text []byte) runeClass {
 	var union runeClass
-	for _, r := range string(text) {
+	// A conversion would copy text, which can be one token of 80 MB.
+	for _, r := range unsafe.String(unsafe.SliceData(text), len(text)) {
 		union |= getRuneClass(r)
 	}
 	return union

@@ -195,23 +195,39 @@ type SectionCheck func(tokenCount, variantCount, termCount int) error
 type TermSelector struct {
 	IsSelected   func(term []byte) bool
 	CheckSection SectionCheck
+	// ReservePipeline, unless nil, gets the memory for a long token before that is allocated. Its error ends the analysis.
+	ReservePipeline func(byteCount int) error
 }
 
 // AnalyzeSelected is AnalyzeContent, except that a text of several sections keeps only the selected terms. Those all become variants,
 // and each token gets a term that no query has. After an error, field is empty.
 func (a *Analyzer) AnalyzeSelected(source []byte, contentType document.ContentType, field *Field, selector TermSelector) (err error) {
-	if !a.analyzeUntilStopped(source, contentType, field, selectionSectionSize, func(*Field) bool { return false }) {
+	var reservationError error
+	if selector.ReservePipeline != nil {
+		a.reservePipeline = func(byteCount int) bool {
+			if reservationError == nil {
+				reservationError = selector.ReservePipeline(byteCount)
+			}
+			return reservationError == nil
+		}
+	}
+	if !a.analyzeUntilStopped(source, contentType, field, selectionSectionSize, func(*Field) bool { return false }) && reservationError == nil {
 		a.analyzeVisibleText(source, contentType, field, func(text []byte, field *Field) {
 			err = a.selectOccurrences(text, field, selector, selectionSectionSize)
 		})
 	}
-	return err
+	if a.reservePipeline = nil; reservationError != nil {
+		*field = Field{}
+	}
+	return cmp.Or(reservationError, err)
 }
 
 func (a *Analyzer) selectOccurrences(text []byte, field *Field, selector TermSelector, size sectionSize) error {
 	var selected []FieldVariant
 	var isSelected []bool
-	err := newSectionReader(NewAnalyzer(a.scheme), text, field, func(section *Analyzer, occurrences []FieldVariant) error {
+	sectionAnalyzer := NewAnalyzer(a.scheme)
+	sectionAnalyzer.reservePipeline = a.reservePipeline
+	err := newSectionReader(sectionAnalyzer, text, field, func(section *Analyzer, occurrences []FieldVariant) error {
 		isSelected = isSelected[:0]
 		termCount := a.GetTermCount()
 		for id := range TermID(section.GetTermCount()) {

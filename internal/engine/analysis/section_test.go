@@ -35,7 +35,7 @@ func listOccurrences(a *Analyzer, field *Field, isSelected func([]byte) bool) (o
 func TestSectionsHaveTheAnalysisOfTheWholeText(t *testing.T) {
 	random, sectionCount := rand.New(rand.NewPCG(5, 6)), 0
 	isSelected := func(term []byte) bool { return !bytes.Equal(term, []byte{byte(ordinalMarker)}) && len(term)%5 != 0 }
-	selector := TermSelector{isSelected, func(_, _, _ int) error {
+	selector := TermSelector{IsSelected: isSelected, CheckSection: func(_, _, _ int) error {
 		sectionCount++
 		return nil
 	}}
@@ -92,8 +92,8 @@ func TestErrorOfASectionEndsTheAnalysis(t *testing.T) {
 	expected, sectionCount := errors.New("no memory"), 0
 	var field Field
 	err := NewAnalyzer(mustParseScheme(t, Presets[2].SchemeJSON)).AnalyzeSelected(generateIdentifiers(400_000, "-"), document.HTML, &field, TermSelector{
-		func([]byte) bool { return true },
-		func(_, _, _ int) error {
+		IsSelected: func([]byte) bool { return true },
+		CheckSection: func(_, _, _ int) error {
 			sectionCount++
 			return expected
 		},
@@ -111,7 +111,7 @@ func TestFoldingOfOneHugeTokenIsBounded(t *testing.T) {
 	require.Equal(t, unbounded.Analyze(text), scheme.Analyze(text))
 	var p pipeline
 	NewAnalyzer(scheme).runPipeline(&p, text)
-	require.Less(t, len(p.sourceOffsets), 2*maxFoldedBytes)
+	require.Less(t, len(p.termBytes)-len(text), 2*maxFoldedBytes)
 }
 
 func TestPrefixOfVisibleTextEndsWithinALongToken(t *testing.T) {
@@ -126,7 +126,7 @@ func TestPrefixOfVisibleTextEndsWithinALongToken(t *testing.T) {
 }
 
 func TestFieldOfSectionsCanBeReused(t *testing.T) {
-	a, selector := NewAnalyzer(mustParseScheme(t, InitialSchemeJSON)), TermSelector{func([]byte) bool { return false }, func(_, _, _ int) error { return nil }}
+	a, selector := NewAnalyzer(mustParseScheme(t, InitialSchemeJSON)), TermSelector{IsSelected: func([]byte) bool { return false }, CheckSection: func(_, _, _ int) error { return nil }}
 	for wordCount := 100; wordCount < 3000; wordCount += 100 {
 		var field Field
 		require.NoError(t, a.selectOccurrences([]byte(strings.Repeat("word ", wordCount)), &field, selector, sectionSize{50, 50}))

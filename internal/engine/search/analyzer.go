@@ -26,14 +26,16 @@ const (
 type textAnalyzer struct {
 	workMeter
 	reserveMemory func(byteCount int64) error
-	pool          *sync.Pool
-	analyzer      *analysis.Analyzer
-	field         analysis.Field
-	tokens        []textToken
-	matches       []textMatch
-	finder        occurrenceFinder
-	positions     []uint32
-	prefixIndexes []int
+	// tokenBytes and pipelineBytes are the two parts of what has been reserved.
+	tokenBytes, pipelineBytes int64
+	pool                      *sync.Pool
+	analyzer                  *analysis.Analyzer
+	field                     analysis.Field
+	tokens                    []textToken
+	matches                   []textMatch
+	finder                    occurrenceFinder
+	positions                 []uint32
+	prefixIndexes             []int
 	// folded and selected have the length of the text that is being analyzed.
 	folded, selected []byte
 }
@@ -71,7 +73,7 @@ func (q *Query) acquireAnalyzer(budget TextBudget) *textAnalyzer {
 }
 
 func (a *textAnalyzer) release() {
-	a.Checkpoint, a.reserveMemory = nil, nil
+	a.Checkpoint, a.reserveMemory, a.tokenBytes, a.pipelineBytes = nil, nil, 0, 0
 	if a.analyzer.GetTermCount() <= maxCachedTerms && max(cap(a.field.Terms), cap(a.field.Variants), cap(a.folded)) <= maxPooledTokenCount {
 		a.pool.Put(a)
 	}

@@ -139,7 +139,8 @@ func (a *textAnalyzer) collectTokens(q *Query, text []byte, contentType document
 	isSelected := func(term []byte) bool {
 		return findTerm(q, term) != noTerm || a.isMarkerOfQuery(q, term) || q.scoredPrefixCount > 0 && len(a.findPrefixes(q, term)) > 0
 	}
-	if err := a.analyzer.AnalyzeSelected(text, contentType, f, analysis.TermSelector{IsSelected: isSelected, CheckSection: a.checkSection}); err != nil {
+	selector := analysis.TermSelector{IsSelected: isSelected, CheckSection: a.checkSection, ReservePipeline: a.reservePipeline}
+	if err := a.analyzer.AnalyzeSelected(text, contentType, f, selector); err != nil {
 		a.checkpointError = err
 	}
 	a.tokens = a.tokens[:0]

@@ -21,6 +21,8 @@ const (
 	maxContextSearch = 300
 	// maxPhraseMargin bounds the text beside a snippet in which the rest of a phrase is sought first.
 	maxPhraseMargin = 100
+	// maxFirstTargetBytes bounds the part of a hit's range that is analyzed first. Only huge tokens or separators make a range longer.
+	maxFirstTargetBytes = 32 << 10
 )
 
 // byteRange is a half-open range of a body.
@@ -86,9 +88,16 @@ func (a *textAnalyzer) cutSnippet(q *Query, source snippetSource) (snippet strin
 		cut := selectSnippet(text, byteRange{})
 		return string(text[cut.start:cut.end]), nil, true
 	}
-	analyzed := byteRange{target.start - leadingBytes, target.end + snippetBytes - leadingBytes}
-	matches, isExact := a.findBodyMatches(q, source, analyzed)
-	cut := selectSnippet(text, selectMatch(matches, target, text))
+	var analyzed, match byteRange
+	var matches []textMatch
+	for _, end := range [...]int{min(target.end, target.start+maxFirstTargetBytes), target.end} {
+		analyzed = byteRange{target.start - leadingBytes, end + snippetBytes - leadingBytes}
+		matches, isExact = a.findBodyMatches(q, source, analyzed)
+		if match = selectMatch(matches, byteRange{target.start, end}, text); end == target.end || match.start < match.end || !isExact || a.checkpointError != nil {
+			break
+		}
+	}
+	cut := selectSnippet(text, match)
 	if isExact && (cut.start < analyzed.start || cut.end > analyzed.end) {
 		matches, isExact = a.findBodyMatches(q, source, cut)
 	}

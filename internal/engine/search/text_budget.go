@@ -26,8 +26,19 @@ func (a *textAnalyzer) checkSection(tokenCount, occurrenceCount, termCount int) 
 		return apierror.New(apierror.TooLarge, "the text of a hit has over %d words and identifiers that a term, a prefix or a phrase "+
 			"of the query may match, which need over %d MiB; omit passages and title_highlights", occurrenceCount, maxTextAnalysisBytes>>20)
 	}
+	a.tokenBytes = byteCount
+	return a.reserveTotal()
+}
+
+// reservePipeline is analysis.TermSelector.ReservePipeline.
+func (a *textAnalyzer) reservePipeline(byteCount int) error {
+	a.pipelineBytes = max(a.pipelineBytes, int64(byteCount))
+	return a.reserveTotal()
+}
+
+func (a *textAnalyzer) reserveTotal() error {
 	if a.reserveMemory != nil {
-		if err := a.reserveMemory(byteCount); err != nil {
+		if err := a.reserveMemory(a.tokenBytes + a.pipelineBytes); err != nil {
 			return err
 		}
 	}

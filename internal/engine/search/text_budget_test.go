@@ -132,3 +132,47 @@ func TestMarkersOfOtherIdentifiersAreNoMatchesOfAWord(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, reservedBytes, int64(analysis.SelectionBytes+tokenCount*(bytesPerTextToken+bytesPerTextOccurrence)))
 }
+
+func parseFoldingQuery(t *testing.T, text string) *Query {
+	scheme, err := analysis.ParseScheme([]byte(`{"analyzer":{"tokenizer":"words","filters":["fold_unicode","fold_accents","split_identifiers"]}}`))
+	require.NoError(t, err)
+	return ParseRequest(scheme, &pb.SearchRequest{Query: text}, Environment{})
+}
+
+func TestHugeTokenIsReservedBeforeItsAnalysis(t *testing.T) {
+	query, expected := parseFoldingQuery(t, "ticket"), errors.New("no memory")
+	for _, start := range []string{"ticket ", "ticket" + generateSerialNumbers(40_000) + " "} {
+		title := []byte(start + strings.Repeat("\ufdfa", 500_000))
+		var reservedBytes int64
+		highlights, err := query.HighlightTitle(title, document.PlainText, TextBudget{ReserveMemory: func(byteCount int64) error {
+			reservedBytes = byteCount
+			return nil
+		}})
+		require.NoError(t, err)
+		require.Equal(t, [][2]int{{0, 6}}, highlights)
+		require.Greater(t, reservedBytes, int64(40<<20))
+		_, err = query.HighlightTitle(title, document.PlainText, TextBudget{ReserveMemory: func(byteCount int64) error {
+			if byteCount == reservedBytes {
+				return expected
+			}
+			return nil
+		}})
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+func TestSnippetAnalyzesAHugeTokenOnlyIfItsMatchFollows(t *testing.T) {
+	body := []byte("first " + strings.Repeat("\ufdfa", 100_000) + " second")
+	readBody := func(int, int) ([]byte, int, error) { return body, 0, nil }
+	for word, expectsReservation := range map[string]bool{"first": false, "second": true} {
+		hasReserved := false
+		snippet, highlights, err := parseFoldingQuery(t, word).BuildSnippet(Hit{ChunkEnd: uint32(len(body))}, readBody, TextBudget{ReserveMemory: func(int64) error {
+			hasReserved = true
+			return nil
+		}})
+		require.NoError(t, err)
+		require.Len(t, highlights, 1)
+		require.Equal(t, word, snippet[highlights[0][0]:highlights[0][1]])
+		require.Equal(t, expectsReservation, hasReserved, word)
+	}
+}
