@@ -73,6 +73,10 @@ func (n *fakeNode) GetDocument(_ context.Context, r *pb.GetDocumentRequest) (*pb
 	return runScript(n, &n.onGetDocument, r)
 }
 
+func (*fakeNode) GetRegister(context.Context, *pb.GetRegisterRequest) (*pb.RegisterStatus, error) {
+	return &pb.RegisterStatus{}, nil
+}
+
 func (n *fakeNode) ResolveUser(_ context.Context, r *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
 	return runScript(n, &n.onResolveUser, r)
 }

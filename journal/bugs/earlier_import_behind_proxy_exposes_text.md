@@ -10,7 +10,7 @@
 
 **Rejected** The status 400 for every withheld line would need no recognition, but hides the difference that new senders need. A query parameter instead of the header would end a new import at an earlier router.
 
-**Limit** `grant_awaits` has the edit's own version. Behind such a proxy, it protects nothing if the withheld edit also reuses the stored version. The earlier feeder is still recognized by its headers; without them it can stall, but its withheld revocations close their registers.
+**Limit** `grant_awaits` had the edit's own version, which [protected nothing](earlier_import_behind_proxy_misses_reused_version.md) if that was the stored one. The earlier feeder is still recognized by its headers; without them it can stall, but its withheld revocations close their registers.
 
 **Test** `router.TestSendersOfTheEarlierRuleAreProtected`, `e2e.TestEarlierImportCanRepeatAnACLAfterAConflict`.
 

@@ -9,8 +9,7 @@
 **Fix** At cluster version 1, the router withholds the lines that depend on such a pair with 429, so that the retry decides.
 Awaiting the next version was rejected: it would hide the document indefinitely if the attributes are equal.
 
-**Limit** At cluster version 1, or without `Genswitch-Withholding`, a pair in a line's own `refused_edits` still counts as no conflict (`grant_passes_conflict_in_refused_edits_before_finalization`).
-A sender can list edits there that have been written, and the router does not know the stored version, so the same rule would withhold that line on every retry. `import` detects the conflict itself.
+**Limit** A pair in a line's own `refused_edits` needed [another fix](grant_passes_conflict_in_refused_edits_before_finalization.md).
 
 **Test** `TestGrantPassesNoRefusedUpdateWithTheVersionOfARefusedPut`, and the case of this name.
 

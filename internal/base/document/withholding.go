@@ -44,10 +44,15 @@ func RestrictOperation(operation *pb.Operation, number int, failures *withholdin
 		restricted.RequiresStoredValue, restricted.IsWithheld = failure.IsDocument, !failure.IsDocument
 		return restricted
 	default:
-		return &pb.Operation{
-			Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: operation.Org, Id: operation.Id, Acl: operation.Acl, Epoch: GetACLEpoch(operation),
-			AwaitedVersion: operation.AwaitedVersion, IsWithheld: true,
-		}
+		return BuildWithheldACL(operation)
+	}
+}
+
+// BuildWithheldACL returns what remains of a document's withheld operation: its ACL, which may be nil, and which only closes the register.
+func BuildWithheldACL(operation *pb.Operation) *pb.Operation {
+	return &pb.Operation{
+		Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: operation.Org, Id: operation.Id, Acl: operation.Acl, Epoch: GetACLEpoch(operation),
+		AwaitedVersion: operation.AwaitedVersion, IsWithheld: true,
 	}
 }
 

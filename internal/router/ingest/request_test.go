@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -452,4 +454,56 @@ func TestGrantPassesNoRefusedUpdateWithTheVersionOfARefusedPut(t *testing.T) {
 		writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(put, update, grant))
 		require.Equal(t, !isConflict, cluster.registers.canRead(getRowID(put)), "variant %d", variant)
 	}
+}
+
+func TestGrantPassesNoPutAndUpdateOfOneVersionInItsRefusedEdits(t *testing.T) {
+	for variant := range 8 {
+		cluster := newSimulatedCluster(t)
+		cluster.configuration.ClusterVersion = uint32(1 + variant/4)
+		cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 1, &pb.ACL{Version: 1, Allow: []string{"group:g"}}))
+		put := newPut(wholeOrg, "d", 2, nil)
+		update := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, Org: wholeOrg, Id: "d", Version: 2, Content: &pb.Content{}}
+		awaiting := []*pb.Operation{newSetACL(wholeOrg, "d", 2, testUser), {Kind: kindAwaitText, Org: wholeOrg, Id: "d"}}[variant%2]
+		awaiting.RefusedEdits = document.RefusedEdits{describeEdit(&Line{Operation: update}), describeEdit(&Line{Operation: put})}.Encode()
+		request, lines, expected := startUnlimitedBulk(cluster.newWriter()), newLines(awaiting, newAddition(wholeOrg, 1)), []string{"withheld", "withheld"}
+		if isRefusedByRouter := variant&2 != 0; isRefusedByRouter && awaiting.Kind == kindSetACL {
+			awaiting.RefusedEdits = awaiting.RefusedEdits[:1]
+			request.RefuseEdits(errOverloaded)
+			lines, expected = newLines(put, awaiting), []string{"overloaded", "overloaded"}
+		}
+		require.Equal(t, expected, writeLines(t, request, lines), "variant %d", variant)
+		require.Equal(t, awaiting.Kind == kindSetACL && len(awaiting.RefusedEdits) == 2, lines[0].Result.Closed, "variant %d", variant)
+		writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(put, update, awaiting, newAddition(wholeOrg, 1)))
+		require.True(t, cluster.registers.canRead(getRowID(put)), "variant %d, after the edits", variant)
+	}
+}
+
+func TestGrantAwaitsTheNextVersionIfAWithheldEditReusesAStoredOne(t *testing.T) {
+	newEdit := func(version int64, text, attributes string) *pb.Operation {
+		edit := &pb.Operation{Kind: kindPut, Org: wholeOrg, Id: "d", Version: version, Content: &pb.Content{TextDigest: []byte(text), Attributes: []byte(attributes)}}
+		if text == "" {
+			edit.Kind = pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES
+		}
+		return edit
+	}
+	cluster := newSimulatedCluster(t)
+	cluster.registers.applyOperation(t, newEdit(5, "text", "a"))
+	cluster.registers.applyOperation(t, newEdit(7, "", "b"))
+	getAwaitedEdit := func(writer *Writer, edit *pb.Operation) api.AwaitedEdit {
+		lines := newLines(setInvalid(newAddition(wholeOrg, 1)), edit)
+		writeLines(t, startUnlimitedBulk(writer), lines)
+		return *lines[1].GrantAwaits
+	}
+	for edit, expected := range map[*pb.Operation]api.AwaitedEdit{
+		newEdit(5, "text", "a"): {Version: 5}, newEdit(5, "redacted", "a"): {Version: 6}, newEdit(7, "text", "b"): {Version: 7}, newEdit(7, "text", "c"): {Version: 8},
+		newEdit(8, "redacted", "c"): {Version: 8}, newEdit(6, "", "c"): {AwaitedAttributesVersion: 6}, newEdit(7, "", "b"): {AwaitedAttributesVersion: 7},
+		newEdit(7, "", "c"): {AwaitedAttributesVersion: 8},
+	} {
+		require.Equal(t, expected, getAwaitedEdit(cluster.newWriter(), edit), "%v", edit)
+	}
+	writer := cluster.newWriter()
+	writer.readContent = func(context.Context, keyspace.PartitionID, string, string, int64) (storedContent, error) {
+		return storedContent{}, errUnavailable
+	}
+	require.Equal(t, api.AwaitedEdit{Version: 9}, getAwaitedEdit(writer, newEdit(8, "redacted", "c")), "without the stored version")
 }

@@ -136,7 +136,7 @@ func (c *simulatedCluster) splitAt(boundary uint64) {
 }
 
 func (c *simulatedCluster) newWriter() *Writer {
-	return &Writer{sendRecord: c.handleRecord, checkRevocation: c.checkRevocation, config: Config{
+	return &Writer{sendRecord: c.handleRecord, checkRevocation: c.checkRevocation, readContent: c.readContent, config: Config{
 		WaitForMap: func(context.Context) (*clustermap.Map, error) { return c.known, nil },
 		LearnSplits: func(context.Context, []*clustermap.Partition) (hasLearned bool) {
 			hasLearned, c.known = c.known != c.actual, c.actual
@@ -149,6 +149,20 @@ func (c *simulatedCluster) checkRevocation(_ context.Context, _ keyspace.Partiti
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return new(c.registers[getRowID(operation)]).MayRevoke(operation), nil
+}
+
+func (c *simulatedCluster) readContent(_ context.Context, _ keyspace.PartitionID, org, id string, _ int64) (storedContent, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := c.registers[rowID{org: org, id: id}]
+	stored := storedContent{version: max(state.Content.Version, state.Attributes.Version)}
+	if state.Content.IsPresent {
+		stored.content = &pb.Content{TextDigest: state.Content.TextDigest, Attributes: state.Content.Attributes}
+		if state.Attributes.IsPresent {
+			stored.content.Attributes = state.Attributes.Attributes
+		}
+	}
+	return stored, nil
 }
 
 func (c *simulatedCluster) isMisrouted(request *pb.WriteRequest) bool {

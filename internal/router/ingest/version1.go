@@ -2,11 +2,13 @@ package ingest
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -40,6 +42,45 @@ func (f *failureTracker) detectConflictBetweenKinds(s *step, edit document.Refus
 		failure, _ := document.DescribeFailure(s.operation, s.line.Number, nil)
 		f.conflictingRefusals.AddFailure(failure)
 	}
+}
+
+// findVersionOfBothKinds returns the highest version of both a put and an attribute update that s awaits, if its line
+// has refused_edits and the partition would not compare the two. Otherwise it returns 0.
+func (f *failureTracker) findVersionOfBothKinds(s *step) (highest int64) {
+	if f.clusterVersion >= version.Version2 || len(s.line.Operation.RefusedEdits) == 0 {
+		return 0
+	}
+	for _, put := range s.operation.RefusedEdits {
+		isUpdateOfVersion := func(edit *pb.RefusedEdit) bool { return edit.IsAttributeUpdate && edit.Version == put.Version }
+		if !put.IsAttributeUpdate && put.Version > highest && slices.ContainsFunc(s.operation.RefusedEdits, isUpdateOfVersion) {
+			highest = put.Version
+		}
+	}
+	return highest
+}
+
+// withholdConflictBetweenKinds returns what remains of record. A step for which findVersionOfBothKinds is above the stored
+// version is withheld, as by record format 5. Once one of the two edits is stored, format 4 compares the other with it.
+func (r *Request) withholdConflictBetweenKinds(ctx context.Context, partition keyspace.PartitionID, record []step) ([]step, error) {
+	s := &record[0]
+	sharedVersion := r.failures.findVersionOfBothKinds(s)
+	if sharedVersion == 0 || r.bulk == nil {
+		return record, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.bulk.Record)
+	defer cancel()
+	stored, err := r.writer.readContent(ctx, partition, s.operation.Org, s.operation.Id, math.MaxInt64)
+	if apierror.HasCode(err, apierror.OrgErased) {
+		return record, nil
+	} else if err != nil || stored.version >= sharedVersion {
+		return record, err
+	}
+	r.failures.addResult(s, partition, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_CONTENT_REQUIRED})
+	if s.operation.Acl == nil {
+		return nil, nil
+	}
+	s.operation = document.BuildWithheldACL(s.operation)
+	return record, nil
 }
 
 // omitHarmlessClosures returns record without the withheld steps that revoke nothing, whose registers record format 4 would

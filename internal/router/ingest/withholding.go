@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -61,21 +60,9 @@ func (r *Request) setWithheldError(line *Line) {
 		}
 	case !mustFollow || !line.isWithheld && isDecided(line.Err):
 	case line.isWithheld || !canRevoke:
-		line.Err, line.GrantAwaits = apierror.New(apierror.Withheld, "the line must apply after line %d, which has failed", failure.Number), getAwaitedEdit(line.Operation)
+		line.Err = apierror.New(apierror.Withheld, "the line must apply after line %d, which has failed", failure.Number)
 	case r.err == nil:
 		r.err = apierror.New(apierror.Unavailable, "line %d must apply after the failed line %d, and its revocation was not written, so repeat the whole request: %s",
 			line.Number, failure.Number, apierror.Convert(line.Err).Detail)
-	}
-}
-
-// getAwaitedEdit returns what a grant in a later request must await if operation is withheld, or nil if that is no edit.
-func getAwaitedEdit(operation *pb.Operation) *api.AwaitedEdit {
-	switch {
-	case !document.IsEdit(operation):
-		return nil
-	case operation.Kind == kindPut:
-		return &api.AwaitedEdit{Version: operation.Version, Epoch: int64(operation.Epoch)}
-	default:
-		return &api.AwaitedEdit{AwaitedAttributesVersion: operation.Version, Epoch: int64(operation.Epoch)}
 	}
 }
