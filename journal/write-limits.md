@@ -8,3 +8,4 @@
 | The lines after a line with 503 get 424 | Only if that line had a conflict after an attempt with an unknown outcome. Its retry gets the 409. The model injects this, and finds no leak. |
 | An added fence keeps `exact_text` | The bound only limits how high a text's version may be. A fence cannot be added over the stored version, and the next put's ACL replaces the bound. From reading. |
 | An export names no cluster version | Its lines have no field that 5489277e lacks, and a restore installs states, which no record format interprets differently. From reading. |
+| Behind a proxy that changes its headers, the previous release's feeder stalls (`earlier_feeder_stalls_behind_proxy`) | Its request then equals, byte for byte, that of any sender for which the later lines must be withheld: the corrected member may be in a denied group. No status separates the invalid row from the others either, since that feeder retries every failed entry after the same lease, and only drops one that is reported as erased. Writing the lines for all senders without `Genswitch-Withholding` would turn a stall that an upgrade of the feeder ends into a leak. |

@@ -29,6 +29,7 @@ func TestAdminActionIsRefusedWhileAuditLogIsBlocked(t *testing.T) {
 	setLogError(os.ErrDeadlineExceeded)
 	f.expectProblem("POST /v1/generations/g2/cutover", strings.NewReader(`{"if_epoch":1}`), 503, "audit log")
 	f.expectProblem("POST /v1/bulk", strings.NewReader(`{"op":"erase_org","org":"acme","version":1}`), 503, "audit log")
+	f.expectProblem("GET /v1/queries/recent", nil, 503, "audit log")
 	reply, text := f.sendRequest("POST /v1/bulk", strings.NewReader(`{"op":"delete","org":"acme","id":"a","version":1}`))
 	require.Equal(t, 200, reply.StatusCode, text)
 
@@ -36,6 +37,8 @@ func TestAdminActionIsRefusedWhileAuditLogIsBlocked(t *testing.T) {
 	readUrgentLog := captureLog(t, &f.server.urgentAuditLogger)
 	f.expectProblem("POST /v1/generations/g2/cutover", strings.NewReader(`{"if_epoch":1}`), 503, "audit log is full")
 	f.expectProblem("POST /v1/tokens", strings.NewReader(`{"role":"admin"}`), 503, "audit log is full")
+	f.expectProblem("GET /v1/orgs/acme/register?register=content&id=a", nil, 503, "audit log is full")
+	f.expectProblem("GET /v1/changes?limit=x", nil, 400, "limit")
 	require.Empty(t, readUrgentLog())
 	f.expectProblem("DELETE /v1/tokens/root", nil, 400, "root")
 	require.Equal(t, 2, strings.Count(readUrgentLog(), "path=/v1/tokens/root"))

@@ -11,4 +11,4 @@ Standard error was no alternative, since it is the log.
 
 **Test** `cli.TestLogFileKeepsAReserveForUrgentEntries`, and the case of this name. The case used to append to the log until that failed, which would consume the reserve. It now fills the log's last page, and checks that the router refuses an ordinary action.
 
-**Cost** Two system calls for each entry of such a router. There is no reserve without Linux's `fallocate`, if the disk is full at the start, or once another process has appended 256 KiB. The entries of reads still wait in memory.
+**Cost** Two system calls for each entry of such a router. There is no reserve without Linux's `fallocate`, if the disk is full at the start, or once another process has appended 256 KiB.
