@@ -9,6 +9,8 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 const (
@@ -17,16 +19,33 @@ const (
 	maxTokenRegistryBytes = 1 << 20
 
 	revocationDeliveryTimeout = 5 * time.Second
+	mapDeliveryTimeout        = time.Second
 )
 
 // CreateToken registers a token, and returns its record with the cluster ID and the map version in its claims.
 func (s *Service) CreateToken(ctx context.Context, record *pb.TokenRecord) (*pb.TokenRecord, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (registered *pb.TokenRecord, err error) {
-		_, err = c.updateMap(ctx, func(next *pb.ClusterMap) (err error) {
+		updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) (err error) {
 			registered, err = registerToken(next, record.CloneVT(), time.Now())
 			return err
 		})
-		return registered, err
+		if err != nil {
+			return nil, err
+		}
+		c.sendMapToMembers(ctx, updated)
+		return registered, ctx.Err()
+	})
+}
+
+// sendMapToMembers gives a committed map to each member of the control group that answers within mapDeliveryTimeout. Routers fetch
+// the map of a new token from them, and a member that outlives the majority would not learn it from the log.
+func (c *controller) sendMapToMembers(ctx context.Context, committed *pb.ClusterMap) {
+	runInParallel(c.Watcher.GetMap().Control.Replicas, func(_ int, member clustermap.Node) {
+		// A member that is down must not prevent a creation.
+		_, _ = transport.Call(ctx, c.Pool, member.GetTarget(), mapDeliveryTimeout, pb.NewNodeClient,
+			func(ctx context.Context, client pb.NodeClient) (*pb.BootstrapResponse, error) {
+				return client.Bootstrap(ctx, &pb.BootstrapRequest{Map: committed})
+			})
 	})
 }
 

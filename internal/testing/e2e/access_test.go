@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -215,12 +216,21 @@ func TestRevocationHoldsOnACutOffRouter(t *testing.T) {
 
 func TestTokensWorkWithoutTheControlGroup(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{NodeCount: 5, RouterCount: 1, PartitionCount: 10})
-	_, writer := f.createToken(client.CreateTokenRequest{Role: client.RoleWrite})
 	status, err := f.api.GetCluster(f.ctx)
 	require.NoError(t, err)
-	lostNodes := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *localcluster.Process) bool {
-		return node.Address != status.Control.Replicas[0].Address && node.Address != status.Control.Replicas[1].Address
-	})
+	voters := slices.Clone(status.Control.Replicas)
+	leaderIndex := max(slices.IndexFunc(voters, func(voter client.Replica) bool { return voter.State == "leader" }), 0)
+	voters[0], voters[leaderIndex] = voters[leaderIndex], voters[0]
+	isLostNode := func(node *localcluster.Process) bool {
+		return node.Address == voters[0].Address || node.Address == voters[1].Address
+	}
+	survivors := slices.DeleteFunc(slices.Clone(f.Nodes), isLostNode)
+	lostNodes := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *localcluster.Process) bool { return !isLostNode(node) })
+	// The leader and one follower commit the token well before any other node can learn of it.
+	slowLink, silentLink := fault.Link{Send: fault.Direction{Delay: 100 * time.Millisecond}}, fault.Link{Receive: fault.Direction{Blocked: true}}
+	f.setFaults(lostNodes, fault.Plan{Links: map[string]fault.Link{fault.AnyAddress: slowLink, voters[0].Address: {}, voters[1].Address: {}}})
+	f.setFaults(survivors, fault.Plan{Links: map[string]fault.Link{voters[0].Address: silentLink, voters[1].Address: silentLink}})
+	_, writer := f.createToken(client.CreateTokenRequest{Role: client.RoleWrite})
 	f.killProcesses(append(lostNodes, f.Routers[0])...)
 	f.restartProcesses(f.Routers[0])
 	// Some partitions have lost their majority too.
