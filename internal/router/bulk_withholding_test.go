@@ -2,6 +2,7 @@ package router
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -101,4 +102,24 @@ func TestSendersOfTheEarlierRuleAreProtected(t *testing.T) {
 	require.Equal(t, "1:400 2:424 3:424 4:400 5:424 6:400 7:424 8:424", summarizeItems(reply.Items))
 	require.Equal(t, []*client.AwaitedEdit{{Version: 2}, nil, {AwaitedAttributesVersion: 3, Epoch: 1}},
 		[]*client.AwaitedEdit{reply.Items[1].GrantAwaits, reply.Items[2].GrantAwaits, reply.Items[7].GrantAwaits})
+}
+
+func TestAwaitedVersionsOfAChangeOfContentPrecedeIt(t *testing.T) {
+	var written []string
+	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		reply := acknowledgeWrite(request)
+		for i, o := range request.Operations {
+			if written = append(written, fmt.Sprint(operationNames[o.Kind], " ", o.Version, o.AwaitedVersion, o.AwaitedAttributesVersion)); o.Version == 99 {
+				reply.Results[i] = &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_FENCED}
+			}
+		}
+		return reply, nil
+	}})
+	reply, err := f.client.WriteBulkLines(t.Context(), []byte(`{"op":"put","org":"o","id":"d","version":2,"awaited_version":9}
+{"op":"set_attributes","org":"o","id":"d","version":3,"attributes":{},"awaited_attributes_version":8}
+{"op":"delete","org":"o","id":"d","version":4,"awaited_version":99}
+{"op":"put","org":"o","id":"d","version":5,"exact_text":true}`))
+	require.NoError(t, err)
+	require.Equal(t, "1:200 2:200 3:409 4:400", summarizeItems(reply.Items))
+	require.Equal(t, []string{"await_text 9 0 0", "put 2 0 0", "await_text 0 0 8", "set_attributes 3 0 0", "await_text 99 0 0", "delete 4 0 0"}, written)
 }

@@ -19,6 +19,8 @@ func takeErasures(items []bulkItem) (erasures []*bulkItem, others []*ingest.Line
 	for i := range items {
 		if item := &items[i]; item.isPendingErasure() {
 			erasures = append(erasures, new(*item))
+		} else if item.awaitLine != nil {
+			others = append(others, item.awaitLine, &item.Line)
 		} else if item.Operation != nil {
 			others = append(others, &item.Line)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/version"
 )
@@ -36,11 +37,16 @@ func (r *replica) admitRecord(record *pb.Record) error {
 }
 
 // getRequestFormat returns the format by whose rules a router has prepared request. Around a finalization, the router's version can
-// differ from the partition's, but it is a committed one, which all replicas support.
+// be above the partition's, but it is a committed one, which all replicas support. Below it, the router must prepare the request again.
 func (r *replica) getRequestFormat(request *pb.WriteRequest) (uint32, error) {
 	versions, requested := r.registry.config.Versions, version.Version(max(request.ClusterVersion, 1))
 	if requested > versions.GetRange().Max {
 		return 0, versions.GetRange().CheckVersion(requested)
+	}
+	if current := r.state.Load(); current != nil && request.ClusterVersion != 0 {
+		if applied := version.GetVersion(current.configuration); requested < applied {
+			return 0, apierror.New(apierror.UpgradeBlocked, "the request has cluster version %d, expected at least %d", requested, applied)
+		}
 	}
 	return versions.GetDefinition(requested).RecordFormat, nil
 }

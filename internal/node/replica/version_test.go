@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/changelog"
@@ -94,6 +95,16 @@ func TestWriteHasTheRecordFormatOfItsRoutersVersion(t *testing.T) {
 	}
 	_, err := r.getRequestFormat(&pb.WriteRequest{ClusterVersion: uint32(version.Current.GetRange().Max) + 1})
 	require.ErrorIs(t, err, version.ErrUnsupported)
+
+	finalized := r.state.Load().configuration.CloneVT()
+	finalized.Revision, finalized.ClusterVersion = finalized.Revision+1, uint32(version.Version2)
+	_, err = n.submitAndApply(r, &pb.Record{Configuration: finalized})
+	require.NoError(t, err)
+	_, err = r.getRequestFormat(&pb.WriteRequest{ClusterVersion: 1})
+	require.True(t, apierror.HasCode(err, apierror.UpgradeBlocked), "%v", err)
+	format, err := r.getRequestFormat(&pb.WriteRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 4, format, "for an earlier sender")
 }
 
 func newPutOperation() *pb.Operation {

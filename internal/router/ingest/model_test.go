@@ -152,7 +152,7 @@ func (s *sourceSystem) sendUntilApplied(writer *Writer, changes []*pb.Operation)
 	}
 }
 
-// runSeeds calls run with a cluster that has the initial state of its source. Every fourth one is at cluster version 1.
+// runSeeds calls run with a cluster that has the initial state of its source. Every fourth one is at cluster version 1, and every eighth is finalized while its router's map stays.
 func runSeeds(t *testing.T, faultLimit recordFault, run func(*sourceSystem, *simulatedCluster)) {
 	t.Parallel()
 	for seed := range uint64(seedCount) {
@@ -160,6 +160,8 @@ func runSeeds(t *testing.T, faultLimit recordFault, run func(*sourceSystem, *sim
 		cluster.registers = maps.Clone(source.registers)
 		if seed%4 == 0 {
 			cluster.configuration.ClusterVersion = 1
+		} else if seed%8 == 1 {
+			cluster.configuration.ClusterVersion, cluster.finalizedRecordCount = 1, 1+int(seed/8%5)
 		}
 		source.isEarlierClient = seed%8 == 0
 		cluster.injectFaults(seed, faultLimit)

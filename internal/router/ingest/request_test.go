@@ -507,3 +507,15 @@ func TestGrantAwaitsTheNextVersionIfAWithheldEditReusesAStoredOne(t *testing.T) 
 	}
 	require.Equal(t, api.AwaitedEdit{Version: 9}, getAwaitedEdit(writer, newEdit(8, "redacted", "c")), "without the stored version")
 }
+
+func TestRouterWithAnOutdatedMapWritesByTheRulesOfThePartition(t *testing.T) {
+	cluster := newSimulatedCluster(t)
+	cluster.configuration.ClusterVersion, cluster.finalizedRecordCount = 1, 1
+	cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 1, &pb.ACL{Version: 1, Allow: []string{testUser}}))
+	acl := newSetACL(wholeOrg, "d", 2, testUser)
+	acl.AwaitedVersion = 2
+	require.NoError(t, cluster.newWriter().WriteSingle(t.Context(), &Line{Operation: acl}, nil).Err)
+	require.False(t, cluster.registers.canRead(getRowID(acl)))
+	_, err := cluster.newWriter().WriteToPartition(t.Context(), cluster.known.FindPartition(keyspace.GetOperationKey(acl)).ID, acl)
+	require.NoError(t, err)
+}

@@ -103,6 +103,8 @@ type simulatedCluster struct {
 	afterOperation func()
 	// configuration is shared by all maps.
 	configuration *pb.Configuration
+	// Once finalizedRecordCount is positive and that many records have arrived, the partitions have cluster version 2, whatever the maps say.
+	finalizedRecordCount int
 
 	mutex       sync.Mutex
 	registers   registerTable
@@ -175,6 +177,9 @@ func (c *simulatedCluster) handleRecord(_ context.Context, request *pb.WriteRequ
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordCount++
+	if c.finalizedRecordCount > 0 && c.recordCount >= c.finalizedRecordCount && request.ClusterVersion == 1 {
+		return outcome, apierror.New(apierror.UpgradeBlocked, "simulated finalization")
+	}
 	fault, operationCount := c.drawFault(request), len(request.Operations)
 	if outcome.hasUnknownAttempt = fault >= replyLost; outcome.hasUnknownAttempt && fault != requestLost && !c.isMisrouted(request) {
 		c.applyOperations(request, operationCount)

@@ -122,6 +122,8 @@ func addEpochClosures(record []step) (extended []step) {
 		extended = append(extended, s)
 		if original := s.operation; original.Epoch != 0 && (original.IsWithheld || original.RequiresStoredValue) {
 			s.operation = original.CloneVT()
+			// After a finalization, the step must still only close.
+			s.operation.IsWithheld, s.operation.RequiresStoredValue = true, false
 			switch s.operation.Epoch = 0; original.Kind {
 			case kindSetACL:
 				s.operation.Acl = &pb.ACL{Version: original.Acl.Version, Deny: []string{"invalid"}}
