@@ -4,10 +4,13 @@ import (
 	"context"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
+
+// committedMapTimeout bounds waitForCommittedChange, which needs one round trip to any member of the control group.
+const committedMapTimeout = 2 * time.Second
 
 // supersedeMap has the control group record lost, and adopts the resulting map.
 func (s *server) supersedeMap(ctx context.Context, lost *pb.ClusterMap) error {
@@ -24,14 +27,27 @@ func (s *server) supersedeMap(ctx context.Context, lost *pb.ClusterMap) error {
 // reportOvertakenMaps calls supersedeMap for each lost map that the watcher replaces because of its lower version, until ctx ends.
 // A recovery may not have got this router's map, and with it the last revocations of tokens and the last rollback.
 func (s *server) reportOvertakenMaps(ctx context.Context) {
-	for previous := (*pb.ClusterMap)(nil); ; {
-		current, err := s.watcher.WaitForMap(ctx, previous.GetVersion())
-		if err == nil && previous != nil && clustermap.MayUndoChanges(current.Encoded, previous) && current.Encoded.SupersededNonce != previous.Nonce {
-			err = ctxtime.RetryUntilSuccess(ctx, time.Second, func() error { return s.supersedeMap(ctx, previous) })
+	for ctx.Err() == nil {
+		_, changed := s.watcher.SubscribeToMap()
+		for _, lost := range s.watcher.TakeOvertakenMaps() {
+			_ = ctxtime.RetryUntilSuccess(ctx, time.Second, func() error { return s.supersedeMap(ctx, lost) }) // It fails only once ctx has ended.
 		}
-		if err != nil {
-			return
+		select {
+		case <-changed:
+		case <-ctx.Done():
 		}
-		previous = current.Encoded
 	}
+}
+
+// waitForCommittedChange returns nil once the watcher's map has a change that the control group has committed. That precedes the change's
+// acknowledgment, so that this router can restore it after a recovery. The watcher's own poll may be waiting for a dead or silent node.
+func (s *server) waitForCommittedChange(ctx context.Context, hasChange func(*pb.Configuration) bool) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, committedMapTimeout)
+	defer cancel()
+	for current := s.watcher.GetMap(); !hasChange(current.Configuration); {
+		if current, err = s.watcher.FetchNewerMap(ctx, current); err != nil {
+			return apierror.New(apierror.Unavailable, "the change is committed, but the router has not received its cluster map: repeat the request")
+		}
+	}
+	return nil
 }

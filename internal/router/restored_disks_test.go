@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -54,4 +55,21 @@ func TestLeaseRequiresMapFromHistoryOfPartition(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return s.authorizer.Lease.IsLost() && strings.Contains(s.authorizer.AddRefusalCause(routing.ErrNoClusterMap).Error(), "before a restore")
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func (f *fixture) offerRouteEpoch(epoch uint64) {
+	switched := f.server.watcher.GetMap().Encoded.CloneVT()
+	switched.Version, switched.Configuration.Route.Epoch = switched.Version+1, epoch
+	require.NoError(f.t, f.server.watcher.OfferMap(switched))
+}
+
+func TestSwitchIsAcknowledgedOnlyWithItsMap(t *testing.T) {
+	f := startFixture(t, &fakeNode{})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := f.server.confirmSwitch(ctx, &pb.RouteInfo{Epoch: 1})
+	require.True(t, apierror.HasCode(err, apierror.Unavailable), "%v", err)
+	f.offerRouteEpoch(1)
+	_, err = f.server.confirmSwitch(ctx, &pb.RouteInfo{Epoch: 1})
+	require.NoError(t, err)
 }

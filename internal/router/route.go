@@ -43,12 +43,15 @@ func formatRoute(route *pb.RouteInfo) *routeJSON {
 	return formatted
 }
 
-// formatSwitch returns 200 only once every partition has committed the route.
-func formatSwitch(route *pb.RouteInfo) response {
+// confirmSwitch returns 200 only once every partition has committed the route, and this router has it.
+func (s *server) confirmSwitch(ctx context.Context, route *pb.RouteInfo) (response, error) {
 	if len(route.GetPendingPartitions()) > 0 {
-		return response{status: http.StatusAccepted, body: formatRoute(route)}
+		return response{status: http.StatusAccepted, body: formatRoute(route)}, nil
 	}
-	return response{body: formatRoute(route)}
+	hasRoute := func(configuration *pb.Configuration) bool {
+		return configuration.GetRoute().GetEpoch() >= route.GetEpoch()
+	}
+	return response{body: formatRoute(route)}, s.waitForCommittedChange(ctx, hasRoute)
 }
 
 func (s *server) handleVerifyGeneration(ctx context.Context, x *exchange) (response, error) {
@@ -97,8 +100,10 @@ func (s *server) handleCutover(ctx context.Context, x *exchange) (response, erro
 	}
 	request := &pb.CutoverRequest{Name: x.name, IfEpoch: body.IfEpoch, IfId: body.IfID, Stage: stage}
 	reply, err := callCommand(ctx, s, x, pb.ControlClient.Cutover, request, &request.Identity)
-	if reply.GetFailedGate() == nil {
-		return formatSwitch(reply.GetRoute()), err
+	if err != nil {
+		return response{}, err
+	} else if reply.FailedGate == nil {
+		return s.confirmSwitch(ctx, reply.Route)
 	}
 	checks := formatChecks(reply.FailedGate)
 	var failedNames []string
@@ -122,7 +127,10 @@ func (s *server) handleRollback(ctx context.Context, x *exchange) (response, err
 	x.auditFields = []any{"from", body.From}
 	request := &pb.RollbackRequest{From: body.From, IfEpoch: body.IfEpoch}
 	route, err := callCommand(ctx, s, x, sendRollbackAttempt, request, &request.Identity)
-	return formatSwitch(route), err
+	if err != nil {
+		return response{}, err
+	}
+	return s.confirmSwitch(ctx, route)
 }
 
 // sendRollbackAttempt gives each attempt the current sequence, so that one which outlives its request cannot undo a later cutover.

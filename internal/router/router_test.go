@@ -170,6 +170,7 @@ func TestCutoverStatus(t *testing.T) {
 		}}},
 	}
 	f := startFixture(t, &fakeNode{onCutover: func(request *pb.CutoverRequest) (*pb.CutoverResponse, error) { return replies[request.Name], nil }})
+	f.offerRouteEpoch(2)
 	for name, expected := range map[string]string{
 		"done":    `200 {"active":"done","epoch":2,"pending_partitions":[],"previous":"g1"}`,
 		"pending": `202 {"active":"pending","epoch":2,"pending_partitions":[3],"previous":null}`,

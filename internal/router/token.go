@@ -192,6 +192,11 @@ func (s *server) handleRevokeToken(ctx context.Context, x *exchange) (response, 
 	callContext, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
 	reply, err := callControl(callContext, s, pb.ControlClient.RevokeToken, &pb.RevokeTokenRequest{Id: x.id, IncludesDescendants: includesDescendants})
+	if err == nil {
+		err = s.waitForCommittedChange(callContext, func(configuration *pb.Configuration) bool {
+			return configuration.Revision >= reply.Record.RevocationRevision
+		})
+	}
 	if err != nil {
 		return response{}, err
 	}

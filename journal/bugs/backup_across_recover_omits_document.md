@@ -9,10 +9,11 @@ The cursor's `history_id` refuses a backup across a recovery, but the partitions
 
 The first reading found no bug: no page has a change after its marker, and a lost marker is refused. It had looked only for lost writes inside the backup.
 
-**Fix** A recovered partition refuses the records of cuts until it has the recovery's configuration. The backup then meets the new `history_id`.
+**Failed fix** A recovered partition refused the records of cuts until it had the recovery's configuration. The script still failed in 1 of 60 runs, since the router can get the map later than the partition.
+With a build that delays the router's map by 1.5 s, it failed in 5 of 6. Pausing the lost nodes did not widen that window on an unchanged build.
 
-**Test** `replica.TestRecoveredPartitionRefusesCutsUntilItsConfigurationArrives`, and the case of this name.
+**Fix** The reply to an append has the partition's recovery number, read after the record is applied. The cut's coordinator refuses a reply whose number exceeds that of the map against which it has checked the cursors.
 
-**Cost** No cut of that partition starts or ends during an unfinished recovery.
+**Test** `cut.TestCutFailsInPartitionsWhoseRecoveryTheMapLacks`, and the case of this name.
 
-**Still open** With this fix, the script failed in one of three full runs of the cases. The cause is unknown, and the unchanged script is an expected failure.
+**Cost** One field in a reply, which the previous release neither sends nor reads. No cut of that partition starts or ends during an unfinished recovery.

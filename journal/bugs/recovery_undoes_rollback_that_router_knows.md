@@ -14,4 +14,4 @@ A cutover that only the router knew stays undone, since it needs a gate.
 
 **Cost** The rejected generation is active until that router has reached the cluster. The route can then change without a command.
 
-**Still open** With this fix, the script failed in one of three full runs of the cases. The cause is unknown, and the unchanged script is an expected failure.
+The script still failed now and then, for [another cause](recovery_undoes_rollback_that_router_acknowledged.md).

@@ -576,8 +576,10 @@ type AppendResponse struct {
 	ConfigurationRevision uint64     `protobuf:"varint,3,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	ClusterVersion        uint32     `protobuf:"varint,46,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Cut                   *CutResult `protobuf:"bytes,35,opt,name=cut,proto3" json:"cut,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The last recovery that may have discarded entries before the record. The cluster map gets that number later.
+	RecoveryNumber uint64 `protobuf:"varint,47,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
@@ -643,6 +645,13 @@ func (x *AppendResponse) GetCut() *CutResult {
 		return x.Cut
 	}
 	return nil
+}
+
+func (x *AppendResponse) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
 }
 
 // The principals that a user holds in one organization.
@@ -2406,13 +2415,14 @@ const file_data_proto_rawDesc = "" +
 	"\x0fverification_id\x18\x04 \x01(\x06R\x0everificationId\x12;\n" +
 	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12>\n" +
 	"\x1bmembership_hold_nanoseconds\x18\x06 \x01(\x03R\x19membershipHoldNanoseconds\x12)\n" +
-	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutRecordR\x03cut\"\xe7\x01\n" +
+	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutRecordR\x03cut\"\x90\x02\n" +
 	"\x0eAppendResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x125\n" +
 	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\x12'\n" +
 	"\x0fcluster_version\x18. \x01(\rR\x0eclusterVersion\x12)\n" +
-	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutResultR\x03cut\"}\n" +
+	"\x03cut\x18# \x01(\v2\x17.genswitch.v1.CutResultR\x03cut\x12'\n" +
+	"\x0frecovery_number\x18/ \x01(\x04R\x0erecoveryNumber\"}\n" +
 	"\n" +
 	"Principals\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x121\n" +

@@ -144,6 +144,7 @@ func (m *AppendResponse) CloneVT() *AppendResponse {
 	r.ConfigurationRevision = m.ConfigurationRevision
 	r.ClusterVersion = m.ClusterVersion
 	r.Cut = m.Cut.CloneVT()
+	r.RecoveryNumber = m.RecoveryNumber
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -900,6 +901,9 @@ func (this *AppendResponse) EqualVT(that *AppendResponse) bool {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
+	if this.RecoveryNumber != that.RecoveryNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2100,6 +2104,13 @@ func (m *AppendResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
@@ -3862,6 +3873,9 @@ func (m *AppendResponse) SizeVT() (n int) {
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
+	if m.RecoveryNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5595,6 +5609,25 @@ func (m *AppendResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNumber", wireType)
+			}
+			m.RecoveryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

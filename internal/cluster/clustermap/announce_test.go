@@ -92,3 +92,17 @@ func TestRouterOffersANewMapToOneSeedInEachInterval(t *testing.T) {
 		require.EqualValues(t, len(addresses), seed.describeCount.Load())
 	})
 }
+
+func TestRouterKeepsTheLastMapBeforeARecovery(t *testing.T) {
+	watcher := NewWatcher(transporttest.NewNetwork(t).NewPartitionedPool(func(string) bool { return false }), nil, slog.New(slog.DiscardHandler))
+	watcher.SupersedeMap = func(context.Context, *pb.ClusterMap) {}
+	for index, recoveryNumber := range []uint64{0, 0, 7, 7} {
+		offered := buildTestMap(uint64(index+1), "node:1")
+		offered.Nonce, offered.Configuration = offered.Version, &pb.Configuration{RecoveryNumber: recoveryNumber}
+		require.NoError(t, watcher.OfferMap(offered))
+	}
+	overtaken := watcher.TakeOvertakenMaps()
+	require.Len(t, overtaken, 1)
+	require.EqualValues(t, 2, overtaken[0].Version)
+	require.Empty(t, watcher.TakeOvertakenMaps())
+}

@@ -54,6 +54,8 @@ type Watcher struct {
 	changed chan struct{}
 	// history holds the maps before current, oldest first. They share their unchanged parts.
 	history []earlierMap
+	// overtaken is the next result of TakeOvertakenMaps.
+	overtaken []*pb.ClusterMap
 }
 
 // earlierMap caches the delta to the current map, so that all callers share one computation.
@@ -118,11 +120,22 @@ func (w *Watcher) OfferMap(encoded *pb.ClusterMap) error {
 		for i := range w.history {
 			w.history[i].delta = nil
 		}
+		if w.isRouter() && MayUndoChanges(encoded, current.Encoded) && encoded.SupersededNonce != current.Encoded.Nonce {
+			w.overtaken = append(w.overtaken, current.Encoded)
+		}
 	}
 	w.current.Store(offered)
 	close(w.changed)
 	w.changed = make(chan struct{})
 	return nil
+}
+
+// TakeOvertakenMaps returns the maps that a router has replaced since the last call by one from after a recovery or a restore of the disks.
+func (w *Watcher) TakeOvertakenMaps() (overtaken []*pb.ClusterMap) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	overtaken, w.overtaken = w.overtaken, nil
+	return overtaken
 }
 
 // ServeMap answers Node.WatchMap.

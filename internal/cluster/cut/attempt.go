@@ -28,7 +28,7 @@ const (
 )
 
 // appendToAll returns the result of record in each of partitions, and waits for all of them even if one fails.
-func (c Coordinator) appendToAll(ctx context.Context, partitions []*clustermap.Partition, record *pb.CutRecord) ([]*pb.CutResult, error) {
+func (c Coordinator) appendToAll(ctx context.Context, current *clustermap.Map, partitions []*clustermap.Partition, record *pb.CutRecord) ([]*pb.CutResult, error) {
 	results := make([]*pb.CutResult, len(partitions))
 	var calls errgroup.Group
 	if record.GetAction() == pb.CutAction_CUT_ACTION_MARK_DRAFT {
@@ -41,23 +41,32 @@ func (c Coordinator) appendToAll(ctx context.Context, partitions []*clustermap.P
 				return err
 			}
 			results[index] = reply.Cut
-			return partition.CheckRange(reply.Range)
+			return cmp.Or(checkRecoveryNumber(current, partition, reply), partition.CheckRange(reply.Range))
 		})
 	}
 	return results, calls.Wait()
 }
 
+// checkRecoveryNumber refuses a reply from a later history than that of current, against which the cursors were checked. A draft omits a
+// register that has changed since its marker. If a recovery has lost that change, no later marker has the register either.
+func checkRecoveryNumber(current *clustermap.Map, partition *clustermap.Partition, reply *pb.AppendResponse) error {
+	if reply.RecoveryNumber > current.Configuration.GetRecoveryNumber() {
+		return apierror.New(apierror.Unavailable, "partition %d is from recovery %d, which is unfinished, or whose cluster map has not arrived", partition.ID, reply.RecoveryNumber)
+	}
+	return nil
+}
+
 // releaseHolds outlives ctx, so that a client's disconnection does not leave writes waiting for the timeout.
-func (c Coordinator) releaseHolds(ctx context.Context, partitions []*clustermap.Partition, start *pb.CutRecord) ([]*pb.CutResult, error) {
+func (c Coordinator) releaseHolds(ctx context.Context, current *clustermap.Map, partitions []*clustermap.Partition, start *pb.CutRecord) ([]*pb.CutResult, error) {
 	release := &pb.CutRecord{Action: pb.CutAction_CUT_ACTION_RELEASE, AttemptId: start.AttemptId, Range: start.Range, OmittedOrgs: start.OmittedOrgs}
-	return c.appendToAll(context.WithoutCancel(ctx), partitions, release)
+	return c.appendToAll(context.WithoutCancel(ctx), current, partitions, release)
 }
 
 // measureHoldTimeout returns once all partitions have a leader, so that no hold waits for an election that has already begun.
-func (c Coordinator) measureHoldTimeout(ctx context.Context, partitions []*clustermap.Partition) (time.Duration, error) {
+func (c Coordinator) measureHoldTimeout(ctx context.Context, current *clustermap.Map, partitions []*clustermap.Partition) (time.Duration, error) {
 	for isRepeated := false; ; isRepeated = true {
 		startTime := time.Now()
-		_, err := c.appendToAll(ctx, partitions, nil)
+		_, err := c.appendToAll(ctx, current, partitions, nil)
 		// A second measurement tells a slow link from an election.
 		if roundTrip := time.Since(startTime); err != nil || isRepeated || holdRoundTripCount*roundTrip < minHoldTimeout {
 			return getHoldTimeout(roundTrip), err
@@ -70,20 +79,20 @@ func getHoldTimeout(roundTrip time.Duration) time.Duration {
 }
 
 // markPartitions appends mark under a new attempt ID. It repeats a final mark until every partition has confirmed it.
-func (c Coordinator) markPartitions(ctx context.Context, partitions []*clustermap.Partition, mark *pb.CutRecord) ([]*pb.CutResult, error) {
+func (c Coordinator) markPartitions(ctx context.Context, current *clustermap.Map, partitions []*clustermap.Partition, mark *pb.CutRecord) ([]*pb.CutResult, error) {
 	for {
 		// An abandoned call may still read the previous record.
 		mark = mark.CloneVT()
 		if mark.AttemptId = NewID(); mark.Action == pb.CutAction_CUT_ACTION_MARK_DRAFT || len(partitions) == 1 {
-			return c.appendToAll(ctx, partitions, mark)
+			return c.appendToAll(ctx, current, partitions, mark)
 		}
-		holdTimeout, err := c.measureHoldTimeout(ctx, partitions)
+		holdTimeout, err := c.measureHoldTimeout(ctx, current, partitions)
 		if err != nil {
 			return nil, err
 		}
 		mark.HoldTimeoutNanoseconds = int64(holdTimeout)
-		_, markErr := c.appendToAll(ctx, partitions, mark)
-		results, err := c.releaseHolds(ctx, partitions, mark)
+		_, markErr := c.appendToAll(ctx, current, partitions, mark)
+		results, err := c.releaseHolds(ctx, current, partitions, mark)
 		if err := cmp.Or(markErr, err); err != nil {
 			return nil, err
 		}
@@ -106,7 +115,7 @@ func NewID() uint64 { return rand.Uint64() | 1 }
 func (c Coordinator) HoldKey(ctx context.Context, current *clustermap.Map, key keyspace.Key, roundTrip time.Duration) (release func()) {
 	partitions := []*clustermap.Partition{current.FindPartition(key)}
 	hold := &pb.CutRecord{Action: pb.CutAction_CUT_ACTION_HOLD, AttemptId: NewID(), Range: keyspace.Range{First: key, Last: key}.Encode(), HoldTimeoutNanoseconds: int64(getHoldTimeout(roundTrip))}
-	_, _ = c.appendToAll(ctx, partitions, hold)
+	_, _ = c.appendToAll(ctx, current, partitions, hold)
 	// A hold whose release fails times out.
-	return func() { _, _ = c.releaseHolds(ctx, partitions, hold) }
+	return func() { _, _ = c.releaseHolds(ctx, current, partitions, hold) }
 }

@@ -65,7 +65,7 @@ func (c Coordinator) SealSection(ctx context.Context, parts Section) error {
 			return apierror.New(apierror.InvalidRequest, "cursors[%d] is not at the end of a final advance", index)
 		}
 		seal := &pb.CutRecord{Action: pb.CutAction_CUT_ACTION_SEAL, CutId: parts[0].CutId, AttemptId: parts[0].AttemptId, Range: parts.getKeys().Encode(), OmittedOrgs: c.OmittedOrgs}
-		_, err := c.appendToAll(ctx, current.FindPartitions(parts.getKeys()), seal)
+		_, err := c.appendToAll(ctx, current, current.FindPartitions(parts.getKeys()), seal)
 		return err
 	})
 }
@@ -101,7 +101,7 @@ func (c Coordinator) markSection(ctx context.Context, current *clustermap.Map, p
 		Action: action, CutId: cutID, Range: previous.getKeys().Encode(), ParentCutId: first.ParentCutId, PreviousAttemptId: first.AttemptId,
 		OmittedOrgs: c.OmittedOrgs, ObsoleteCutIds: c.ObsoleteCutIDs,
 	}
-	results, err := c.markPartitions(ctx, partitions, mark)
+	results, err := c.markPartitions(ctx, current, partitions, mark)
 	if err != nil {
 		return nil, err
 	}

@@ -42,6 +42,8 @@ type simulation struct {
 	// repetitions apply earlier records again, as retries do after a change of leader.
 	repetitions                      []func()
 	skipsConfirmation, releasesEarly bool
+	// recoveryNumber is that of the partitions. The cluster map has none.
+	recoveryNumber uint64
 }
 
 func newSimulation(seed uint64) *simulation {
@@ -118,7 +120,7 @@ func (s *simulation) applyRecord(p *simulatedPartition, record *pb.CutRecord) (*
 func (s *simulation) AppendRecord(_ context.Context, id keyspace.PartitionID, request *pb.AppendRequest) (reply *pb.AppendResponse, err error) {
 	p := s.startCall(id)
 	defer s.mutex.Unlock()
-	if reply = (&pb.AppendResponse{Range: p.Partition.Range.CloneVT()}); request.Cut != nil {
+	if reply = (&pb.AppendResponse{Range: p.Partition.Range.CloneVT(), RecoveryNumber: s.recoveryNumber}); request.Cut != nil {
 		s.repetitions = append(s.repetitions, func() { _, _ = s.applyRecord(p, request.Cut) })
 		reply.Cut, err = s.applyRecord(p, request.Cut)
 	}
@@ -231,6 +233,24 @@ func TestCutIsPrefixOfWritesUnderRepeatedRecordsTimeoutsAndSplits(t *testing.T) 
 func TestSimulationDetectsInjectedBugs(t *testing.T) {
 	require.Positive(t, countViolations(t, func(s *simulation) { s.skipsConfirmation = true }))
 	require.Positive(t, countViolations(t, func(s *simulation) { s.releasesEarly = true }))
+}
+
+func TestCutFailsInPartitionsWhoseRecoveryTheMapLacks(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		s := newSimulation(1)
+		c := Coordinator{Cluster: s}
+		parts, err := c.BeginCut(t.Context(), "", 0)
+		require.NoError(t, err)
+		parts, err = c.AdvanceSection(t.Context(), parts, parts[0].CutId, true)
+		require.NoError(t, err)
+		for _, part := range parts {
+			part.ReadTimestamp = part.MarkerClock
+		}
+		s.recoveryNumber = 7
+		require.ErrorContains(t, c.SealSection(t.Context(), parts), "from recovery 7")
+		_, err = c.AdvanceSection(t.Context(), parts, parts[0].CutId, true)
+		require.ErrorContains(t, err, "from recovery 7")
+	})
 }
 
 func TestCursorsAreValidated(t *testing.T) {

@@ -9,12 +9,8 @@ import (
 )
 
 // checkAppendAfterRecovery refuses the requests that rely on entries which the recovery with recoveryNumber may have lost. A recovered
-// partition has a leader before the cluster map, and with it the sender, knows of that recovery. current may be nil.
-func checkAppendAfterRecovery(request *pb.AppendRequest, current *state, recoveryNumber uint64) error {
-	// A draft omits a register that has changed since its marker. If that change is lost, no later marker has the register either.
-	if request.Cut != nil && current != nil && current.configuration.GetRecoveryNumber() < recoveryNumber {
-		return apierror.New(apierror.Unavailable, "recovery %d of the partition is unfinished, so it takes part in no backup", recoveryNumber)
-	}
+// partition has a leader before the cluster map, and with it the sender, knows of that recovery.
+func checkAppendAfterRecovery(request *pb.AppendRequest, recoveryNumber uint64) error {
 	// That restore would replace the state which shows that the partition has only a part of a backup, or delete the memberships of open documents.
 	if request.Configuration.GetRecoveryNumber() < recoveryNumber && slices.ContainsFunc(request.Configuration.GetRestores(), clustermap.DependsOnInspection) {
 		return apierror.New(apierror.Unavailable, "a restore of an earlier recovery precedes recovery %d of the partition, which is unfinished", recoveryNumber)

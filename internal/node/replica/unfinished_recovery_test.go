@@ -10,25 +10,18 @@ import (
 
 func TestRecoveredPartitionRefusesEarlierUnconditionalEnd(t *testing.T) {
 	request := &pb.AppendRequest{Configuration: &pb.Configuration{RecoveryNumber: 1, EndedRestoreIds: []string{"first"}}}
-	require.NoError(t, checkAppendAfterRecovery(request, nil, 1))
-	require.ErrorContains(t, checkAppendAfterRecovery(request, nil, 2), "precedes recovery 2")
+	require.NoError(t, checkAppendAfterRecovery(request, 1))
+	require.ErrorContains(t, checkAppendAfterRecovery(request, 2), "precedes recovery 2")
 	request.Configuration.RestoreEnds = []*pb.RestoreEnd{{RestoreId: "first"}}
-	require.NoError(t, checkAppendAfterRecovery(request, nil, 2))
-}
-
-func TestRecoveredPartitionRefusesCutsUntilItsConfigurationArrives(t *testing.T) {
-	request, current := &pb.AppendRequest{Cut: &pb.CutRecord{}}, &state{configuration: &pb.Configuration{RecoveryNumber: 1}}
-	require.NoError(t, checkAppendAfterRecovery(request, current, 1))
-	require.ErrorContains(t, checkAppendAfterRecovery(request, current, 2), "recovery 2")
-	require.NoError(t, checkAppendAfterRecovery(&pb.AppendRequest{}, current, 2))
+	require.NoError(t, checkAppendAfterRecovery(request, 2))
 }
 
 func TestRecoveredPartitionRefusesRestoreOfEarlierRecovery(t *testing.T) {
 	request := &pb.AppendRequest{Configuration: &pb.Configuration{RecoveryNumber: 1, Restores: []*pb.Restore{{BackupCount: 1}}}}
-	require.NoError(t, checkAppendAfterRecovery(request, nil, 1))
-	require.ErrorContains(t, checkAppendAfterRecovery(request, nil, 2), "precedes recovery 2")
+	require.NoError(t, checkAppendAfterRecovery(request, 1))
+	require.ErrorContains(t, checkAppendAfterRecovery(request, 2), "precedes recovery 2")
 	request.Configuration.Restores[0] = &pb.Restore{Phase: pb.RestorePhase_RESTORE_PHASE_CANCELING}
-	require.ErrorContains(t, checkAppendAfterRecovery(request, nil, 2), "precedes recovery 2")
+	require.ErrorContains(t, checkAppendAfterRecovery(request, 2), "precedes recovery 2")
 	request.Configuration.Restores[0].UploadNumber = 1
-	require.NoError(t, checkAppendAfterRecovery(request, nil, 2))
+	require.NoError(t, checkAppendAfterRecovery(request, 2))
 }
