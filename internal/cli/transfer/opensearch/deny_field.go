@@ -99,6 +99,8 @@ func (x *Index) resolveDenyPaths(ctx context.Context, mapping Mapping, settings 
 			return mapping, fmt.Errorf("the deny list cannot be read from %q of index %q, whose type is %s", path, x.Name, definition.Type)
 		case field.isAnalyzed && analyzer != standardAnalyzer:
 			return mapping, fmt.Errorf("the deny list cannot be read from %q of index %q, whose analyzer may derive other terms; map a keyword field, such as %[1]s.keyword", path, x.Name)
+		case isFlat && isInDerivingField(mappingByPath, target):
+			return mapping, fmt.Errorf("the deny list cannot be read from %q of index %q: the hits lack the results of its object's normalizer or null_value", path, x.Name)
 		case definition.Script != nil:
 			field.parameter = "fields"
 		case isScalar && !isNested && (definition.DocValues == nil || *definition.DocValues):
@@ -107,12 +109,24 @@ func (x *Index) resolveDenyPaths(ctx context.Context, mapping Mapping, settings 
 			return mapping, fmt.Errorf("the deny list cannot be read from %q of index %q: _source omits its values, and the hits have no doc values for it", path, x.Name)
 		case !isFlat:
 			field.parameter = "fields"
-			field.needsEachValue = isScalar && (definition.Type != "keyword" || definition.Normalizer != "" || field.hasNullValue)
+			field.needsEachValue = isScalar && definition.Type != "keyword" || definition.derivesValues()
 		}
 		mapping.denyFields[path] = field
 	}
 	mapping.indexPaths()
 	return mapping, nil
+}
+
+func (m fieldMapping) derivesValues() bool { return m.Normalizer != "" || m.NullValue != nil }
+
+// isInDerivingField reports whether path is at or below a field that derivesValues.
+func isInDerivingField(mappingByPath map[string]fieldMapping, path string) bool {
+	for name, definition := range mappingByPath {
+		if definition.derivesValues() && isAtOrBelow(path, name) {
+			return true
+		}
+	}
+	return false
 }
 
 // listOrigins returns the paths of _source whose values the field at path receives.

@@ -47,6 +47,7 @@ type indexSettings struct {
 	MaxResultWindow int    `json:"index.max_result_window,string"`
 	RefreshInterval string `json:"index.refresh_interval"`
 	ReplicationType string `json:"index.replication.type"`
+	SearchPipeline  string `json:"index.search.default_pipeline"`
 	// Others has the remaining settings by their dotted names.
 	Others map[string]any `json:",embed"`
 }
@@ -120,6 +121,11 @@ func (x *Index) readSettings(ctx context.Context) (settings indexSettings, _ err
 	}
 	if len(indexes) != 1 || settings.ShardCount == 0 {
 		return settings, fmt.Errorf("%q names %d indexes, expected one with shards; import each by itself, since their IDs can collide", x.Name, len(indexes))
+	}
+	// To bypass the pipeline could import documents that its filter hides.
+	if pipeline := settings.SearchPipeline; pipeline != "" && pipeline != "_none" {
+		return settings, fmt.Errorf("index %q has the default search pipeline %q, which can omit hits and change their fields; "+
+			"set index.search.default_pipeline to _none for the import, and put any filter of the pipeline in an alias", x.Name, pipeline)
 	}
 	return settings, nil
 }

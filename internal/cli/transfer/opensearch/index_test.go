@@ -107,3 +107,34 @@ func TestDenyFieldAnalyzerIsResolvedByItsDefinition(t *testing.T) {
 		}
 	}
 }
+
+func TestIndexWithADefaultSearchPipelineIsRefused(t *testing.T) {
+	for pipeline, isRefused := range map[string]bool{"collapse": true, "_none": false} {
+		index := newMockIndex(t, func(*http.Request) (int, io.Reader) {
+			return http.StatusOK, strings.NewReader(`{"tickets": {"settings": {"index.number_of_shards": "1", "index.search.default_pipeline": "` + pipeline + `"}}}`)
+		})
+		_, err := index.readSettings(t.Context())
+		require.Equal(t, isRefused, err != nil, "%s: %v", pipeline, err)
+	}
+}
+
+func TestDenyFieldWithDerivedValuesNeedsEachOfThem(t *testing.T) {
+	resolveField := func(mappedPath, fieldType, parameter string) (denyField, error) {
+		index := newMockIndex(t, func(request *http.Request) (int, io.Reader) {
+			return http.StatusOK, strings.NewReader(map[string]string{
+				"*":           fmt.Sprintf(`{"tickets": {"mappings": {%q: {"mapping": {"leaf": {"type": %q, %s}}}}}}`, mappedPath, fieldType, parameter),
+				"_field_caps": fmt.Sprintf(`{"fields": {"denied.user": {%q: {}}}}`, fieldType),
+				"_search":     formatPage("a", 1),
+			}[path.Base(request.URL.Path)])
+		})
+		mapping, err := index.resolveDenyPaths(t.Context(), Mapping{rules: []rule{{path: "denied.user", field: fieldDeny}}}, indexSettings{})
+		return mapping.denyFields["denied.user"], err
+	}
+	for parameter, derivesValues := range map[string]bool{`"normalizer": "lowercase"`: true, `"null_value": "ann"`: true, `"doc_values": false`: false} {
+		field, err := resolveField("denied.user", "wildcard", parameter)
+		require.NoError(t, err)
+		require.Equal(t, derivesValues, field.needsEachValue, parameter)
+		_, err = resolveField("denied", "flattened", parameter)
+		require.Equal(t, derivesValues, err != nil, "%s: %v", parameter, err)
+	}
+}
