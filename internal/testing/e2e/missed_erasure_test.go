@@ -88,7 +88,16 @@ func TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks(t *testin
 		f.limitSpaceBesideBallast(node, 0)
 		f.restartProcesses(node)
 	}
-	f.waitUntilHealthy()
+	// A replica that has no space for the segment of the replayed put stays "indexing".
+	waitUntil(t, "every replica has caught up with the log", func() error {
+		cluster, err := f.api.GetCluster(f.ctx)
+		if err == nil && (!cluster.Control.Healthy || slices.ContainsFunc(cluster.Partitions[0].Replicas, func(replica client.Replica) bool {
+			return !replica.Healthy && replica.State != "indexing"
+		})) {
+			err = fmt.Errorf("cluster status: %+v", cluster)
+		}
+		return err
+	})
 
 	api := client.New(f.GetRouterURLs(), f.Token, client.WithoutRetries(), client.WithAttemptTimeout(3*time.Second))
 	defer api.Close()
