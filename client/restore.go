@@ -92,3 +92,13 @@ func (c *Client) ActivateRestore(ctx context.Context, id string) (*Restore, erro
 func (c *Client) CancelRestore(ctx context.Context, id string) (*Restore, error) {
 	return callJSON[Restore](ctx, c, http.MethodDelete, formatRestorePath(id), nil)
 }
+
+// ActivateRestoreWithDataLoss is ActivateRestore, also if a recovery has lost memberships of a split organization. Its denials do not hold until they are sent again.
+func (c *Client) ActivateRestoreWithDataLoss(ctx context.Context, id string) (*Restore, error) {
+	return callJSON[Restore](ctx, c, http.MethodPost, formatRestorePath(id)+"/activate?accept_data_loss=true", nil)
+}
+
+// CancelRestoreWithDataLoss is CancelRestore, also if it deletes the memberships of a split organization whose documents a recovery has left open.
+func (c *Client) CancelRestoreWithDataLoss(ctx context.Context, id string) (*Restore, error) {
+	return callJSON[Restore](ctx, c, http.MethodDelete, formatRestorePath(id)+"?accept_data_loss=true", nil)
+}

@@ -224,18 +224,22 @@ func newRestoreActivateCommand() *cobra.Command {
 		Use: "activate", Short: "Open the target with its last complete backup; this promotes a standby",
 		Long: "Discard an unfinished upload, check that every partition has its lines, and open the target. It takes no further increment afterwards.\n" +
 			"A standby first loads the latest backup. If that fails, it stays closed, unless no node could read the repository from the start.",
-	}, transfer.ActivateRestore)
+	}, transfer.ActivateRestore, transfer.ActivateRestoreWithDataLoss)
 }
 
 func newRestoreCancelCommand() *cobra.Command {
 	return configureRestoreEnd(&cobra.Command{
 		Use: "cancel", Short: "Delete what a restore that is not active has installed, and open the empty target",
-	}, transfer.CancelRestore)
+	}, transfer.CancelRestore, transfer.CancelRestoreWithDataLoss)
 }
 
-func configureRestoreEnd(command *cobra.Command, endRestore func(context.Context, *client.Client, string) (*client.Restore, error)) *cobra.Command {
+func configureRestoreEnd(command *cobra.Command, endRestore, endWithDataLoss func(context.Context, *client.Client, string) (*client.Restore, error)) *cobra.Command {
 	command.Args = cobra.NoArgs
+	acceptsDataLoss := command.Flags().Bool(confirmationFlag, false, "after \"genswitch recover\": open a split organization although some of its memberships are lost")
 	return configureRestoreCommand(command, func(ctx context.Context, call clientCall, org string) error {
+		if *acceptsDataLoss {
+			endRestore = endWithDataLoss
+		}
 		found, err := transfer.FindRestore(ctx, call.client, org)
 		if err != nil {
 			return err

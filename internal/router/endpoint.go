@@ -120,11 +120,11 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "GET", pattern: "/v1/restores", access: accessClusterAdmin, class: classAdmin, handle: handleListRestores},
 	{method: "GET", pattern: restorePattern, access: accessClusterAdmin, class: classAdmin, handle: handleGetRestore},
 	{method: "PUT", pattern: restorePattern, access: accessClusterAdmin, class: classAdmin, handle: handleCreateRestore, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
-	{method: "DELETE", pattern: restorePattern, access: accessClusterAdmin, class: classAdmin, handle: handleCancelRestore},
+	{method: "DELETE", pattern: restorePattern, access: accessClusterAdmin, class: classAdmin, handle: handleCancelRestore, queryNames: []string{"accept_data_loss"}},
 	{method: "POST", pattern: restorePattern + "/upload", access: accessClusterAdmin, class: classAdmin, handle: handleStartUpload, maxBodyBytes: maxSmallBodyBytes},
 	{method: "POST", pattern: restorePattern + "/lines", access: accessClusterAdmin, class: classRestore, handle: handleUploadLines, maxBodyBytes: backup.MaxLineBytes, queryNames: []string{"upload", "format", "stream", "offset"}, isLongRunning: true},
 	{method: "POST", pattern: restorePattern + "/commit", access: accessClusterAdmin, class: classAdmin, handle: handleCommitUpload, maxBodyBytes: maxSmallBodyBytes},
-	{method: "POST", pattern: restorePattern + "/activate", access: accessClusterAdmin, class: classAdmin, handle: handleActivateRestore, isLongRunning: true},
+	{method: "POST", pattern: restorePattern + "/activate", access: accessClusterAdmin, class: classAdmin, handle: handleActivateRestore, queryNames: []string{"accept_data_loss"}, isLongRunning: true},
 
 	{method: "GET", pattern: "/healthz", access: accessPublic, class: classPublic, handle: (*server).handleHealth},
 	{method: "GET", pattern: "/readyz", access: accessPublic, class: classPublic, handle: (*server).handleReadiness, queryNames: []string{"check"}},

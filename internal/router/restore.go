@@ -94,11 +94,18 @@ func handleCommitUpload(s *server, ctx context.Context, x *exchange) (response, 
 }
 
 func handleActivateRestore(s *server, ctx context.Context, x *exchange) (response, error) {
-	return changeRestore(ctx, s, x, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Activation{Activation: true}})
+	return endRestore(ctx, s, x, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Activation{Activation: true}})
 }
 
 func handleCancelRestore(s *server, ctx context.Context, x *exchange) (response, error) {
-	return changeRestore(ctx, s, x, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Cancellation{Cancellation: true}})
+	return endRestore(ctx, s, x, &pb.ChangeRestoreRequest{Id: x.id, Change: &pb.ChangeRestoreRequest_Cancellation{Cancellation: true}})
+}
+
+func endRestore(ctx context.Context, s *server, x *exchange, request *pb.ChangeRestoreRequest) (_ response, err error) {
+	if request.AcceptsDataLoss, err = x.getQueryBoolean("accept_data_loss"); err != nil {
+		return response{}, err
+	}
+	return changeRestore(ctx, s, x, request)
 }
 
 func handleUploadLines(s *server, ctx context.Context, x *exchange) (response, error) {

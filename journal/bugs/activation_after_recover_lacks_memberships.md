@@ -12,4 +12,6 @@
 
 **Cost** If those documents are open, [the cancellation is refused too](cancel_after_recover_lifts_denial.md), and the only way on is to erase the organization.
 The rule also refuses if the missed upload changed no membership, or was abandoned: the map does not record which uploads were committed.
-A survivor that has missed the whole restore is [not detected](../recovery-limits.md).
+A survivor that has missed the whole restore was [not detected](recover_opens_memberships_that_missed_restore.md).
+
+[A later fix](missed_empty_backup_forces_erasure.md) has made that erasure unnecessary.

@@ -12,3 +12,5 @@ Emptying the open partitions too was rejected, since it would delete acknowledge
 **Test** `restore.TestCancellationKeepsTheMembershipsOfOpenDocuments`, and the case of this name, also with `--erase`.
 
 **Cost** If the activation is refused too, the only way on is to erase the organization. The refusal names a key range, since the controller has only the name's hash. After any recovery, a cancellation is accepted only while every partition of its scope answers.
+
+[A later fix](missed_empty_backup_forces_erasure.md) has made that erasure unnecessary.

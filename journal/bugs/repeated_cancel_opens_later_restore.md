@@ -11,3 +11,5 @@
 **Test** `restore.TestRepeatedCancellationKeepsTheMembershipsOfOpenDocuments`, and the case of this name.
 
 **Cost** One more inspection for each closed organization. The only way on from that failure is to erase the split organization.
+
+[A later fix](missed_empty_backup_forces_erasure.md) has made that erasure unnecessary.

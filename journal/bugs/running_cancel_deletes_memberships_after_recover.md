@@ -11,3 +11,5 @@
 **Test** `restore.TestSecondRecoveryRepeatsACancellationOnlyForItsOwnPartitions`, `replica.TestRecoveredPartitionRefusesRestoreOfEarlierRecovery`, and the case of this name.
 
 **Cost** A scope with both kinds of partition cannot be activated, since some are partly deleted. If its cancellation is refused too, the only way on is to erase the split organization.
+
+[A later fix](missed_empty_backup_forces_erasure.md) has made that erasure unnecessary.

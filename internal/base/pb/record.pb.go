@@ -1785,7 +1785,7 @@ type Configuration struct {
 	Restores []*Restore `protobuf:"bytes,41,rep,name=restores,proto3" json:"restores,omitempty"`
 	// Each stays here until every partition has it. Mere absence from restores opens no scope, since a recovery can bring back an old map.
 	EndedRestoreIds []string `protobuf:"bytes,42,rep,name=ended_restore_ids,json=endedRestoreIds,proto3" json:"ended_restore_ids,omitempty"`
-	// For those of them that did their last work at cluster version 2 or later.
+	// For those of them, and the activated ones of ClusterMap.ended_restores, that did their last work at cluster version 2 or later.
 	RestoreEnds []*RestoreEnd `protobuf:"bytes,43,rep,name=restore_ends,json=restoreEnds,proto3" json:"restore_ends,omitempty"`
 	// See package version. 0 means 1. It never falls, in the map or in a partition.
 	ClusterVersion uint32 `protobuf:"varint,46,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`

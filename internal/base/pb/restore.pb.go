@@ -127,8 +127,10 @@ type Restore struct {
 	Warning string `protobuf:"bytes,16,opt,name=warning,proto3" json:"warning,omitempty"`
 	// From cluster version 2 on: CANCELING has interrupted APPLYING, so the staged erasures belong to a complete backup.
 	KeepsStagedErasures bool `protobuf:"varint,17,opt,name=keeps_staged_erasures,json=keepsStagedErasures,proto3" json:"keeps_staged_erasures,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From cluster version 2 on: the last committed upload that had a line, or 0 if that is unknown.
+	LastNonemptyUploadNumber uint64 `protobuf:"varint,18,opt,name=last_nonempty_upload_number,json=lastNonemptyUploadNumber,proto3" json:"last_nonempty_upload_number,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -280,11 +282,21 @@ func (x *Restore) GetKeepsStagedErasures() bool {
 	return false
 }
 
+func (x *Restore) GetLastNonemptyUploadNumber() uint64 {
+	if x != nil {
+		return x.LastNonemptyUploadNumber
+	}
+	return 0
+}
+
 // A partition opens the scope of an ended restore only if it has finished the work of this configuration revision.
 type RestoreEnd struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RestoreId     string                 `protobuf:"bytes,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	WorkRevision  uint64                 `protobuf:"varint,2,opt,name=work_revision,json=workRevision,proto3" json:"work_revision,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RestoreId    string                 `protobuf:"bytes,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	WorkRevision uint64                 `protobuf:"varint,2,opt,name=work_revision,json=workRevision,proto3" json:"work_revision,omitempty"`
+	// A partition whose configuration precedes work_revision closes the scope of org if the restore has been activated.
+	IsActivated   bool   `protobuf:"varint,3,opt,name=is_activated,json=isActivated,proto3" json:"is_activated,omitempty"`
+	Org           string `protobuf:"bytes,4,opt,name=org,proto3" json:"org,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +343,20 @@ func (x *RestoreEnd) GetWorkRevision() uint64 {
 		return x.WorkRevision
 	}
 	return 0
+}
+
+func (x *RestoreEnd) GetIsActivated() bool {
+	if x != nil {
+		return x.IsActivated
+	}
+	return false
+}
+
+func (x *RestoreEnd) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
 }
 
 // The repository from which the controller uploads the backups of a restore.
@@ -790,7 +816,7 @@ var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
 	"\n" +
-	"\rrestore.proto\x12\fgenswitch.v1\"\x96\x05\n" +
+	"\rrestore.proto\x12\fgenswitch.v1\"\xd5\x05\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x120\n" +
@@ -812,12 +838,15 @@ const file_restore_proto_rawDesc = "" +
 	"\fend_revision\x18\x0e \x01(\x04R\vendRevision\x123\n" +
 	"\x06source\x18\x0f \x01(\v2\x1b.genswitch.v1.RestoreSourceR\x06source\x12\x18\n" +
 	"\awarning\x18\x10 \x01(\tR\awarning\x122\n" +
-	"\x15keeps_staged_erasures\x18\x11 \x01(\bR\x13keepsStagedErasures\"P\n" +
+	"\x15keeps_staged_erasures\x18\x11 \x01(\bR\x13keepsStagedErasures\x12=\n" +
+	"\x1blast_nonempty_upload_number\x18\x12 \x01(\x04R\x18lastNonemptyUploadNumber\"\x85\x01\n" +
 	"\n" +
 	"RestoreEnd\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\tR\trestoreId\x12#\n" +
-	"\rwork_revision\x18\x02 \x01(\x04R\fworkRevision\"\xa1\x01\n" +
+	"\rwork_revision\x18\x02 \x01(\x04R\fworkRevision\x12!\n" +
+	"\fis_activated\x18\x03 \x01(\bR\visActivated\x12\x10\n" +
+	"\x03org\x18\x04 \x01(\tR\x03org\"\xa1\x01\n" +
 	"\rRestoreSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x1a\n" +

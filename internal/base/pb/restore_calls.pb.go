@@ -33,9 +33,11 @@ type ChangeRestoreRequest struct {
 	//	*ChangeRestoreRequest_Cancellation
 	Change isChangeRestoreRequest_Change `protobuf_oneof:"change"`
 	// For a creation that replaces a source. Unset if the client has sent no sequence.
-	Identity      *CommandIdentity `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Identity *CommandIdentity `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
+	// An activation or a cancellation may open a split organization's memberships although a recovery has lost some of them.
+	AcceptsDataLoss bool `protobuf:"varint,8,opt,name=accepts_data_loss,json=acceptsDataLoss,proto3" json:"accepts_data_loss,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangeRestoreRequest) Reset() {
@@ -132,6 +134,13 @@ func (x *ChangeRestoreRequest) GetIdentity() *CommandIdentity {
 		return x.Identity
 	}
 	return nil
+}
+
+func (x *ChangeRestoreRequest) GetAcceptsDataLoss() bool {
+	if x != nil {
+		return x.AcceptsDataLoss
+	}
+	return false
 }
 
 type isChangeRestoreRequest_Change interface {
@@ -839,7 +848,7 @@ var File_restore_calls_proto protoreflect.FileDescriptor
 
 const file_restore_calls_proto_rawDesc = "" +
 	"\n" +
-	"\x13restore_calls.proto\x12\fgenswitch.v1\x1a\rcommand.proto\x1a\frecord.proto\x1a\rrestore.proto\"\xee\x02\n" +
+	"\x13restore_calls.proto\x12\fgenswitch.v1\x1a\rcommand.proto\x1a\frecord.proto\x1a\rrestore.proto\"\x9a\x03\n" +
 	"\x14ChangeRestoreRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12;\n" +
 	"\bcreation\x18\x02 \x01(\v2\x1d.genswitch.v1.RestoreCreationH\x00R\bcreation\x12E\n" +
@@ -849,7 +858,8 @@ const file_restore_calls_proto_rawDesc = "" +
 	"activation\x18\x05 \x01(\bH\x00R\n" +
 	"activation\x12$\n" +
 	"\fcancellation\x18\x06 \x01(\bH\x00R\fcancellation\x129\n" +
-	"\bidentity\x18\a \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentityB\b\n" +
+	"\bidentity\x18\a \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\x12*\n" +
+	"\x11accepts_data_loss\x18\b \x01(\bR\x0facceptsDataLossB\b\n" +
 	"\x06change\"X\n" +
 	"\x0fRestoreCreation\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x123\n" +

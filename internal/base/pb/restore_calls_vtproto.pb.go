@@ -26,6 +26,7 @@ func (m *ChangeRestoreRequest) CloneVT() *ChangeRestoreRequest {
 	r := new(ChangeRestoreRequest)
 	r.Id = m.Id
 	r.Identity = m.Identity.CloneVT()
+	r.AcceptsDataLoss = m.AcceptsDataLoss
 	if m.Change != nil {
 		r.Change = m.Change.(interface {
 			CloneVT() isChangeRestoreRequest_Change
@@ -355,6 +356,9 @@ func (this *ChangeRestoreRequest) EqualVT(that *ChangeRestoreRequest) bool {
 		return false
 	}
 	if !this.Identity.EqualVT(that.Identity) {
+		return false
+	}
+	if this.AcceptsDataLoss != that.AcceptsDataLoss {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -844,6 +848,16 @@ func (m *ChangeRestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 			return 0, err
 		}
 		i -= size
+	}
+	if m.AcceptsDataLoss {
+		i--
+		if m.AcceptsDataLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Identity != nil {
 		size, err := m.Identity.MarshalToSizedBufferVT(dAtA[:i])
@@ -1623,6 +1637,9 @@ func (m *ChangeRestoreRequest) SizeVT() (n int) {
 		l = m.Identity.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptsDataLoss {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2190,6 +2207,26 @@ func (m *ChangeRestoreRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDataLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDataLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,9 +38,23 @@ func ActivateRestore(ctx context.Context, apiClient *client.Client, id string) (
 	return changeRestoreTo(ctx, apiClient, api.RestoreActive, func(ctx context.Context) (*client.Restore, error) { return apiClient.ActivateRestore(ctx, id) })
 }
 
+// ActivateRestoreWithDataLoss is ActivateRestore through Client.ActivateRestoreWithDataLoss.
+func ActivateRestoreWithDataLoss(ctx context.Context, apiClient *client.Client, id string) (*client.Restore, error) {
+	return changeRestoreTo(ctx, apiClient, api.RestoreActive, func(ctx context.Context) (*client.Restore, error) {
+		return apiClient.ActivateRestoreWithDataLoss(ctx, id)
+	})
+}
+
 // CancelRestore returns once the target is empty and open.
 func CancelRestore(ctx context.Context, apiClient *client.Client, id string) (*client.Restore, error) {
 	return changeRestoreTo(ctx, apiClient, api.RestoreCanceled, func(ctx context.Context) (*client.Restore, error) { return apiClient.CancelRestore(ctx, id) })
+}
+
+// CancelRestoreWithDataLoss is CancelRestore through Client.CancelRestoreWithDataLoss.
+func CancelRestoreWithDataLoss(ctx context.Context, apiClient *client.Client, id string) (*client.Restore, error) {
+	return changeRestoreTo(ctx, apiClient, api.RestoreCanceled, func(ctx context.Context) (*client.Restore, error) {
+		return apiClient.CancelRestoreWithDataLoss(ctx, id)
+	})
 }
 
 // changeRestoreTo is changeRestore for a change that must lead to expectedState.

@@ -32,6 +32,13 @@ func (g *Group) GetStatus() GroupStatus {
 	return status
 }
 
+// GetRecoveryNumber identifies the last recovery that has forced the group's membership, or is 0.
+func (g *Group) GetRecoveryNumber() uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.getRecoveryNumber()
+}
+
 func (g *Group) isLeader() bool { return g.role == raft.StateLeader }
 
 func (g *Group) isLearner() bool {

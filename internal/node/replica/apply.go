@@ -78,7 +78,7 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 			return nil, err
 		}
 		r.stored.Range, r.stored.Clock = record.InitialRange, record.Timestamp
-		if err := errors.Join(r.setConfiguration(batch, record.Configuration), batch.Commit(r.stored)); err != nil {
+		if err := errors.Join(r.setConfiguration(batch, record.Configuration.Revision, record.Configuration), batch.Commit(r.stored)); err != nil {
 			return nil, err
 		}
 		r.publishRange()
@@ -191,7 +191,7 @@ func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *app
 		next.clock++
 	}
 	if record.Configuration.GetRevision() > next.configuration.Revision {
-		if err := r.setConfiguration(batch, record.Configuration); err != nil {
+		if err := r.setConfiguration(batch, next.configuration.Revision, record.Configuration); err != nil {
 			return err
 		}
 		next.closedScopes = restore.ListClosedScopes(r.stored, next.closedScopes)

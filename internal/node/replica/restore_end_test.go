@@ -64,3 +64,19 @@ func TestOnlyAnUnappliedIncrementCountsAsStaging(t *testing.T) {
 		require.False(t, isStaging())
 	}
 }
+
+func TestPartitionClosesTheScopeOfAnActivatedRestoreThatItHasMissed(t *testing.T) {
+	for scenario, isClosed := range map[string]bool{"missed": true, "canceled": false, "seen": false} {
+		d := newRestoreDriver(t, 1, 0)
+		end := &pb.RestoreEnd{RestoreId: "first", Org: "org0", WorkRevision: d.configuration.Revision + 1, IsActivated: scenario != "canceled"}
+		if scenario == "seen" {
+			end.WorkRevision--
+		}
+		d.configuration.RestoreEnds, d.configuration.EndedRestoreIds = []*pb.RestoreEnd{end}, []string{"first"}
+		for range 2 {
+			d.configuration.Revision += 2
+			d.appendRecord(d.partitions[0], &pb.Record{Configuration: d.configuration.CloneVT()})
+			require.Equal(t, isClosed, d.partitions[0].state.Load().closedScopes.Contains("org0"), scenario)
+		}
+	}
+}

@@ -206,7 +206,7 @@ func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, index
 	if fault.IsInjected(fault.SkipReadBarrier) || IsCorruption(readErr) || apierror.HasCode(readErr, apierror.Overloaded) || apierror.HasCode(readErr, apierror.ReplicaNotReady) {
 		return readErr
 	}
-	return cmp.Or(group.ConfirmState(ctx, index), r.checkToken(ctx), readErr)
+	return cmp.Or(group.ConfirmState(ctx, index), checkRecoveryConfiguration(r.state.Load(), group.GetRecoveryNumber()), r.checkToken(ctx), readErr)
 }
 
 func (s *Service) waitForReadBarriers(ctx context.Context, groups []*changelog.Group, onPassed func(changelog.PassedBarrier)) error {

@@ -8,6 +8,15 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
+// checkRecoveryConfiguration refuses reads and writes until the partition has the configuration of the recovery with recoveryNumber, which closes the scope
+// of a restore that it has missed. One write would keep that scope open. current may be nil.
+func checkRecoveryConfiguration(current *state, recoveryNumber uint64) error {
+	if current != nil && current.configuration.GetRecoveryNumber() < recoveryNumber {
+		return apierror.New(apierror.ReplicaNotReady, "recovery %d of the partition is unfinished: if `genswitch recover` has ended, run it again", recoveryNumber)
+	}
+	return nil
+}
+
 // checkAppendAfterRecovery refuses the requests that rely on entries which the recovery with recoveryNumber may have lost. A recovered
 // partition has a leader before the cluster map, and with it the sender, knows of that recovery.
 func checkAppendAfterRecovery(request *pb.AppendRequest, recoveryNumber uint64) error {

@@ -25,3 +25,9 @@ func TestRecoveredPartitionRefusesRestoreOfEarlierRecovery(t *testing.T) {
 	request.Configuration.Restores[0].UploadNumber = 1
 	require.NoError(t, checkAppendAfterRecovery(request, 2))
 }
+
+func TestRecoveredPartitionServesOnlyWithItsRecoverysConfiguration(t *testing.T) {
+	current := &state{configuration: &pb.Configuration{RecoveryNumber: 1}}
+	require.NoError(t, checkRecoveryConfiguration(current, 1))
+	require.ErrorContains(t, checkRecoveryConfiguration(current, 2), "recovery 2")
+}

@@ -1,8 +1,10 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -10,6 +12,9 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
+
+// dataLossRemedy ends each refusal that protects a split organization's denials.
+const dataLossRemedy = "stop that organization's searches, add --accept-data-loss, and send all its memberships again"
 
 // ReleaseClosedScopes lists each restore that depends on an inspection as ended, without opening its scope. AdoptClosedScopes then inspects that scope
 // again, to which a new recovery can have added a part of a backup, or the memberships of open documents. A running restore would erase that state.
@@ -38,27 +43,27 @@ func FailRestoresOfRecreatedPartition(next *pb.ClusterMap, keys keyspace.Range) 
 }
 
 // checkCancellation refuses to delete the memberships of an organization whose documents a recovery has left open in another partition.
-func (c *Coordinator) checkCancellation(ctx context.Context, id string) error {
+func (c *Coordinator) checkCancellation(ctx context.Context, request *pb.ChangeRestoreRequest) error {
 	current, err := c.ReadMap(ctx)
 	if err != nil {
 		return err
 	}
-	running, err := findRestore(current, id)
-	if err != nil || current.Configuration.RecoveryNumber == 0 || isCanceled(running) || running.Phase == phaseActive {
+	running, err := findRestore(current, request.Id)
+	if err != nil || request.AcceptsDataLoss || current.Configuration.RecoveryNumber == 0 || isCanceled(running) || running.Phase == phaseActive {
 		return err
 	}
 	replies, err := c.inspectScope(ctx, running.Org)
 	if err != nil {
 		return err
 	}
-	return checkMembershipsOutliveDocuments(id, replies)
+	return checkMembershipsOutliveDocuments(request.Id, replies)
 }
 
 func checkMembershipsOutliveDocuments(id string, replies []*pb.InspectRestoreResponse) error {
 	for _, open := range replies {
 		if open.HasRegisters && findHomePartition(open, replies).GetProgress() != nil {
 			return newConflict("canceling restore %q would delete the memberships of a split organization whose documents stay open in the range %s, "+
-				"so their denials would not hold: activate the restore, or erase that organization first", id, keyspace.DecodeRange(open.Range))
+				"so their denials would not hold. Prefer `genswitch restore activate` if `genswitch restore status` offers it. To cancel anyway, "+dataLossRemedy, id, keyspace.DecodeRange(open.Range))
 		}
 	}
 	return nil
@@ -78,20 +83,29 @@ func findHomePartition(documents *pb.InspectRestoreResponse, replies []*pb.Inspe
 // hasOutdatedMemberships reports whether a split organization in the scope of org has its memberships from an earlier upload than some of its documents.
 func hasOutdatedMemberships(m *pb.ClusterMap, org string, replies []*pb.InspectRestoreResponse) bool {
 	return slices.ContainsFunc(replies, func(documents *pb.InspectRestoreResponse) bool {
-		return (documents.HasRegisters || documents.Progress != nil) && countMissedUploads(m, org, findHomePartition(documents, replies)) > countMissedUploads(m, org, documents)
+		return (documents.HasRegisters || documents.Progress != nil) && getLoadedUpload(m, org, findHomePartition(documents, replies)) < getLoadedUpload(m, org, documents)
 	})
 }
 
-// countMissedUploads returns how many of the last uploads into the scope of org the partition of reply has not applied, including abandoned ones.
-// It returns 0 if that scope is open, or if reply is nil.
-func countMissedUploads(m *pb.ClusterMap, org string, reply *pb.InspectRestoreResponse) int64 {
+// getLoadedUpload returns the last upload into the scope of org that the partition of reply has applied. It returns math.MaxUint64
+// if no later one has a line, if that scope is open, or if reply is nil.
+func getLoadedUpload(m *pb.ClusterMap, org string, reply *pb.InspectRestoreResponse) uint64 {
 	for _, orphan := range reply.GetOrphans() {
-		if orphan.Org == org {
-			ended, _ := findRestore(m, orphan.RestoreId) // It is nil if the map lacks the restore.
-			return int64(ended.GetUploadNumber()) - int64(orphan.UploadNumber) + int64(min(len(orphan.Streams), 1))
+		ended, _ := findRestore(m, orphan.RestoreId) // It is nil if the map lacks the restore.
+		loaded := orphan.UploadNumber - uint64(min(len(orphan.Streams), 1))
+		if orphan.Org == org && loaded < cmp.Or(ended.GetLastNonemptyUploadNumber(), ended.GetUploadNumber()) {
+			return loaded
 		}
 	}
-	return 0
+	return math.MaxUint64
+}
+
+// requestActivationWithDataLoss is RequestActivation, also for a restore to which adoptClosedScope has refused that because of outdated memberships.
+func requestActivationWithDataLoss(running *pb.Restore) error {
+	if isAdopted(running) && running.CommitTime != 0 {
+		running.BackupCount = 1
+	}
+	return RequestActivation(running)
 }
 
 // AdoptClosedScopes gives a new restore to each scope that a recovery has left closed without one. All partitions must have the recovery's configuration.
@@ -101,14 +115,19 @@ func (c *Coordinator) AdoptClosedScopes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var orphans []*pb.RestoreProgress
-	for _, reply := range replies {
-		orphans = append(orphans, reply.Orphans...)
+	var orgs []string
+	for _, orphan := range listOrphans(replies) {
+		orgs = append(orgs, orphan.Org)
+	}
+	for _, running := range current.Configuration.Restores {
+		if hasClosedWholeScope(running) {
+			orgs = append(orgs, running.Org)
+		}
 	}
 	repliesByOrg := map[string][]*pb.InspectRestoreResponse{"": replies}
-	for _, orphan := range orphans {
-		if repliesByOrg[orphan.Org] == nil {
-			if repliesByOrg[orphan.Org], err = c.inspectScope(ctx, orphan.Org); err != nil {
+	for _, org := range orgs {
+		if repliesByOrg[org] == nil {
+			if repliesByOrg[org], err = c.inspectScope(ctx, org); err != nil {
 				return err
 			}
 		}
@@ -117,12 +136,52 @@ func (c *Coordinator) AdoptClosedScopes(ctx context.Context) error {
 		if getLastEndRevision(next) != getLastEndRevision(current) || next.Configuration.RecoveryNumber != current.Configuration.RecoveryNumber {
 			return nil // An end or a recovery may have changed a scope of replies. runAdoptions or that recovery repeats the inspection.
 		}
-		for _, orphan := range orphans {
-			adoptClosedScope(next, orphan, orphans, repliesByOrg[orphan.Org])
+		for _, running := range current.Configuration.Restores {
+			recordLostActivation(next, running, repliesByOrg[running.Org])
+		}
+		for _, orphan := range listOrphans(replies) {
+			adoptClosedScope(next, orphan, listOrphans(replies), repliesByOrg[orphan.Org])
 		}
 		return nil
 	})
 	return err
+}
+
+func listOrphans(replies []*pb.InspectRestoreResponse) (orphans []*pb.RestoreProgress) {
+	for _, reply := range replies {
+		orphans = append(orphans, reply.Orphans...)
+	}
+	return orphans
+}
+
+// hasClosedWholeScope reports whether every partition of running has once been found closed, so that only an activation can have opened one with registers.
+func hasClosedWholeScope(running *pb.Restore) bool {
+	return !isAdopted(running) && !isCanceled(running) && (running.BackupCount > 0 || running.Phase == phaseReceiving)
+}
+
+// recordLostActivation ends a restore whose activation a recovery has removed from the map, but not from all partitions, and adopts those that
+// are closed. inspected is the restore before replies, which describe its scope.
+func recordLostActivation(next *pb.ClusterMap, inspected *pb.Restore, replies []*pb.InspectRestoreResponse) {
+	running, err := findRestore(next, inspected.Id)
+	if err != nil || !hasClosedWholeScope(inspected) || isCanceled(running) || !slices.ContainsFunc(replies, (*pb.InspectRestoreResponse).GetHasRegisters) {
+		return
+	}
+	if !isActivated(inspected) {
+		running.LastNonemptyUploadNumber = math.MaxUint64 // The lost maps can have had further uploads.
+	}
+	running.Upload, running.Failure = nil, ""
+	moveToEndedRestores(next, running, phaseActive)
+	var orphaned []*pb.InspectRestoreResponse
+	for _, reply := range replies {
+		if reply = reply.CloneVT(); reply.Progress != nil {
+			reply.Orphans = append(reply.Orphans, reply.Progress)
+		}
+		orphaned = append(orphaned, reply)
+	}
+	orphans := listOrphans(orphaned)
+	if index := slices.IndexFunc(orphans, func(orphan *pb.RestoreProgress) bool { return orphan.RestoreId == running.Id }); index >= 0 {
+		adoptClosedScope(next, orphans[index], orphans, orphaned)
+	}
 }
 
 // runAdoptions calls AdoptClosedScopes whenever a restore has ended in a recovered cluster, since that restore may have overlapped a closed scope.
@@ -191,8 +250,9 @@ func adoptClosedScope(next *pb.ClusterMap, orphan *pb.RestoreProgress, orphans [
 	case isPartial:
 		adopted.Failure = fmt.Sprintf("`recover` has taken a partition back to an unfinished upload of restore %q, whose grants may lack their denials: %s", ended.Id, remedy)
 	case hasOutdatedMemberships(next, orphan.Org, replies):
+		adopted.CommitTime = max(ended.CommitTime, 1) // See requestActivationWithDataLoss.
 		adopted.Failure = fmt.Sprintf("`recover` has taken the memberships of a split organization back to before the backup that its documents have from restore %q, "+
-			"so their denials would not hold: %s", ended.Id, remedy)
+			"so their denials may not hold. To open the partitions as they are with `genswitch restore activate`, %s", ended.Id, dataLossRemedy)
 	default:
 		adopted.BackupCount, adopted.CommitTime = 1, ended.CommitTime
 		adopted.Failure = fmt.Sprintf("`recover` has taken partitions back to before the activation of restore %q, so they may have an earlier backup, or none: "+

@@ -1,6 +1,8 @@
 package restore
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +38,7 @@ func TestPartOfABackupCannotBeActivatedAfterARecovery(t *testing.T) {
 		adopted := m.Configuration.Restores[0]
 		require.ErrorContains(t, startUpload(adopted, newUpload(1, "", "")), "restore cancel")
 		require.Equal(t, isStaging, RequestActivation(adopted) == nil)
+		require.Equal(t, isStaging, requestActivationWithDataLoss(adopted) == nil)
 	}
 }
 
@@ -43,7 +46,7 @@ func TestEndOfARestoreUsesNewFieldsOnlyFromVersion2(t *testing.T) {
 	for _, clusterVersion := range []version.Version{1, version.Version2} {
 		m, restore := newReceivingRestore(t)
 		m.Configuration.ClusterVersion, m.Configuration.Revision = uint32(clusterVersion), 7
-		require.NoError(t, commitUpload(restore, fullCommit, &pb.UploadProgress{LineCount: 10}, 1))
+		require.NoError(t, commitUpload(m.Configuration, restore, fullCommit, &pb.UploadProgress{LineCount: 10}, 1))
 		require.NoError(t, requestCancellation(m.Configuration, restore))
 		finishPhase(m, restore, m.Configuration, newReplies(0))
 		require.Equal(t, clusterVersion > 1, restore.KeepsStagedErasures)
@@ -138,6 +141,7 @@ func TestOutdatedMembershipsCannotBeActivatedAfterARecovery(t *testing.T) {
 		"last backup":             {buildProgress(2), nil, false},
 		"same earlier backup":     {buildProgress(1), buildProgress(2, &pb.RestoreStream{}), false},
 		"only documents outdated": {nil, buildProgress(1), false},
+		"unapplied empty backup":  {buildProgress(3, &pb.RestoreStream{}), nil, false},
 	} {
 		for _, org := range []string{"", "acme"} {
 			homeKey := keyspace.GetHomeKey("acme")
@@ -150,9 +154,53 @@ func TestOutdatedMembershipsCannotBeActivatedAfterARecovery(t *testing.T) {
 					progress.Org, replies[i].Orphans, orphans = org, []*pb.RestoreProgress{progress}, append(orphans, progress)
 				}
 			}
-			m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "active", Org: org, Phase: phaseActive, UploadNumber: 2}}}
+			m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "active", Org: org, Phase: phaseActive, UploadNumber: 4, LastNonemptyUploadNumber: 2}}}
 			adoptClosedScope(m, orphans[0], orphans, replies)
 			require.Equal(t, test.isRefused, RequestActivation(m.Configuration.Restores[0]) != nil, "%s in scope %q", name, org)
+			require.NoError(t, requestActivationWithDataLoss(m.Configuration.Restores[0]))
+		}
+	}
+}
+
+func TestConfigurationKeepsTheEndsOfListedActivations(t *testing.T) {
+	m := &pb.ClusterMap{Configuration: &pb.Configuration{ClusterVersion: uint32(version.Version2)}}
+	for index := range 2 * maxEndedCount {
+		endRestore(m, &pb.Restore{Id: strconv.Itoa(index)}, m.Configuration, []pb.RestorePhase{phaseCanceled, phaseActive}[index%2])
+		m.DeliveredConfiguration = m.Configuration.CloneVT()
+	}
+	require.Len(t, m.Configuration.RestoreEnds, maxEndedCount/2)
+	require.True(t, m.Configuration.RestoreEnds[0].IsActivated)
+}
+
+func TestOpenPartitionShowsAnActivationThatTheMapHasLost(t *testing.T) {
+	homeKey := keyspace.GetHomeKey("acme")
+	for name, test := range map[string]struct {
+		phase                           pb.RestorePhase
+		isHomeOpen, hasOpenDocuments    bool
+		isEnded, isAdopted, canActivate bool
+	}{
+		"standby":          {phase: phaseIdle},
+		"all open":         {phase: phaseIdle, isHomeOpen: true, hasOpenDocuments: true, isEnded: true},
+		"lost end":         {phase: phaseActivating, hasOpenDocuments: true, isEnded: true, isAdopted: true, canActivate: true},
+		"lost request":     {phase: phaseIdle, hasOpenDocuments: true, isEnded: true, isAdopted: true},
+		"documents closed": {phase: phaseIdle, isHomeOpen: true, isEnded: true, isAdopted: true, canActivate: true},
+	} {
+		running := &pb.Restore{Id: "first", Phase: test.phase, UploadNumber: 1, BackupCount: 1}
+		m := &pb.ClusterMap{Configuration: &pb.Configuration{Restores: []*pb.Restore{running}}}
+		replies := []*pb.InspectRestoreResponse{
+			{Range: keyspace.Range{Last: homeKey}.Encode(), HasRegisters: test.isHomeOpen},
+			{Range: keyspace.Range{First: homeKey.GetNext(), Last: keyspace.FullRange.Last}.Encode(), HasRegisters: test.hasOpenDocuments},
+		}
+		for _, reply := range replies {
+			if !reply.HasRegisters {
+				reply.Progress = &pb.RestoreProgress{RestoreId: "first", UploadNumber: 1}
+			}
+		}
+		recordLostActivation(m, running.CloneVT(), replies)
+		require.Equal(t, test.isEnded, running.Phase == phaseActive, name)
+		require.Equal(t, test.isAdopted, slices.ContainsFunc(m.Configuration.Restores, isAdopted), name)
+		if test.isAdopted {
+			require.Equal(t, test.canActivate, RequestActivation(m.Configuration.Restores[0]) == nil, name)
 		}
 	}
 }

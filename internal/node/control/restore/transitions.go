@@ -184,7 +184,7 @@ func startUpload(restore *pb.Restore, start *pb.RestoreUploadStart) error {
 }
 
 // commitUpload advances the restore's position, if received is all lines of the upload.
-func commitUpload(restore *pb.Restore, commit *pb.RestoreCommit, received *pb.UploadProgress, unixTime int64) error {
+func commitUpload(configuration *pb.Configuration, restore *pb.Restore, commit *pb.RestoreCommit, received *pb.UploadProgress, unixTime int64) error {
 	switch err := CheckTakesUploads(restore); {
 	case commit.UploadNumber == restore.UploadNumber && restore.Upload == nil && commit.Position == restore.Position && !isCanceled(restore):
 		return nil
@@ -200,7 +200,9 @@ func commitUpload(restore *pb.Restore, commit *pb.RestoreCommit, received *pb.Up
 	}
 	restore.Phase, restore.LastBackup, restore.Upload, restore.Position, restore.CommitTime = phaseApplying, restore.Upload, nil, commit.Position, unixTime
 	restore.BackupCount++
-	restore.LineCount += commit.LineCount
+	if restore.LineCount += commit.LineCount; commit.LineCount > 0 && version.GetVersion(configuration) >= version.Version2 {
+		restore.LastNonemptyUploadNumber = commit.UploadNumber
+	}
 	return nil
 }
 
@@ -210,6 +212,8 @@ func RequestActivation(restore *pb.Restore) error {
 	case isActivated(restore):
 	case isCanceled(restore):
 		return CheckTakesUploads(restore)
+	case restore.BackupCount == 0 && isAdopted(restore):
+		return newConflict("restore %q has no complete backup: %s", restore.Id, restore.Failure)
 	case restore.BackupCount == 0:
 		return newConflict("restore %q has no complete backup: repeat the restore, or cancel it", restore.Id)
 	case restore.Phase == phaseApplying:
@@ -272,9 +276,13 @@ func endRestore(next *pb.ClusterMap, restore *pb.Restore, worked *pb.Configurati
 	moveToEndedRestores(next, restore, phase)
 	isDelivered := func(id string) bool { return slices.Contains(next.DeliveredConfiguration.GetEndedRestoreIds(), id) }
 	next.Configuration.EndedRestoreIds = append(slices.DeleteFunc(next.Configuration.EndedRestoreIds, isDelivered), restore.Id)
-	next.Configuration.RestoreEnds = slices.DeleteFunc(next.Configuration.RestoreEnds, func(end *pb.RestoreEnd) bool { return isDelivered(end.RestoreId) })
+	next.Configuration.RestoreEnds = slices.DeleteFunc(next.Configuration.RestoreEnds, func(end *pb.RestoreEnd) bool {
+		ended, _ := findRestore(next, end.RestoreId) // It is nil once the map has forgotten the restore.
+		return !slices.Contains(next.Configuration.EndedRestoreIds, end.RestoreId) && ended.GetPhase() != phaseActive
+	})
 	if version.GetVersion(worked) >= version.Version2 {
-		next.Configuration.RestoreEnds = append(next.Configuration.RestoreEnds, &pb.RestoreEnd{RestoreId: restore.Id, WorkRevision: worked.Revision})
+		end := &pb.RestoreEnd{RestoreId: restore.Id, WorkRevision: worked.Revision, IsActivated: phase == phaseActive, Org: restore.Org}
+		next.Configuration.RestoreEnds = append(next.Configuration.RestoreEnds, end)
 	}
 }
 

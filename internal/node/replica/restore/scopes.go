@@ -64,8 +64,8 @@ func GetScope(keys keyspace.Range, org string) store.RestoreScope {
 }
 
 // Configure opens the scopes of the restores that configuration has ended, and closes those of the others. It leaves a scope
-// with registers open, so no restore can hide, replace or delete what clients have written.
-func Configure(reader store.Reader, partition *pb.StoredPartition, configuration *pb.Configuration) error {
+// with registers open, so no restore can hide, replace or delete what clients have written. previousRevision is that of the partition's configuration.
+func Configure(reader store.Reader, partition *pb.StoredPartition, previousRevision uint64, configuration *pb.Configuration) error {
 	keys := keyspace.DecodeRange(partition.Range)
 	partition.Restores = slices.DeleteFunc(partition.Restores, func(progress *pb.RestoreProgress) bool {
 		// A recovery can continue from a replica that has missed the deletions of a cancellation, or the rest of an upload.
@@ -74,22 +74,39 @@ func Configure(reader store.Reader, partition *pb.StoredPartition, configuration
 		})
 		return slices.Contains(configuration.EndedRestoreIds, progress.RestoreId) && (!lacksWork || !keyspace.GetScopeRange(progress.Org).Overlaps(keys))
 	})
+	for _, end := range configuration.RestoreEnds {
+		// It can also continue from one that has missed a whole restore.
+		if end.IsActivated && previousRevision < end.WorkRevision && findScope(partition, end.Org) < 0 {
+			if err := closeEmptyScope(reader, partition, &pb.RestoreProgress{RestoreId: end.RestoreId, Org: end.Org}); err != nil {
+				return err
+			}
+		}
+	}
 	for _, restore := range configuration.Restores {
 		if FindProgress(partition, restore.Id) != nil || !keyspace.GetScopeRange(restore.Org).Overlaps(keys) {
 			continue
 		}
-		progress := &pb.RestoreProgress{RestoreId: restore.Id, Org: restore.Org}
 		if index := findScope(partition, restore.Org); index >= 0 {
 			// The control group has lost the scope's previous restore. The first upload, or a cancellation, deletes its registers.
-			partition.Restores[index] = progress
-		} else if hasRegisters, err := GetScope(keys, restore.Org).HasRegisters(reader); err != nil {
+			partition.Restores[index] = &pb.RestoreProgress{RestoreId: restore.Id, Org: restore.Org}
+		} else if err := closeEmptyScope(reader, partition, &pb.RestoreProgress{RestoreId: restore.Id, Org: restore.Org, WorkRevision: getWorkRevision(configuration)}); err != nil {
 			return err
-		} else if !hasRegisters {
-			progress.WorkRevision = getWorkRevision(configuration)
-			partition.Restores = append(partition.Restores, progress)
 		}
 	}
 	return nil
+}
+
+// closeEmptyScope adds progress to partition if that has keys of its scope, and no register there.
+func closeEmptyScope(reader store.Reader, partition *pb.StoredPartition, progress *pb.RestoreProgress) error {
+	keys := keyspace.DecodeRange(partition.Range)
+	if !keyspace.GetScopeRange(progress.Org).Overlaps(keys) {
+		return nil
+	}
+	hasRegisters, err := GetScope(keys, progress.Org).HasRegisters(reader)
+	if err == nil && !hasRegisters {
+		partition.Restores = append(partition.Restores, progress)
+	}
+	return err
 }
 
 // getWorkRevision returns the WorkRevision of a partition that has no work left in configuration.
