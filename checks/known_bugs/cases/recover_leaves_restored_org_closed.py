@@ -30,9 +30,10 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         assert cluster.summarize_search()[0] == 200
         log_event(cluster.run_command("restore", "status")[1])
         # A fix may reopen the restore instead of the organization.
-        log_event("restore activate:", cluster.run_command("restore", "activate", "--org", "first-copy")[0])
-        if cluster.summarize_search(org="first-copy")[0] != 200:
-            log_event("restore cancel:", *cluster.run_command("restore", "cancel", "--org", "first-copy"))
+        for org in "first-copy", "second-copy":
+            log_event("restore activate:", cluster.run_command("restore", "activate", "--org", org)[0])
+            if cluster.summarize_search(org=org)[0] != 200:
+                log_event("restore cancel:", *cluster.run_command("restore", "cancel", "--org", org))
         try:
             backup_result: object = cluster.run_command("backup", "create", url, timeout=20)[0]
         except subprocess.TimeoutExpired:
