@@ -1,4 +1,4 @@
-"""The next backup must remove an erased organization's chunk that has reached the storage after the erasure, without `backup erase`.
+"""After the next backup, the storage must lack an erased organization's chunk whose write has reached it after the erasure, without `backup erase`.
 
 With --control, the storage discards the late write.
 """
@@ -7,7 +7,7 @@ from verify_misses_late_chunk_of_erased_org import REPOSITORY, start_cluster_wit
 
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
-    with start_cluster_with_late_chunk(is_control) as cluster:
+    with start_cluster_with_late_chunk(is_control, is_unconditional=False) as cluster:
         cluster.put_document("t-1", 1, "ticket", org="shop")
         assert cluster.run_command("backup", "create", REPOSITORY)[0] == 0
         exit_code, output = cluster.run_command("backup", "verify", REPOSITORY)

@@ -1,6 +1,7 @@
 """`backup verify` must report an erased organization's chunk that has reached the storage after the erasure.
 
-The storage holds the first write of a chunk until its node has been killed and the erasure has ended. With --control, it discards that write.
+The storage holds the first write of a chunk until its node has been killed and the erasure has ended. The write is unconditional, like that of an earlier release.
+With --control, the storage discards it.
 """
 import contextlib
 import threading
@@ -13,15 +14,18 @@ REPOSITORY = f"{BUCKET_URL}/search"
 
 
 @contextlib.contextmanager
-def start_cluster_with_late_chunk(is_control: bool) -> Iterator[Cluster]:
+def start_cluster_with_late_chunk(is_control: bool, is_unconditional: bool) -> Iterator[Cluster]:
     held_keys: list[str] = []
-    is_released = threading.Event()
+    is_released, is_answered = threading.Event(), threading.Event()
 
     def hold_first_chunk(handler: Handler) -> bool:
-        if held_keys or handler.command != "PUT" or not handler.key.startswith("search/chunks/"):
+        if held_keys or not handler.is_write_of_lines():
             return False
         held_keys.append(handler.key)
         is_released.wait()
+        if is_unconditional:
+            del handler.headers["If-Match"]
+        handler.send_content = lambda *arguments: is_answered.set()
         return is_control
 
     with start_service() as service, start_s3_cluster(service) as cluster:
@@ -36,12 +40,12 @@ def start_cluster_with_late_chunk(is_control: bool) -> Iterator[Cluster]:
         cluster.require_success("DELETE", "/v1/orgs/acme")
         assert cluster.run_command("backup", "create", REPOSITORY)[0] == 0
         is_released.set()
-        assert is_control or poll_until(lambda: held_keys[0] in service.objects, 10)
+        assert is_control or is_answered.wait(10)
         yield cluster
 
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
-    with start_cluster_with_late_chunk(is_control) as cluster:
+    with start_cluster_with_late_chunk(is_control, is_unconditional=True) as cluster:
         exit_code, output = cluster.run_command("backup", "verify", REPOSITORY)
         log_event("backup verify:", exit_code, output)
         assert cluster.run_command("backup", "erase", REPOSITORY, "--org", "acme")[0] == 0

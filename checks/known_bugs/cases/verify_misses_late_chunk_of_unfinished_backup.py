@@ -1,6 +1,7 @@
 """`backup verify` must report an erased organization's chunk that has reached the storage after `backup erase`.
 
 The storage holds a chunk of backup 2 until its node has been killed and the erasure has ended. No backup follows.
+The write is unconditional, like that of an earlier release.
 With --control, backup 2 is completed before the verification.
 """
 import threading
@@ -13,12 +14,14 @@ REPOSITORY = f"{BUCKET_URL}/search"
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
     held_keys: list[str] = []
-    is_released = threading.Event()
+    is_released, is_answered = threading.Event(), threading.Event()
 
     def hold_first_chunk(handler: Handler) -> bool:
-        if not held_keys and handler.command == "PUT" and handler.key.startswith("search/chunks/"):
+        if not held_keys and handler.is_write_of_lines():
             held_keys.append(handler.key)
             is_released.wait()
+            del handler.headers["If-Match"]
+            handler.send_content = lambda *arguments: is_answered.set()
         return False
 
     with start_service() as service, start_s3_cluster(service) as cluster:
@@ -36,7 +39,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         if is_control:
             assert cluster.run_command("backup", "create", REPOSITORY)[0] == 0
         is_released.set()
-        assert poll_until(lambda: held_keys[0] in service.objects, 10)
+        assert is_answered.wait(10)
         exit_code, output = cluster.run_command("backup", "verify", REPOSITORY)
         log_event("backup verify:", exit_code, output, "late chunk:", held_keys[0])
         return 1, exit_code

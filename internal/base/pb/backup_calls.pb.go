@@ -425,9 +425,11 @@ func (x *LoadChunkResponse) GetLineCount() uint64 {
 }
 
 type ScanChunkRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Location      *ChunkLocation         `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	ErasedOrgs    []string               `protobuf:"bytes,2,rep,name=erased_orgs,json=erasedOrgs,proto3" json:"erased_orgs,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Location   *ChunkLocation         `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	ErasedOrgs []string               `protobuf:"bytes,2,rep,name=erased_orgs,json=erasedOrgs,proto3" json:"erased_orgs,omitempty"`
+	// Without erased_orgs: the organizations that the chunk should not have.
+	AbsentOrgs    []string `protobuf:"bytes,3,rep,name=absent_orgs,json=absentOrgs,proto3" json:"absent_orgs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,8 +478,17 @@ func (x *ScanChunkRequest) GetErasedOrgs() []string {
 	return nil
 }
 
+func (x *ScanChunkRequest) GetAbsentOrgs() []string {
+	if x != nil {
+		return x.AbsentOrgs
+	}
+	return nil
+}
+
 type ScanChunkResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of absent_orgs that has a line in the chunk, or empty.
+	FoundOrg      string `protobuf:"bytes,1,opt,name=found_org,json=foundOrg,proto3" json:"found_org,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +521,13 @@ func (x *ScanChunkResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ScanChunkResponse.ProtoReflect.Descriptor instead.
 func (*ScanChunkResponse) Descriptor() ([]byte, []int) {
 	return file_backup_calls_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ScanChunkResponse) GetFoundOrg() string {
+	if x != nil {
+		return x.FoundOrg
+	}
+	return ""
 }
 
 type BackupSummary struct {
@@ -1165,12 +1183,15 @@ const file_backup_calls_proto_rawDesc = "" +
 	"\x11_first_line_index\"2\n" +
 	"\x11LoadChunkResponse\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\x01 \x01(\x04R\tlineCount\"l\n" +
+	"line_count\x18\x01 \x01(\x04R\tlineCount\"\x8d\x01\n" +
 	"\x10ScanChunkRequest\x127\n" +
 	"\blocation\x18\x01 \x01(\v2\x1b.genswitch.v1.ChunkLocationR\blocation\x12\x1f\n" +
 	"\verased_orgs\x18\x02 \x03(\tR\n" +
-	"erasedOrgs\"\x13\n" +
-	"\x11ScanChunkResponse\"\x8f\x02\n" +
+	"erasedOrgs\x12\x1f\n" +
+	"\vabsent_orgs\x18\x03 \x03(\tR\n" +
+	"absentOrgs\"0\n" +
+	"\x11ScanChunkResponse\x12\x1b\n" +
+	"\tfound_org\x18\x01 \x01(\tR\bfoundOrg\"\x8f\x02\n" +
 	"\rBackupSummary\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efirst_sequence\x18\b \x01(\x04R\rfirstSequence\x12\x17\n" +

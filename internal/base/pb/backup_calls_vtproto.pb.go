@@ -142,6 +142,11 @@ func (m *ScanChunkRequest) CloneVT() *ScanChunkRequest {
 		copy(tmpContainer, rhs)
 		r.ErasedOrgs = tmpContainer
 	}
+	if rhs := m.AbsentOrgs; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AbsentOrgs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -158,6 +163,7 @@ func (m *ScanChunkResponse) CloneVT() *ScanChunkResponse {
 		return (*ScanChunkResponse)(nil)
 	}
 	r := new(ScanChunkResponse)
+	r.FoundOrg = m.FoundOrg
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -525,6 +531,15 @@ func (this *ScanChunkRequest) EqualVT(that *ScanChunkRequest) bool {
 			return false
 		}
 	}
+	if len(this.AbsentOrgs) != len(that.AbsentOrgs) {
+		return false
+	}
+	for i, vx := range this.AbsentOrgs {
+		vy := that.AbsentOrgs[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -539,6 +554,9 @@ func (this *ScanChunkResponse) EqualVT(that *ScanChunkResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FoundOrg != that.FoundOrg {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1181,6 +1199,15 @@ func (m *ScanChunkRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AbsentOrgs) > 0 {
+		for iNdEx := len(m.AbsentOrgs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AbsentOrgs[iNdEx])
+			copy(dAtA[i:], m.AbsentOrgs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbsentOrgs[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.ErasedOrgs) > 0 {
 		for iNdEx := len(m.ErasedOrgs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ErasedOrgs[iNdEx])
@@ -1232,6 +1259,13 @@ func (m *ScanChunkResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FoundOrg) > 0 {
+		i -= len(m.FoundOrg)
+		copy(dAtA[i:], m.FoundOrg)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FoundOrg)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1926,6 +1960,12 @@ func (m *ScanChunkRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.AbsentOrgs) > 0 {
+		for _, s := range m.AbsentOrgs {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1936,6 +1976,10 @@ func (m *ScanChunkResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	l = len(m.FoundOrg)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3110,6 +3154,38 @@ func (m *ScanChunkRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.ErasedOrgs = append(m.ErasedOrgs, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentOrgs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbsentOrgs = append(m.AbsentOrgs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3169,6 +3245,38 @@ func (m *ScanChunkResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			return fmt.Errorf("proto: ScanChunkResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundOrg", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FoundOrg = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,9 @@ type bucket interface {
 	readObject(ctx context.Context, name string) ([]byte, error)
 	// writeObject returns fs.ErrExist if isExclusive is set and the object exists.
 	writeObject(ctx context.Context, name string, content []byte, isExclusive bool) error
+	// writeReserved reserves the new name by a temporary file or an object with placeholder, and then stores the result of buildContent. Once that
+	// file has been deleted or that object replaced, the write cannot succeed, however late it reaches the storage.
+	writeReserved(ctx context.Context, name string, placeholder []byte, buildContent func(context.Context) ([]byte, error)) error
 	// updateObject replaces an existing object by the result of modify, unless that is nil. It undoes no concurrent update.
 	updateObject(ctx context.Context, name string, modify func([]byte) ([]byte, error)) error
 	// listObjects yields the names in directory and below it, in ascending order. The top directory is ".".

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,10 +21,34 @@ import (
 	"github.com/genswitch/genswitch/internal/base/statefile"
 )
 
-// maxFileCallCount bounds the threads that a silent file server can block.
-const maxFileCallCount = 256
+// These bound the threads that silent file servers can block: for one repository, which must not stop the others, and for all.
+const (
+	maxRepositoryCallCount = 256
+	maxFileCallCount       = 16 * maxRepositoryCallCount
+)
 
-var fileCallSlots = semaphore.NewWeighted(maxFileCallCount)
+var (
+	fileCallSlots = semaphore.NewWeighted(maxFileCallCount)
+	// callSlotsByRoot maps each fileBucket.root to its *semaphore.Weighted.
+	callSlotsByRoot sync.Map
+)
+
+// acquireCallSlots waits until one more call to root is allowed.
+func acquireCallSlots(ctx context.Context, root string) (release func(), _ error) {
+	stored, _ := callSlotsByRoot.LoadOrStore(root, semaphore.NewWeighted(maxRepositoryCallCount))
+	rootSlots := stored.(*semaphore.Weighted)
+	if err := rootSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if err := fileCallSlots.Acquire(ctx, 1); err != nil {
+		rootSlots.Release(1)
+		return nil, err
+	}
+	return func() {
+		fileCallSlots.Release(1)
+		rootSlots.Release(1)
+	}, nil
+}
 
 // fileBucket is a directory that all nodes have mounted.
 type fileBucket struct {
@@ -50,13 +75,14 @@ func (b fileBucket) checkMount(name string) error {
 func runFileCall[Result any](ctx context.Context, b fileBucket, name string, call func(context.Context) (Result, error)) (none Result, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
-	if err := fileCallSlots.Acquire(ctx, 1); err != nil {
+	release, err := acquireCallSlots(ctx, b.root)
+	if err != nil {
 		return none, err
 	}
 	var result Result
 	done := make(chan error, 1)
 	go func() {
-		defer fileCallSlots.Release(1)
+		defer release()
 		err := b.checkMount(name)
 		if err == nil {
 			result, err = call(ctx)
@@ -87,7 +113,18 @@ func (b fileBucket) writeObject(ctx context.Context, name string, content []byte
 	})
 }
 
+func (b fileBucket) writeReserved(ctx context.Context, name string, _ []byte, buildContent func(context.Context) ([]byte, error)) error {
+	return b.runChange(ctx, name, func(ctx context.Context) error {
+		return b.buildFile(ctx, filepath.Join(b.root, name), buildContent, false)
+	})
+}
+
 func (b fileBucket) writeFile(ctx context.Context, path string, content []byte, isExclusive bool) error {
+	return b.buildFile(ctx, path, func(context.Context) ([]byte, error) { return content, nil }, isExclusive)
+}
+
+// buildFile calls buildContent once the temporary file exists.
+func (b fileBucket) buildFile(ctx context.Context, path string, buildContent func(context.Context) ([]byte, error), isExclusive bool) error {
 	directory := filepath.Dir(path)
 	if err := statefile.CreateDirectory(b.filesystem, directory); err != nil {
 		return err
@@ -97,12 +134,15 @@ func (b fileBucket) writeFile(ctx context.Context, path string, content []byte, 
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // A rename has removed it already.
-	_, err = file.Write(content)
+	content, err := buildContent(ctx)
+	if err == nil {
+		_, err = file.Write(content)
+	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := ctx.Err(); err != nil {
-		// The caller has given up, and will not check the object against later erasures.
+		// The caller has given up, and may have written a later version.
 		return err
 	}
 	publishFile := os.Rename

@@ -45,3 +45,14 @@ func TestDeletionSyncsItsDirectories(t *testing.T) {
 	require.NoError(t, bucket.deleteObjects(t.Context(), names[1:]))
 	require.Equal(t, []string{directory + "/chunks/1", directory + "/chunks/2"}, syncedPaths)
 }
+
+func TestBlockedCallsOfOneRepositoryLeaveSlotsToAnother(t *testing.T) {
+	silentRoot := t.TempDir()
+	for range maxRepositoryCallCount {
+		release, err := acquireCallSlots(t.Context(), silentRoot)
+		require.NoError(t, err)
+		t.Cleanup(release)
+	}
+	r, _ := createTestRepository(t)
+	require.NoError(t, r.bucket.writeObject(t.Context(), "object", nil, false))
+}

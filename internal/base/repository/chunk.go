@@ -1,7 +1,6 @@
 package repository
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -9,17 +8,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-const (
-	chunksDirectory = "chunks"
-	// cancellationDelay lets a node whose caller has left finish a chunk, and check it against the erasures.
-	cancellationDelay = 5 * time.Second
-)
+const chunksDirectory = "chunks"
 
 func formatChunkDirectory(kind pb.ManifestKind, sequence uint64) string {
 	return fmt.Sprintf("%s/%s/%012d", chunksDirectory, directoryByKind[kind], sequence)
@@ -34,49 +28,76 @@ func (r *Repository) LocateChunk(manifest *pb.BackupManifest, chunk *pb.ChunkInf
 	return &pb.ChunkLocation{Url: r.URL, RepositoryId: r.Descriptor.RepositoryId, Kind: manifest.Kind, Sequence: manifest.Sequence, Chunk: chunk}
 }
 
-// delayCancellation returns a context that ends cancellationDelay after parent.
-func delayCancellation(parent context.Context) (context.Context, func()) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
-	stop := context.AfterFunc(parent, func() { time.AfterFunc(cancellationDelay, cancel) })
-	return ctx, func() {
-		stop()
-		cancel()
+// WriteChunk stores lines, whose keys are in keys, under a new ID. It empties those of each organization whose erasure is recorded.
+//
+// An erasure is recorded before it lists the chunks, and this call reserves its name before it lists the records. So either it finds the
+// record, or the erasure finds the chunk or revokes the reservation, however long the node or its request is delayed.
+func (r *Repository) WriteChunk(ctx context.Context, location *pb.ChunkLocation, keys *pb.KeyRange, lines []*pb.Operation) (*pb.ChunkInfo, error) {
+	id := rand.Uint64()
+	name := formatChunkName(location.Kind, location.Sequence, id)
+	var byteCount int
+	placeholder, err := encodeObject(name, &pb.BackupChunk{})
+	if err == nil {
+		err = r.bucket.writeReserved(ctx, name, placeholder, func(ctx context.Context) ([]byte, error) {
+			records, err := r.ListErasures(ctx, location.Sequence)
+			if err != nil {
+				return nil, err
+			}
+			chunk := &pb.BackupChunk{Lines: slices.Clone(lines)}
+			redactLines(chunk, records.ListOrgs())
+			content, err := encodeObject(name, chunk)
+			byteCount = len(content)
+			return content, err
+		})
 	}
+	if err != nil {
+		return nil, r.convertError(name, err)
+	}
+	return &pb.ChunkInfo{Id: id, Range: keys, LineCount: uint64(len(lines)), ByteCount: uint64(byteCount)}, nil
 }
 
-// WriteChunk stores lines, whose keys are in keys, under a new ID. It leaves none of an organization whose erasure is recorded.
-func (r *Repository) WriteChunk(ctx context.Context, location *pb.ChunkLocation, keys *pb.KeyRange, lines []*pb.Operation) (*pb.ChunkInfo, error) {
-	written := &pb.ChunkLocation{Kind: location.Kind, Sequence: location.Sequence, Chunk: &pb.ChunkInfo{Id: rand.Uint64(), Range: keys, LineCount: uint64(len(lines))}}
-	ctx, cancel := delayCancellation(ctx)
-	defer cancel()
-	byteCount, writeErr := r.writeMessage(ctx, formatChunkName(written.Kind, written.Sequence, written.Chunk.Id), &pb.BackupChunk{Lines: lines}, false)
-	written.Chunk.ByteCount = uint64(byteCount)
-	// An erasure is recorded before it lists the chunks. So either it finds this one, or this call finds its record, however long the node was paused.
-	records, err := r.ListErasures(ctx, location.Sequence)
-	if orgs := records.ListOrgs(); slices.ContainsFunc(lines, func(line *pb.Operation) bool { return slices.Contains(orgs, line.Org) }) {
-		err = r.RedactChunk(ctx, written, orgs)
+// redactLines empties the lines of orgs, so that every other line keeps its index.
+func redactLines(chunk *pb.BackupChunk, orgs []string) (isChanged bool) {
+	for index, line := range chunk.Lines {
+		if slices.Contains(orgs, line.Org) {
+			chunk.Lines[index], isChanged = &pb.Operation{}, true
+		}
 	}
-	return written.Chunk, cmp.Or(writeErr, err)
+	return isChanged
 }
+
+// listRevokedLines returns the lines that replace a placeholder, which has none, or a chunk that no manifest lists.
+func listRevokedLines() []*pb.Operation { return []*pb.Operation{{}} }
 
 // ReadChunk returns the verified lines of a chunk.
 func (r *Repository) ReadChunk(ctx context.Context, location *pb.ChunkLocation) ([]*pb.Operation, error) {
-	chunk := &pb.BackupChunk{}
-	err := r.readMessage(ctx, formatChunkName(location.Kind, location.Sequence, location.Chunk.GetId()), chunk)
+	chunk, name := &pb.BackupChunk{}, formatChunkName(location.Kind, location.Sequence, location.Chunk.GetId())
+	err := r.readMessage(ctx, name, chunk)
+	if expectedCount := location.Chunk.GetLineCount(); err == nil && uint64(len(chunk.Lines)) < expectedCount {
+		// A storage that returns to an earlier version of the object has the placeholder.
+		err = r.convertError(name, fmt.Errorf("%w: it has %d lines, expected %d", errDamaged, len(chunk.Lines), expectedCount))
+	}
 	return chunk.Lines, err
 }
 
-// RedactChunk empties the lines of orgs, so that every other line keeps its index. It succeeds for a missing chunk.
+// FindOrgInChunk verifies a chunk, and returns one of orgs that has a line in it, or "".
+func (r *Repository) FindOrgInChunk(ctx context.Context, location *pb.ChunkLocation, orgs []string) (string, error) {
+	lines, err := r.ReadChunk(ctx, location)
+	if index := slices.IndexFunc(lines, func(line *pb.Operation) bool { return slices.Contains(orgs, line.Org) }); index >= 0 {
+		return lines[index].Org, err
+	}
+	return "", err
+}
+
+// RedactChunk empties the lines of orgs, or revokes the chunk's reservation. It succeeds for a missing chunk.
 func (r *Repository) RedactChunk(ctx context.Context, location *pb.ChunkLocation, orgs []string) error {
 	chunk := &pb.BackupChunk{}
 	err := r.updateMessage(ctx, formatChunkName(location.Kind, location.Sequence, location.Chunk.GetId()), chunk, func() (isChanged bool) {
-		for _, line := range chunk.Lines {
-			if slices.Contains(orgs, line.Org) {
-				line.Reset()
-				isChanged = true
-			}
+		if len(chunk.Lines) == 0 && location.Chunk.GetLineCount() == 0 {
+			chunk.Lines = listRevokedLines()
+			return true
 		}
-		return isChanged
+		return redactLines(chunk, orgs)
 	})
 	if IsMissing(err) {
 		return nil
@@ -110,16 +131,28 @@ func (r *Repository) ListBaseDirectories(ctx context.Context) (sequences []uint6
 	return sequences, nil
 }
 
-// DeleteTemporaryChunks deletes what interrupted writes have left beside the chunks of an unfinished manifest.
+// DeleteTemporaryChunks revokes the reservations in a directory. It must precede the listing of the chunks, which then has each file that was renamed first.
 func (r *Repository) DeleteTemporaryChunks(ctx context.Context, kind pb.ManifestKind, sequence uint64) error {
 	return r.deleteSelected(ctx, formatChunkDirectory(kind, sequence), func(name string) (isDeleted, isLast bool) { return strings.HasSuffix(name, temporarySuffix), false })
 }
 
-// DeleteUnlistedChunks deletes what failed attempts have left beside the chunks of a committed manifest.
-func (r *Repository) DeleteUnlistedChunks(ctx context.Context, manifest *pb.BackupManifest) error {
-	isListed := map[string]bool{}
+// ListUnlistedChunks returns what failed attempts have left beside the chunks of manifest.
+func (r *Repository) ListUnlistedChunks(ctx context.Context, manifest *pb.BackupManifest) ([]*pb.ChunkInfo, error) {
+	isListed := map[uint64]bool{}
 	for _, chunk := range manifest.Chunks {
-		isListed[formatChunkName(manifest.Kind, manifest.Sequence, chunk.Id)] = true
+		isListed[chunk.Id] = true
 	}
-	return r.deleteSelected(ctx, formatChunkDirectory(manifest.Kind, manifest.Sequence), func(name string) (isDeleted, isLast bool) { return !isListed[name], false })
+	stored, err := r.ListChunks(ctx, manifest.Kind, manifest.Sequence)
+	return slices.DeleteFunc(stored, func(chunk *pb.ChunkInfo) bool { return isListed[chunk.Id] }), err
+}
+
+// EmptyUnlistedChunks requires a committed manifest. A deletion would revoke no reservation in a service that ignores If-Match for an absent object.
+func (r *Repository) EmptyUnlistedChunks(ctx context.Context, manifest *pb.BackupManifest) error {
+	unlisted, err := r.ListUnlistedChunks(ctx, manifest)
+	for _, chunk := range unlisted {
+		if err == nil {
+			_, err = r.writeMessage(ctx, formatChunkName(manifest.Kind, manifest.Sequence, chunk.Id), &pb.BackupChunk{Lines: listRevokedLines()}, false)
+		}
+	}
+	return err
 }

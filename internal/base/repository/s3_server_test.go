@@ -62,7 +62,9 @@ func (s *s3Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	fault(writer, request, func() *httptest.ResponseRecorder {
 		response := httptest.NewRecorder()
 		status, content := s.runRequest(request, body)
-		response.Header().Set("ETag", formatEntityTag(content))
+		if response.Header().Set("ETag", formatEntityTag(content)); request.Method == http.MethodPut {
+			response.Header().Set("ETag", formatEntityTag(string(body)))
+		}
 		response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 		response.Header().Set("Content-Length", strconv.Itoa(len(content)))
 		response.Code = status

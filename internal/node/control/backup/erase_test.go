@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -68,16 +67,14 @@ func TestDamagedPendingErasureBlocksNoOther(t *testing.T) {
 	require.EqualValues(t, 1, f.countPendingErasures())
 }
 
-// The node has resumed after the erasure was completed, and its call has ended.
+// The node has resumed after the erasure was completed.
 func TestLateChunkHasNoErasedLines(t *testing.T) {
 	f := newFixture(t)
 	manifest := f.addBackup(1, 1, 0)
 	f.recordErasure(2, "erased")
 	j := f.newJob()
 	require.NoError(t, j.removeErasedLines(t.Context()))
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, err := j.repository.WriteChunk(ctx, j.repository.LocateChunk(manifest, nil), nil, []*pb.Operation{{Org: "erased"}, {Org: "shop"}})
+	_, err := j.repository.WriteChunk(t.Context(), j.repository.LocateChunk(manifest, nil), nil, []*pb.Operation{{Org: "erased"}, {Org: "shop"}})
 	require.NoError(t, err)
 	require.Equal(t, []string{"", "shop"}, f.listStoredOrgs(1))
 }
@@ -104,6 +101,7 @@ func TestVerificationCountsOnlyBackupsWithTheirErasures(t *testing.T) {
 			require.Equal(t, test.expectedDamage > 0, repository.IsDamaged(f.newJob().verifyBackups(t.Context(), 0, result)))
 			require.EqualValues(t, test.backupCount, result.BackupCount)
 			require.Len(t, result.Problems, test.expectedDamage)
+			require.Equal(t, test.expectedDamage > 0, repository.IsDamaged(f.newJob().verifyBackups(t.Context(), 1, &pb.BackupTask{})))
 		})
 	}
 }
@@ -174,6 +172,23 @@ func TestVerificationFindsAChunkThatArrivedAfterTheErasure(t *testing.T) {
 		eraseOrg()
 		require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))
 	}
+}
+
+func TestVerificationFindsErasedLinesInAChunkThatWasPutBack(t *testing.T) {
+	f, result := newFixture(t), &pb.BackupTask{}
+	f.addBackup(1, 1, 0, "erased")
+	path := f.findObjects("chunks/*/*/*")[0]
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	f.recordErasure(2, "erased")
+	j := f.newJob()
+	require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))
+	require.NoError(t, j.removeErasedLines(t.Context()))
+	require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.True(t, repository.IsDamaged(j.verifyBackups(t.Context(), 0, result)))
+	require.Len(t, result.Problems, 1)
+	require.EqualValues(t, 1, result.BackupCount)
 }
 
 func TestEmptyRepositoryNeedsASecondReader(t *testing.T) {

@@ -81,7 +81,7 @@ func TestCallAvoidsNodesWithoutTheRepository(t *testing.T) {
 	manifest := f.addBackup(1, 1, 0, "shop")
 	for index, node := range f.nodes {
 		node.Opener = repository.NewOpener(nil)
-		err := f.newJob().scanChunk(t.Context(), manifest, manifest.Chunks[0], nil)
+		_, err := f.newJob().scanChunk(t.Context(), &pb.ScanChunkRequest{Location: f.newJob().repository.LocateChunk(manifest, manifest.Chunks[0])})
 		require.Equal(t, index < len(f.nodes)-1, err == nil, "error: %v", err)
 	}
 }

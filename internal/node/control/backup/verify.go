@@ -99,6 +99,9 @@ func (v *verification) verifyObjects(ctx context.Context, first, last uint64) er
 	if err := v.verifyManifests(ctx, repository.KindBackup, listSequences(first, last)); err != nil {
 		return err
 	}
+	if err := v.readLaterErasures(ctx, last); err != nil {
+		return err
+	}
 	if err := v.verifyErasures(ctx, first); err != nil {
 		return err
 	}
@@ -109,6 +112,30 @@ func (v *verification) verifyObjects(ctx context.Context, first, last uint64) er
 		}
 	}
 	return v.verifyManifests(ctx, repository.KindBase, bases)
+}
+
+// readLaterErasures adds the erasures of the backups after last, whose records a restore of last needs too.
+func (v *verification) readLaterErasures(ctx context.Context, last uint64) error {
+	latest, err := v.repository.FindLatestSequence(ctx, repository.KindBackup)
+	if err != nil {
+		return err
+	}
+	manifests, ctx := errgroup.WithContext(ctx)
+	manifests.SetLimit(maxConcurrentManifests)
+	for _, sequence := range listSequences(last+1, latest) {
+		manifests.Go(func() error {
+			manifest, err := v.repository.ReadManifest(ctx, repository.KindBackup, sequence)
+			if repository.IsDamaged(err) {
+				return nil // That restore does not read it.
+			} else if len(manifest.GetErasedOrgs()) > 0 {
+				v.mutex.Lock()
+				defer v.mutex.Unlock()
+				v.erasedOrgs[sequence] = manifest.ErasedOrgs
+			}
+			return err
+		})
+	}
+	return manifests.Wait()
 }
 
 // verifyErasures follows the verification of the backups from first on, since a record is written before its manifest.
@@ -215,36 +242,57 @@ func (v *verification) verifyUnusedDirectories(ctx context.Context, last uint64)
 	return nil
 }
 
-// verifyUnlistedChunks finds the erased lines of a write that has reached the storage after the erasure, and whose node has died. No restore reads them.
+// listAbsentOrgs returns the organizations whose lines the completed erasures have removed from the chunks of manifest.
+func (v *verification) listAbsentOrgs(manifest *pb.BackupManifest) []string {
+	return slices.DeleteFunc(slices.Clone(v.completedErasures), func(record repository.ErasureRecord) bool { return record.Sequence < manifest.Sequence }).ListOrgs()
+}
+
+// verifyUnlistedChunks finds the erased lines of an earlier release's write that has reached the storage after the erasure. No restore reads them.
 func (v *verification) verifyUnlistedChunks(ctx context.Context, manifest *pb.BackupManifest) error {
-	if len(v.completedErasures) == 0 || v.completedErasures[0].Sequence < manifest.Sequence {
+	absentOrgs := v.listAbsentOrgs(manifest)
+	if len(absentOrgs) == 0 {
 		return nil
 	}
-	stored, err := v.repository.ListChunks(ctx, manifest.Kind, manifest.Sequence)
+	unlisted, err := v.repository.ListUnlistedChunks(ctx, manifest)
 	if err != nil {
 		return err
 	}
-	isListed := map[uint64]bool{}
-	for _, chunk := range manifest.Chunks {
-		isListed[chunk.Id] = true
-	}
-	for _, chunk := range slices.DeleteFunc(stored, func(chunk *pb.ChunkInfo) bool { return isListed[chunk.Id] }) {
-		lines, err := v.repository.ReadChunk(ctx, v.repository.LocateChunk(manifest, chunk))
+	for _, chunk := range unlisted {
+		location := v.repository.LocateChunk(manifest, chunk)
+		foundOrg, err := v.repository.FindOrgInChunk(ctx, location, absentOrgs)
+		if err == nil && foundOrg != "" {
+			err = v.reportErasedLines(ctx, location, foundOrg)
+		}
 		if err != nil && !repository.IsDamaged(err) {
 			return err
-		}
-		orgs := v.completedErasures.ListOrgs()
-		if index := slices.IndexFunc(lines, func(line *pb.Operation) bool { return slices.Contains(orgs, line.Org) }); index >= 0 {
-			v.addProblem(apierror.New(apierror.BackupDamaged, "the unused chunk %016x of backup %d has lines of the erased organization %q: run `genswitch backup erase`",
-				chunk.Id, manifest.Sequence, lines[index].Org))
 		}
 	}
 	return nil
 }
 
+// verifyChunks also finds the erased lines of a chunk that has been put back, or overwritten by a late write.
 func (v *verification) verifyChunks(ctx context.Context, manifest *pb.BackupManifest) error {
-	name := manifestName{manifest.Kind, manifest.Sequence}
-	return visitChunks(manifest, func(chunk *pb.ChunkInfo) error { return v.recordDamage(v.scanChunk(ctx, manifest, chunk, nil), name) })
+	absentOrgs := v.listAbsentOrgs(manifest)
+	return visitChunks(manifest, func(chunk *pb.ChunkInfo) error {
+		location := v.repository.LocateChunk(manifest, chunk)
+		reply, err := v.scanChunk(ctx, &pb.ScanChunkRequest{Location: location, AbsentOrgs: selectOrgsInRange(absentOrgs, chunk)})
+		if err == nil && reply.FoundOrg != "" {
+			err = v.reportErasedLines(ctx, location, reply.FoundOrg)
+		}
+		return v.recordDamage(err, manifestName{manifest.Kind, manifest.Sequence})
+	})
+}
+
+// reportErasedLines reads the chunk at location again: an erasure's record precedes its pending one, so a running one can have counted as completed.
+func (v *verification) reportErasedLines(ctx context.Context, location *pb.ChunkLocation, org string) error {
+	if pending, err := v.repository.ListPendingErasures(ctx); err != nil || slices.Contains(pending.ListOrgs(), org) {
+		return err
+	}
+	foundOrg, err := v.repository.FindOrgInChunk(ctx, location, []string{org})
+	if foundOrg != "" {
+		v.addProblem(apierror.New(apierror.BackupDamaged, "chunk %016x of backup %d has lines of the erased organization %q: run `genswitch backup erase`", location.Chunk.Id, location.Sequence, org))
+	}
+	return err
 }
 
 // recordDamage returns err unless it is about a missing or damaged object.
