@@ -6,8 +6,10 @@
 
 **Cause** A manifest that could not be read counted as one that needs no build.
 
-**Still open** The activation now warns that the route may be older, which is no fix, so the script accepts no warning. To wait, the restore would have to store the route, which only the manifest has.
+**Failed fix** The activation warned that the route may be older, and still opened with it.
 
-**Test** `backup.TestActivationWarnsOfAPrunedManifest`, and the case of this name.
+**Fix** From cluster version 2 on, the map keeps the generations and the route of the last complete backup while they wait for a build. An activation uses those if the manifest is missing or damaged.
 
-**Cost** The operator must cut over. The warning also appears if the target has the backup's route already.
+**Test** `backup.TestActivationWaitsForThePendingRouteOfAPrunedManifest`, and the case of this name.
+
+**Cost** A second copy of the schemes in the map during that build. The warning remains at version 1, and if the target has the backup's route already.

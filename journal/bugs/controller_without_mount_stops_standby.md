@@ -10,4 +10,4 @@
 
 **Test** `backup.TestFailingStandbyPrefersALeaderThatReadsItsRepository`, and the case of this name.
 
-**Cost** The standby stands still until the leadership has moved, and a promotion in that time is refused. Schedules and restores of one organization still fail on such a controller, and report that.
+**Cost** The standby stands still until the leadership has moved, and a promotion in that time is refused. [Schedules and restores of one organization](controller_without_mount_fails_schedule.md) were fixed later.

@@ -3,6 +3,7 @@
 That node leads the control group. --control restarts it with the mount. Needs root, for a mount namespace.
 """
 import pathlib
+import re
 import signal
 import tempfile
 
@@ -20,8 +21,8 @@ def restart_as_controller(cluster: Cluster, node: Process, hidden_directory: str
     for _ in range(20):
         assert cluster.wait_until_healthy()
         address = cluster.require_success("GET", "/v1/cluster")["control_leader"]
-        # A controller that cannot read a standby's repository passes the leadership on within seconds.
-        if address == node.get_flag("--listen") or hidden_directory and "a restore cannot load" in pathlib.Path(node.log_path).read_text():
+        # A controller that cannot read a repository passes the leadership on within seconds.
+        if address == node.get_flag("--listen") or hidden_directory and re.search("a restore cannot load|passing the control group", pathlib.Path(node.log_path).read_text()):
             return
         leader = next(other for other in cluster.nodes if other.get_flag("--listen") == address)
         leader.stop_process(signal.SIGTERM)

@@ -496,8 +496,10 @@ type ClusterMap struct {
 	SupersededNonce uint64 `protobuf:"fixed64,72,opt,name=superseded_nonce,json=supersededNonce,proto3" json:"superseded_nonce,omitempty"`
 	// The partitions that lay inside erased organizations. Their keys are gaps between those of partitions.
 	RemovedPartitionIds []uint32 `protobuf:"varint,135,rep,packed,name=removed_partition_ids,json=removedPartitionIds,proto3" json:"removed_partition_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From cluster version 2 on: set while the route of a cluster restore's last complete backup waits for a build.
+	PendingRoute  *PendingRoute `protobuf:"bytes,141,opt,name=pending_route,json=pendingRoute,proto3" json:"pending_route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -719,6 +721,68 @@ func (x *ClusterMap) GetRemovedPartitionIds() []uint32 {
 	return nil
 }
 
+func (x *ClusterMap) GetPendingRoute() *PendingRoute {
+	if x != nil {
+		return x.PendingRoute
+	}
+	return nil
+}
+
+// What a restore still needs of a manifest, which may be pruned meanwhile.
+type PendingRoute struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Restore.position with that backup.
+	Position string `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Only the generations and the route.
+	Manifest      *BackupManifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingRoute) Reset() {
+	*x = PendingRoute{}
+	mi := &file_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingRoute) ProtoMessage() {}
+
+func (x *PendingRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingRoute.ProtoReflect.Descriptor instead.
+func (*PendingRoute) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PendingRoute) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *PendingRoute) GetManifest() *BackupManifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
 // The changes from one cluster map to another.
 type MapDelta struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -736,7 +800,7 @@ type MapDelta struct {
 
 func (x *MapDelta) Reset() {
 	*x = MapDelta{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +812,7 @@ func (x *MapDelta) String() string {
 func (*MapDelta) ProtoMessage() {}
 
 func (x *MapDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +825,7 @@ func (x *MapDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapDelta.ProtoReflect.Descriptor instead.
 func (*MapDelta) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MapDelta) GetBaseVersion() uint64 {
@@ -818,7 +882,7 @@ type ListRun struct {
 
 func (x *ListRun) Reset() {
 	*x = ListRun{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +894,7 @@ func (x *ListRun) String() string {
 func (*ListRun) ProtoMessage() {}
 
 func (x *ListRun) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +907,7 @@ func (x *ListRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRun.ProtoReflect.Descriptor instead.
 func (*ListRun) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRun) GetLiteralCount() uint32 {
@@ -880,7 +944,7 @@ type ControlCommand struct {
 
 func (x *ControlCommand) Reset() {
 	*x = ControlCommand{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +956,7 @@ func (x *ControlCommand) String() string {
 func (*ControlCommand) ProtoMessage() {}
 
 func (x *ControlCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +969,7 @@ func (x *ControlCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCommand.ProtoReflect.Descriptor instead.
 func (*ControlCommand) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControlCommand) GetExpectedVersion() uint64 {
@@ -940,7 +1004,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1016,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1029,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControlState) GetAppliedIndex() uint64 {
@@ -996,7 +1060,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1072,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1085,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeIdentity) GetNodeId() uint64 {
@@ -1056,7 +1120,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1132,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1145,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchMapRequest) GetKnownVersion() uint64 {
@@ -1117,7 +1181,7 @@ type WatchMapResponse struct {
 
 func (x *WatchMapResponse) Reset() {
 	*x = WatchMapResponse{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1193,7 @@ func (x *WatchMapResponse) String() string {
 func (*WatchMapResponse) ProtoMessage() {}
 
 func (x *WatchMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1206,7 @@ func (x *WatchMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapResponse.ProtoReflect.Descriptor instead.
 func (*WatchMapResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchMapResponse) GetMap() *ClusterMap {
@@ -1176,7 +1240,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1252,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1265,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeNodeRequest) GetGroupIds() []uint32 {
@@ -1277,7 +1341,7 @@ type GroupInfo struct {
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1353,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1366,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupInfo) GetId() uint32 {
@@ -1458,7 +1522,7 @@ type DescribeNodeResponse struct {
 
 func (x *DescribeNodeResponse) Reset() {
 	*x = DescribeNodeResponse{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1534,7 @@ func (x *DescribeNodeResponse) String() string {
 func (*DescribeNodeResponse) ProtoMessage() {}
 
 func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1547,7 @@ func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DescribeNodeResponse) GetNode() *NodeInfo {
@@ -1551,7 +1615,7 @@ type CheckNodeRequest struct {
 
 func (x *CheckNodeRequest) Reset() {
 	*x = CheckNodeRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1627,7 @@ func (x *CheckNodeRequest) String() string {
 func (*CheckNodeRequest) ProtoMessage() {}
 
 func (x *CheckNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1640,7 @@ func (x *CheckNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckNodeRequest.ProtoReflect.Descriptor instead.
 func (*CheckNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckNodeRequest) GetPeerNodeIds() []uint64 {
@@ -1596,7 +1660,7 @@ type CheckNodeResponse struct {
 
 func (x *CheckNodeResponse) Reset() {
 	*x = CheckNodeResponse{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1672,7 @@ func (x *CheckNodeResponse) String() string {
 func (*CheckNodeResponse) ProtoMessage() {}
 
 func (x *CheckNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1685,7 @@ func (x *CheckNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckNodeResponse.ProtoReflect.Descriptor instead.
 func (*CheckNodeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckNodeResponse) GetUnreachableNodeIds() []uint64 {
@@ -1648,7 +1712,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1724,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1737,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BootstrapRequest) GetMap() *ClusterMap {
@@ -1700,7 +1764,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1776,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1789,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BootstrapResponse) GetIsRefused() bool {
@@ -1743,7 +1807,7 @@ type InspectNodeRequest struct {
 
 func (x *InspectNodeRequest) Reset() {
 	*x = InspectNodeRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1819,7 @@ func (x *InspectNodeRequest) String() string {
 func (*InspectNodeRequest) ProtoMessage() {}
 
 func (x *InspectNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1832,7 @@ func (x *InspectNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectNodeRequest.ProtoReflect.Descriptor instead.
 func (*InspectNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 type InspectNodeResponse struct {
@@ -1795,7 +1859,7 @@ type InspectNodeResponse struct {
 
 func (x *InspectNodeResponse) Reset() {
 	*x = InspectNodeResponse{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1871,7 @@ func (x *InspectNodeResponse) String() string {
 func (*InspectNodeResponse) ProtoMessage() {}
 
 func (x *InspectNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1884,7 @@ func (x *InspectNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectNodeResponse.ProtoReflect.Descriptor instead.
 func (*InspectNodeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InspectNodeResponse) GetNode() *NodeInfo {
@@ -1898,7 +1962,7 @@ type InspectedPartition struct {
 
 func (x *InspectedPartition) Reset() {
 	*x = InspectedPartition{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1974,7 @@ func (x *InspectedPartition) String() string {
 func (*InspectedPartition) ProtoMessage() {}
 
 func (x *InspectedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1987,7 @@ func (x *InspectedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedPartition.ProtoReflect.Descriptor instead.
 func (*InspectedPartition) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InspectedPartition) GetRange() *KeyRange {
@@ -1972,7 +2036,7 @@ type RecoverNodeRequest struct {
 
 func (x *RecoverNodeRequest) Reset() {
 	*x = RecoverNodeRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2048,7 @@ func (x *RecoverNodeRequest) String() string {
 func (*RecoverNodeRequest) ProtoMessage() {}
 
 func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2061,7 @@ func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverNodeRequest) GetRecoveryNumber() uint64 {
@@ -2050,7 +2114,7 @@ type RecoverNodeResponse struct {
 
 func (x *RecoverNodeResponse) Reset() {
 	*x = RecoverNodeResponse{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2126,7 @@ func (x *RecoverNodeResponse) String() string {
 func (*RecoverNodeResponse) ProtoMessage() {}
 
 func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2139,7 @@ func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 type GenerationProgress struct {
@@ -2093,7 +2157,7 @@ type GenerationProgress struct {
 
 func (x *GenerationProgress) Reset() {
 	*x = GenerationProgress{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2169,7 @@ func (x *GenerationProgress) String() string {
 func (*GenerationProgress) ProtoMessage() {}
 
 func (x *GenerationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2182,7 @@ func (x *GenerationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationProgress.ProtoReflect.Descriptor instead.
 func (*GenerationProgress) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GenerationProgress) GetDocumentsDone() uint64 {
@@ -2186,7 +2250,7 @@ type GenerationInfo struct {
 
 func (x *GenerationInfo) Reset() {
 	*x = GenerationInfo{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2262,7 @@ func (x *GenerationInfo) String() string {
 func (*GenerationInfo) ProtoMessage() {}
 
 func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2275,7 @@ func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationInfo.ProtoReflect.Descriptor instead.
 func (*GenerationInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GenerationInfo) GetId() uint64 {
@@ -2299,7 +2363,7 @@ type CreateGenerationRequest struct {
 
 func (x *CreateGenerationRequest) Reset() {
 	*x = CreateGenerationRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2375,7 @@ func (x *CreateGenerationRequest) String() string {
 func (*CreateGenerationRequest) ProtoMessage() {}
 
 func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2388,7 @@ func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationRequest.ProtoReflect.Descriptor instead.
 func (*CreateGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateGenerationRequest) GetName() string {
@@ -2373,7 +2437,7 @@ type CreateGenerationResponse struct {
 
 func (x *CreateGenerationResponse) Reset() {
 	*x = CreateGenerationResponse{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2449,7 @@ func (x *CreateGenerationResponse) String() string {
 func (*CreateGenerationResponse) ProtoMessage() {}
 
 func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2462,7 @@ func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationResponse.ProtoReflect.Descriptor instead.
 func (*CreateGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateGenerationResponse) GetGeneration() *GenerationInfo {
@@ -2423,7 +2487,7 @@ type ListGenerationsRequest struct {
 
 func (x *ListGenerationsRequest) Reset() {
 	*x = ListGenerationsRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2499,7 @@ func (x *ListGenerationsRequest) String() string {
 func (*ListGenerationsRequest) ProtoMessage() {}
 
 func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2512,7 @@ func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*ListGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 type ListGenerationsResponse struct {
@@ -2460,7 +2524,7 @@ type ListGenerationsResponse struct {
 
 func (x *ListGenerationsResponse) Reset() {
 	*x = ListGenerationsResponse{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2536,7 @@ func (x *ListGenerationsResponse) String() string {
 func (*ListGenerationsResponse) ProtoMessage() {}
 
 func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2549,7 @@ func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsResponse.ProtoReflect.Descriptor instead.
 func (*ListGenerationsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListGenerationsResponse) GetGenerations() []*GenerationInfo {
@@ -2506,7 +2570,7 @@ type GetGenerationRequest struct {
 
 func (x *GetGenerationRequest) Reset() {
 	*x = GetGenerationRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2582,7 @@ func (x *GetGenerationRequest) String() string {
 func (*GetGenerationRequest) ProtoMessage() {}
 
 func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2595,7 @@ func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenerationRequest.ProtoReflect.Descriptor instead.
 func (*GetGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetGenerationRequest) GetName() string {
@@ -2561,7 +2625,7 @@ type SetGenerationPausedRequest struct {
 
 func (x *SetGenerationPausedRequest) Reset() {
 	*x = SetGenerationPausedRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2637,7 @@ func (x *SetGenerationPausedRequest) String() string {
 func (*SetGenerationPausedRequest) ProtoMessage() {}
 
 func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2650,7 @@ func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGenerationPausedRequest.ProtoReflect.Descriptor instead.
 func (*SetGenerationPausedRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetGenerationPausedRequest) GetName() string {
@@ -2631,7 +2695,7 @@ type DropGenerationRequest struct {
 
 func (x *DropGenerationRequest) Reset() {
 	*x = DropGenerationRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2707,7 @@ func (x *DropGenerationRequest) String() string {
 func (*DropGenerationRequest) ProtoMessage() {}
 
 func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2720,7 @@ func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationRequest.ProtoReflect.Descriptor instead.
 func (*DropGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DropGenerationRequest) GetName() string {
@@ -2702,7 +2766,7 @@ type DropGenerationResponse struct {
 
 func (x *DropGenerationResponse) Reset() {
 	*x = DropGenerationResponse{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2778,7 @@ func (x *DropGenerationResponse) String() string {
 func (*DropGenerationResponse) ProtoMessage() {}
 
 func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2791,7 @@ func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationResponse.ProtoReflect.Descriptor instead.
 func (*DropGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 type VerifyGenerationRequest struct {
@@ -2739,7 +2803,7 @@ type VerifyGenerationRequest struct {
 
 func (x *VerifyGenerationRequest) Reset() {
 	*x = VerifyGenerationRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2815,7 @@ func (x *VerifyGenerationRequest) String() string {
 func (*VerifyGenerationRequest) ProtoMessage() {}
 
 func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2828,7 @@ func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyGenerationRequest.ProtoReflect.Descriptor instead.
 func (*VerifyGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VerifyGenerationRequest) GetName() string {
@@ -2789,7 +2853,7 @@ type CutoverRequest struct {
 
 func (x *CutoverRequest) Reset() {
 	*x = CutoverRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2865,7 @@ func (x *CutoverRequest) String() string {
 func (*CutoverRequest) ProtoMessage() {}
 
 func (x *CutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2878,7 @@ func (x *CutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverRequest.ProtoReflect.Descriptor instead.
 func (*CutoverRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CutoverRequest) GetName() string {
@@ -2863,7 +2927,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2939,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2952,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Stage) GetPercent() float64 {
@@ -2917,7 +2981,7 @@ type CutoverResponse struct {
 
 func (x *CutoverResponse) Reset() {
 	*x = CutoverResponse{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +2993,7 @@ func (x *CutoverResponse) String() string {
 func (*CutoverResponse) ProtoMessage() {}
 
 func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3006,7 @@ func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverResponse.ProtoReflect.Descriptor instead.
 func (*CutoverResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CutoverResponse) GetRoute() *RouteInfo {
@@ -2972,7 +3036,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3048,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3061,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RollbackRequest) GetFrom() string {
@@ -3037,7 +3101,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3113,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3126,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetRouteRequest) GetIncludesSequence() bool {
@@ -3082,7 +3146,7 @@ type SplitOrgRequest struct {
 
 func (x *SplitOrgRequest) Reset() {
 	*x = SplitOrgRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3158,7 @@ func (x *SplitOrgRequest) String() string {
 func (*SplitOrgRequest) ProtoMessage() {}
 
 func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3171,7 @@ func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrgRequest.ProtoReflect.Descriptor instead.
 func (*SplitOrgRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SplitOrgRequest) GetOrg() string {
@@ -3134,7 +3198,7 @@ type SplitOrgResponse struct {
 
 func (x *SplitOrgResponse) Reset() {
 	*x = SplitOrgResponse{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3210,7 @@ func (x *SplitOrgResponse) String() string {
 func (*SplitOrgResponse) ProtoMessage() {}
 
 func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3223,7 @@ func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrgResponse.ProtoReflect.Descriptor instead.
 func (*SplitOrgResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SplitOrgResponse) GetPartitionIds() []uint32 {
@@ -3194,7 +3258,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3270,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3283,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RouteInfo) GetActive() string {
@@ -3304,7 +3368,7 @@ type AppendBatchRequest struct {
 
 func (x *AppendBatchRequest) Reset() {
 	*x = AppendBatchRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3380,7 @@ func (x *AppendBatchRequest) String() string {
 func (*AppendBatchRequest) ProtoMessage() {}
 
 func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3393,7 @@ func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
 func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AppendBatchRequest) GetRecord() *AppendRequest {
@@ -3356,7 +3420,7 @@ type AppendBatchResponse struct {
 
 func (x *AppendBatchResponse) Reset() {
 	*x = AppendBatchResponse{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3432,7 @@ func (x *AppendBatchResponse) String() string {
 func (*AppendBatchResponse) ProtoMessage() {}
 
 func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3445,7 @@ func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
 func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AppendBatchResponse) GetResponses() map[uint32]*AppendResponse {
@@ -3400,7 +3464,7 @@ type VerifyBatchRequest struct {
 
 func (x *VerifyBatchRequest) Reset() {
 	*x = VerifyBatchRequest{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3476,7 @@ func (x *VerifyBatchRequest) String() string {
 func (*VerifyBatchRequest) ProtoMessage() {}
 
 func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3489,7 @@ func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchRequest.ProtoReflect.Descriptor instead.
 func (*VerifyBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *VerifyBatchRequest) GetRequests() []*VerifyRequest {
@@ -3448,7 +3512,7 @@ type VerifyResult struct {
 
 func (x *VerifyResult) Reset() {
 	*x = VerifyResult{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3524,7 @@ func (x *VerifyResult) String() string {
 func (*VerifyResult) ProtoMessage() {}
 
 func (x *VerifyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3537,7 @@ func (x *VerifyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResult.ProtoReflect.Descriptor instead.
 func (*VerifyResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VerifyResult) GetResponse() *VerifyResponse {
@@ -3507,7 +3571,7 @@ type VerifyBatchResponse struct {
 
 func (x *VerifyBatchResponse) Reset() {
 	*x = VerifyBatchResponse{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3583,7 @@ func (x *VerifyBatchResponse) String() string {
 func (*VerifyBatchResponse) ProtoMessage() {}
 
 func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3596,7 @@ func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *VerifyBatchResponse) GetResults() []*VerifyResult {
@@ -3554,7 +3618,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3630,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3643,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -3617,7 +3681,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3693,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3706,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DrainStatus) GetNode() *NodeInfo {
@@ -3683,7 +3747,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3759,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3772,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RegisterNodeRequest) GetNode() *NodeInfo {
@@ -3740,7 +3804,7 @@ type RemoveNodesRequest struct {
 
 func (x *RemoveNodesRequest) Reset() {
 	*x = RemoveNodesRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +3816,7 @@ func (x *RemoveNodesRequest) String() string {
 func (*RemoveNodesRequest) ProtoMessage() {}
 
 func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +3829,7 @@ func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodesRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RemoveNodesRequest) GetNodeIds() []uint64 {
@@ -3817,7 +3881,7 @@ type RecoveredGroup struct {
 
 func (x *RecoveredGroup) Reset() {
 	*x = RecoveredGroup{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3893,7 @@ func (x *RecoveredGroup) String() string {
 func (*RecoveredGroup) ProtoMessage() {}
 
 func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3906,7 @@ func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
 func (*RecoveredGroup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RecoveredGroup) GetId() uint32 {
@@ -3875,7 +3939,7 @@ type FinishRecoveryRequest struct {
 
 func (x *FinishRecoveryRequest) Reset() {
 	*x = FinishRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +3951,7 @@ func (x *FinishRecoveryRequest) String() string {
 func (*FinishRecoveryRequest) ProtoMessage() {}
 
 func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +3964,7 @@ func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*FinishRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *FinishRecoveryRequest) GetRecoveryNumber() uint64 {
@@ -3948,7 +4012,7 @@ const file_control_proto_rawDesc = "" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
 	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
-	"\t_if_epoch\"\xb7\v\n" +
+	"\t_if_epoch\"\xf9\v\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3981,7 +4045,11 @@ const file_control_proto_rawDesc = "" +
 	"\bbranches\x18F \x03(\v2\x17.genswitch.v1.MapBranchR\bbranches\x120\n" +
 	"\x14last_request_version\x18G \x01(\x04R\x12lastRequestVersion\x12)\n" +
 	"\x10superseded_nonce\x18H \x01(\x06R\x0fsupersededNonce\x123\n" +
-	"\x15removed_partition_ids\x18\x87\x01 \x03(\rR\x13removedPartitionIdsJ\x04\b=\x10>\"\x97\x02\n" +
+	"\x15removed_partition_ids\x18\x87\x01 \x03(\rR\x13removedPartitionIds\x12@\n" +
+	"\rpending_route\x18\x8d\x01 \x01(\v2\x1a.genswitch.v1.PendingRouteR\fpendingRouteJ\x04\b=\x10>\"d\n" +
+	"\fPendingRoute\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\tR\bposition\x128\n" +
+	"\bmanifest\x18\x02 \x01(\v2\x1c.genswitch.v1.BackupManifestR\bmanifest\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
 	"\n" +
@@ -4297,7 +4365,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_control_proto_goTypes = []any{
 	(*NodeInfo)(nil),                     // 0: genswitch.v1.NodeInfo
 	(*Placement)(nil),                    // 1: genswitch.v1.Placement
@@ -4306,246 +4374,250 @@ var file_control_proto_goTypes = []any{
 	(*PartitionInfo)(nil),                // 4: genswitch.v1.PartitionInfo
 	(*RouteChange)(nil),                  // 5: genswitch.v1.RouteChange
 	(*ClusterMap)(nil),                   // 6: genswitch.v1.ClusterMap
-	(*MapDelta)(nil),                     // 7: genswitch.v1.MapDelta
-	(*ListRun)(nil),                      // 8: genswitch.v1.ListRun
-	(*ControlCommand)(nil),               // 9: genswitch.v1.ControlCommand
-	(*ControlState)(nil),                 // 10: genswitch.v1.ControlState
-	(*NodeIdentity)(nil),                 // 11: genswitch.v1.NodeIdentity
-	(*WatchMapRequest)(nil),              // 12: genswitch.v1.WatchMapRequest
-	(*WatchMapResponse)(nil),             // 13: genswitch.v1.WatchMapResponse
-	(*DescribeNodeRequest)(nil),          // 14: genswitch.v1.DescribeNodeRequest
-	(*GroupInfo)(nil),                    // 15: genswitch.v1.GroupInfo
-	(*DescribeNodeResponse)(nil),         // 16: genswitch.v1.DescribeNodeResponse
-	(*CheckNodeRequest)(nil),             // 17: genswitch.v1.CheckNodeRequest
-	(*CheckNodeResponse)(nil),            // 18: genswitch.v1.CheckNodeResponse
-	(*BootstrapRequest)(nil),             // 19: genswitch.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),            // 20: genswitch.v1.BootstrapResponse
-	(*InspectNodeRequest)(nil),           // 21: genswitch.v1.InspectNodeRequest
-	(*InspectNodeResponse)(nil),          // 22: genswitch.v1.InspectNodeResponse
-	(*InspectedPartition)(nil),           // 23: genswitch.v1.InspectedPartition
-	(*RecoverNodeRequest)(nil),           // 24: genswitch.v1.RecoverNodeRequest
-	(*RecoverNodeResponse)(nil),          // 25: genswitch.v1.RecoverNodeResponse
-	(*GenerationProgress)(nil),           // 26: genswitch.v1.GenerationProgress
-	(*GenerationInfo)(nil),               // 27: genswitch.v1.GenerationInfo
-	(*CreateGenerationRequest)(nil),      // 28: genswitch.v1.CreateGenerationRequest
-	(*CreateGenerationResponse)(nil),     // 29: genswitch.v1.CreateGenerationResponse
-	(*ListGenerationsRequest)(nil),       // 30: genswitch.v1.ListGenerationsRequest
-	(*ListGenerationsResponse)(nil),      // 31: genswitch.v1.ListGenerationsResponse
-	(*GetGenerationRequest)(nil),         // 32: genswitch.v1.GetGenerationRequest
-	(*SetGenerationPausedRequest)(nil),   // 33: genswitch.v1.SetGenerationPausedRequest
-	(*DropGenerationRequest)(nil),        // 34: genswitch.v1.DropGenerationRequest
-	(*DropGenerationResponse)(nil),       // 35: genswitch.v1.DropGenerationResponse
-	(*VerifyGenerationRequest)(nil),      // 36: genswitch.v1.VerifyGenerationRequest
-	(*CutoverRequest)(nil),               // 37: genswitch.v1.CutoverRequest
-	(*Stage)(nil),                        // 38: genswitch.v1.Stage
-	(*CutoverResponse)(nil),              // 39: genswitch.v1.CutoverResponse
-	(*RollbackRequest)(nil),              // 40: genswitch.v1.RollbackRequest
-	(*GetRouteRequest)(nil),              // 41: genswitch.v1.GetRouteRequest
-	(*SplitOrgRequest)(nil),              // 42: genswitch.v1.SplitOrgRequest
-	(*SplitOrgResponse)(nil),             // 43: genswitch.v1.SplitOrgResponse
-	(*RouteInfo)(nil),                    // 44: genswitch.v1.RouteInfo
-	(*AppendBatchRequest)(nil),           // 45: genswitch.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),          // 46: genswitch.v1.AppendBatchResponse
-	(*VerifyBatchRequest)(nil),           // 47: genswitch.v1.VerifyBatchRequest
-	(*VerifyResult)(nil),                 // 48: genswitch.v1.VerifyResult
-	(*VerifyBatchResponse)(nil),          // 49: genswitch.v1.VerifyBatchResponse
-	(*DrainNodeRequest)(nil),             // 50: genswitch.v1.DrainNodeRequest
-	(*DrainStatus)(nil),                  // 51: genswitch.v1.DrainStatus
-	(*RegisterNodeRequest)(nil),          // 52: genswitch.v1.RegisterNodeRequest
-	(*RemoveNodesRequest)(nil),           // 53: genswitch.v1.RemoveNodesRequest
-	(*RecoveredGroup)(nil),               // 54: genswitch.v1.RecoveredGroup
-	(*FinishRecoveryRequest)(nil),        // 55: genswitch.v1.FinishRecoveryRequest
-	nil,                                  // 56: genswitch.v1.InspectNodeResponse.PartitionsEntry
-	nil,                                  // 57: genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	nil,                                  // 58: genswitch.v1.AppendBatchResponse.ResponsesEntry
-	(*KeyRange)(nil),                     // 59: genswitch.v1.KeyRange
-	(*Configuration)(nil),                // 60: genswitch.v1.Configuration
-	(*SplitLimits)(nil),                  // 61: genswitch.v1.SplitLimits
-	(*Restore)(nil),                      // 62: genswitch.v1.Restore
-	(*BackupSchedule)(nil),               // 63: genswitch.v1.BackupSchedule
-	(*TokenRecord)(nil),                  // 64: genswitch.v1.TokenRecord
-	(*CommandHistory)(nil),               // 65: genswitch.v1.CommandHistory
-	(*MapBranch)(nil),                    // 66: genswitch.v1.MapBranch
-	(*RaftReplicaReport)(nil),            // 67: genswitch.v1.RaftReplicaReport
-	(*Split)(nil),                        // 68: genswitch.v1.Split
-	(*MapOrigin)(nil),                    // 69: genswitch.v1.MapOrigin
-	(*CommandIdentity)(nil),              // 70: genswitch.v1.CommandIdentity
-	(*GateResult)(nil),                   // 71: genswitch.v1.GateResult
-	(*Rollout)(nil),                      // 72: genswitch.v1.Rollout
-	(*AppendRequest)(nil),                // 73: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),                // 74: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),               // 75: genswitch.v1.VerifyResponse
-	(*RaftMembership)(nil),               // 76: genswitch.v1.RaftMembership
-	(*AppendResponse)(nil),               // 77: genswitch.v1.AppendResponse
-	(*DescribeVersionsRequest)(nil),      // 78: genswitch.v1.DescribeVersionsRequest
-	(*GetSequenceRequest)(nil),           // 79: genswitch.v1.GetSequenceRequest
-	(*EstimateBuildRequest)(nil),         // 80: genswitch.v1.EstimateBuildRequest
-	(*ChangeRestoreRequest)(nil),         // 81: genswitch.v1.ChangeRestoreRequest
-	(*ListRestoresRequest)(nil),          // 82: genswitch.v1.ListRestoresRequest
-	(*ListBackupsRequest)(nil),           // 83: genswitch.v1.ListBackupsRequest
-	(*BackupTaskRequest)(nil),            // 84: genswitch.v1.BackupTaskRequest
-	(*ChangeBackupSchedulesRequest)(nil), // 85: genswitch.v1.ChangeBackupSchedulesRequest
-	(*GetUpgradeStatusRequest)(nil),      // 86: genswitch.v1.GetUpgradeStatusRequest
-	(*FinalizeUpgradeRequest)(nil),       // 87: genswitch.v1.FinalizeUpgradeRequest
-	(*ListTokensRequest)(nil),            // 88: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),           // 89: genswitch.v1.RevokeTokenRequest
-	(*DescribeVersionsResponse)(nil),     // 90: genswitch.v1.DescribeVersionsResponse
-	(*GetSequenceResponse)(nil),          // 91: genswitch.v1.GetSequenceResponse
-	(*BuildEstimate)(nil),                // 92: genswitch.v1.BuildEstimate
-	(*ListRestoresResponse)(nil),         // 93: genswitch.v1.ListRestoresResponse
-	(*ListBackupsResponse)(nil),          // 94: genswitch.v1.ListBackupsResponse
-	(*BackupTask)(nil),                   // 95: genswitch.v1.BackupTask
-	(*BackupScheduleList)(nil),           // 96: genswitch.v1.BackupScheduleList
-	(*UpgradeStatus)(nil),                // 97: genswitch.v1.UpgradeStatus
-	(*ListTokensResponse)(nil),           // 98: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),          // 99: genswitch.v1.RevokeTokenResponse
+	(*PendingRoute)(nil),                 // 7: genswitch.v1.PendingRoute
+	(*MapDelta)(nil),                     // 8: genswitch.v1.MapDelta
+	(*ListRun)(nil),                      // 9: genswitch.v1.ListRun
+	(*ControlCommand)(nil),               // 10: genswitch.v1.ControlCommand
+	(*ControlState)(nil),                 // 11: genswitch.v1.ControlState
+	(*NodeIdentity)(nil),                 // 12: genswitch.v1.NodeIdentity
+	(*WatchMapRequest)(nil),              // 13: genswitch.v1.WatchMapRequest
+	(*WatchMapResponse)(nil),             // 14: genswitch.v1.WatchMapResponse
+	(*DescribeNodeRequest)(nil),          // 15: genswitch.v1.DescribeNodeRequest
+	(*GroupInfo)(nil),                    // 16: genswitch.v1.GroupInfo
+	(*DescribeNodeResponse)(nil),         // 17: genswitch.v1.DescribeNodeResponse
+	(*CheckNodeRequest)(nil),             // 18: genswitch.v1.CheckNodeRequest
+	(*CheckNodeResponse)(nil),            // 19: genswitch.v1.CheckNodeResponse
+	(*BootstrapRequest)(nil),             // 20: genswitch.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),            // 21: genswitch.v1.BootstrapResponse
+	(*InspectNodeRequest)(nil),           // 22: genswitch.v1.InspectNodeRequest
+	(*InspectNodeResponse)(nil),          // 23: genswitch.v1.InspectNodeResponse
+	(*InspectedPartition)(nil),           // 24: genswitch.v1.InspectedPartition
+	(*RecoverNodeRequest)(nil),           // 25: genswitch.v1.RecoverNodeRequest
+	(*RecoverNodeResponse)(nil),          // 26: genswitch.v1.RecoverNodeResponse
+	(*GenerationProgress)(nil),           // 27: genswitch.v1.GenerationProgress
+	(*GenerationInfo)(nil),               // 28: genswitch.v1.GenerationInfo
+	(*CreateGenerationRequest)(nil),      // 29: genswitch.v1.CreateGenerationRequest
+	(*CreateGenerationResponse)(nil),     // 30: genswitch.v1.CreateGenerationResponse
+	(*ListGenerationsRequest)(nil),       // 31: genswitch.v1.ListGenerationsRequest
+	(*ListGenerationsResponse)(nil),      // 32: genswitch.v1.ListGenerationsResponse
+	(*GetGenerationRequest)(nil),         // 33: genswitch.v1.GetGenerationRequest
+	(*SetGenerationPausedRequest)(nil),   // 34: genswitch.v1.SetGenerationPausedRequest
+	(*DropGenerationRequest)(nil),        // 35: genswitch.v1.DropGenerationRequest
+	(*DropGenerationResponse)(nil),       // 36: genswitch.v1.DropGenerationResponse
+	(*VerifyGenerationRequest)(nil),      // 37: genswitch.v1.VerifyGenerationRequest
+	(*CutoverRequest)(nil),               // 38: genswitch.v1.CutoverRequest
+	(*Stage)(nil),                        // 39: genswitch.v1.Stage
+	(*CutoverResponse)(nil),              // 40: genswitch.v1.CutoverResponse
+	(*RollbackRequest)(nil),              // 41: genswitch.v1.RollbackRequest
+	(*GetRouteRequest)(nil),              // 42: genswitch.v1.GetRouteRequest
+	(*SplitOrgRequest)(nil),              // 43: genswitch.v1.SplitOrgRequest
+	(*SplitOrgResponse)(nil),             // 44: genswitch.v1.SplitOrgResponse
+	(*RouteInfo)(nil),                    // 45: genswitch.v1.RouteInfo
+	(*AppendBatchRequest)(nil),           // 46: genswitch.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),          // 47: genswitch.v1.AppendBatchResponse
+	(*VerifyBatchRequest)(nil),           // 48: genswitch.v1.VerifyBatchRequest
+	(*VerifyResult)(nil),                 // 49: genswitch.v1.VerifyResult
+	(*VerifyBatchResponse)(nil),          // 50: genswitch.v1.VerifyBatchResponse
+	(*DrainNodeRequest)(nil),             // 51: genswitch.v1.DrainNodeRequest
+	(*DrainStatus)(nil),                  // 52: genswitch.v1.DrainStatus
+	(*RegisterNodeRequest)(nil),          // 53: genswitch.v1.RegisterNodeRequest
+	(*RemoveNodesRequest)(nil),           // 54: genswitch.v1.RemoveNodesRequest
+	(*RecoveredGroup)(nil),               // 55: genswitch.v1.RecoveredGroup
+	(*FinishRecoveryRequest)(nil),        // 56: genswitch.v1.FinishRecoveryRequest
+	nil,                                  // 57: genswitch.v1.InspectNodeResponse.PartitionsEntry
+	nil,                                  // 58: genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	nil,                                  // 59: genswitch.v1.AppendBatchResponse.ResponsesEntry
+	(*KeyRange)(nil),                     // 60: genswitch.v1.KeyRange
+	(*Configuration)(nil),                // 61: genswitch.v1.Configuration
+	(*SplitLimits)(nil),                  // 62: genswitch.v1.SplitLimits
+	(*Restore)(nil),                      // 63: genswitch.v1.Restore
+	(*BackupSchedule)(nil),               // 64: genswitch.v1.BackupSchedule
+	(*TokenRecord)(nil),                  // 65: genswitch.v1.TokenRecord
+	(*CommandHistory)(nil),               // 66: genswitch.v1.CommandHistory
+	(*MapBranch)(nil),                    // 67: genswitch.v1.MapBranch
+	(*BackupManifest)(nil),               // 68: genswitch.v1.BackupManifest
+	(*RaftReplicaReport)(nil),            // 69: genswitch.v1.RaftReplicaReport
+	(*Split)(nil),                        // 70: genswitch.v1.Split
+	(*MapOrigin)(nil),                    // 71: genswitch.v1.MapOrigin
+	(*CommandIdentity)(nil),              // 72: genswitch.v1.CommandIdentity
+	(*GateResult)(nil),                   // 73: genswitch.v1.GateResult
+	(*Rollout)(nil),                      // 74: genswitch.v1.Rollout
+	(*AppendRequest)(nil),                // 75: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),                // 76: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),               // 77: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),               // 78: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),               // 79: genswitch.v1.AppendResponse
+	(*DescribeVersionsRequest)(nil),      // 80: genswitch.v1.DescribeVersionsRequest
+	(*GetSequenceRequest)(nil),           // 81: genswitch.v1.GetSequenceRequest
+	(*EstimateBuildRequest)(nil),         // 82: genswitch.v1.EstimateBuildRequest
+	(*ChangeRestoreRequest)(nil),         // 83: genswitch.v1.ChangeRestoreRequest
+	(*ListRestoresRequest)(nil),          // 84: genswitch.v1.ListRestoresRequest
+	(*ListBackupsRequest)(nil),           // 85: genswitch.v1.ListBackupsRequest
+	(*BackupTaskRequest)(nil),            // 86: genswitch.v1.BackupTaskRequest
+	(*ChangeBackupSchedulesRequest)(nil), // 87: genswitch.v1.ChangeBackupSchedulesRequest
+	(*GetUpgradeStatusRequest)(nil),      // 88: genswitch.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),       // 89: genswitch.v1.FinalizeUpgradeRequest
+	(*ListTokensRequest)(nil),            // 90: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),           // 91: genswitch.v1.RevokeTokenRequest
+	(*DescribeVersionsResponse)(nil),     // 92: genswitch.v1.DescribeVersionsResponse
+	(*GetSequenceResponse)(nil),          // 93: genswitch.v1.GetSequenceResponse
+	(*BuildEstimate)(nil),                // 94: genswitch.v1.BuildEstimate
+	(*ListRestoresResponse)(nil),         // 95: genswitch.v1.ListRestoresResponse
+	(*ListBackupsResponse)(nil),          // 96: genswitch.v1.ListBackupsResponse
+	(*BackupTask)(nil),                   // 97: genswitch.v1.BackupTask
+	(*BackupScheduleList)(nil),           // 98: genswitch.v1.BackupScheduleList
+	(*UpgradeStatus)(nil),                // 99: genswitch.v1.UpgradeStatus
+	(*ListTokensResponse)(nil),           // 100: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),          // 101: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,   // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
 	2,   // 1: genswitch.v1.Placement.queued_moves:type_name -> genswitch.v1.ReplicaMove
-	59,  // 2: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
+	60,  // 2: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
 	1,   // 3: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
 	0,   // 4: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
 	4,   // 5: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
 	1,   // 6: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
-	60,  // 7: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
-	60,  // 8: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
+	61,  // 7: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
+	61,  // 8: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
 	5,   // 9: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
 	0,   // 10: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
 	3,   // 11: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
-	61,  // 12: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
+	62,  // 12: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
 	0,   // 13: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
-	62,  // 14: genswitch.v1.ClusterMap.ended_restores:type_name -> genswitch.v1.Restore
-	63,  // 15: genswitch.v1.ClusterMap.backup_schedules:type_name -> genswitch.v1.BackupSchedule
-	64,  // 16: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
-	65,  // 17: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
-	66,  // 18: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
-	6,   // 19: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
-	8,   // 20: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
-	8,   // 21: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
-	6,   // 22: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	7,   // 23: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
-	6,   // 24: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	6,   // 25: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	7,   // 26: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,   // 27: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
-	0,   // 28: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15,  // 29: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	0,   // 30: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	6,   // 31: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	0,   // 32: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	67,  // 33: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	56,  // 34: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
-	0,   // 35: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	59,  // 36: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	68,  // 37: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	69,  // 38: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
-	57,  // 39: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	6,   // 40: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
-	26,  // 41: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	70,  // 42: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	27,  // 43: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	27,  // 44: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	70,  // 45: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	70,  // 46: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	38,  // 47: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	70,  // 48: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	44,  // 49: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	71,  // 50: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	70,  // 51: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	72,  // 52: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	73,  // 53: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,   // 54: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	58,  // 55: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	74,  // 56: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	75,  // 57: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	48,  // 58: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	70,  // 59: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,   // 60: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,   // 61: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,   // 62: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,   // 63: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
-	54,  // 64: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	23,  // 65: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	76,  // 66: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	77,  // 67: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12,  // 68: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14,  // 69: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17,  // 70: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	19,  // 71: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	21,  // 72: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	24,  // 73: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	78,  // 74: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
-	45,  // 75: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47,  // 76: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	79,  // 77: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	28,  // 78: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	30,  // 79: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	32,  // 80: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	33,  // 81: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	34,  // 82: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	80,  // 83: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
-	36,  // 84: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37,  // 85: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40,  // 86: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41,  // 87: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42,  // 88: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52,  // 89: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50,  // 90: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53,  // 91: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55,  // 92: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,   // 93: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	81,  // 94: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
-	82,  // 95: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
-	83,  // 96: genswitch.v1.Control.ListBackups:input_type -> genswitch.v1.ListBackupsRequest
-	84,  // 97: genswitch.v1.Control.RunBackupTask:input_type -> genswitch.v1.BackupTaskRequest
-	85,  // 98: genswitch.v1.Control.ChangeBackupSchedules:input_type -> genswitch.v1.ChangeBackupSchedulesRequest
-	86,  // 99: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
-	87,  // 100: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
-	64,  // 101: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	88,  // 102: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	89,  // 103: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13,  // 104: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16,  // 105: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18,  // 106: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20,  // 107: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22,  // 108: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	25,  // 109: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	90,  // 110: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
-	46,  // 111: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49,  // 112: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	91,  // 113: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	29,  // 114: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	31,  // 115: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	27,  // 116: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	27,  // 117: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	35,  // 118: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	92,  // 119: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
-	71,  // 120: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39,  // 121: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44,  // 122: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44,  // 123: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43,  // 124: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,   // 125: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51,  // 126: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,   // 127: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,   // 128: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,   // 129: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	62,  // 130: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
-	93,  // 131: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
-	94,  // 132: genswitch.v1.Control.ListBackups:output_type -> genswitch.v1.ListBackupsResponse
-	95,  // 133: genswitch.v1.Control.RunBackupTask:output_type -> genswitch.v1.BackupTask
-	96,  // 134: genswitch.v1.Control.ChangeBackupSchedules:output_type -> genswitch.v1.BackupScheduleList
-	97,  // 135: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
-	97,  // 136: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
-	64,  // 137: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	98,  // 138: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	99,  // 139: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	104, // [104:140] is the sub-list for method output_type
-	68,  // [68:104] is the sub-list for method input_type
-	68,  // [68:68] is the sub-list for extension type_name
-	68,  // [68:68] is the sub-list for extension extendee
-	0,   // [0:68] is the sub-list for field type_name
+	63,  // 14: genswitch.v1.ClusterMap.ended_restores:type_name -> genswitch.v1.Restore
+	64,  // 15: genswitch.v1.ClusterMap.backup_schedules:type_name -> genswitch.v1.BackupSchedule
+	65,  // 16: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
+	66,  // 17: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
+	67,  // 18: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
+	7,   // 19: genswitch.v1.ClusterMap.pending_route:type_name -> genswitch.v1.PendingRoute
+	68,  // 20: genswitch.v1.PendingRoute.manifest:type_name -> genswitch.v1.BackupManifest
+	6,   // 21: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	9,   // 22: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	9,   // 23: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,   // 24: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	8,   // 25: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,   // 26: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,   // 27: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	8,   // 28: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,   // 29: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
+	0,   // 30: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	16,  // 31: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	0,   // 32: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	6,   // 33: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	0,   // 34: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	69,  // 35: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	57,  // 36: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	0,   // 37: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	60,  // 38: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	70,  // 39: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	71,  // 40: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
+	58,  // 41: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	6,   // 42: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
+	27,  // 43: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	72,  // 44: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	28,  // 45: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	28,  // 46: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	72,  // 47: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	72,  // 48: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	39,  // 49: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	72,  // 50: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	45,  // 51: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	73,  // 52: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	72,  // 53: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	74,  // 54: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	75,  // 55: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,   // 56: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	59,  // 57: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	76,  // 58: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	77,  // 59: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	49,  // 60: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	72,  // 61: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,   // 62: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,   // 63: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,   // 64: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,   // 65: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
+	55,  // 66: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	24,  // 67: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	78,  // 68: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	79,  // 69: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	13,  // 70: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	15,  // 71: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	18,  // 72: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	20,  // 73: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	22,  // 74: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	25,  // 75: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	80,  // 76: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
+	46,  // 77: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	48,  // 78: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	81,  // 79: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	29,  // 80: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	31,  // 81: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	33,  // 82: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	34,  // 83: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	35,  // 84: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	82,  // 85: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
+	37,  // 86: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	38,  // 87: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	41,  // 88: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	42,  // 89: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	43,  // 90: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	53,  // 91: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	51,  // 92: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	54,  // 93: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	56,  // 94: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,   // 95: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	83,  // 96: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
+	84,  // 97: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
+	85,  // 98: genswitch.v1.Control.ListBackups:input_type -> genswitch.v1.ListBackupsRequest
+	86,  // 99: genswitch.v1.Control.RunBackupTask:input_type -> genswitch.v1.BackupTaskRequest
+	87,  // 100: genswitch.v1.Control.ChangeBackupSchedules:input_type -> genswitch.v1.ChangeBackupSchedulesRequest
+	88,  // 101: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
+	89,  // 102: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
+	65,  // 103: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	90,  // 104: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	91,  // 105: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	14,  // 106: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	17,  // 107: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	19,  // 108: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	21,  // 109: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	23,  // 110: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	26,  // 111: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	92,  // 112: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
+	47,  // 113: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	50,  // 114: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	93,  // 115: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	30,  // 116: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	32,  // 117: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	28,  // 118: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	28,  // 119: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	36,  // 120: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	94,  // 121: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
+	73,  // 122: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	40,  // 123: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	45,  // 124: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	45,  // 125: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	44,  // 126: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,   // 127: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	52,  // 128: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,   // 129: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,   // 130: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,   // 131: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	63,  // 132: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
+	95,  // 133: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
+	96,  // 134: genswitch.v1.Control.ListBackups:output_type -> genswitch.v1.ListBackupsResponse
+	97,  // 135: genswitch.v1.Control.RunBackupTask:output_type -> genswitch.v1.BackupTask
+	98,  // 136: genswitch.v1.Control.ChangeBackupSchedules:output_type -> genswitch.v1.BackupScheduleList
+	99,  // 137: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
+	99,  // 138: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
+	65,  // 139: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	100, // 140: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	101, // 141: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	106, // [106:142] is the sub-list for method output_type
+	70,  // [70:106] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4565,18 +4637,18 @@ func file_control_proto_init() {
 	file_token_proto_init()
 	file_version_proto_init()
 	file_control_proto_msgTypes[5].OneofWrappers = []any{}
-	file_control_proto_msgTypes[26].OneofWrappers = []any{}
-	file_control_proto_msgTypes[32].OneofWrappers = []any{}
-	file_control_proto_msgTypes[34].OneofWrappers = []any{}
-	file_control_proto_msgTypes[37].OneofWrappers = []any{}
-	file_control_proto_msgTypes[40].OneofWrappers = []any{}
+	file_control_proto_msgTypes[27].OneofWrappers = []any{}
+	file_control_proto_msgTypes[33].OneofWrappers = []any{}
+	file_control_proto_msgTypes[35].OneofWrappers = []any{}
+	file_control_proto_msgTypes[38].OneofWrappers = []any{}
+	file_control_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

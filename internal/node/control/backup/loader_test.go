@@ -274,6 +274,27 @@ func TestActivationWarnsOfAPrunedManifest(t *testing.T) {
 	require.Contains(t, activated.Warning, "the route may be older")
 }
 
+func TestActivationWaitsForThePendingRouteOfAPrunedManifest(t *testing.T) {
+	f := newFixture(t)
+	f.addLoadedRestore(&pb.RestoreSource{Url: f.url, Sequence: 1}, false)
+	isBuilt := false
+	f.MirrorGenerations = func(*pb.ClusterMap, *pb.BackupManifest) (bool, error) { return isBuilt, nil }
+	_, err := f.mirrorLoadedBackup(t.Context(), f.getStandby())
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "backups")))
+	waiting, err := f.requestActivation()
+	require.NoError(t, err)
+	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_IDLE, waiting.Phase)
+	require.Empty(t, waiting.Warning)
+	for _, isBuilt = range []bool{false, true} {
+		l := &loader{job: &job{Coordinator: f.Coordinator}, restoreID: "standby", source: f.getStandby().Source}
+		isCurrent, err := l.loadNextBackups(t.Context(), f.getStandby())
+		require.NoError(t, err)
+		require.Equal(t, isBuilt, isCurrent)
+	}
+	require.Nil(t, f.Restores.Watcher.GetMap().Encoded.PendingRoute)
+}
+
 func TestActivationLeavesATransientErrorToTheLoader(t *testing.T) {
 	f := newFixture(t)
 	f.addLoadedRestore(&pb.RestoreSource{Url: f.url, Sequence: 1}, false)

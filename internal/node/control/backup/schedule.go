@@ -146,7 +146,7 @@ func computeScheduleDelay(now, lastTime time.Time, interval time.Duration, lastR
 
 // openScheduledJob creates no repository, as setSchedule has. A controller without the mount would create one in its local directory.
 func (c *Coordinator) openScheduledJob(ctx context.Context, url string) (*job, error) {
-	j, err := c.openJob(ctx, url, false)
+	j, err := c.openJobOrPassLeadership(ctx, url)
 	if apierror.HasCode(err, apierror.NotFound) {
 		return nil, apierror.New(apierror.NotFound, "%s: mount it on the node that leads the control group, or repeat `genswitch backup schedule` if it has been deleted", describeFailure(err))
 	} else if err != nil {

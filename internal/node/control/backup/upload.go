@@ -61,7 +61,7 @@ func (l *loader) runUpload(ctx context.Context, current *pb.Restore, plan *uploa
 		// The generations and the route change in the same map as the last complete backup, so no activation finds those of another.
 		_, err := l.Restores.ChangeRestore(ctx, &pb.ChangeRestoreRequest{Id: l.restoreID, Change: &pb.ChangeRestoreRequest_Commit{Commit: commit}}, func(next *pb.ClusterMap) (err error) {
 			if err = l.checkSource(next); err == nil && current.Org == "" && plan.manifest != nil {
-				_, err = l.MirrorGenerations(next, plan.manifest)
+				_, err = l.applyManifestRoute(next, plan.manifest, plan.position)
 			}
 			return err
 		})

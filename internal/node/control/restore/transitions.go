@@ -288,6 +288,9 @@ func endRestore(next *pb.ClusterMap, restore *pb.Restore, worked *pb.Configurati
 
 func moveToEndedRestores(next *pb.ClusterMap, restore *pb.Restore, phase pb.RestorePhase) {
 	restore.Phase, restore.IsActivationRequested, restore.EndRevision = phase, false, next.Configuration.Revision+1
+	if restore.Org == "" {
+		next.PendingRoute = nil
+	}
 	next.Configuration.Restores = slices.DeleteFunc(next.Configuration.Restores, func(other *pb.Restore) bool { return other == restore })
 	next.EndedRestores = append(next.EndedRestores[max(0, len(next.EndedRestores)+1-maxEndedCount):], restore)
 }
