@@ -1,12 +1,12 @@
 """After `backup erase` has exited with 0, no restore may bring the organization back.
 
-The node that leads the control group has restarted without the repository's mount. The schedule fails, so the operator runs `backup erase`.
+The node that leads the control group has restarted without the repository's mount. `backup create` fails, so the operator runs `backup erase`.
 --control restarts the node with the mount. Needs root, for a mount namespace.
 """
 import tempfile
 
 from controller_without_mount_stops_standby import restart_as_controller
-from local_cluster import log_event, poll_until, run_case, start_cluster
+from local_cluster import log_event, run_case, start_cluster
 
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
@@ -14,10 +14,8 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         repository = f"file://{mount_point}/search"
         cluster.put_document("t-1", 1, "ticket", org="shop")
         assert cluster.run_command("backup", "create", repository)[0] == 0
-        assert cluster.run_command("backup", "schedule", repository, "--every", "1h")[0] == 0
         restart_as_controller(cluster, cluster.nodes[0], None if is_control else mount_point)
         if not is_control:
-            assert poll_until(lambda: "mount" in cluster.run_command("backup", "schedule")[1], 30)
             # This leaves an empty repository in the controller's local directory.
             assert "not the same storage" in cluster.run_command("backup", "create", repository)[1]
         cluster.require_success("DELETE", "/v1/orgs/shop")

@@ -48,9 +48,14 @@ func (r *Reader) checkPosition(ctx context.Context, current *clustermap.Map, sel
 	if !isInFuture(after) {
 		return nil
 	}
+	// The probe reads only a clock, so another organization's restore must not refuse it.
+	var closedOrgs []string
+	for _, running := range current.Configuration.GetRestores() {
+		closedOrgs = append(closedOrgs, running.Org)
+	}
 	for _, partitions := range [][]*clustermap.Partition{selected[:1], current.FindPartitions(keyspace.FullRange)} {
 		for _, partition := range partitions {
-			if reply, err := r.ReadPartition(ctx, partition, &pb.ReadChangesRequest{}); err != nil || reply.Clock >= uint64(after.Timestamp) {
+			if reply, err := r.ReadPartition(ctx, partition, &pb.ReadChangesRequest{OmittedOrgs: closedOrgs}); err != nil || reply.Clock >= uint64(after.Timestamp) {
 				return err
 			}
 		}

@@ -191,6 +191,24 @@ func TestVerificationFindsErasedLinesInAChunkThatWasPutBack(t *testing.T) {
 	require.EqualValues(t, 1, result.BackupCount)
 }
 
+func TestVerificationReadsWhatTheNextBackupWouldAdopt(t *testing.T) {
+	for _, isCheckpoint := range []bool{false, true} {
+		f, result := newFixture(t), &pb.BackupTask{}
+		f.addBackup(1, 1, 0)
+		base, j := &pb.BackupManifest{Kind: repository.KindBase, Sequence: 2}, f.newJob()
+		if f.addManifest(base, "shop"); isCheckpoint {
+			require.NoError(t, os.Remove(f.findObjects("bases/*")[0]))
+			require.NoError(t, j.repository.WriteCheckpoint(t.Context(), base))
+		}
+		require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))
+		f.damageObject("chunks/bases/*/*")
+		require.True(t, repository.IsDamaged(j.verifyBackups(t.Context(), 0, result)))
+		require.EqualValues(t, 1, result.BackupCount)
+		f.addBackup(2, 2, 0)
+		require.NoError(t, j.verifyBackups(t.Context(), 0, &pb.BackupTask{}))
+	}
+}
+
 func TestEmptyRepositoryNeedsASecondReader(t *testing.T) {
 	f := newFixture(t)
 	j := f.newJob()

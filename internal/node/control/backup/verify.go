@@ -54,6 +54,9 @@ func (j *job) verifyBackups(ctx context.Context, sequence uint64, result *pb.Bac
 		return err
 	}
 	if sequence == 0 {
+		if err := v.verifyNextBackup(ctx); err != nil {
+			return err
+		}
 		if err := v.verifyUnusedDirectories(ctx, last); err != nil {
 			return err
 		}
@@ -212,6 +215,34 @@ func (v *verification) verifyManifest(ctx context.Context, name manifestName) er
 	}
 	v.mutex.Unlock()
 	return cmp.Or(v.verifyChunks(ctx, manifest), v.verifyUnlistedChunks(ctx, manifest))
+}
+
+// verifyNextBackup checks what a later backup would adopt unread: a base that no backup starts from yet, and the chunks of checkpoints.
+func (v *verification) verifyNextBackup(ctx context.Context) error {
+	latest, err := v.repository.FindLatestSequence(ctx, repository.KindBackup)
+	latestBase, baseErr := v.repository.FindLatestSequence(ctx, repository.KindBase)
+	if err := cmp.Or(err, baseErr); err != nil {
+		return err
+	}
+	var firstSequence uint64
+	for _, manifest := range v.intact {
+		firstSequence = max(firstSequence, manifest.FirstSequence)
+	}
+	if latestBase > firstSequence {
+		if err := v.verifyManifest(ctx, manifestName{repository.KindBase, latestBase}); err != nil {
+			return err
+		}
+	}
+	for kind, finishedSequence := range map[pb.ManifestKind]uint64{repository.KindBackup: latest, repository.KindBase: max(latestBase, firstSequence)} {
+		checkpoint, err := v.repository.ReadCheckpoint(ctx, kind)
+		if err == nil && checkpoint.GetSequence() > finishedSequence {
+			err = v.verifyChunks(ctx, checkpoint)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // verifyUnusedDirectories is verifyUnlistedChunks for the backup after last, and for the bases that no backup starts from.
