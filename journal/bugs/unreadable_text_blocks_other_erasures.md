@@ -13,6 +13,4 @@ The damaged bytes stay where they are, since a peer with an intact copy may only
 
 **Cost** That file keeps its size until the document is edited, deleted or repaired. While it is due, a collection is repeated every 10 s, as before.
 
-**What it exposed** The scrub now truncates the log, so a node that was stopped meanwhile needs a snapshot, and no snapshot can be sent while that text is unreadable (`unreadable_text_keeps_replica_lagging`, open).
-Any other truncation did that before. An edit or a delete of the document ends it, so the error in the log now names the document.
-Sending a marker in place of the text was not built. The recipient may hold the only intact copy, and a fetch that only timed out would then destroy it.
+**What it exposed** The scrub now truncates the log, so a node that was stopped meanwhile needs a snapshot, [which that text blocked](unreadable_text_keeps_replica_lagging.md).

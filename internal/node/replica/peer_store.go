@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -13,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -54,7 +56,7 @@ func (c *Config) callPeers(ctx context.Context, partition *clustermap.Partition,
 }
 
 // fetchText implements store.Config.FetchText.
-func (c *Config) fetchText(key store.TextKey, encodedKey []byte) (record []byte, _ error) {
+func (c *Config) fetchText(key store.TextKey, encodedKey []byte) ([]byte, error) {
 	current := c.GetMap()
 	if current == nil {
 		return nil, errors.New("the node has no cluster map yet")
@@ -62,22 +64,45 @@ func (c *Config) fetchText(key store.TextKey, encodedKey []byte) (record []byte,
 	if current.Encoded.ReplicaCount == 1 {
 		return nil, store.ErrNoOtherReplica
 	}
+	return c.fetchTextOfPartition(current.FindPartition(key.Key), version.GetVersion(current.Configuration), encodedKey)
+}
+
+func (c *Config) fetchTextOfPartition(partition *clustermap.Partition, clusterVersion version.Version, encodedKey []byte) (record []byte, _ error) {
 	var setRecord sync.Once
-	err := c.callPeers(context.Background(), current.FindPartition(key.Key), func(ctx context.Context, peer pb.PeerStoreClient) error {
+	var missingCount atomic.Int64
+	holders := c.listTextHolders(partition)
+	err := c.callPeers(context.Background(), &clustermap.Partition{ID: partition.ID, Replicas: holders}, func(ctx context.Context, peer pb.PeerStoreClient) error {
 		response, err := peer.ReadStoredText(ctx, &pb.ReadStoredTextRequest{Key: encodedKey})
 		if err == nil {
 			setRecord.Do(func() { record = response.Record })
+		} else if apierror.HasCode(err, apierror.NotFound) {
+			missingCount.Add(1)
 		}
 		return err
 	})
+	// The previous release would store an omitted text as an intact, empty record.
+	if err != nil && missingCount.Load() == int64(len(holders)) && clusterVersion >= version.Version2 {
+		err = errors.Join(store.ErrNoIntactCopy, err)
+	}
 	return record, err
+}
+
+// listTextHolders returns the other nodes that may have a text of partition. A node whose address a new replica has taken has lost its disk.
+func (c *Config) listTextHolders(partition *clustermap.Partition) []clustermap.Node {
+	target := partition.MoveTarget
+	return slices.DeleteFunc(slices.Concat(partition.Replicas, partition.GetLearners()), func(node clustermap.Node) bool {
+		return changelog.NodeID(node.ID) == c.NodeID || target != nil && node.Address == target.Address && node.ID != target.ID
+	})
 }
 
 // ReadStoredText implements pb.PeerStoreServer.
 func (s *Service) ReadStoredText(_ context.Context, request *pb.ReadStoredTextRequest) (*pb.ReadStoredTextResponse, error) {
 	response := &pb.ReadStoredTextResponse{}
 	return response, s.useStore(func() (err error) {
-		response.Record, err = s.store.ReadLocalRecord(request.Key)
+		// Any other error, such as EIO, may hide an intact copy.
+		if response.Record, err = s.store.ReadLocalRecord(request.Key); errors.Is(err, store.ErrTextNotFound) || errors.Is(err, store.ErrCorrupt) {
+			return apierror.New(apierror.NotFound, "%v", err)
+		}
 		return err
 	})
 }

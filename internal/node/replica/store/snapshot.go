@@ -47,8 +47,8 @@ func (s *Snapshot) Close() error {
 }
 
 // WriteTo serializes the partition as length-prefixed frames: a header, alternating keys and
-// values, and an empty frame. A text is sent as its record, wherever it is stored. The
-// change log checksums the stream.
+// values, and an empty frame. A text is sent as its record, wherever it is stored, or as an
+// empty frame if it is damaged on every replica. The change log checksums the stream.
 func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 	s.store.transfers.runningCount.Add(1)
 	defer func() { s.finishTransfer(err) }()
@@ -79,7 +79,7 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 			return errSnapshotInterrupted
 		}
 		if key[0] == tableTexts {
-			if value, err = resolveRecord(key, value, buffer, s.store.readOrRepairRecord); err != nil {
+			if value, err = resolveRecord(key, value, buffer, s.store.readOrRepairRecord); err != nil && !errors.Is(err, ErrNoIntactCopy) {
 				return s.store.reportTextError(err)
 			}
 		}
@@ -205,7 +205,9 @@ func (s *Store) restorePairs(input io.Reader) (err error) {
 		if value, err = readFrame(input, value); err != nil {
 			return err
 		}
-		if key[0] == tableTexts {
+		if key[0] == tableTexts && len(value) == 0 {
+			texts.addDamagedText(bytes.Clone(key))
+		} else if key[0] == tableTexts {
 			texts.addText(bytes.Clone(key), value)
 		} else if err := batch.Set(key, value, nil); err != nil {
 			return err

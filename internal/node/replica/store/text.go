@@ -44,7 +44,8 @@ type pendingTexts struct {
 	keys    [][]byte
 	records *textfile.Buffer
 	// hints is parallel to the keys of the last commit. It is empty if the disk was full.
-	hints []TextHint
+	hints          []TextHint
+	hasDamagedText bool
 }
 
 // addText adds the record that is the concatenation of parts. It retains key.
@@ -54,6 +55,13 @@ func (p *pendingTexts) addText(key []byte, parts ...[]byte) {
 	}
 	p.keys = append(p.keys, key)
 	p.records.AddRecord(key, parts...)
+}
+
+// addDamagedText adds an empty record that fails its checksum, so each read of it asks the other replicas.
+func (p *pendingTexts) addDamagedText(key []byte) {
+	p.addText(key)
+	p.records.InvalidateLastRecord()
+	p.hasDamagedText = true
 }
 
 func (p *pendingTexts) getSize() int {
@@ -67,7 +75,7 @@ func (p *pendingTexts) release() {
 	if p.records != nil {
 		p.records.Release()
 	}
-	p.keys, p.records = nil, nil
+	p.keys, p.records, p.hasDamagedText = nil, nil, false
 }
 
 // commitWithTexts appends texts to a file with one write, and commits batch with their locations.
@@ -80,7 +88,8 @@ func (s *Store) commitWithTexts(batch *pebble.Batch, texts *pendingTexts) error 
 	defer texts.release()
 	texts.hints = texts.hints[:0]
 	appended, finishAppend, err := s.texts.Append(textfile.NewRecords, texts.records)
-	isInline := diskspace.IsFull(err)
+	// An inline record has no checksum that could mark it as damaged.
+	isInline := diskspace.IsFull(err) && !texts.hasDamagedText
 	if err == nil {
 		defer finishAppend()
 	} else if !isInline {

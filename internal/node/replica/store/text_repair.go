@@ -29,6 +29,9 @@ const (
 var (
 	// ErrNoOtherReplica is the result of Config.FetchText in a cluster without replication. Damage is then fatal.
 	ErrNoOtherReplica = errors.New("the text has no other replica")
+	// ErrNoIntactCopy is the result of Config.FetchText if every other replica has answered that its copy is missing or damaged.
+	// A snapshot then omits the text.
+	ErrNoIntactCopy = errors.New("no replica has an intact copy of the text")
 	// ErrTextUnreadable means that a text is damaged, and that no other replica has supplied it. A later read tries again.
 	ErrTextUnreadable error = apierror.New(apierror.ReplicaNotReady, "a stored text is unreadable on this node")
 )
@@ -71,6 +74,9 @@ func (s *Store) readOrRepairRecord(encodedKey []byte, location textfile.Location
 			return nil
 		})
 		s.config.Logger.Error("no other replica has supplied an unreadable text", "org", org, "id", id, "cause", damage, "error", errors.Join(err, scanErr))
+		if errors.Is(err, ErrNoIntactCopy) && errors.Is(damage, ErrCorrupt) {
+			return nil, fmt.Errorf("%w: %w: %s", ErrTextUnreadable, ErrNoIntactCopy, damage.Error())
+		}
 		return nil, fmt.Errorf("%w: %s", ErrTextUnreadable, damage.Error())
 	}
 	pending := relocation{records: textfile.NewBuffer()}

@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
@@ -204,4 +207,38 @@ func TestTextsBeyondTheEndOfATruncatedFileHideNoErasedText(t *testing.T) {
 	require.Empty(t, findFilesWithMarker(t, truncated))
 	damaged.SetFetchText(failFetch)
 	require.NoError(t, readAllTexts(damaged))
+}
+
+func TestSnapshotOmitsOnlyATextWithoutAnIntactCopy(t *testing.T) {
+	filesystem, operations := vfs.NewMem(), []*pb.Operation{newLongPut(1, 1), newLongPut(2, 1)}
+	sender, intact, recipient := openIdleWriter(t, filesystem), openWithOperations(t, operations), openIdleWriter(t, vfs.NewMem())
+	for _, operation := range operations {
+		sender.ApplyOperation(operation)
+	}
+	overwriteTextFiles(t, filesystem, 100, []byte("damage"))
+	var stream bytes.Buffer
+	writeSnapshot := func(fetchError error) error {
+		stream.Reset()
+		sender.SetFetchText(func(store.TextKey, []byte) ([]byte, error) { return nil, fetchError })
+		snapshot := sender.NewSnapshot(storetest.Partition)
+		_, err := snapshot.WriteTo(&stream)
+		return errors.Join(err, snapshot.Close())
+	}
+	require.ErrorIs(t, writeSnapshot(context.DeadlineExceeded), store.ErrTextUnreadable)
+	require.NoError(t, writeSnapshot(store.ErrNoIntactCopy))
+	require.NoError(t, recipient.RestorePartition(storetest.Partition, 2, &stream))
+
+	recipient.SetFetchText(failFetch)
+	require.ErrorIs(t, readAllTexts(recipient), store.ErrTextUnreadable)
+	require.NoError(t, recipient.ScrubFiles(t.Context()))
+	fetchCount := 0
+	recipient.SetFetchText(func(_ store.TextKey, key []byte) ([]byte, error) {
+		_, err := recipient.ReadLocalRecord(key)
+		require.ErrorIs(t, err, store.ErrCorrupt, "the recipient must not supply the omitted text")
+		fetchCount++
+		return intact.ReadLocalRecord(key)
+	})
+	require.NoError(t, readAllTexts(recipient))
+	require.Equal(t, 1, fetchCount)
+	requireEqualRegisters(t, intact, recipient)
 }

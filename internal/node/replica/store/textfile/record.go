@@ -78,6 +78,9 @@ func (b *Buffer) AddRecord(key []byte, parts ...[]byte) {
 	b.ends = append(b.ends, uint32(len(b.data)))
 }
 
+// InvalidateLastRecord changes the checksum of the last record, so that reading it fails with ErrCorrupt.
+func (b *Buffer) InvalidateLastRecord() { b.data[len(b.data)-1] ^= 0xff }
+
 // GetSize returns the length of all records.
 func (b *Buffer) GetSize() int { return len(b.data) }
 
