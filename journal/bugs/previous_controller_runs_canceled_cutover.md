@@ -6,7 +6,7 @@
 
 **Cause.** That release skips every refused record when it looks for conflicts.
 
-**Fix.** The refusal promises the cancellation only at cluster version 2. Before that, it is the refusal of 5489277e, and such a controller can still run the cutover. Recording the withdrawal as a success would reach that controller, but would also refuse a concurrent, correct rollback.
+**Fix.** The refusal promises the cancellation only at cluster version 2. Before that, it is the refusal of 5489277e. [A later fix](previous_controller_runs_cutover_after_refused_rollback.md) makes that controller obey it too.
 
 **Test.** `control.TestRefusedRollbackPromisesItsCancellationOnlyAfterTheFinalization`.
 

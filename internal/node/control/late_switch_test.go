@@ -81,6 +81,28 @@ func TestRefusedRollbackPromisesItsCancellationOnlyAfterTheFinalization(t *testi
 	}
 }
 
+func TestRefusedRollbackCancelsCutoverWithOnlyAnEpoch(t *testing.T) {
+	history := &pb.CommandHistory{Sequence: 1, Records: []*pb.CommandRecord{{GenerationName: "g2", IsWithdrawal: true, RefusalCode: string(apierror.NoRollbackTarget)}}}
+	configuration := &pb.Configuration{Generations: []*pb.Generation{{Name: "g2"}, {Name: "g3"}}}
+	require.Equal(t, []string{"g2"}, listCanceledGenerations(&pb.ClusterMap{Configuration: configuration, Commands: history}))
+}
+
+func TestRefusedRollbackLeavesAWithdrawalThatOnlyThePreviousReleaseReads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createReadyGeneration("g2")
+		time.Sleep(2 * announcementLifetime)
+		earlier := f.issueCommand("earlier")
+		f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g2", nil))
+		later, err := listLaterCommands(f.log.state.getMap(), earlier)
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(later, func(record *pb.CommandRecord) bool {
+			return record.RefusalCode == "" && conflictsWithCutover(&pb.CommandRecord{GenerationName: "g2"}, record)
+		}))
+		require.NoError(t, f.sendAttempt("cutover", f.issueCommand("cutover")))
+		require.NoError(t, f.sendAttempt("rollback", earlier))
+	})
+}
+
 func TestRollbackAwaitsAnnouncementAfterFailover(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.sendAttempt("create", nil))

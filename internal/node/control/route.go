@@ -49,7 +49,7 @@ func listCanceledGenerations(m *pb.ClusterMap) (names []string) {
 		}
 	}
 	for _, generation := range m.Configuration.Generations {
-		if !isComplete || checkConflicts(&pb.CommandRecord{GenerationName: generation.Name}, later, conflictsWithCutover) != nil {
+		if !isComplete || checkConflicts(&pb.CommandRecord{GenerationName: generation.Name, IsCutover: true}, later, conflictsWithCutover) != nil {
 			names = append(names, generation.Name)
 		}
 	}
@@ -210,7 +210,7 @@ func applyRollback(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.Ro
 	case !isServing && isCuttingOver:
 		return nil
 	case !isServing:
-		// A controller of the previous release would ignore the withdrawal.
+		// A controller of the previous release refuses the same request without a cancellation.
 		if version.GetVersion(next.Configuration) >= version.Version2 {
 			err = apierror.New(apierror.NoRollbackTarget, "%s; any pending cutover to it is canceled", apierror.Convert(err).Detail)
 		}
