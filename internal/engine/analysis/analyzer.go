@@ -48,6 +48,8 @@ type Analyzer struct {
 	runMode        runMode
 	plainWordMode  plainWordMode
 	keepsUnstemmed bool
+	// omitsParts drops markers, and may drop the variants that span only a part of their token. Changing it requires removePieces.
+	omitsParts bool
 
 	pieces     keyTable
 	expansions []expansionEntry
@@ -351,6 +353,10 @@ func (a *Analyzer) appendPipelineTokens(offset uint32, field *Field, isCached bo
 			appendEntry(entryGap, 0, token.textRange)
 			continue
 		}
+		// An earlier part stays, since it hides a later variant with the same term.
+		for a.omitsParts && group[len(group)-1].textRange != token.textRange {
+			group = group[:len(group)-1]
+		}
 		tokenID, firstVariant, variants := a.vocabulary.resolveTerm(p.getTerm(token), token), len(field.Variants), a.scratch.variants[:0]
 		appendEntry(entryToken, tokenID, token.textRange)
 		for _, t := range group[1:] {
@@ -363,7 +369,9 @@ func (a *Analyzer) appendPipelineTokens(offset uint32, field *Field, isCached bo
 				appendEntry(entryVariant, id, t.textRange)
 			}
 		}
-		a.scratch.variants = variants
+		if a.scratch.variants = variants; a.omitsParts {
+			continue
+		}
 		visitMarkers(group, tokenID, variants, func(marked markedTerm[TermID]) {
 			var term []byte
 			if marked.hasTerm {

@@ -165,7 +165,9 @@ func (r *sectionReader) visitOccurrences() bool {
 
 // readRespellings is a second pass, because a respelling can depend on any number of later tokens.
 func (r *sectionReader) readRespellings() {
+	// The first pass has ended with removeTerms. visitRespelledTerms ignores parts and markers, which are most of the work for an identifier.
 	a := r.analyzer
+	a.omitsParts = true
 	addOccurrences := func() bool {
 		a.visitRespelledTerms(func(found respelling, term TermID) {
 			r.occurrences = append(r.occurrences, FieldVariant{term, uint32(found.tokenIndex), found.source.start, found.source.end})

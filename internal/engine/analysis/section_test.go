@@ -136,3 +136,16 @@ func TestFieldOfSectionsCanBeReused(t *testing.T) {
 		}
 	}
 }
+
+func TestRespellingsOfSectionsAreAnalyzedWithoutTheirParts(t *testing.T) {
+	var field Field
+	var lastTerms []string
+	require.NoError(t, mustParseScheme(t, Presets[2].SchemeJSON).AnalyzeSections([]byte("a1b2-c3d4"), document.PlainText, &field, func(a *Analyzer, _ []FieldVariant) error {
+		lastTerms = nil
+		for id := range TermID(a.GetTermCount()) {
+			lastTerms = append(lastTerms, string(a.GetTerm(id)))
+		}
+		return nil
+	}))
+	require.Equal(t, []string{"a1b2c3d4"}, lastTerms)
+}
