@@ -12,6 +12,6 @@ It [delayed the revocations behind such a put](bugs/attachment_delays_bulk_revoc
 
 ## Decision
 
-The attempt is undone: a late revocation is worse than a late text. A put of over 2 MiB still delays the dependent lines of its own request in that way (`large_put_delays_bulk_revocation`).
+The attempt is undone: a late revocation is worse than a late text. [A worker now indexes the text ahead of its round](bugs/attachment_delays_large_ticket.md). A put of over 2 MiB still delays the dependent lines of its own request in that way (`large_put_delays_bulk_revocation`).
 
 A leader that skips the wait before a permission change would miss the visibility bound instead. The router would have to wait after the request's last record, with a new call to each edited partition. That was not built.

@@ -31,8 +31,7 @@ func (o *orgIndex) refreshHotDocuments(ctx context.Context, minView *catalog.Vie
 	defer cancel()
 	// The view of a pass that is already running can be older than minView. That of the next pass cannot.
 	for range 2 {
-		backlog := o.getScheduledBacklog()
-		if !backlog.IsAfter(scanTimestamp) || backlog.GetAge() < minLagForHotDocuments || o.owner.isBlocked(roundClass) {
+		if !o.isLaggingAfterScan() {
 			break
 		}
 		select {
@@ -45,6 +44,12 @@ func (o *orgIndex) refreshHotDocuments(ctx context.Context, minView *catalog.Vie
 		}
 	}
 	return o.org.GetView()
+}
+
+// isLaggingAfterScan reports whether documents should be indexed ahead of their round.
+func (o *orgIndex) isLaggingAfterScan() bool {
+	backlog := o.getScheduledBacklog()
+	return backlog.IsAfter(scanTimestamp) && backlog.GetAge() >= minLagForHotDocuments && !o.owner.isBlocked(roundClass)
 }
 
 // runHotPass always returns a *catalog.View. The round of its documents reports any error that persists.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -211,4 +212,24 @@ func TestQueryIndexesOtherEditsOnlyWhileTheRoundWaitsForALargeText(t *testing.T)
 			require.Equal(t, isIndexed && int(entry.TextBytes) < textBytes, !o.isMissing(ordinal, entry), "TextBytes=%d", entry.TextBytes)
 		}
 	}
+}
+
+func TestWorkerIndexesLongTextsWhileTheRoundWaitsForALargeOne(t *testing.T) {
+	f, o := newBuiltFixture(t)
+	f.occupyClasses(roundClass)
+	holdRound(o)
+	o.owner.setBusy(o, true)
+	f.applyOperation(storetest.NewPut(org, "before", 1, strings.Repeat(" ", MinSlowTextBytes), nil))
+	f.applyOperation(storetest.NewPut(org, "attachment", 1, strings.Repeat(" ", maxInlineRoundBytes), nil))
+	r, _ := o.planRound()
+	for i := range maxOvertakingTaskCount + 1 {
+		f.applyOperation(storetest.NewPut(org, fmt.Sprint("after", i), 1, strings.Repeat(" ", MinSlowTextBytes<<i), nil))
+	}
+	ordinals := append(o.subscription.ListPendingOrdinals(10), r.missing...)
+	require.Eventually(t, func() bool {
+		f.indexer.maintainIndexes()
+		view := o.org.GetView()
+		missing := slices.DeleteFunc(slices.Clone(ordinals), func(ordinal catalog.Ordinal) bool { return !o.isMissing(ordinal, view.GetDocument(ordinal).Entry) })
+		return slices.Equal(missing, r.missing[1:])
+	}, testTimeout, 10*time.Millisecond)
 }
