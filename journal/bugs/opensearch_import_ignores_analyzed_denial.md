@@ -12,4 +12,4 @@
 
 **Test** `cli.TestImportFromOpenSearch/ReadsComputedDenials`.
 
-**Cost** A name with a space needs `PATH.keyword`. A list that is joined by one of `_.@:-` counts as one ID.
+**Cost** A name with a space needs `PATH.keyword`. A list that is joined by one of `_.@:-` counted as one ID, [which leaked](opensearch_import_drops_part_of_hyphenated_denial.md).

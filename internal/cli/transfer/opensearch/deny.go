@@ -78,16 +78,16 @@ func (h *flatHit) addDenials(deny rule, indexedList jsontext.Value) error {
 	return nil
 }
 
-// singleID matches a value that is taken for one ID, although the standard analyzer can divide it at its punctuation.
-var singleID = regexp.MustCompile(`^[\pL\pM\pN_.@:-]*$`)
+// singleTerm matches a value that the standard analyzer does not divide. That keeps a period or a colon between two letters.
+var singleTerm = regexp.MustCompile(`^(\pL\pM*([.:]\pL\pM*)+|[\pL\pM\pN_])*$`)
 
-// listLowercaseTerms returns the further terms that the standard analyzer derives from principals. It fails for one that may be a list.
+// listLowercaseTerms returns the further terms that the standard analyzer derives from principals. It fails for one that it may divide.
 func listLowercaseTerms(path string, principals map[string]bool) (terms []jsontext.Value, _ error) {
 	for _, principal := range slices.Sorted(maps.Keys(principals)) {
-		if !singleID.MatchString(principal) {
-			return nil, fmt.Errorf("the text field %s has %.80q, which may deny several principals; store them as an array, or map a keyword field such as %[1]s.keyword", path, principal)
+		if !singleTerm.MatchString(principal) {
+			return nil, fmt.Errorf("the text field %s has %.80q, whose parts may deny several principals; map a keyword field such as %[1]s.keyword, or store one word in each element of an array", path, principal)
 		} else if term := strings.ToLower(principal); !principals[term] {
-			quoted, _ := jsontext.AppendQuote(nil, term) // singleID matches only valid UTF-8.
+			quoted, _ := jsontext.AppendQuote(nil, term) // singleTerm matches only valid UTF-8.
 			terms = append(terms, quoted)
 		}
 	}

@@ -1,0 +1,17 @@
+package opensearch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTextDenialIsRefusedIfTheAnalyzerDividesIt(t *testing.T) {
+	for principal, isAccepted := range map[string]bool{
+		"Ann": true, "ann_17": true, "a.b.smith2": true, "group:agents": true, "Jose\u0301.b": true, "17": true,
+		"mary-ann": false, "ann@example.com": false, "user:17": false, "u1.ann": false, "ann.": false, "ann, bob": false,
+	} {
+		_, err := listLowercaseTerms("blocked", map[string]bool{principal: true})
+		require.Equal(t, isAccepted, err == nil, principal)
+	}
+}
