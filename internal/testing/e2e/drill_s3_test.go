@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,9 @@ func startS3Server(t *testing.T) *s3Server {
 	forwarder.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		description := request.Method + " " + strings.TrimPrefix(request.URL.Path, "/backups/search/")
+		if strings.HasPrefix(description, "PUT chunks/") && request.Header.Get("If-None-Match") != "" {
+			description = "placeholder: " + description
+		}
 		if status := (*s.injectFault.Load())(description); status != 0 {
 			writer.WriteHeader(status)
 			return
@@ -177,7 +181,9 @@ func TestDrillS3ThrottlingInterruptionsAndDamage(t *testing.T) {
 	waitForBackup := source.startBackup(s3URL)
 	waitForCount(t, "chunks", 2, func() int64 { return s.countRequests("PUT chunks/") })
 	waitForCount(t, "checkpoints", s.countRequests("PUT checkpoints/")+2, func() int64 { return s.countRequests("PUT checkpoints/") })
-	firstChunks, controller := s.listKeys("chunks/"), orderControlLeaderFirst(source)[0]
+	isPlaceholder := func(key string) bool { return s.countRequests("PUT "+strings.TrimPrefix(key, "search/")) == 0 }
+	firstChunks, controller := slices.DeleteFunc(s.listKeys("chunks/"), isPlaceholder), orderControlLeaderFirst(source)[0]
+	require.Len(t, firstChunks, 2)
 	source.restartProcesses(controller)
 	release()
 	require.EqualValues(t, 200, waitForBackup().LineCount)
