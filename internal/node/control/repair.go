@@ -106,15 +106,18 @@ func (p *planner) leaveFullDisk(group *plannedGroup) {
 }
 
 // removeVoters shrinks the control group in one step, since four voters do not survive the loss of every zone.
-// It removes leaving nodes first, then those that are down, and then those that share a zone.
+// It removes leaving nodes first, then those that are down, and then those that share a zone. A leaving node
+// stays until it is replaced if the others would lack a running majority: the group's leader would never adopt that placement.
 func (p *planner) removeVoters(group *plannedGroup, voterCount int) {
 	if !group.isSettled || p.findLeavingVoter(group) == nil && !p.isMovable(group) {
 		return
 	}
 	for len(group.NodeIds) > voterCount {
 		removed := p.findLeavingVoter(group)
-		if index := slices.IndexFunc(group.NodeIds, func(id uint64) bool { return !p.nodesByID[id].isUp }); removed == nil && index >= 0 {
-			removed = p.nodesByID[group.NodeIds[index]]
+		downIDs := slices.DeleteFunc(slices.Clone(group.NodeIds), func(id uint64) bool { return p.nodesByID[id].isUp })
+		needsAllRunningVoters := len(group.NodeIds)-len(downIDs) <= voterCount/2+1
+		if len(downIDs) > 0 && (removed == nil || removed.isUp && needsAllRunningVoters) {
+			removed = p.nodesByID[downIDs[0]]
 		}
 		conflicting, _ := p.findVoterInSharedZone(group)
 		removed = cmp.Or(removed, conflicting, p.nodesByID[group.NodeIds[len(group.NodeIds)-1]])
