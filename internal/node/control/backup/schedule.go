@@ -45,7 +45,8 @@ func (c *Coordinator) ChangeBackupSchedules(ctx context.Context, request *pb.Cha
 		state := c.getWriterState(schedule.Url)
 		failures := state.getFailures()
 		list.Schedules = append(list.Schedules, &pb.BackupScheduleStatus{
-			Schedule: schedule, LastBackup: state.lastBackup.Load(), Failure: cmp.Or(failures[stepBackup], failures[stepErase], failures[stepBase], failures[stepPrune]),
+			Schedule: schedule, LastBackup: state.lastBackup.Load(),
+			Failure: cmp.Or(failures[stepBackup], failures[stepErase], failures[stepBase], failures[stepPrune], failures[stepVerify]),
 		})
 	}
 	return list, err
