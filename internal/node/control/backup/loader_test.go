@@ -308,3 +308,13 @@ func TestActivationLeavesATransientErrorToTheLoader(t *testing.T) {
 	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_ACTIVATING, activated.Phase)
 	require.Contains(t, activated.Warning, "the route may be older")
 }
+
+func TestPlanReplacesUnfinishedUploadOfErasures(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0, "shop")
+	target, standby := f.addBackup(2, 1, 0, "shop"), f.addStandby().CloneVT()
+	standby.Upload = &pb.RestoreUpload{Sequence: standby.LastBackup.Sequence}
+	plan, err := f.newJob().planUpload(t.Context(), standby, target)
+	require.NoError(t, err)
+	require.Equal(t, target.Sequence, plan.upload.Sequence)
+}

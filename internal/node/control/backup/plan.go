@@ -47,9 +47,10 @@ type chunkStream struct {
 	chunks []*pb.ChunkLocation
 }
 
-// planUpload returns the same plan for an unfinished upload of current, unless that goes beyond target.
+// planUpload returns the same plan for an unfinished upload of current, unless that goes beyond target or has only erasures.
 func (j *job) planUpload(ctx context.Context, current *pb.Restore, target *pb.BackupManifest) (_ *uploadPlan, err error) {
-	if unfinished := current.Upload.GetSequence(); unfinished >= j.repository.Descriptor.MinSequence && unfinished < target.Sequence {
+	minSequence := max(j.repository.Descriptor.MinSequence, current.LastBackup.GetSequence()+1)
+	if unfinished := current.Upload.GetSequence(); unfinished >= minSequence && unfinished < target.Sequence {
 		if target, err = j.repository.ReadManifest(ctx, repository.KindBackup, unfinished); err != nil {
 			return nil, err
 		}
