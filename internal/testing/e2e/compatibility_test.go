@@ -6,14 +6,15 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
@@ -32,11 +33,13 @@ var dataDirectoryName = flag.String("data-directory-name", "", "make TestWriteDa
 // startSingleNode starts or restarts the cluster in directory, once no other run of the test has its ports.
 func startSingleNode(t *testing.T, binary, directory string) *fixture {
 	t.Helper()
-	// The ports are free while a cluster starts or restarts, so they cannot serve as the lock.
-	lock, err := os.Create(filepath.Join(os.TempDir(), fmt.Sprintf("genswitch-test-ports-%d-%d", os.Getuid(), archivedBasePort)))
-	require.NoError(t, err)
+	// The TCP ports are free while a cluster starts or restarts. The lock is a UDP port, since runs may differ in TMPDIR.
+	var lock net.PacketConn
+	require.NoError(t, ctxtime.RetryUntilSuccess(t.Context(), pollInterval, func() (err error) {
+		lock, err = net.ListenPacket("udp4", fmt.Sprint("127.0.0.1:", archivedBasePort))
+		return err
+	}))
 	t.Cleanup(func() { require.NoError(t, lock.Close()) })
-	require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
 	config := localcluster.Config{
 		Binary: binary, DataDirectory: directory, StartTimeout: conditionTimeout, BasePort: archivedBasePort,
 		NodeCount: 1, RouterCount: 1, PartitionCount: 2, SplitOrgs: map[string]int{archivedOrg: 2},

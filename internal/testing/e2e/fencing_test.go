@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,10 +35,10 @@ func startClone(f *fixture, original *localcluster.Process, address string) *loc
 }
 
 func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, err := localcluster.ReservePorts(1)
 	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return listener.Addr().String()
+	t.Cleanup(func() { require.NoError(t, port.Release()) })
+	return fmt.Sprint("127.0.0.1:", port.BasePort)
 }
 
 // A and a copy of B acknowledge a revocation while C is down. Both die, and the first B returns with its mark.
