@@ -92,6 +92,7 @@ are those of the commit and machine that an entry describes.
 | [Calls of waiting requests](extra-calls.md) | Why did an overload outlast its cause, and what bounds it now? |
 | [Limits under overload](overload-left-open.md) | Which reports of overload need no fix in the router? |
 | [Grouped memberships](grouped-memberships.md) | Can a split organization's alternating lines avoid a commit each? |
+| [Limits of searches](search-limits.md) | Which bugs of searches, indexing and repairs stay open, and why? |
 | [Limits of writes](write-limits.md) | Which suspected defects of writes and the feed stay, and why? |
 | [Acknowledgment behind a large text](acknowledgment-behind-large-text.md) | Should a put wait for the indexing of another client's attachment? |
 
@@ -155,6 +156,7 @@ are those of the commit and machine that an entry describes.
 | [Promotion](promotion.md) | When does a standby open? |
 | [Earlier exports](earlier-exports.md) | What can a restore of an earlier release's export not guarantee? |
 | [Copyset exchanges](copyset-exchanges.md) | Why do an upgraded cluster's replicas stay outside copysets? |
+| [File modes of a repository](repository-file-mode.md) | Why can only one user read a directory repository? |
 | [Limits of recoveries](recovery-limits.md) | Which defects of recoveries, tokens and the audit log stay, and why? |
 
 ## Testing and reviews
