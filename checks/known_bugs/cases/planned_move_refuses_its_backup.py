@@ -24,6 +24,8 @@ def run_scenario(is_control: bool, follows_advice: bool = True) -> tuple[object,
         exit_code, output = primary.run_command("backup", "create", url)
         assert exit_code == 0
         backup_number = output.splitlines()[-1].split()[0]
+        if follows_advice and not is_control:
+            primary.put_document("t-2", 1, "ticket")  # The command accepts later backups only without lines.
         time.sleep(4)
         exit_code, output = standby.run_command("restore", url, "--backup", backup_number, "--activate")
         log_event(f"restore --backup {backup_number} --activate:", exit_code, output)

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,21 @@ func TestFailedPlannedMoveFollowsAgainAtClusterVersion1(t *testing.T) {
 	_, err := RestoreRepository(t.Context(), client.New([]string{server.URL}, "token"), "", client.RestoreSource{URL: url, Backup: 2, Activate: true}, func(*client.Restore) {})
 	require.ErrorContains(t, err, "keeps following: a chunk is missing")
 	require.Equal(t, &api.RestoreSource{URL: url, Follow: true}, standby.Load().Source)
+}
+
+func TestOnlyEmptyIncrementsMakeALaterBackupEqual(t *testing.T) {
+	startTime := time.Unix(100, 0)
+	for name, change := range map[string]func([]client.Backup){
+		"equal":              func([]client.Backup) {},
+		"later line":         func(backups []client.Backup) { backups[1].LineCount = 1 },
+		"full backup":        func(backups []client.Backup) { backups[1].Full = true },
+		"cutover":            func(backups []client.Backup) { backups[0].Generation = "g2" },
+		"damaged manifest":   func(backups []client.Backup) { backups[2].Problem = "it is missing" },
+		"pruned backup":      func(backups []client.Backup) { backups[2].Number = 7 },
+		"another repository": func(backups []client.Backup) { backups[0].StartedAt = time.Unix(101, 0) },
+	} {
+		backups := []client.Backup{{Number: 10, StartedAt: startTime}, {Number: 9}, {Number: 8, LineCount: 5}}
+		change(backups)
+		require.Equal(t, name == "equal", hasOnlyEmptyIncrements(backups, 8, startTime), name)
+	}
 }
