@@ -91,12 +91,16 @@ func TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks(t *testin
 	// A replica that has no space for the segment of the replayed put stays "indexing".
 	waitUntil(t, "every replica has caught up with the log", func() error {
 		cluster, err := f.api.GetCluster(f.ctx)
-		if err == nil && (!cluster.Control.Healthy || slices.ContainsFunc(cluster.Partitions[0].Replicas, func(replica client.Replica) bool {
-			return !replica.Healthy && replica.State != "indexing"
-		})) {
-			err = fmt.Errorf("cluster status: %+v", cluster)
+		if err != nil {
+			return err
 		}
-		return err
+		isBehind := func(replica client.Replica) bool { return !replica.Healthy && replica.State != "indexing" }
+		if !cluster.Control.Healthy || slices.ContainsFunc(append(cluster.Partitions, cluster.Control), func(group client.Partition) bool {
+			return len(group.Replicas) != 3 || group.Leader == "" || slices.ContainsFunc(group.Replicas, isBehind)
+		}) {
+			return fmt.Errorf("cluster status: %+v", cluster)
+		}
+		return nil
 	})
 
 	api := client.New(f.GetRouterURLs(), f.Token, client.WithoutRetries(), client.WithAttemptTimeout(3*time.Second))
