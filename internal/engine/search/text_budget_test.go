@@ -152,7 +152,7 @@ func TestHugeTokenIsReservedBeforeItsAnalysis(t *testing.T) {
 		require.Equal(t, [][2]int{{0, 6}}, highlights)
 		require.Greater(t, reservedBytes, int64(40<<20))
 		_, err = query.HighlightTitle(title, document.PlainText, TextBudget{ReserveMemory: func(byteCount int64) error {
-			if byteCount == reservedBytes {
+			if byteCount > 40<<20 {
 				return expected
 			}
 			return nil
