@@ -69,8 +69,8 @@ func WithoutRetries() Option { return WithMaxAttempts(1) }
 // It needs two URLs, so list the URL of a load balancer twice.
 func WithHedging(isEnabled bool) Option { return func(c *Client) { c.isHedging = &isEnabled } }
 
-// WithAttemptTimeout limits the duration of one HTTP request. The default is 60 s plus 4 s for each MiB of its body, except that CutOver, VerifyGeneration
-// and SplitOrg wait for up to 2 h while their router is ready. The context of a call limits all its attempts together.
+// WithAttemptTimeout limits the duration of one HTTP request. The default is 60 s plus 4 s for each MiB of its body, and restarts
+// with each 64 KiB that a call other than a search transfers. CutOver, VerifyGeneration and SplitOrg wait for up to 2 h while their router is ready. The context of a call limits all its attempts together.
 func WithAttemptTimeout(timeout time.Duration) Option {
 	return func(c *Client) { c.settings.attemptTimeout = timeout }
 }

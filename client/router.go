@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/balance"
+	"github.com/genswitch/genswitch/internal/progress"
 )
 
 const (
@@ -85,8 +87,12 @@ func (r *router) checkReadiness() bool {
 // limitAttempt returns the context of one HTTP request. Abandoning a request cancels its gate, so the default
 // timeout of such a request restarts whenever r passes a probe.
 func (r *router) limitAttempt(ctx context.Context, outgoing request) (context.Context, context.CancelFunc) {
-	if !outgoing.awaitsGate || r.settings.attemptTimeout != 0 {
-		return context.WithTimeout(ctx, cmp.Or(r.settings.attemptTimeout, defaultAttemptTimeout+attemptTimeoutPerMiB*time.Duration(len(outgoing.body)>>20)))
+	switch {
+	case outgoing.isSearch || r.settings.attemptTimeout != 0:
+		return context.WithTimeout(ctx, cmp.Or(r.settings.attemptTimeout, defaultAttemptTimeout))
+	case !outgoing.awaitsGate:
+		timeout := defaultAttemptTimeout + attemptTimeoutPerMiB*time.Duration(len(outgoing.body)>>20)
+		return progress.WithTimeout(ctx, timeout, timeout)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(defaultAttemptTimeout, func() { cancel(context.DeadlineExceeded) })
@@ -114,6 +120,12 @@ func (r *router) sendRequest(ctx context.Context, outgoing request, output any) 
 	if err != nil {
 		return err
 	}
+	if len(outgoing.body) > progress.ReportBytes {
+		httpRequest.GetBody = func() (io.ReadCloser, error) {
+			return io.NopCloser(progress.NewReader(ctx, bytes.NewReader(outgoing.body))), nil
+		}
+		httpRequest.Body, _ = httpRequest.GetBody()
+	}
 	httpRequest.Header.Set("Authorization", r.settings.authorization)
 	// A router tells earlier releases of this package by the default value.
 	httpRequest.Header.Set("User-Agent", "genswitch-go-client")
@@ -139,7 +151,7 @@ func (r *router) sendRequest(ctx context.Context, outgoing request, output any) 
 	defer func() { _ = response.Body.Close() }()
 	var body bytes.Buffer
 	body.Grow(int(min(max(response.ContentLength, 0), 1<<20)) + bytes.MinRead)
-	if _, err := body.ReadFrom(response.Body); err != nil {
+	if _, err := body.ReadFrom(progress.NewReader(ctx, response.Body)); err != nil {
 		return &url.Error{Op: "read response of " + outgoing.method, URL: outgoing.path, Err: detachCause(ctx, err)}
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {

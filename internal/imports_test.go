@@ -18,7 +18,8 @@ const modulePrefix = "github.com/genswitch/genswitch/"
 var allowedImports = map[string][]string{
 	"api":                              {},
 	"internal/balance":                 {},
-	"client":                           {"api", "internal/balance"},
+	"internal/progress":                {},
+	"client":                           {"api", "internal/balance", "internal/progress"},
 	"internal/base":                    {"api"},
 	"internal/engine":                  {"internal/base"},
 	"internal/load":                    {"internal/base"},

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A client has baseTransferTimeout, plus a second for each minTransferRate bytes, to send a body
-	// or to receive one.
+	// or to receive one. That time restarts after each progressBytes: a request that needs the capacity evicts a slow transfer.
 	baseTransferTimeout = 10 * time.Second
 	minTransferRate     = 512 << 10
 	// progressBytes is the part of a body after which its transfer reports progress.
@@ -64,11 +64,11 @@ func (x *exchange) readBody(maxBytes int64) error {
 		}
 		if x.receivedBytes >= deadlineBytes {
 			deadlineBytes = max(x.request.ContentLength+1, min(2*x.receivedBytes, maxBytes+1), initialBodyBytes)
-			x.setReadDeadline(deadlineBytes)
-			// The new deadline may have replaced that of an eviction.
 			nextReportBytes = 0
 		}
 		if x.receivedBytes >= nextReportBytes {
+			// The new deadline may replace that of an eviction, which ReportProgress then returns.
+			x.setReadDeadline(deadlineBytes)
 			if err := x.ticket.ReportProgress(); err != nil {
 				return err
 			}
@@ -127,12 +127,12 @@ func (x *exchange) sendBody(write func() error) error {
 	return cmp.Or(write(), x.ticket.EndTransfer())
 }
 
-// Write sends a part of the response body, within a deadline that depends on its size.
+// Write sends a part of the response body, within a timeout that depends on its size.
 func (x *exchange) Write(data []byte) (writtenBytes int, err error) {
-	if err := x.controller.SetWriteDeadline(getTransferDeadline(int64(len(data)))); err != nil {
-		return 0, err
-	}
 	for part := range slices.Chunk(data, progressBytes) {
+		if err := x.controller.SetWriteDeadline(getTransferDeadline(int64(len(data)))); err != nil {
+			return writtenBytes, err
+		}
 		if x.ticket != nil {
 			if err := x.ticket.ReportProgress(); err != nil {
 				return writtenBytes, err

@@ -37,7 +37,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         pathlib.Path(cluster.directory, "input.ndjson").write_text(json.dumps(line) + "\n")
         listener = socket.create_server(("127.0.0.1", 0))
         start_thread(accept_connections, listener, int(cluster.routers[0].get_flag("--listen").split(":")[1]), 100_000 if is_control else 25_000)
-        # The router ends each attempt after 11 s, and the command repeats it for minutes. TIMEOUT_SECONDS suffices for a complete second attempt.
+        # A router that ends each attempt after 11 s makes the command repeat it for minutes.
         exit_code, output = cluster.run_command("import", "input.ndjson", "--url", f"http://127.0.0.1:{listener.getsockname()[1]}",
                                                 "--token", cluster.token, "--timeout", f"{TIMEOUT_SECONDS}s")
         log_event("import:", exit_code, output)

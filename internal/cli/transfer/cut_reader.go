@@ -88,7 +88,7 @@ func (r *cutReader) CopyPage(ctx context.Context, cursor string) (next string, i
 	return page.Next, page.Done, page.Expired, r.writeLines(page)
 }
 
-// requestPage returns JSON, since the client's own decoder is several times slower. A router limits the duration of a response,
+// requestPage returns JSON, since the client's own decoder is several times slower. A long response can be evicted,
 // so pages are small after a slow one has broken off, and double with each fast one.
 func (r *cutReader) requestPage(ctx context.Context, cursor string) ([]byte, error) {
 	startTime, maxBytes := time.Now(), cmp.Or(r.pageBytes.Load(), api.MaxCutPageBytes)

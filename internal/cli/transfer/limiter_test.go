@@ -71,6 +71,50 @@ func TestImportCompletesIfConcurrentLargeDocumentsTimeOut(t *testing.T) {
 	})
 }
 
+// slowBodyReader yields 25 KB a second until ctx ends.
+type slowBodyReader struct {
+	ctx    context.Context
+	source io.Reader
+}
+
+func (r slowBodyReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer[:min(len(buffer), 25_000)])
+	if !ctxtime.TrySleep(r.ctx, time.Duration(count)*time.Second/25_000) {
+		return 0, r.ctx.Err()
+	}
+	return count, err
+}
+
+// slowBodyTransport reads each request with slowBodyReader, and so returns a page of 8 MiB.
+type slowBodyTransport struct{}
+
+func (slowBodyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Body != nil {
+		if _, err := io.Copy(io.Discard, slowBodyReader{request.Context(), request.Body}); err != nil {
+			return nil, err
+		}
+	}
+	body := `{"cluster_id":"1","cursors":["0"],"sections":[{"cursors":["0"]}]}`
+	if request.URL.Path == "/v1/bulk" {
+		body = `{"items":[` + appliedItem + `]}`
+	} else if request.URL.Path == "/v1/cuts/lines" {
+		body = `{"lines":[{"body":"` + strings.Repeat("a", 8<<20) + `"}],"next":"1","done":true}`
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(slowBodyReader{request.Context(), strings.NewReader(body)})}, nil
+}
+
+func TestDocumentMayTakeMinutesToTransfer(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		api := client.New([]string{"http://router"}, "token", client.WithHTTPClient(&http.Client{Transport: slowBodyTransport{}}))
+		imported, err := importReader(t.Context(), api, strings.NewReader(`{"id":1,"body":"`+strings.Repeat("a", 7<<20)+`"}`), newImportOptions(t, FormatNDJSON))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, imported.AppliedCount)
+		exported, err := Export(t.Context(), api, io.Discard, ExportOptions{Concurrency: 1})
+		require.NoError(t, err)
+		require.Positive(t, exported.ChangeCount)
+	})
+}
+
 func TestLoweredConcurrencyRecoversOrFailsOnce(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		limiter := newConcurrencyLimiter(newSlowLinkClient(), 8)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/progress"
 )
 
 const (
@@ -17,17 +18,19 @@ const (
 	maxRetryDelay     = 2 * time.Second
 )
 
-// retryTransientErrors repeats attempt for at most retryTimeout, and returns its last error.
+// retryTransientErrors repeats attempt for retryTimeout, and returns its last error. The last attempt continues while its transfer progresses.
 func retryTransientErrors(ctx context.Context, attempt func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
-	defer cancel()
+	deadline := time.Now().Add(retryTimeout)
+	retryContext, cancelRetries := context.WithDeadline(ctx, deadline)
+	defer cancelRetries()
 	for delay := initialRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		err := attempt(ctx)
-		if !client.IsTransient(err) {
+		attemptContext, cancelAttempt := progress.WithTimeout(ctx, time.Until(deadline), retryTimeout)
+		err := attempt(attemptContext)
+		if cancelAttempt(); !client.IsTransient(err) {
 			return err
 		}
-		if !ctxtime.TrySleep(ctx, delay/2+rand.N(delay/2)) {
-			return fmt.Errorf("%w; the last attempt: %w", ctx.Err(), err)
+		if !ctxtime.TrySleep(retryContext, delay/2+rand.N(delay/2)) {
+			return fmt.Errorf("%w; the last attempt: %w", retryContext.Err(), err)
 		}
 	}
 }
