@@ -174,6 +174,25 @@ func TestWithheldChangeIsRepeatedAtOnceWithoutTheFailedOne(t *testing.T) {
 	require.True(t, f.canRead("eve"))
 }
 
+func TestOrganizationThatFailsWholeRequestsBlocksNoOther(t *testing.T) {
+	f := startFedFixture(t)
+	f.executeSQL("INSERT INTO team_members VALUES ('unavailable', 'support', 'bob'), ('acme', 'support', 'eve')")
+	sender, failing := f.readFirstChange("key[4] = 'bob'")
+	_, addition := f.readFirstChange("key[4] = 'eve'")
+	sender.printError, sender.search = t.Logf, f.startMockRouter(func(writer http.ResponseWriter, request *http.Request) {
+		response := &client.BulkResponse{}
+		if body, _ := io.ReadAll(request.Body); bytes.Contains(body, []byte("unavailable")) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else if len(body) > 0 {
+			response, _ = f.search.WriteBulkLines(request.Context(), body)
+		}
+		_ = json.NewEncoder(writer).Encode(response)
+	})
+	require.Error(t, sender.sendChanges(t.Context(), []change{failing, addition}, false))
+	require.True(t, f.canRead("eve"))
+	require.Equal(t, 1, f.countEntries("true"))
+}
+
 func TestTextIsConvertedFromTheDatabaseEncoding(t *testing.T) {
 	f := startFedFixture(t, "TEMPLATE template0 ENCODING 'WIN1251' LOCALE 'C'")
 	// WIN1251 does not assign the byte 0x98.

@@ -1,7 +1,9 @@
 package router
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/identifier"
+	"github.com/genswitch/genswitch/internal/base/jsonitems"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -17,6 +20,24 @@ import (
 // errRefusedMark fails a whole request. Its sender expects the mark to close a register, and would omit it from later requests.
 var errRefusedMark = newInvalidError(`the field "refused" no longer closes a register: ` +
 	"upgrade genswitch import, or repeat the failed line before each line that relies on it")
+
+// hasRefusedMark finds errRefusedMark before the first window is written, after which the request could not get 400.
+func hasRefusedMark(body []byte) bool {
+	for line := range bytes.Lines(body) {
+		// The name of a member can be escaped.
+		if bytes.Contains(line, []byte(`"refused"`)) || bytes.Contains(line, []byte(`\u00`)) {
+			var mark struct {
+				Refused bool `json:"refused"`
+			}
+			if prefix, _ := jsonitems.Truncate(line); json.Unmarshal(prefix, &mark) == nil && mark.Refused {
+				if _, err := parseLine(line); errors.Is(err, errRefusedMark) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
 
 // isEarlierGoClient recognizes package client before it named itself. Unlike other users of net/http, it accepts no compression.
 // It sent no query parameter either.

@@ -76,6 +76,15 @@ func TestRequestGets503IfAWithheldRevocationIsRefused(t *testing.T) {
 	f.expectProblem("POST /v1/bulk", strings.NewReader(formatBulkLine("put", 0)+formatBulkLine("set_acl", 2)), http.StatusServiceUnavailable, "repeat the whole request")
 }
 
+func TestRefusedMarkInALaterWindowFailsTheWholeRequest(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, &fakeNode{})
+	for _, name := range []string{"refused", `r\u0065fused`} {
+		body := strings.Repeat(unrelatedInvalidLine, maxWindowLines) + `{"op":"set_acl","org":"o","id":"d","` + name + `":true}`
+		f.expectProblem("POST /v1/bulk", strings.NewReader(body), http.StatusBadRequest, "upgrade genswitch import")
+	}
+}
+
 func TestSendersOfTheEarlierRuleAreProtected(t *testing.T) {
 	f := startFixture(t, &fakeNode{onWrite: answerWithheldLines})
 	f.expectProblem("POST /v1/bulk", strings.NewReader(`{"op":"set_acl","org":"o","id":"d","deny":["3f"],"refused":true}`), http.StatusBadRequest, "upgrade genswitch import")

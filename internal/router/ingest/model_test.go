@@ -311,3 +311,15 @@ func TestItemsDescribeEachRegister(t *testing.T) {
 		}
 	})
 }
+
+func TestEarlierOfTwoPutsWithOneVersionWins(t *testing.T) {
+	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
+		changes := source.drawChanges(changeKindCount)
+		earlier := source.drawPut(source.documents[0], []*pb.ACL{nil, source.drawACL()}[source.random.IntN(2)])
+		later := newPut(earlier.Org, earlier.Id, earlier.Version, []*pb.ACL{nil, source.drawACL()}[source.random.IntN(2)])
+		later.Content.Attributes = []byte("later")
+		changes = append(slices.Insert(changes, source.random.IntN(len(changes)+1), earlier), later)
+		source.sendWithRetries(cluster.newWriter(), changes)
+		assert.Empty(t, cluster.registers[source.documents[0]].Content.Attributes, "after %v", changes)
+	})
+}
