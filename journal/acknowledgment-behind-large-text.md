@@ -12,6 +12,9 @@ It [delayed the revocations behind such a put](bugs/attachment_delays_bulk_revoc
 
 ## Decision
 
-The attempt is undone: a late revocation is worse than a late text. [A worker now indexes the text ahead of its round](bugs/attachment_delays_large_ticket.md). A put of over 2 MiB still delays the dependent lines of its own request in that way (`large_put_delays_bulk_revocation`).
+The attempt is undone: a late revocation is worse than a late text. [A worker now indexes the text ahead of its round](bugs/attachment_delays_large_ticket.md). A put of over 2 MiB still delays the dependent lines of its own request in that way (`large_put_delays_bulk_revocation`),
+except the permission changes that [share its record](bugs/large_put_delays_revocation_of_its_partition.md).
 
 A leader that skips the wait before a permission change would miss the visibility bound instead. The router would have to wait after the request's last record, with a new call to each edited partition. That was not built.
+It would also remove the pacing of the request's later puts, which would then get 429.
+To close the later memberships first would need no new call. But a closure at the stored version outlasts its line, and a closed ACL hides its document from the remaining readers.

@@ -9,3 +9,4 @@
 | An added fence keeps `exact_text` | The bound only limits how high a text's version may be. A fence cannot be added over the stored version, and the next put's ACL replaces the bound. From reading. |
 | An export names no cluster version | Its lines have no field that 5489277e lacks, and a restore installs states, which no record format interprets differently. From reading. |
 | Behind a proxy that changes its headers, the previous release's feeder stalls (`earlier_feeder_stalls_behind_proxy`) | Its request then equals, byte for byte, that of any sender for which the later lines must be withheld: the corrected member may be in a denied group. No status separates the invalid row from the others either, since that feeder retries every failed entry after the same lease, and only drops one that is reported as erased. Writing the lines for all senders without `Genswitch-Withholding` would turn a stall that an upgrade of the feeder ends into a leak. |
+| Under overload, the later of two puts with one version wins | Not within a bulk request and its ordered retries: `TestEarlierOfTwoPutsWithOneVersionWins`. Separate requests, such as two batches of an import, have no order, and the loser gets 409. |

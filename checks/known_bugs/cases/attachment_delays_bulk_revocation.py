@@ -15,7 +15,7 @@ MAX_DELAY_SECONDS = 3
 ATTACHMENT_BYTES = 6_000_000
 
 
-def run_scenario(is_control: bool, is_attachment_in_bulk: bool = False) -> tuple[object, object]:
+def run_scenario(is_control: bool, is_attachment_in_bulk: bool = False, uses_home_partition: bool = False) -> tuple[object, object]:
     attachment = base64.encodebytes(random.Random(1).randbytes(ATTACHMENT_BYTES)).decode()
     with start_cluster("--nodes", "1", "--routers", "1", "--split-org", "acme=4") as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
         assert cluster.run_command("rebuild", "--scheme", "technical", "--cutover")[0] == 0
@@ -25,7 +25,7 @@ def run_scenario(is_control: bool, is_attachment_in_bulk: bool = False) -> tuple
         ids_by_partition: dict[str, list[str]] = {}
         for index in range(40):
             ids_by_partition.setdefault(get_partition(cluster.put_document(f"t-{index}", 1, "text")["position"]), []).append(f"t-{index}")
-        mail_id, note_id = next(ids for partition, ids in ids_by_partition.items() if partition != get_partition(home_position) and len(ids) > 1)[:2]
+        mail_id, note_id = next(ids for partition, ids in ids_by_partition.items() if (partition == get_partition(home_position)) == uses_home_partition and len(ids) > 1)[:2]
         body = "printer is offline " * 8000
         if not is_control and is_attachment_in_bulk:
             body = attachment

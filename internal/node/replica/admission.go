@@ -103,7 +103,12 @@ func (l *requestLimiter) truncateBulkRecord(operations []*pb.Operation) []*pb.Op
 	remainingCost := max(l.pressure.GetState().BulkBytesPerSecond*maxRecordPacingInterval.Seconds(), largeRecordBytes)
 	for i := range operations {
 		if remainingCost -= float64(estimateCost(operations[i : i+1])); remainingCost < 0 {
-			return operations[:i+1]
+			// The reply waits for the indexing of a large text, so the permission changes behind it stay in its record.
+			end := i + 1
+			for hasLargeText(operations[i]) && end < len(operations) && !document.IsEdit(operations[end]) {
+				end++
+			}
+			return operations[:end]
 		}
 	}
 	return operations

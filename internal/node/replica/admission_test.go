@@ -71,6 +71,8 @@ func TestSearchesPaceOnlyBulkRecordsAndOnlyForAWhile(t *testing.T) {
 		time.Sleep(150 * time.Millisecond)
 		require.Less(t, len(l.truncateBulkRecord(operations)), len(operations))
 		require.Greater(t, estimateCost(l.truncateBulkRecord(slices.Repeat([]*pb.Operation{{}}, 250))), int64(largeRecordBytes))
+		large, acl := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_PUT, Content: &pb.Content{TextBytes: 8 << 20}}, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL}
+		require.Len(t, l.truncateBulkRecord([]*pb.Operation{large, acl, acl, large, acl}), 3)
 		require.Zero(t, measureAdmission(changelog.ClassUrgent, operationCostBytes))
 		require.Zero(t, measureAdmission(changelog.ClassEdit, 1<<20))
 		require.InDelta(t, maxPermissionPacingDelay*3/4, measureAdmission(changelog.ClassUrgent, 1<<20), float64(maxPermissionPacingDelay/4))

@@ -10,6 +10,8 @@ const (
 	// MaxRecordBytes and maxRecordOperations end a record. Both bound how long it delays the records behind it in the log.
 	MaxRecordBytes      = 1 << 20
 	maxRecordOperations = 250
+	// maxTrailingBytes of permission changes still join a full record, since its reply can wait seconds for the indexing of its text.
+	maxTrailingBytes = 64 << 10
 	// maxRecordsInFlight applies to the steps of one partition in one stage.
 	maxRecordsInFlight = 4
 )

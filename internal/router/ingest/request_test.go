@@ -519,3 +519,16 @@ func TestRouterWithAnOutdatedMapWritesByTheRulesOfThePartition(t *testing.T) {
 	_, err := cluster.newWriter().WriteToPartition(t.Context(), cluster.known.FindPartition(keyspace.GetOperationKey(acl)).ID, acl)
 	require.NoError(t, err)
 }
+
+func TestPermissionChangesJoinTheRecordOfALargePut(t *testing.T) {
+	cluster, large := newSimulatedCluster(t), newPut(wholeOrg, "d", 1, nil)
+	large.Content.Text = make([]byte, 2*MaxRecordBytes)
+	var operationCounts []int
+	cluster.drawFault = func(request *pb.WriteRequest) recordFault {
+		operationCounts = append(operationCounts, len(request.Operations))
+		return noFault
+	}
+	wide := newSetACL(wholeOrg, "d", 2, string(make([]byte, maxTrailingBytes)))
+	writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(large, newSetACL(wholeOrg, "d", 1), newAddition(wholeOrg, 1), large, wide))
+	require.Equal(t, []int{3, 1, 1}, operationCounts)
+}
