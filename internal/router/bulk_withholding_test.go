@@ -18,7 +18,7 @@ import (
 func answerWithheldLines(request *pb.WriteRequest) (*pb.WriteResponse, error) {
 	reply := acknowledgeWrite(request)
 	for i, operation := range request.Operations {
-		if operation.IsWithheld || operation.RequiresStoredValue || operation.IsInvalid {
+		if operation.IsWithheld || operation.RequiresStoredValue && operation.Kind != kindPut || operation.IsInvalid {
 			reply.Results[i] = &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_WITHHELD, IsClosed: true}
 		}
 	}
@@ -33,7 +33,7 @@ func TestScopeOfAnInvalidLineSelectsTheWithheldLines(t *testing.T) {
 {"op":"put","org":"other","id":"d","version":2}
 ` + formatBulkLine("delete", 4)
 	const (
-		document, documents = "2:424 3:200 4:200 5:200 6:200", "2:424 3:424 4:200 5:200 6:200"
+		document, documents = "2:424 3:200 4:424 5:200 6:200", "2:424 3:424 4:200 5:200 6:200"
 		org, request        = "2:424 3:424 4:424 5:200 6:200", "2:424 3:424 4:424 5:424 6:200"
 	)
 	for invalid, expected := range map[string]string{

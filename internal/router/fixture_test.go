@@ -77,6 +77,10 @@ func (*fakeNode) GetRegister(context.Context, *pb.GetRegisterRequest) (*pb.Regis
 	return &pb.RegisterStatus{}, nil
 }
 
+func (*fakeNode) GetACL(context.Context, *pb.GetACLRequest) (*pb.GetACLResponse, error) {
+	return &pb.GetACLResponse{Acl: &pb.ACL{Version: 1, Allow: []string{"user:stored"}}}, nil
+}
+
 func (n *fakeNode) ResolveUser(_ context.Context, r *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
 	return runScript(n, &n.onResolveUser, r)
 }

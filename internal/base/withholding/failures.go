@@ -17,7 +17,7 @@ type Kind uint8
 const (
 	// IndependentLine gives nobody access to a document: a delete, an erasure, an await_text or a change of synonyms.
 	IndependentLine Kind = iota
-	// PutWithACL replaces both registers of its document, so it follows only the failures of its whole organization.
+	// PutWithACL is a DocumentLine, except that it passes a failure whose document is unknown, unless it replaces only one register.
 	PutWithACL
 	// DocumentLine is a set_acl, or an edit without an ACL. It also follows the failures of its document.
 	DocumentLine
@@ -60,17 +60,18 @@ func (f *Failures) AddFailure(added Failure) {
 	if f.numbers == nil {
 		f.numbers, f.firstByOrg = map[Scope]int64{}, map[string]Failure{}
 	}
-	covering := []Scope{{}, {Org: added.Org}, added.Scope}
-	if added.IsDocument {
-		covering = append(covering, Scope{Org: added.Org, IsDocument: true})
+	isCovered := func() bool {
+		_, isFound := f.findFirstScope(added.Number+1, Scope{}, Scope{Org: added.Org}, added.Scope)
+		return isFound
 	}
-	if _, isCovered := f.findFirstScope(added.Number+1, covering...); isCovered {
+	if isCovered() {
 		return
-	}
-	if len(f.numbers) >= 2*maxScopeCount {
-		added.Scope = Scope{}
 	} else if len(f.numbers) >= maxScopeCount {
-		added.ID = ""
+		if added.ID = ""; isCovered() {
+			return
+		} else if len(f.numbers) >= 2*maxScopeCount {
+			added.Scope = Scope{}
+		}
 	}
 	f.numbers[added.Scope] = added.Number
 	if first, hasFirst := f.firstByOrg[added.Org]; added.IsDocument && (!hasFirst || added.Number < first.Number) {
@@ -78,7 +79,7 @@ func (f *Failures) AddFailure(added Failure) {
 	}
 }
 
-// FindFailure returns the widest of the earlier failures that line must follow. If that of a MembershipLine has IsDocument, the
+// FindFailure returns the strictest of the earlier failures that line must follow. If that of a MembershipLine has IsDocument, the
 // line is still written if it repeats the value of its open register.
 func (f *Failures) FindFailure(line Line) (Failure, bool) {
 	if len(f.numbers) == 0 || line.Kind == IndependentLine {
@@ -86,14 +87,22 @@ func (f *Failures) FindFailure(line Line) (Failure, bool) {
 	}
 	failure, isFound := f.findFirstScope(line.Number, Scope{}, Scope{Org: line.Org})
 	switch {
-	case isFound || line.Kind == PutWithACL:
+	case isFound:
 		return failure, isFound
+	case line.Kind == PutWithACL:
+		return f.findFirstScope(line.Number, Scope{Org: line.Org, ID: line.ID, IsDocument: true})
 	case line.Kind == MembershipLine:
 		first, hasFirst := f.firstByOrg[line.Org]
 		return first, hasFirst && first.Number < line.Number
 	default:
-		return f.findFirstScope(line.Number, Scope{Org: line.Org, IsDocument: true}, Scope{Org: line.Org, ID: line.ID, IsDocument: true})
+		return f.findFirstScope(line.Number, Scope{Org: line.Org, ID: line.ID, IsDocument: true}, Scope{Org: line.Org, IsDocument: true})
 	}
+}
+
+// FollowsUnknownDocument reports whether an earlier failure may concern any document of line's organization.
+func (f *Failures) FollowsUnknownDocument(line Line) bool {
+	_, isFound := f.findFirstScope(line.Number, Scope{Org: line.Org, IsDocument: true})
+	return isFound
 }
 
 // ListFailures returns the failures up to lastNumber, in order.

@@ -18,7 +18,7 @@ func TestLineFollowsOnlyEarlierFailures(t *testing.T) {
 	failures.AddFailure(newDocumentFailure("o", "d", 5))
 	failures.AddFailure(newDocumentFailure("o", "f", 10))
 	for line, expectedNumber := range map[Line]int64{
-		{DocumentLine, "o", "d", 5}: 0, {DocumentLine, "o", "d", 6}: 5, {DocumentLine, "o", "e", 6}: 0, {PutWithACL, "o", "d", 8}: 0,
+		{DocumentLine, "o", "d", 5}: 0, {DocumentLine, "o", "d", 6}: 5, {DocumentLine, "o", "e", 6}: 0, {PutWithACL, "o", "d", 8}: 5, {PutWithACL, "o", "x", 8}: 0,
 		{MembershipLine, "o", "g", 4}: 0, {MembershipLine, "o", "g", 8}: 5, {MembershipLine, "o", "g", 11}: 9, {PutWithACL, "o", "x", 11}: 9,
 		{IndependentLine, "o", "d", 11}: 0, {MembershipLine, "other", "g", 11}: 0,
 	} {

@@ -141,10 +141,19 @@ func (c *modelCluster) applyRequest(operations []client.Operation) (response cli
 	var awaits []client.Operation
 	for _, operation := range operations {
 		item, isEdit := client.BulkItem{Status: http.StatusTooManyRequests}, operation.Op == client.OpPut || operation.Op == client.OpSetAttributes
+		isNewerEdit := func(await client.Operation) bool {
+			return await.ID == operation.ID && await.AwaitedAttributesVersion > operation.Version
+		}
 		switch {
 		case stoppedIDs[operation.ID] || stoppedIDs[""] || operation.ID == "" && len(stoppedIDs) > 0 || c.drawFault(5):
 			stoppedIDs[operation.ID] = true
-		case isEdit && c.drawFault(60):
+		case isEdit && (slices.ContainsFunc(awaits, isNewerEdit) || c.drawFault(60)):
+			// A router refuses the later edits too, and their ACLs await all of them.
+			for _, await := range awaits {
+				if isNewerEdit(await) {
+					c.applyOperation(await, false)
+				}
+			}
 			if c.applyOperation(operation, true); operation.ACL != nil {
 				item.ACLResult = client.ResultApplied
 			}
@@ -194,13 +203,15 @@ func (c *modelCluster) RoundTrip(request *http.Request) (*http.Response, error) 
 
 func generateSourceChange(random *rand.Rand, source *modelState, version int64, keepsPermissions bool) client.Operation {
 	index := random.IntN(len(modelIDs))
-	change, acl, kindCount := client.Operation{Op: client.OpPut, ID: modelIDs[index], Version: version}, modelACLs[random.IntN(len(modelACLs))], 5
+	change, acl, kindCount := client.Operation{Op: client.OpPut, ID: modelIDs[index], Version: version}, modelACLs[random.IntN(len(modelACLs))], 6
 	if keepsPermissions {
 		acl, kindCount = source.documents[index].acl, 4
 	}
 	switch acl.Version = version; random.IntN(kindCount) {
 	case 1:
 		change.ACL = &acl
+	case 5:
+		change.ACL, change.Version = &acl, source.documents[index].textVersion
 	case 2:
 		change.Op = client.OpSetAttributes
 	case 3:

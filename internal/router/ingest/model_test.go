@@ -87,7 +87,8 @@ func (s *sourceSystem) drawMembership(org string) *pb.Operation {
 }
 
 // The first editKindCount kinds of drawChanges change no permission.
-const editKindCount, changeKindCount = 3, 8
+// The kinds from changeKindCount on are puts that repeat the version of one register.
+const editKindCount, changeKindCount, repetitionKindCount = 3, 8, 11
 
 func (s *sourceSystem) drawChanges(kindCount int) (changes []*pb.Operation) {
 	for range 2 + s.random.IntN(10) {
@@ -106,6 +107,13 @@ func (s *sourceSystem) drawChanges(kindCount int) (changes []*pb.Operation) {
 			change = &pb.Operation{Kind: kindSetACL, Org: id.org, Id: id.id, Acl: s.drawACL()}
 		case 5:
 			change.Kind, change.Content = pb.OperationKind_OPERATION_KIND_DELETE, nil
+		case 8, 9:
+			if stored := s.registers[id].Content; stored.IsPresent {
+				change.Version = stored.Version
+			}
+			change.Acl = s.drawACL()
+		case 10:
+			change.Acl = s.registers[id].ACL.ACL
 		default:
 			change = s.drawMembership(id.org)
 		}
@@ -232,6 +240,15 @@ func TestNoLinePassesAnInvalidOrConflictingOne(t *testing.T) {
 			assert.Equal(t, source.registers.canRead(id), cluster.registers.canRead(id), "%+v after the corrected lines %v", id, corrupted)
 			assert.Equal(t, listContentVersions(source.registers, id), listContentVersions(cluster.registers, id))
 		}
+	})
+}
+
+func TestPutThatRepeatsOneRegisterPassesNoFailedLine(t *testing.T) {
+	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
+		source.documents = source.documents[:1]
+		corrupted := source.corruptChanges(source.drawChanges(repetitionKindCount), cluster.registers)
+		source.requireNoLeak(cluster, corrupted)
+		source.sendWithRetries(cluster.newWriter(), corrupted)
 	})
 }
 

@@ -242,7 +242,8 @@ func TestWithheldLinesOnlyRevoke(t *testing.T) {
 		"equal ACL":                   {invalidPut, newSetACL(org, "d", 3, group), "withheld", true},
 		"narrower ACL":                {invalidPut, newSetACL(org, "d", 3), "withheld", false},
 		"edit without an ACL":         {invalidPut, newPut(org, "d", 3, nil), "withheld", true},
-		"put with an ACL":             {invalidPut, newPut(org, "d", 3, &pb.ACL{Version: 3, Allow: []string{group}}), "applied", true},
+		"put with an ACL":             {invalidPut, newPut(org, "d", 3, &pb.ACL{Version: 3, Allow: []string{group}}), "withheld", true},
+		"put after an unknown ID":     {setInvalid(newPut(org, "", 2, nil)), newPut(org, "d", 3, &pb.ACL{Version: 3, Allow: []string{group}}), "applied", true},
 		"other document":              {invalidPut, newSetACL(org, "e", 3, group), "applied", true},
 		"repeated membership":         {invalidPut, newAddition(org, 3), "applied", true},
 		"removal":                     {invalidPut, newRemoval(3), "withheld", false},
@@ -339,7 +340,7 @@ func TestRetriedPutPassesNoWithheldRevocation(t *testing.T) {
 		cluster, put := newSimulatedCluster(t), newPut(wholeOrg, "d", 2, &pb.ACL{Version: 2, Allow: []string{testUser}})
 		request := startUnlimitedBulk(cluster.newWriter())
 		request.RefuseEdits(errOverloaded)
-		lines := newLines(setInvalid(newPut(wholeOrg, "d", 1, nil)), put, newSetACL(wholeOrg, "d", 3))
+		lines := newLines(setInvalid(newPut(wholeOrg, "", 1, nil)), put, newSetACL(wholeOrg, "d", 3))
 		codes := append(writeLines(t, request, lines[:firstWindowCount]), writeLines(t, request, lines[firstWindowCount:])...)
 		require.Equal(t, []string{"invalid_request", "overloaded", "withheld"}, codes)
 		require.NoError(t, request.GetError())
@@ -531,4 +532,53 @@ func TestPermissionChangesJoinTheRecordOfALargePut(t *testing.T) {
 	wide := newSetACL(wholeOrg, "d", 2, string(make([]byte, maxTrailingBytes)))
 	writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(large, newSetACL(wholeOrg, "d", 1), newAddition(wholeOrg, 1), large, wide))
 	require.Equal(t, []int{3, 1, 1}, operationCounts)
+}
+
+func TestPutPassesAFailureOfAnUnknownDocumentUnlessItReplacesOneRegister(t *testing.T) {
+	for versions, expected := range map[[2]int64]string{{7, 1}: "duplicate", {10, 2}: "applied", {7, 2}: "withheld", {8, 2}: "withheld", {10, 1}: "withheld"} {
+		for variant := range 4 {
+			cluster := newSimulatedCluster(t)
+			cluster.configuration.ClusterVersion = uint32(1 + variant%2)
+			operations := []*pb.Operation{
+				newPut(wholeOrg, "d", 7, &pb.ACL{Version: 1}), {Kind: pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, Org: wholeOrg, Id: "d", Version: 9, Content: &pb.Content{}},
+			}
+			if isStored := variant >= 2; isStored {
+				writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...))
+				operations = nil
+			}
+			lines := newLines(append(operations, setInvalid(newPut(wholeOrg, "", 10, nil)), newPut(wholeOrg, "d", versions[0], &pb.ACL{Version: versions[1]}))...)
+			require.Equal(t, expected, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines)[len(lines)-1], "versions %v, variant %d", versions, variant)
+		}
+	}
+}
+
+func TestConflictOfClusterVersion1HidesItsDocumentFromALaterUpdate(t *testing.T) {
+	cluster := newSimulatedCluster(t)
+	cluster.configuration.ClusterVersion = 1
+	cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 7, &pb.ACL{Version: 1, Allow: []string{testUser}}))
+	redaction := newPut(wholeOrg, "d", 7, nil)
+	redaction.Content.TextDigest = []byte("redacted")
+	update := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, Org: wholeOrg, Id: "d", Version: 8, Content: &pb.Content{}}
+	writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(redaction, update))
+	require.False(t, cluster.registers.canRead(getRowID(update)))
+}
+
+func TestWithheldRepetitionWithAnEpochClosesNothingAtClusterVersion1(t *testing.T) {
+	for variant := range 4 {
+		cluster := newSimulatedCluster(t)
+		cluster.configuration.ClusterVersion = 1
+		cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 1, &pb.ACL{Version: 1, Allow: []string{"group:g"}}))
+		cluster.registers.applyOperation(t, newAddition(wholeOrg, 1))
+		first := []*pb.Operation{newSetACL(wholeOrg, "d", 2, "group:g"), newAddition(wholeOrg, 2)}[variant%2]
+		first.Epoch = 1
+		repeated := first.CloneVT()
+		if isStored := variant >= 2; isStored {
+			repeated = []*pb.Operation{newSetACL(wholeOrg, "d", 3, "group:g"), newAddition(wholeOrg, 3)}[variant%2]
+			repeated.Epoch = 1
+			cluster.registers.applyOperation(t, repeated)
+		}
+		codes := writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(first, setInvalid(newPut(wholeOrg, "d", 2, nil)), repeated))
+		require.Equal(t, "withheld", codes[2], "variant %d", variant)
+		require.True(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "d"}), "variant %d", variant)
+	}
 }

@@ -147,10 +147,11 @@ func (c *simulatedCluster) newWriter() *Writer {
 	}}
 }
 
-func (c *simulatedCluster) checkRevocation(_ context.Context, _ keyspace.PartitionID, operation *pb.Operation) (mayRevoke bool, _ error) {
+func (c *simulatedCluster) checkRevocation(_ context.Context, _ keyspace.PartitionID, operation *pb.Operation) (revocationCheck, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return new(c.registers[getRowID(operation)]).MayRevoke(operation), nil
+	state := c.registers[getRowID(operation)]
+	return revocationCheck{state.MayRevoke(operation), max(state.ACL.Version, state.Membership.Version)}, nil
 }
 
 func (c *simulatedCluster) readContent(_ context.Context, _ keyspace.PartitionID, org, id string, _ int64) (storedContent, error) {

@@ -83,6 +83,48 @@ func (r *Request) withholdConflictBetweenKinds(ctx context.Context, partition ke
 	return record, nil
 }
 
+// withholdPartialPuts decides the puts of record that have RequiresStoredValue, as record format 5 would. It withholds
+// one that raises only the version of its content or that of its ACL, or whose registers cannot be read.
+func (r *Request) withholdPartialPuts(ctx context.Context, partition keyspace.PartitionID, record []step) []step {
+	isUndecided := func(s step) bool { return s.operation.Kind == kindPut && s.operation.RequiresStoredValue }
+	if !slices.ContainsFunc(record, isUndecided) {
+		return record
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.bulk.Record/2)
+	defer cancel()
+	type registerVersions struct{ content, acl int64 }
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentRegisterReads)
+	stored := make([]*registerVersions, len(record))
+	for i, s := range record {
+		if isUndecided(s) {
+			reads.Go(func() error {
+				content, contentErr := r.writer.readContent(ctx, partition, s.operation.Org, s.operation.Id, math.MaxInt64)
+				if acl, err := r.writer.checkRevocation(ctx, partition, s.operation); contentErr == nil && err == nil {
+					stored[i] = &registerVersions{content.version, acl.storedVersion}
+				}
+				return nil
+			})
+		}
+	}
+	_ = reads.Wait() // No read returns its error.
+	written := map[keyspace.Key]registerVersions{}
+	for i := range record {
+		s, earlier := &record[i], written[record[i].key]
+		if put := s.operation; isUndecided(*s) {
+			if stored[i] != nil && (put.Version > max(stored[i].content, earlier.content)) == (put.Acl.Version > max(stored[i].acl, earlier.acl)) {
+				s.operation = s.line.Operation
+			} else {
+				s.operation = document.BuildWithheldACL(put)
+			}
+		}
+		if operation := s.operation; !operation.IsWithheld && !isMembership(operation) && operation.Kind != kindAwaitText {
+			written[s.key] = registerVersions{max(earlier.content, operation.Version), max(earlier.acl, operation.Acl.GetVersion())}
+		}
+	}
+	return record
+}
+
 // omitHarmlessClosures returns record without the withheld steps that revoke nothing, whose registers record format 4 would
 // close nevertheless. A step whose register cannot be read stays.
 func (r *Request) omitHarmlessClosures(ctx context.Context, partition keyspace.PartitionID, record []step) (kept []step) {
@@ -93,34 +135,49 @@ func (r *Request) omitHarmlessClosures(ctx context.Context, partition keyspace.P
 	defer cancel()
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentRegisterReads)
-	isHarmless := make([]bool, len(record))
+	isHarmless, storedVersions := make([]bool, len(record)), make([]int64, len(record))
 	for i, s := range record {
 		if s.operation.IsWithheld || s.operation.RequiresStoredValue {
 			reads.Go(func() error {
-				mayRevoke, err := r.writer.checkRevocation(ctx, partition, s.operation)
-				isHarmless[i] = err == nil && !mayRevoke
+				if check, err := r.writer.checkRevocation(ctx, partition, s.operation); err == nil {
+					isHarmless[i], storedVersions[i] = !check.mayRevoke, check.storedVersion
+				}
 				return nil
 			})
 		}
 	}
 	_ = reads.Wait() // No read returns its error.
-	isWritten := map[[3]string]bool{}
+	type writeID struct {
+		row     [3]string
+		version int64
+		epoch   uint64
+	}
+	isWritten, hasWrite := map[[3]string]bool{}, map[writeID]bool{}
 	for i, s := range record {
-		if row := [3]string{s.operation.Org, s.operation.Id, s.operation.Principal}; isHarmless[i] && !isWritten[row] {
+		operation := s.operation
+		row := [3]string{operation.Org, operation.Id, operation.Principal}
+		if isHarmless[i] && !isWritten[row] {
 			s.line.isWithheld = true
-		} else {
-			kept, isWritten[row] = append(kept, s), true
+			continue
 		}
+		id := writeID{row, operation.Acl.GetVersion(), document.GetACLEpoch(operation)}
+		if isMembership(operation) {
+			id.version, id.epoch = operation.Version, operation.Epoch
+		}
+		s.hasReachedVersion = id.version <= storedVersions[i] || hasWrite[id]
+		kept, isWritten[row] = append(kept, s), true
+		hasWrite[id] = hasWrite[id] || !operation.IsWithheld && !operation.RequiresStoredValue && !s.isOptional
 	}
 	return kept
 }
 
 // addEpochClosures adds a second closure behind each withheld step that names an epoch. Record format 4 ignores that
-// epoch, and closes nothing for the version and value of a repaired mistake. The second closure differs in one of those.
+// epoch, and closes nothing for the version and value of a repaired mistake. The second closure differs in one of those,
+// so it would outlast a line whose version the register has reached.
 func addEpochClosures(record []step) (extended []step) {
 	for _, s := range record {
 		extended = append(extended, s)
-		if original := s.operation; original.Epoch != 0 && (original.IsWithheld || original.RequiresStoredValue) {
+		if original := s.operation; original.Epoch != 0 && !s.hasReachedVersion && (original.IsWithheld || original.RequiresStoredValue) {
 			s.operation = original.CloneVT()
 			// After a finalization, the step must still only close.
 			s.operation.IsWithheld, s.operation.RequiresStoredValue = true, false
@@ -138,9 +195,16 @@ func addEpochClosures(record []step) (extended []step) {
 	return extended
 }
 
-// readRevocation reports whether operation may revoke access, as register.State.MayRevoke does. It uses only calls of cluster version 1.
-func (w *Writer) readRevocation(ctx context.Context, partition keyspace.PartitionID, operation *pb.Operation) (mayRevoke bool, _ error) {
-	return dispatch.CallAnyReplica(ctx, w.config.Dispatcher, partition, func(ctx context.Context, client pb.DataClient) (mayRevoke bool, _ error) {
+type revocationCheck struct {
+	// mayRevoke is as register.State.MayRevoke.
+	mayRevoke     bool
+	storedVersion int64
+}
+
+// readRevocation compares operation with its register. It uses only calls of cluster version 1.
+func (w *Writer) readRevocation(ctx context.Context, partition keyspace.PartitionID, operation *pb.Operation) (revocationCheck, error) {
+	return dispatch.CallAnyReplica(ctx, w.config.Dispatcher, partition, func(ctx context.Context, client pb.DataClient) (revocationCheck, error) {
+		var mayRevoke bool
 		name := &pb.RegisterName{Kind: api.RegisterACL, Id: operation.Id, Principal: operation.Principal}
 		if isMembership(operation) {
 			// Members are ordered by length and then bytewise, so the page starts at the principal.
@@ -148,19 +212,23 @@ func (w *Writer) readRevocation(ctx context.Context, partition keyspace.Partitio
 			preceding[len(preceding)-1]--
 			page, err := client.ListMembers(ctx, &pb.ListMembersRequest{PartitionId: uint32(partition), Org: operation.Org, Group: operation.Id, After: string(preceding), Limit: 1})
 			if err != nil {
-				return true, err
+				return revocationCheck{}, err
 			}
 			isMember := len(page.Members) > 0 && page.Members[0].Principal == operation.Principal
 			name.Kind, mayRevoke = api.RegisterMembership, isMember != (operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER) || string(preceding) > operation.Principal
 		} else {
 			stored, err := client.GetACL(ctx, &pb.GetACLRequest{PartitionId: uint32(partition), Org: operation.Org, Id: operation.Id})
 			if err != nil {
-				return true, err
+				return revocationCheck{}, err
 			}
 			mayRevoke = operation.Acl.Version > stored.Acl.GetVersion() && (operation.AwaitedVersion != 0 || document.NarrowsLists(stored.Acl, operation.Acl))
 		}
 		status, err := client.GetRegister(ctx, &pb.GetRegisterRequest{PartitionId: uint32(partition), Org: operation.Org, Name: name})
-		return mayRevoke || status.GetIsClosed(), err
+		// During a repair, the register can still have the mistake's version.
+		if status.GetRepair().GetIsRepairing() {
+			return revocationCheck{mayRevoke: true}, err
+		}
+		return revocationCheck{mayRevoke || status.GetIsClosed(), status.GetVersion()}, err
 	})
 }
 
@@ -176,7 +244,7 @@ func convertToVersion1(request *pb.WriteRequest, precedesMembership func(index i
 	for i, operation := range slices.Backward(operations) {
 		id, isEdit := documentID{operation.Org, operation.Id}, document.IsEdit(operation)
 		hasLaterMembership[id.org] = hasLaterMembership[id.org] || precedesMembership(i)
-		precedesGrant := (isEdit || operation.Kind == kindAwaitText) && (hasLaterACL[id] || hasLaterMembership[id.org])
+		precedesGrant := (isEdit || operation.Kind == kindAwaitText) && (hasLaterACL[id] || isEdit && hasLaterEdit[id] || hasLaterMembership[id.org])
 		closesACL := operation.Acl != nil && (hasLaterEdit[id] || hasLaterMembership[id.org])
 		switch {
 		case operation.IsWithheld || operation.RequiresStoredValue:
@@ -187,8 +255,8 @@ func convertToVersion1(request *pb.WriteRequest, precedesMembership func(index i
 			hasLaterMembership[id.org] = true
 		case operation.Kind == kindSetACL:
 			hasLaterACL[id] = true
-		case isEdit && operation.Acl == nil:
-			hasLaterEdit[id] = true
+		case isEdit:
+			hasLaterEdit[id], hasLaterACL[id] = true, hasLaterACL[id] || operation.Acl != nil
 		}
 		if precedesGrant || closesACL || operation.IgnoresEqualLists {
 			operations[i] = operation.CloneVT()

@@ -20,7 +20,13 @@ func (r *Request) GetError() error { return r.err }
 func (f *failureTracker) restrictStep(s step) (_ step, mustWrite bool) {
 	f.promoteConflict(s.line)
 	s.operation = document.RestrictOperation(s.operation, s.line.Number, &f.failedLines)
-	s.operation = document.RestrictOperation(s.operation, s.line.Number, &f.conflictingRefusals)
+	if line := document.DescribeLine(s.operation, s.line.Number); line.Kind != withholding.PutWithACL {
+		// A put with an ACL is refused like the earlier edit, and its substitute closes more, since its retry writes that ACL.
+		s.operation = document.RestrictOperation(s.operation, s.line.Number, &f.conflictingRefusals)
+	} else if f.failedLines.FollowsUnknownDocument(line) {
+		s.operation = s.operation.CloneVT()
+		s.operation.RequiresStoredValue = true
+	}
 	if !s.operation.IsWithheld {
 		return s, true
 	}
@@ -52,6 +58,10 @@ func (r *Request) setWithheldError(line *Line) {
 		r.failures.promoteConflict(line)
 	}
 	failure, mustFollow := r.failures.failedLines.FindFailure(document.DescribeLine(line.Operation, line.Number))
+	if !mustFollow && line.isWithheld && line.Err == nil && line.Operation.Kind == kindPut {
+		// The partition has found that the put replaces only one register.
+		failure, mustFollow = r.failures.failedLines.FindFailure(withholding.Line{Kind: withholding.DocumentLine, Org: line.Operation.Org, ID: line.Operation.Id, Number: int64(line.Number)})
+	}
 	switch canRevoke := line.Operation.Acl != nil || isMembership(line.Operation); {
 	case !mustFollow && line.isWithheld && line.Err == nil:
 		line.Err = apierror.New(apierror.Overloaded, "the line must apply after a refused edit that may get a conflict")

@@ -31,7 +31,7 @@ type requestModel struct {
 // getWithheldCode returns "" unless line follows such a line. A membership change is then withheld only if it may revoke.
 func (r requestModel) getWithheldCode(line client.Operation) (code string) {
 	for id, status := range r.statuses {
-		if isMembership(line) && r.mayRevoke(line) || id == line.ID && line.Op != client.OpDelete && line.ACL == nil {
+		if isMembership(line) && r.mayRevoke(line) || id == line.ID && line.Op != client.OpDelete && (line.ACL == nil || status == client.CodeWithheld) {
 			code = max(code, status) // withheld outranks overloaded.
 		}
 	}
@@ -88,6 +88,9 @@ func (m orgModel) checkRequest(lines []client.Operation, items []client.BulkItem
 			return errAmbiguousState
 		case expected.result != "" && isEdit(line) && slices.ContainsFunc(lines[index+1:], isMembership) && len(r.refusedEdits) > 0:
 			return errAmbiguousState // The edit may have been refused, and so awaited, before the earlier line failed.
+		case expected.result != "" && line.ACL != nil && !item.Closed:
+			// Unless the edit was refused before the earlier line failed, only a narrower ACL closes its register.
+			m.withholdLine(client.Operation{Op: client.OpSetACL, ID: line.ID, Version: line.ACL.Version, Allow: line.ACL.Allow, Deny: line.ACL.Deny, Epoch: line.ACL.Epoch})
 		case expected.result != "":
 			m.withholdLine(line)
 		case isRefusedEdit(line, item):
