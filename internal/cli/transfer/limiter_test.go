@@ -95,9 +95,10 @@ func (slowBodyTransport) RoundTrip(request *http.Request) (*http.Response, error
 		}
 	}
 	body := `{"cluster_id":"1","cursors":["0"],"sections":[{"cursors":["0"]}]}`
-	if request.URL.Path == "/v1/bulk" {
+	switch request.URL.Path {
+	case "/v1/bulk":
 		body = `{"items":[` + appliedItem + `]}`
-	} else if request.URL.Path == "/v1/cuts/lines" {
+	case "/v1/cuts/lines":
 		body = `{"lines":[{"body":"` + strings.Repeat("a", 8<<20) + `"}],"next":"1","done":true}`
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(slowBodyReader{request.Context(), strings.NewReader(body)})}, nil
