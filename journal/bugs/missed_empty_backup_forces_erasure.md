@@ -11,4 +11,4 @@ Loading the backup again into only the closed partitions would need no such flag
 
 **Test** `restore.TestOutdatedMembershipsCannotBeActivatedAfterARecovery`, and the case of this name.
 
-**Cost** One field in a restore, and a flag. A missed upload that changed only documents also needs the flag. A second recovery does not inspect a restore again that waits for the flag.
+**Cost** One field in a restore, and a flag. A missed upload that changed only documents also needs the flag.

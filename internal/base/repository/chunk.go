@@ -53,7 +53,13 @@ func (r *Repository) WriteChunk(ctx context.Context, location *pb.ChunkLocation,
 	if err != nil {
 		return nil, r.convertError(name, err)
 	}
-	return &pb.ChunkInfo{Id: id, Range: keys, LineCount: uint64(len(lines)), ByteCount: uint64(byteCount)}, nil
+	written := &pb.ChunkLocation{Kind: location.Kind, Sequence: location.Sequence, Chunk: &pb.ChunkInfo{Id: id, Range: keys, LineCount: uint64(len(lines)), ByteCount: uint64(byteCount)}}
+	// An erasure by an earlier release revokes no placeholder.
+	records, err := r.ListErasures(ctx, location.Sequence)
+	if orgs := records.ListOrgs(); slices.ContainsFunc(lines, func(line *pb.Operation) bool { return slices.Contains(orgs, line.Org) }) {
+		err = r.RedactChunk(ctx, written, orgs)
+	}
+	return written.Chunk, err
 }
 
 // redactLines empties the lines of orgs, so that every other line keeps its index.

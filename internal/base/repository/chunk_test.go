@@ -66,3 +66,15 @@ func TestPlaceholderOfAListedChunkIsDamage(t *testing.T) {
 	_, err = r.ReadChunk(t.Context(), &pb.ChunkLocation{Kind: KindBackup, Sequence: 1, Chunk: &pb.ChunkInfo{Id: 7, LineCount: 1}})
 	require.True(t, IsDamaged(err), "%v", err)
 }
+
+func TestWriteFindsAnErasureThatHasRevokedNoReservation(t *testing.T) {
+	r, _ := createTestRepository(t)
+	r.bucket = interruptedBucket{r.bucket, func() { require.NoError(t, r.RecordErasures(t.Context(), 1, []string{"erased"})) }}
+	location := &pb.ChunkLocation{Kind: KindBackup, Sequence: 1}
+	var err error
+	location.Chunk, err = r.WriteChunk(t.Context(), location, nil, []*pb.Operation{{Org: "erased"}})
+	require.NoError(t, err)
+	foundOrg, err := r.FindOrgInChunk(t.Context(), location, []string{"erased"})
+	require.NoError(t, err)
+	require.Empty(t, foundOrg)
+}

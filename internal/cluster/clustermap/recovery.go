@@ -108,5 +108,5 @@ func IsUnconditionalEnd(configuration *pb.Configuration, id string) bool {
 // DependsOnInspection reports whether running can open or empty partitions that have no upload of it, such as those that a recovery has taken
 // back to before an activation. The inspection that allowed that does not hold after another recovery.
 func DependsOnInspection(running *pb.Restore) bool {
-	return running.UploadNumber == 0 && (running.BackupCount > 0 || running.Phase == pb.RestorePhase_RESTORE_PHASE_CANCELING)
+	return running.UploadNumber == 0 && (running.BackupCount > 0 || running.CommitTime != 0 || running.Phase == pb.RestorePhase_RESTORE_PHASE_CANCELING)
 }

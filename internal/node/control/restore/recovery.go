@@ -14,7 +14,7 @@ import (
 )
 
 // dataLossRemedy ends each refusal that protects a split organization's denials.
-const dataLossRemedy = "stop that organization's searches, add --accept-data-loss, and send all its memberships again"
+const dataLossRemedy = "stop the searches of the split organizations, add --accept-data-loss, and send all their memberships again"
 
 // ReleaseClosedScopes lists each restore that depends on an inspection as ended, without opening its scope. AdoptClosedScopes then inspects that scope
 // again, to which a new recovery can have added a part of a backup, or the memberships of open documents. A running restore would erase that state.
@@ -100,9 +100,15 @@ func getLoadedUpload(m *pb.ClusterMap, org string, reply *pb.InspectRestoreRespo
 	return math.MaxUint64
 }
 
-// requestActivationWithDataLoss is RequestActivation, also for a restore to which adoptClosedScope has refused that because of outdated memberships.
+// lacksMemberships reports whether adoptClosedScope has found outdated memberships for restore, which may be nil, and no request has accepted that.
+// No other restore has a CommitTime without a backup.
+func lacksMemberships(restore *pb.Restore) bool {
+	return restore.GetCommitTime() != 0 && restore.BackupCount == 0
+}
+
+// requestActivationWithDataLoss is RequestActivation, also for a restore that lacks memberships.
 func requestActivationWithDataLoss(running *pb.Restore) error {
-	if isAdopted(running) && running.CommitTime != 0 {
+	if lacksMemberships(running) && !isCanceled(running) {
 		running.BackupCount = 1
 	}
 	return RequestActivation(running)
@@ -237,6 +243,11 @@ func adoptClosedScope(next *pb.ClusterMap, orphan *pb.RestoreProgress, orphans [
 		otherEnded, _ := findRestore(next, other.RestoreId)
 		return other.Org == orphan.Org && otherEnded.GetPhase() != ended.GetPhase()
 	})
+	// The restore that a second recovery has released has replaced the progress which showed that.
+	hadOutdatedMemberships := slices.ContainsFunc(orphans, func(other *pb.RestoreProgress) bool {
+		otherEnded, _ := findRestore(next, other.RestoreId)
+		return other.Org == orphan.Org && lacksMemberships(otherEnded)
+	})
 	const remedy = "`genswitch restore cancel` empties the closed partitions"
 	switch {
 	case hasOtherEnd:
@@ -249,8 +260,8 @@ func adoptClosedScope(next *pb.ClusterMap, orphan *pb.RestoreProgress, orphans [
 		adopted.Failure = fmt.Sprintf("`recover` has lost restore %q: %s", orphan.RestoreId, remedy)
 	case isPartial:
 		adopted.Failure = fmt.Sprintf("`recover` has taken a partition back to an unfinished upload of restore %q, whose grants may lack their denials: %s", ended.Id, remedy)
-	case hasOutdatedMemberships(next, orphan.Org, replies):
-		adopted.CommitTime = max(ended.CommitTime, 1) // See requestActivationWithDataLoss.
+	case hadOutdatedMemberships || hasOutdatedMemberships(next, orphan.Org, replies):
+		adopted.CommitTime = max(ended.CommitTime, 1) // See lacksMemberships.
 		adopted.Failure = fmt.Sprintf("`recover` has taken the memberships of a split organization back to before the backup that its documents have from restore %q, "+
 			"so their denials may not hold. To open the partitions as they are with `genswitch restore activate`, %s", ended.Id, dataLossRemedy)
 	default:

@@ -204,3 +204,17 @@ func TestOpenPartitionShowsAnActivationThatTheMapHasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondRecoveryInspectsAScopeWithOutdatedMembershipsAgain(t *testing.T) {
+	for _, streams := range [][]*pb.RestoreStream{nil, {{}}} {
+		m := &pb.ClusterMap{
+			Configuration: &pb.Configuration{Restores: []*pb.Restore{{Id: "adopted", Phase: phaseIdle, CommitTime: 1, Failure: "outdated memberships"}}},
+			EndedRestores: []*pb.Restore{{Id: "active", Phase: phaseActive, UploadNumber: 1}},
+		}
+		orphans := []*pb.RestoreProgress{{RestoreId: "active", UploadNumber: 1, Streams: streams}, {RestoreId: "adopted"}}
+		ReleaseClosedScopes(m)
+		adoptClosedScope(m, orphans[0], orphans, nil)
+		require.Error(t, RequestActivation(m.Configuration.Restores[0]))
+		require.Equal(t, streams == nil, requestActivationWithDataLoss(m.Configuration.Restores[0]) == nil)
+	}
+}
