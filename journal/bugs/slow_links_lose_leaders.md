@@ -42,5 +42,18 @@ Writing the test showed a second cause: a leader that woke from quiescence faile
 
 **Limit** Followers need about 2 s to measure a new delay, so a leader that serves a read just as it begins still resigns once.
 
-**Still open** With twelve copies at once, two cores each, the script failed 8 of 11 runs at 3ab4a7eb and 9 of 12 at 14d7e7c5. It had passed in five runs of CI.
-Most failed writes began with the delay, directly after the restarts, and found no leader for 7.5 s. Probably a transfer of leadership was in flight. The unchanged script is an expected failure again.
+**Third fix** With twelve copies at once, the script still failed 9 of 12 runs at 14d7e7c5. The guess had been a transfer in flight. Raft's debug logs showed four causes:
+
+| Cause | Fix |
+| --- | --- |
+| A quorum check could directly follow the wake-up, and use up its mark. The next one came before the first response, so the leader stepped down. | The leader marks a silent voter again one election timeout after the wake-up. |
+| All three voters then won their pre-votes and split the vote, up to three times in a row, for 11 s. | A pre-candidate ignores its granted pre-votes once it has heard one with a later log, or the same log and a lower ID. |
+| Every probe between nodes timed out after 0.8 s. Leaders took that for a one-way link, and yielded to each other every few seconds. | The timeout grows by four measured round trips, as a new connection needs. Two did not suffice. |
+| The return to the preferred leader made writes take 7.2 to 7.5 s of their 7.5 s. | No such return starts while that voter's round trip exceeds half an election timeout. |
+
+Then 2 of 36 runs failed in [the token check](slow_links_fail_token_checks.md). With that fix, 36 of 36 passed, twelve at once on six cores.
+
+**Test** `TestLeaderThatWakesJustBeforeItsQuorumCheckStays`, `TestSimultaneousCampaignsSplitNoVote`, `leadership.TestDelayOfReturnToPreferredLeaderDoubles`. Only the script covers the probe's timeout.
+
+**Cost** An isolated leader that wakes steps down up to 0.8 s later. After late barrier replies of a node, its probes take up to 4 s to fail. Over links of more than 0.4 s, leaders stay unbalanced.
+A transfer that begins before the delay is measured still runs. A write that meets one usually takes 5.4 s, and took up to 7.2 s.

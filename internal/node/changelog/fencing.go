@@ -138,13 +138,18 @@ func (h *Host) CheckForDuplicate(ctx context.Context, address string) error {
 	}
 }
 
+// A probe on a new connection takes probeRoundTripCount round trips, with the handshakes of TCP, TLS and the cluster.
+const probeRoundTripCount = 4
+
 // probeNode exchanges incarnations with the copy of a node that runs at address.
 func (h *Host) probeNode(ctx context.Context, nodeID NodeID, address string) (*pb.RaftProbeResponse, error) {
 	connection, err := h.config.Dial(nodeID, address)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, h.timing.ConvertToDuration(h.timing.ElectionTicks))
+	// On a slow link, every probe would otherwise fail, and leaders would yield to each other in turn.
+	electionTimeout := h.timing.ConvertToDuration(h.timing.ElectionTicks)
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout+probeRoundTripCount*min(h.roundTrips.getMeter(nodeID).getEstimate(), electionTimeout))
 	defer cancel()
 	return pb.NewRaftClient(connection).Probe(ctx, h.newEnvelope(nodeID))
 }

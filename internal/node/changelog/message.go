@@ -47,6 +47,8 @@ func (m *messageExchange) deliverMessage(message *raftpb.Message) {
 		return // This replica may lack entries that it acknowledged, or the group's initial state.
 	case messageType == raftpb.MsgPreVote && !g.leadership.policy.AllowsCampaign(g.tick):
 		return
+	case messageType == raftpb.MsgPreVote:
+		g.leadership.hasYieldedCampaign = false
 	case messageType == raftpb.MsgHeartbeat && !g.quiescence.recordHeartbeat(g.getPeer(recipient)):
 		return
 	case messageType == raftpb.MsgAppResp && !message.GetReject():
@@ -148,7 +150,7 @@ func (m *messageExchange) receiveProtocolMessage(sender memberID, body *pb.RaftP
 		return
 	}
 	peer := g.getPeer(sender)
-	peer.contactTick, peer.absentCount, peer.blockedQueryCount = g.tick, 0, 0
+	peer.contactTick, peer.graceEndTick, peer.absentCount, peer.blockedQueryCount = g.tick, 0, 0, 0
 	peer.isCatchingUp, peer.health = body.IsCatchingUp, leadership.DecodeHealth(body)
 	if sender == g.leader {
 		g.space.isSuspended = body.IsReplicationSuspended
@@ -196,7 +198,9 @@ func (m *messageExchange) receiveProtocolMessage(sender memberID, body *pb.RaftP
 			return
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		g.leadership.policy.RecordVoteRequest(g.tick)
+		if g.leadership.policy.RecordVoteRequest(g.tick); raftpb.MessageType(body.Type) == raftpb.MsgPreVote {
+			g.leadership.recordPreVoteRequest(sender, body)
+		}
 		if !g.freshness.isProven() && !g.freshness.verifier.IsLogSufficient(entryID{Term: body.LogTerm, Index: body.Index}) {
 			return
 		}
@@ -204,7 +208,11 @@ func (m *messageExchange) receiveProtocolMessage(sender memberID, body *pb.RaftP
 		if !g.freshness.isProven() {
 			return
 		}
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raftpb.MsgPreVoteResp:
+		if g.leadership.hasYieldedCampaign && !body.Reject {
+			return
+		}
+	case raftpb.MsgVoteResp:
 	default:
 		return // No peer sends the other types in a batch.
 	}

@@ -192,7 +192,7 @@ func TestEquallySlowLinksCauseNoElectionAndFailNoRequest(t *testing.T) {
 	for _, roundTripTicks := range []int64{electionTicks, electionTicks * 5 / 4} {
 		runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 			term := c.getStatus(nodeA, 1).Term
-			c.network.frameDelay.Store(int64(testTiming.ConvertToDuration(roundTripTicks) / 2))
+			c.setRoundTrip(roundTripTicks)
 			for range 20 {
 				_, _, err := c.proposeValue(nodeA, 1, 0)
 				require.NoError(t, err)
@@ -202,6 +202,43 @@ func TestEquallySlowLinksCauseNoElectionAndFailNoRequest(t *testing.T) {
 			require.Equal(t, term, c.getStatus(nodeA, 1).Term, "with a round trip of %d ticks", roundTripTicks)
 		})
 	}
+}
+
+// setRoundTrip delays the frames of all links.
+func (c *testCluster) setRoundTrip(tickCount int64) {
+	c.network.frameDelay.Store(int64(testTiming.ConvertToDuration(tickCount) / 2))
+}
+
+func TestLeaderThatWakesJustBeforeItsQuorumCheckStays(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		term := c.getStatus(nodeA, 1).Term
+		leader, _ := c.findReplica(nodeA, 1)
+		for range 3 * electionTicks {
+			// Each round advances the phase of the quorum check.
+			c.setRoundTrip(electionTicks * 5 / 4)
+			leader.WakeReplicas()
+			time.Sleep(testTiming.ConvertToDuration(3 * electionTicks))
+			c.setRoundTrip(0)
+			c.appendValues(1, 1, 0)
+			c.waitUntilQuiescent()
+			require.Equal(t, term, c.getStatus(nodeA, 1).Term)
+		}
+	})
+}
+
+func TestSimultaneousCampaignsSplitNoVote(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		term := c.getStatus(nodeA, 1).Term
+		c.setRoundTrip(electionTicks / 2)
+		c.setIsolated(nodeA, true)
+		time.Sleep(testTiming.ConvertToDuration(electionTicks))
+		for _, nodeIndex := range []int{nodeB, nodeC} {
+			group, _ := c.findReplica(nodeIndex, 1)
+			group.update(func() { _ = group.node.Campaign() })
+		}
+		c.waitUntilLedByOthers(nodeA)
+		require.Equal(t, term+1, c.getStatus(nodeB, 1).Term)
+	})
 }
 
 func TestCutVoterIsListedUntilItAnswers(t *testing.T) {

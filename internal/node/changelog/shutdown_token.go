@@ -151,6 +151,8 @@ func (h *Host) probeOtherVoters(ctx context.Context) map[NodeID]*pb.RaftProbeRes
 		}
 		for _, nodeID := range slices.DeleteFunc(raftgroup.CollectNodeIDs(voters), func(nodeID NodeID) bool { return nodeID == h.config.NodeID || hasResponded(nodeID) }) {
 			probes.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, h.timing.ConvertToDuration(h.timing.ElectionTicks))
+				defer cancel()
 				response := h.reachability.probeMember(ctx, nodeID)
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -203,10 +203,12 @@ func (f Follower) isBetterSuccessorThan(other Follower) bool {
 }
 
 // PlanReturn gives the group to its preferred leader, placedVoters[0]. Unless isLeaderPlaced, any of them will do.
+// A transfer refuses writes for two round trips or more, so a placed leader stays while those would exceed an election timeout.
 func (p *Policy) PlanReturn(status Status, placedVoters []uint64, isLeaderPlaced bool) Action {
 	if isLeaderPlaced {
 		placedVoters = placedVoters[:1]
-		if preferred, isFound := status.findFollower(placedVoters[0]); !isFound || !p.isAsHealthy(preferred.Health, status.Health) {
+		preferred, isFound := status.findFollower(placedVoters[0])
+		if !isFound || !p.isAsHealthy(preferred.Health, status.Health) || 2*preferred.Health.RoundTrip > p.timing.ConvertToDuration(p.timing.ElectionTicks) {
 			return Action{}
 		}
 	}

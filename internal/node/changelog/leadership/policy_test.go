@@ -110,7 +110,7 @@ func TestDelayOfReturnToPreferredLeaderDoubles(t *testing.T) {
 		health       Health
 		isReturned   bool
 	}{
-		{minDelay - 1, Health{}, false}, {minDelay, Health{UnreachableCount: 1}, false}, {minDelay, Health{}, true},
+		{minDelay - 1, Health{}, false}, {minDelay, Health{UnreachableCount: 1}, false}, {minDelay, Health{RoundTrip: 450 * time.Millisecond}, false}, {minDelay, Health{}, true},
 		{2*minDelay - 1, Health{}, false}, {2 * minDelay, Health{}, true},
 	} {
 		leader.status.Tick += 4 * minDelay
