@@ -3,7 +3,7 @@
 ## Problem
 
 [With hundreds of routers](many-routers.md), a build or a pause started an overload that never ended. A waiting request caused about 22 messages instead of 1.2.
-An independent model-run test of overload found that, as `overload_outlasts_brief_pause`. **That case still fails in [3 of 5 runs](#the-final-version).**
+An independent model-run test of overload found that, as `overload_outlasts_brief_pause`. The budgets below did not suffice: [timers sustained it](bugs/overload_outlasts_brief_pause.md).
 Each kind had a limit for one node or one group. A router with five requests a second never has two for the same group, so none of those limits bound.
 
 ## Options

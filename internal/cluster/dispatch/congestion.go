@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +29,12 @@ const (
 
 	// The nodes are congested while the late round trips lead the prompt ones by minCongestionLead.
 	minCongestionLead, maxCongestionLead = 4, 8
+	// In an overload, a request takes about congestionDelayFactor times as long as a round trip waits in queues. maxCongestionDelay
+	// leaves a call the time to try each replica.
+	congestionDelayFactor, maxCongestionDelay = 16, CallTimeout / 4
+	// The delay also suppresses the probes that would replace old round trips. Without maxSampleAge, one from before a
+	// network became slow would keep it up.
+	maxSampleAge = 3 * time.Second
 )
 
 // callBudget is a token bucket for the calls that waiting causes. A limit for each node or group would not bind a router with a
@@ -84,18 +92,20 @@ func (d *Dispatcher) admitCall(budget *callBudget, burstCount int) bool {
 
 // extendDelay spaces the lookups and retries of a call that has waited since startTime. Those are free at prompt nodes, even if another
 // one is overloaded. The control group is exempt, since its leader needs a confirmation within confirmationTimeout.
-func extendDelay(delay time.Duration, id keyspace.PartitionID, startTime time.Time) time.Duration {
+func (d *Dispatcher) extendDelay(delay time.Duration, id keyspace.PartitionID, startTime time.Time) time.Duration {
 	if id == clustermap.ControlGroupID {
 		return delay
 	}
-	return max(delay, min(time.Since(startTime)/waitTimePerDelay, maxExtendedDelay))
+	return max(delay, min(time.Since(startTime)/waitTimePerDelay, maxExtendedDelay), d.getCongestionDelay())
 }
 
 // congestionDetector counts only answered calls, so silent nodes are no congestion. Racing updates can lose a sample.
 type congestionDetector struct {
 	recentRoundTrips [recentRoundTripCount]atomic.Int64
-	sampleCount      atomic.Uint32
-	lateLead         atomic.Int32
+	// sampleTimes holds the end of each of recentRoundTrips, since processStartTime.
+	sampleTimes [recentRoundTripCount]atomic.Int64
+	sampleCount atomic.Uint32
+	lateLead    atomic.Int32
 	// promptTime is up to promptTimeResolution before the last prompt round trip.
 	lateTime, promptTime atomic.Pointer[time.Time]
 }
@@ -110,7 +120,9 @@ func (c *congestionDetector) isLate(roundTrip time.Duration) bool {
 }
 
 func (c *congestionDetector) recordRoundTrip(roundTrip time.Duration) {
-	c.recentRoundTrips[c.sampleCount.Add(1)%recentRoundTripCount].Store(int64(roundTrip))
+	index := c.sampleCount.Add(1) % recentRoundTripCount
+	c.recentRoundTrips[index].Store(int64(roundTrip))
+	c.sampleTimes[index].Store(int64(time.Since(processStartTime)))
 	lead := c.lateLead.Load()
 	if c.isLate(roundTrip) {
 		c.lateTime.Store(new(time.Now()))
@@ -128,4 +140,34 @@ func (c *congestionDetector) recordRoundTrip(roundTrip time.Duration) {
 // IsCongested reports whether most recent round trips were late. A slow network or disk, or an expensive request, does not cause that.
 func (d *Dispatcher) IsCongested() bool {
 	return d.congestion.lateLead.Load() >= minCongestionLead && time.Since(*d.congestion.lateTime.Load()) < CallTimeout
+}
+
+// getCongestionDelay returns the time that a request may spend in queues, or 0 unless the nodes are congested. No timer of a waiting
+// call and no timeout of a probe is shorter. Even a timer that starts no call takes CPU time, in proportion to the latency.
+func (d *Dispatcher) getCongestionDelay() time.Duration {
+	if !d.IsCongested() {
+		return 0
+	}
+	shortest, median := d.congestion.summarizeRoundTrips(maxSampleAge)
+	return min(congestionDelayFactor*(median-shortest), maxCongestionDelay)
+}
+
+// GetMedianRoundTrip returns the median of the last round trips to any nodes, without the time for work.
+func (d *Dispatcher) GetMedianRoundTrip() time.Duration {
+	_, median := d.congestion.summarizeRoundTrips(math.MaxInt64)
+	return median
+}
+
+// summarizeRoundTrips returns zeros if no round trip has ended within maxAge.
+func (c *congestionDetector) summarizeRoundTrips(maxAge time.Duration) (shortest, median time.Duration) {
+	roundTrips, now := make([]time.Duration, 0, recentRoundTripCount), time.Since(processStartTime)
+	for i := range c.recentRoundTrips {
+		if sampleTime := time.Duration(c.sampleTimes[i].Load()); sampleTime != 0 && now-sampleTime <= maxAge {
+			roundTrips = append(roundTrips, time.Duration(c.recentRoundTrips[i].Load()))
+		}
+	}
+	if slices.Sort(roundTrips); len(roundTrips) == 0 {
+		return 0, 0
+	}
+	return roundTrips[0], roundTrips[len(roundTrips)/2]
 }

@@ -62,6 +62,68 @@ func TestWaitingForCongestedNodesAddsFewCalls(t *testing.T) {
 	})
 }
 
+// timerCounter counts the timers of a call, each of which looks up its wait limit.
+type timerCounter struct {
+	context.Context
+	timerCount int
+}
+
+func (c *timerCounter) Value(key any) any {
+	if key == (waitLimitKey{}) {
+		c.timerCount++
+	}
+	return c.Context.Value(key)
+}
+
+func TestCallsThatWaitForCongestedNodesSeldomWake(t *testing.T) {
+	const workDuration = maxSampleAge
+	for _, isRead := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			for _, node := range f.nodes {
+				node.roundTripDelay.Store(int64(2 * probeInterval))
+			}
+			for i := range time.Duration(maxCongestionLead) {
+				f.congestion.recordRoundTrip(i * probeInterval)
+			}
+			ctx := &timerCounter{Context: t.Context()}
+			call := func(ctx context.Context, _ pb.DataClient) (bool, error) {
+				return ctxtime.TrySleep(ctx, workDuration), nil
+			}
+			var err error
+			if isRead {
+				_, err = CallAnyReplica(ctx, f.Dispatcher, 1, call)
+			} else {
+				_, err = CallLeader(ctx, f.Dispatcher, 1, transport.InteractiveTraffic, call)
+			}
+			require.NoError(t, err)
+			require.Equal(t, int(workDuration/maxCongestionDelay), ctx.timerCount)
+		})
+	}
+}
+
+func TestRoundTripFromBeforeASlowNetworkCausesNoDelay(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.congestion.recordRoundTrip(time.Millisecond)
+		time.Sleep(maxSampleAge + time.Millisecond)
+		for range recentRoundTripCount - 1 {
+			f.congestion.recordRoundTrip(300 * time.Millisecond)
+		}
+		require.True(t, f.IsCongested())
+		require.Zero(t, f.getCongestionDelay())
+	})
+}
+
+func TestCongestedNodeAnswersItsProbe(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.nodes[1].roundTripDelay.Store(int64(2 * probeInterval))
+		for i := range time.Duration(maxCongestionLead) {
+			f.congestion.recordRoundTrip(i * probeInterval)
+		}
+		f.measureRoundTrip(f.getMap().Nodes[0])
+		require.False(t, f.getPeer(1).suspected.Load())
+	})
+}
+
 func TestSlowWorkSlowNetworksAndSilentNodesAreNoCongestion(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for _, node := range f.nodes {

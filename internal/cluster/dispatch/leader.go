@@ -96,9 +96,9 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 			return none, err
 		}
 		if c.startNextAttempt(ctx, replicas) {
-			timer.Reset(extendDelay(lookupInterval, id, startTime))
+			timer.Reset(d.extendDelay(lookupInterval, id, startTime))
 		} else if len(c.running) == 0 {
-			timer.Reset(extendDelay(retryDelay, id, startTime))
+			timer.Reset(d.extendDelay(retryDelay, id, startTime))
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 		select {
@@ -135,7 +135,7 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 			c.failed, c.isHeldBack = nil, len(c.running) == 0 && !d.extraCalls.takeToken(maxRepetitionBurst)
 			if len(c.running) > 0 || c.isHeldBack {
 				lookupDone = d.startLookup(id, replicas)
-				timer.Reset(extendDelay(lookupInterval, id, startTime))
+				timer.Reset(d.extendDelay(lookupInterval, id, startTime))
 			}
 		case <-ctx.Done():
 		}
