@@ -24,8 +24,19 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
-// registryTimeout bounds a wait for the token registry. With the router's waits for admission and for the request, it stays under 10 s.
-const registryTimeout = 1400 * time.Millisecond
+// minRegistryTimeout bounds a wait for the token registry while round trips are short. With the router's waits for admission and
+// for the request, it stays under 10 s.
+const minRegistryTimeout = 1400 * time.Millisecond
+
+// getRegistryTimeout adds the two round trips of a read and its barrier, which take longer than minRegistryTimeout on a slow network.
+func (a *Authorizer) getRegistryTimeout() time.Duration {
+	return min(minRegistryTimeout+2*a.dispatcher.GetMedianRoundTrip(), access.LeaseDuration)
+}
+
+// GetExcessWait returns the time that a request must deduct from its timeout after a token check of checkDuration.
+func GetExcessWait(checkDuration time.Duration) time.Duration {
+	return max(min(checkDuration, access.LeaseDuration)-minRegistryTimeout, 0)
+}
 
 // rootClaims are those of the token in the credentials directory, which is not in the registry.
 var rootClaims = &pb.TokenClaims{Id: access.RootTokenID, Role: pb.Role_ROLE_ADMIN}
@@ -100,7 +111,7 @@ func (a *Authorizer) isRootToken(token string) bool {
 // CheckUnderLease refuses a token that the leased registry has as revoked. A lease outlasts a pause of all clocks, so the
 // request's calls to partitions must carry the result, through transport.WithTokenCheck.
 func (a *Authorizer) CheckUnderLease(ctx context.Context, claims *pb.TokenClaims) (*pb.TokenCheck, error) {
-	if !a.Lease.WaitUntilValid(ctx, registryTimeout) {
+	if !a.Lease.WaitUntilValid(ctx, a.getRegistryTimeout()) {
 		return nil, a.AddRefusalCause(errUnconfirmedRegistry)
 	}
 	return a.checkRegistry(ctx, claims, a.Lease.GetRecentRevocations())
@@ -108,11 +119,11 @@ func (a *Authorizer) CheckUnderLease(ctx context.Context, claims *pb.TokenClaims
 
 // CheckBehindBarrier refuses a token whose revocation completed before the call. Concurrent calls share a read of one partition. It depends on no clock.
 func (a *Authorizer) CheckBehindBarrier(ctx context.Context, claims *pb.TokenClaims) error {
-	readContext, cancel := context.WithTimeout(ctx, registryTimeout)
+	readContext, cancel := context.WithTimeout(ctx, a.getRegistryTimeout())
 	defer cancel()
 	var recent *pb.RecentRevocations
 	err := ctxtime.RetryUntilSuccess(readContext, revisionHedgeDelay, func() (err error) {
-		recent, err = a.barrierReads.joinNextRead(readContext, a.confirmRegistry)
+		recent, err = a.barrierReads.joinNextRead(readContext, a.confirmRegistryInTime)
 		return err
 	})
 	if err != nil {
@@ -120,6 +131,12 @@ func (a *Authorizer) CheckBehindBarrier(ctx context.Context, claims *pb.TokenCla
 	}
 	_, err = a.checkRegistry(ctx, claims, recent)
 	return err
+}
+
+func (a *Authorizer) confirmRegistryInTime(ctx context.Context) (*pb.RecentRevocations, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.getRegistryTimeout())
+	defer cancel()
+	return a.confirmRegistry(ctx)
 }
 
 // checkRegistry judges claims by recent and by the map, which it reads later.
@@ -141,7 +158,7 @@ func (a *Authorizer) checkRegistry(ctx context.Context, claims *pb.TokenClaims, 
 
 // waitForMapOfToken fails at once if the control group lacks that map too, as after a restore of its disks.
 func (a *Authorizer) waitForMapOfToken(ctx context.Context, claims *pb.TokenClaims) error {
-	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, a.getRegistryTimeout())
 	defer cancel()
 	var isLost atomic.Bool
 	var call sync.WaitGroup
@@ -169,7 +186,7 @@ func (a *Authorizer) waitForMapOfToken(ctx context.Context, claims *pb.TokenClai
 
 // WaitForPartition returns nil if the router has lately reached a partition, or does so within a moment.
 func (a *Authorizer) WaitForPartition(ctx context.Context) error {
-	if !a.Lease.WaitUntilValid(ctx, registryTimeout) {
+	if !a.Lease.WaitUntilValid(ctx, a.getRegistryTimeout()) {
 		return a.AddRefusalCause(errNoPartition)
 	}
 	return nil

@@ -22,6 +22,7 @@ type sharedRead struct {
 	err    error
 }
 
+// registryReader must bound its own duration.
 type registryReader func(context.Context) (*pb.RecentRevocations, error)
 
 // joinNextRead returns the result of a read that starts after this call, since a running one can miss a completed revocation.
@@ -51,8 +52,6 @@ func (s *sharedReads) runRead(current, previous *sharedRead, read registryReader
 	s.mutex.Lock()
 	s.next, s.previous = nil, current
 	s.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), registryTimeout)
-	defer cancel()
-	current.recent, current.err = read(ctx)
+	current.recent, current.err = read(context.Background())
 	close(current.done)
 }
