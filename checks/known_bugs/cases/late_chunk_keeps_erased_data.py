@@ -3,17 +3,16 @@
 With --control, the storage discards the late write.
 """
 from local_cluster import log_event, run_case
-from verify_misses_late_chunk_of_erased_org import REPOSITORY, start_cluster_with_late_chunk
+from verify_misses_late_chunk_of_erased_org import REPOSITORY, SECRET, start_cluster_with_late_chunk
 
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
-    with start_cluster_with_late_chunk(is_control, is_unconditional=False) as cluster:
+    with start_cluster_with_late_chunk(is_control, is_unconditional=False) as (cluster, service):
         cluster.put_document("t-1", 1, "ticket", org="shop")
         assert cluster.run_command("backup", "create", REPOSITORY)[0] == 0
         exit_code, output = cluster.run_command("backup", "verify", REPOSITORY)
         log_event("backup verify:", exit_code, output)
-        assert exit_code == 0 or exit_code == 1 and "erase" in output
-        return {"has_erased_data": False}, {"has_erased_data": exit_code == 1}
+        return (0, []), (exit_code, [key for key, content in list(service.objects.items()) if SECRET.encode() in content])
 
 
 if __name__ == "__main__":

@@ -8,13 +8,15 @@ import threading
 from collections.abc import Iterator
 
 from local_cluster import Cluster, log_event, poll_until, run_case
-from s3_service_support import BUCKET_URL, Handler, start_s3_cluster, start_service
+from s3_service_support import BUCKET_URL, Handler, Service, start_s3_cluster, start_service
 
 REPOSITORY = f"{BUCKET_URL}/search"
+# zstd stores a text without repetitions verbatim in a chunk of this size.
+SECRET = "Zq8Lm3Xv7Kp1Wd5Rb9Tn2Hc6Yf4Gs0J"
 
 
 @contextlib.contextmanager
-def start_cluster_with_late_chunk(is_control: bool, is_unconditional: bool) -> Iterator[Cluster]:
+def start_cluster_with_late_chunk(is_control: bool, is_unconditional: bool) -> Iterator[tuple[Cluster, Service]]:
     held_keys: list[str] = []
     is_released, is_answered = threading.Event(), threading.Event()
 
@@ -29,7 +31,7 @@ def start_cluster_with_late_chunk(is_control: bool, is_unconditional: bool) -> I
         return is_control
 
     with start_service() as service, start_s3_cluster(service) as cluster:
-        cluster.put_document("t-1", 1, "ticket")
+        cluster.put_document("t-1", 1, SECRET)
         service.intercept_request = hold_first_chunk
         cluster.send_request("PUT", "/v1/backup-tasks/interrupted", {"action": "create", "url": REPOSITORY})
         assert poll_until(lambda: held_keys, 20)
@@ -37,15 +39,16 @@ def start_cluster_with_late_chunk(is_control: bool, is_unconditional: bool) -> I
         cluster.nodes[0].start_process(service.build_environment())
         assert cluster.wait_until_healthy()
         assert cluster.run_command("backup", "create", REPOSITORY)[0] == 0
+        assert any(SECRET.encode() in content for content in list(service.objects.values()))
         cluster.require_success("DELETE", "/v1/orgs/acme")
         assert cluster.run_command("backup", "create", REPOSITORY)[0] == 0
         is_released.set()
         assert is_control or is_answered.wait(10)
-        yield cluster
+        yield cluster, service
 
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
-    with start_cluster_with_late_chunk(is_control, is_unconditional=True) as cluster:
+    with start_cluster_with_late_chunk(is_control, is_unconditional=True) as (cluster, _):
         exit_code, output = cluster.run_command("backup", "verify", REPOSITORY)
         log_event("backup verify:", exit_code, output)
         assert cluster.run_command("backup", "erase", REPOSITORY, "--org", "acme")[0] == 0

@@ -52,6 +52,21 @@ func TestErasureFinishesAnInterruptedPruning(t *testing.T) {
 	require.Equal(t, []string{"shop"}, f.listStoredOrgs(2))
 }
 
+// Backup 1 is committed, and backup 2 is unfinished.
+func TestErasureDeletesTheTemporaryChunksOfEveryBackup(t *testing.T) {
+	f := newFixture(t)
+	f.addBackup(1, 1, 0, "erased")
+	f.addBackup(2, 2, 0, "erased")
+	require.NoError(t, os.Remove(f.findObjects("backups/*-2")[0]))
+	for _, directory := range f.findObjects("chunks/backups/*") {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "0000000000000007.1.tmp"), nil, 0o600))
+	}
+	require.Len(t, f.findObjects("chunks/backups/*/*.tmp"), 2)
+	f.recordErasure(2, "erased")
+	require.NoError(t, f.newJob().removeErasedLines(t.Context()))
+	require.Empty(t, f.findObjects("chunks/backups/*/*.tmp"))
+}
+
 func TestDamagedPendingErasureBlocksNoOther(t *testing.T) {
 	f := newFixture(t)
 	f.addBackup(1, 1, 0, "first", "second", "unknown", "shop")
