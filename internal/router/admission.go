@@ -69,7 +69,7 @@ func newLimiters() map[requestClass]*admission.Limiter {
 	permission := add(classPermission, 4096, 128<<20, time.Second)
 	edit := add(classEdit, 1024, 96<<20, 500*time.Millisecond, permission)
 	add(classBulk, 64, 192<<20, time.Second, edit, permission)
-	add(classSplitMembership, 256, 32<<20, time.Second)
+	add(classSplitMembership, 4096, 32<<20, time.Second)
 	add(classPermissionBulk, 32, 192<<20, time.Second)
 	add(classRefusedEdit, 4096, 256<<20, 500*time.Millisecond)
 	add(classRefusedPermission, 1024, 128<<20, 500*time.Millisecond)
