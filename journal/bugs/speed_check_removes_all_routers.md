@@ -13,7 +13,7 @@
 **Fix.** For the others' median, a router counts as stalled until 5 s after its last failure. All routers report to the first control replica that has not failed a probe.
 With no router left, the shipped configuration uses the backend with the tolerant checks.
 
-With all three, the script passed one run of 20 floods. In another, HAProxy still refused one revocation, after a check that could not connect; before, it refused over 100 at a time. I did not find why.
+With all three, the script passed one run of 20 floods. In another, HAProxy still refused one revocation, after a check that could not connect; before, it refused over 100 at a time. [One cause of that](haproxy_retry_misses_slow_router.md) is fixed, and backup servers have replaced that rule.
 
 **Rejected.** Counting only the time in which the process did not run: on a shared core, that also grows with the router's own load.
 
