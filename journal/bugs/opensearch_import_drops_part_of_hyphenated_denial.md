@@ -10,4 +10,4 @@
 
 **Test** The script, and `opensearch.TestTextDenialIsRefusedIfTheAnalyzerDividesIt`.
 
-**Cost** UUIDs and e-mail addresses need `PATH.keyword`. An index without such a field must be imported from a file of hits. A name in Chinese characters still counts as one term.
+**Cost** UUIDs and e-mail addresses need `PATH.keyword`. An index without such a field must be imported from a file of hits.
