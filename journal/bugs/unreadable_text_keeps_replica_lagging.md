@@ -13,7 +13,6 @@ Every reader already handles that. A voter whose address a new replica has taken
 
 **Test** The script, `unreadable_text_keeps_new_replica_empty`, `store.TestSnapshotOmitsOnlyATextWithoutAnIntactCopy` and `replica.TestTextHasNoIntactCopyOnlyIfEveryHolderSaysSo`.
 
-**Limits** While a replica that may have the text is down or has read errors, the snapshot still waits. The first version of the second script had three documents, too few for a copy of segments.
-Its new replica voted, but stayed `indexing` until the damaged document was edited, and the others answered the searches.
+**Limits** While a replica that may have the text is down or has read errors, the snapshot still waits. In a small partition, the new replica [could not index that document](unreadable_text_stops_searches_after_replacements.md).
 
 **Cost** A fetch also asks the partition's learners.

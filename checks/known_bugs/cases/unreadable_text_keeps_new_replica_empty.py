@@ -9,7 +9,7 @@ import signal
 from local_cluster import log_event, poll_until, run_case, start_cluster
 from unreadable_text_keeps_replica_lagging import flip_bit
 
-# The new replica of a smaller partition copies no segments. It then votes, but is listed as indexing until the document is edited.
+# Enough for a bulk scan. unreadable_text_stops_searches_after_replacements has a smaller partition.
 LOG_COUNT = 2000
 
 

@@ -12,6 +12,8 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 const (
@@ -118,7 +120,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	}
 	var units []*unit
 	var peerIDs []unitID
-	if ix.countUnscannedBytes(views) >= threshold {
+	if ix.countUnscannedBytes(views) >= threshold || isServing && !s.hadDirectory && getTotalCost(ix.getSizeInScope()) < minBulkBytes && hasUnreadableText(views) {
 		if s.hadDirectory && !isServing {
 			peerIDs = ix.waitForPeerUnits(ctx)
 		}
@@ -263,4 +265,16 @@ func (s *bulkScan) releaseUnits() {
 	defer s.mutex.Unlock()
 	s.units = nil
 	clear(s.builders)
+}
+
+// hasUnreadableText reads every text of views. Only a copy of another replica's segments can index an unreadable one.
+func hasUnreadableText(views map[*orgIndex]*catalog.View) bool {
+	for o, view := range views {
+		for ordinal := range view.GetOrdinalCount() {
+			if _, err := o.readText(ordinal, view, func(builder.Text) error { return nil }); errors.Is(err, store.ErrTextUnreadable) {
+				return true
+			}
+		}
+	}
+	return false
 }
